@@ -1,0 +1,30 @@
+//! The words that every other crate speaks: keys, steps, timestamps, messages and rows.
+//!
+//! Nothing here does anything by itself. Start with [`request`] for what a client may ask, and
+//! [`protocol`] for how coordinators and shards settle it.
+
+mod blob;
+pub mod codec;
+pub mod disk;
+mod envelope;
+mod identity;
+pub mod placement;
+pub mod probe;
+pub mod protocol;
+pub mod replication;
+pub mod request;
+pub mod rows;
+mod slot;
+pub mod step;
+mod time;
+
+pub use blob::Blob;
+pub use envelope::{Address, Envelope, Message, Place};
+pub use identity::{ClusterId, GroupId, NodeId, ReplicaId};
+pub use slot::Slot;
+pub use time::{Clock, Instant, Timestamp};
+
+/// A map whose order depends only on what was put in it, so that a seed replays exactly.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// See [`HashMap`].
+pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;

@@ -1,0 +1,6 @@
+//! Messages of placement.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Message {}

@@ -1,0 +1,150 @@
+//! The messages that commit a transaction and read a snapshot.
+//!
+//! ```text
+//! coordinator --Prepare--> participants    check guards, log intents
+//! coordinator --Decide---> anchor          log its own writes and the status record: the commit
+//! anchor      --Resolve--> participants    turn intents into writes
+//! ```
+//!
+//! Any of them may be lost, late or repeated. Shards are named by slot, so that they can one day
+//! split.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Blob, NodeId, Slot, Timestamp,
+    request::{Label, Receipt},
+    step::{Fault, Output, Step},
+};
+
+/// One try at a transaction. Attempts sort by birth.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Attempt {
+    pub birth: Timestamp,
+    /// Random for each start of a coordinator.
+    #[serde(with = "postcard::fixint::le")]
+    pub incarnation: u64,
+}
+
+/// An attempt, with what others need in order to compete with it or settle it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contender {
+    pub attempt: Attempt,
+    /// The birth of the transaction's first attempt.
+    pub first_birth: Timestamp,
+    /// Where its status record is, or will be.
+    pub anchor: Slot,
+}
+
+impl Contender {
+    /// The lower, the older; the older wins a conflict.
+    pub fn priority(&self) -> Attempt {
+        Attempt { birth: self.first_birth, ..self.attempt }
+    }
+}
+
+/// A message for a shard's leader.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToShard {
+    /// Claim these steps' keys, and the receipt if `id` lives here.
+    Prepare { contender: Contender, steps: Vec<Step>, id: Option<Blob> },
+    Decide(Box<Decide>),
+    /// From a coordinator that knows that the attempt will never commit.
+    Release { attempt: Attempt },
+    /// From the anchor to the shard that owns `participant`: the attempt committed.
+    Resolve { attempt: Attempt, participant: Slot, commit: Commit },
+    /// To the anchor: the shard that owns `participant` has durably resolved.
+    Resolved { attempt: Attempt, participant: Slot },
+    /// To the anchor: abort the attempt unless it has decided, and say what stands.
+    Push { attempt: Attempt, asker: Slot },
+    /// To the anchor: say what stands, and if nothing does, commit only above `at`.
+    Lookup { attempt: Attempt, asker: Slot, at: Timestamp },
+    /// The answer to a `Push` or a `Lookup`.
+    Status { attempt: Attempt, status: Status },
+    /// Store `receipt` under `id` unless one is there, and say which is. With none, only look.
+    Seal { call: Attempt, id: Blob, receipt: Option<Receipt> },
+    /// Run steps on the snapshot at `at`, or with `or_later` on the shard's newest.
+    Read { call: Attempt, at: Timestamp, or_later: bool, steps: Vec<Step> },
+    /// Do you lead? Asked of every replica of a shard that has gone quiet.
+    Hail,
+}
+
+/// Commit the attempt: every participant has prepared.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decide {
+    pub contender: Contender,
+    /// The anchor's own steps.
+    pub steps: Vec<Step>,
+    /// The transaction's outputs, with a gap for each answered step of the anchor's.
+    pub outputs: Vec<Option<Output>>,
+    pub label: Option<Label>,
+    /// The participant that has claimed the receipt. With a label and none, the anchor holds it.
+    pub receipt_at: Option<Slot>,
+    pub participants: Vec<Slot>,
+    /// The highest clock among the participants.
+    pub above: Timestamp,
+}
+
+/// What a participant needs to finish a committed attempt.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub at: Timestamp,
+    /// Only for the participant that claimed it.
+    pub receipt: Option<Box<Receipt>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Status {
+    Committed(Commit),
+    Aborted,
+    /// It will commit above `through`, the timestamp of the lookup, if at all.
+    Undecided { through: Timestamp },
+    /// Born below the anchor's floor, with no record: it aborted, or everyone has resolved it.
+    TooOld,
+}
+
+/// A shard's reply. Its envelope says which shard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToCoordinator {
+    Prepared { attempt: Attempt, result: Result<Done, Refusal> },
+    Decided { attempt: Attempt, result: Result<Done, Refusal> },
+    Sealed { call: Attempt, result: Result<Option<Receipt>, Refusal> },
+    Read { call: Attempt, result: Result<Reading, Refusal> },
+    /// The answer to a `Hail`, from a leader that a majority has just confirmed.
+    Leading,
+    /// The message reached a replica that does not lead, and was dropped.
+    NotLeading { leader: Option<NodeId> },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Done {
+    /// A participant's clock, or the anchor's commit timestamp.
+    pub at: Timestamp,
+    /// A participant's own outputs, or from the anchor all of them.
+    pub outputs: Vec<Output>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reading {
+    pub at: Timestamp,
+    /// The newest commit on the keys that were read.
+    pub newest: Timestamp,
+    /// Missing if the versions at `at` are no longer kept.
+    pub outputs: Option<Vec<Output>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// A step failed.
+    Failed(Fault),
+    /// The ID has this receipt.
+    Settled(Box<Receipt>),
+    /// Someone pushed the attempt.
+    Wounded,
+    /// A queue was full, or the wait was too long.
+    Busy,
+    /// The keys are held by an attempt whose anchor does not answer.
+    Blocked,
+    /// Born below the shard's floor. From an anchor this says nothing about the outcome.
+    TooOld,
+}

@@ -1,0 +1,69 @@
+//! What a client may ask of a coordinator, and what it may hear back.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Blob, Timestamp,
+    step::{Fault, Output, Step},
+};
+
+/// The most that a transaction with an ID may return, since it is kept for ever.
+pub const MAX_RECEIPT_BYTES: usize = 64 << 10;
+
+/// Chosen by the caller to match an [`Answer`] to its [`Request`]; unique among those in flight.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Request {
+    /// Steps that write nothing, all run on one snapshot.
+    Read(Vec<Step>),
+    /// Steps that take effect together or not at all.
+    Write { steps: Vec<Step>, label: Option<Label> },
+    /// Makes a failure found outside the shards final, unless the ID has an outcome already.
+    Abort { label: Label, fault: Fault },
+    /// The ID's outcome. An ID that has none is fenced, so that it never gets another.
+    Outcome { id: Blob },
+}
+
+/// The client's ID for a transaction, and what its receipt must remember.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub id: Blob,
+    /// A hash of the request, which tells a resend from a reused ID.
+    #[serde(with = "postcard::fixint::le")]
+    pub fingerprint: u64,
+    /// Whatever the client protocol needs to turn the outputs into the same reply again.
+    pub memo: Blob,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Answer {
+    /// One output for each answered step of a read.
+    Snapshot { at: Timestamp, outputs: Vec<Output> },
+    /// Durable, and the same for ever.
+    Final(Outcome),
+    /// The ID belongs to a transaction with another fingerprint.
+    IdReused,
+    /// No effect: a shard that the request needs has no majority.
+    Unavailable,
+    /// No effect: a queue was full, or time ran out.
+    Overloaded,
+    /// It may or may not take effect.
+    Unknown,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// One output for each answered step, and the label's memo (empty without a label).
+    Committed { outputs: Vec<Output>, memo: Blob },
+    Aborted(Fault),
+}
+
+/// The final reply, stored under the client's ID.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    #[serde(with = "postcard::fixint::le")]
+    pub fingerprint: u64,
+    pub outcome: Outcome,
+}

@@ -1,0 +1,43 @@
+//! Where a key lives: Redis Cluster's slots, divided evenly among the shards.
+
+use serde::{Deserialize, Serialize};
+
+use crate::GroupId;
+
+/// One of 16,384 divisions of the key space.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slot(pub u16);
+
+impl Slot {
+    pub const COUNT: u16 = 16_384;
+
+    pub fn of(key: &[u8]) -> Slot {
+        Slot(crc16::State::<crc16::XMODEM>::calculate(hash_tag(key).unwrap_or(key)) % Slot::COUNT)
+    }
+
+    /// The shard that owns this slot in a cluster of `shards`.
+    pub fn shard(self, shards: u16) -> GroupId {
+        let slot = u32::from(self.0 % Slot::COUNT);
+        GroupId((slot * u32::from(shards) / u32::from(Slot::COUNT)) as u16)
+    }
+}
+
+/// What stands between the first `{` and the next `}`, if anything does.
+fn hash_tag(key: &[u8]) -> Option<&[u8]> {
+    let rest = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
+    let tag = &rest[..rest.iter().position(|&byte| byte == b'}')?];
+    (!tag.is_empty()).then_some(tag)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_are_redis_clusters() {
+        assert_eq!(Slot::of(b"123456789"), Slot(0x31c3));
+        assert_eq!(Slot::of(b"foo"), Slot(12182));
+        assert_eq!(Slot::of(b"wallet:{foo}:{bar}"), Slot::of(b"foo"));
+        assert_ne!(Slot::of(b"{}{foo}"), Slot::of(b"foo"));
+    }
+}

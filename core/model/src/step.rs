@@ -1,0 +1,150 @@
+//! What a transaction does to one key. Every Redis command and `TXN` clause becomes a few steps.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, Timestamp, codec};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub key: Blob,
+    pub op: Op,
+    /// The clause or command to blame if this step fails, counted from 1.
+    pub position: u32,
+    /// Whether the client needs this step's [`Output`].
+    pub answered: bool,
+}
+
+/// An operation with `field: Some(..)` acts on that field of a hash, and otherwise on the key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// Fails with [`Reason::Guard`] unless the test holds.
+    Guard { field: Option<Blob>, test: Test },
+    /// Fails with [`Reason::Watch`] if the key was written after the snapshot at `since`.
+    Watch { since: Timestamp },
+    /// The value, or nil.
+    Get { field: Option<Blob> },
+    /// The key's string, or nil if it holds anything else.
+    Peek,
+    /// 1 or 0.
+    Exists { field: Option<Blob> },
+    /// How many fields the hash has.
+    Count,
+    /// All of the hash's fields, in byte order.
+    Fields,
+    /// 1 if the key or field is new, else 0. Setting a key replaces a value of any type.
+    Set { field: Option<Blob>, value: Blob },
+    /// 1 if there was something to delete, else 0. A hash ends with its last field.
+    Delete { field: Option<Blob> },
+    /// The sum. A missing value counts as 0.
+    Add { field: Option<Blob>, amount: i64 },
+}
+
+impl Op {
+    pub fn field(&self) -> Option<&Blob> {
+        match self {
+            Op::Guard { field, .. }
+            | Op::Get { field }
+            | Op::Exists { field }
+            | Op::Set { field, .. }
+            | Op::Delete { field }
+            | Op::Add { field, .. } => field.as_ref(),
+            Op::Watch { .. } | Op::Peek | Op::Count | Op::Fields => None,
+        }
+    }
+
+    pub fn writes(&self) -> bool {
+        matches!(self, Op::Set { .. } | Op::Delete { .. } | Op::Add { .. })
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Test {
+    Exists,
+    Absent,
+    /// Compares bytes; a missing value equals nothing.
+    Equal(Blob),
+    NotEqual(Blob),
+    /// Compares integers; a missing value counts as 0.
+    Less(i64),
+    AtMost(i64),
+    Greater(i64),
+    AtLeast(i64),
+}
+
+/// What a step found.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Output {
+    Nil,
+    Integer(i64),
+    Text(Blob),
+    Fields(Pairs),
+    /// Only in a read, whose steps fail one by one. A transaction fails as a whole.
+    Failed(Reason),
+}
+
+impl Output {
+    /// How many bytes of values this returns.
+    pub fn size(&self) -> usize {
+        match self {
+            Output::Nil | Output::Integer(_) | Output::Failed(_) => 0,
+            Output::Text(text) => text.len(),
+            Output::Fields(pairs) => pairs.packed.len(),
+        }
+    }
+}
+
+/// Fields and their values, packed so that a whole inventory travels as one allocation.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pairs {
+    count: usize,
+    packed: Blob,
+}
+
+impl Pairs {
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let mut rest = &*self.packed;
+        std::iter::from_fn(move || codec::take(&mut rest).ok())
+    }
+}
+
+impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Pairs {
+    fn from_iter<I: IntoIterator<Item = (&'a [u8], &'a [u8])>>(pairs: I) -> Pairs {
+        let (mut count, mut packed) = (0, Vec::with_capacity(4096));
+        for (name, value) in pairs {
+            codec::put_bytes(name, &mut packed);
+            codec::put_bytes(value, &mut packed);
+            count += 1;
+        }
+        Pairs { count, packed: Blob::new(&packed) }
+    }
+}
+
+/// Why a transaction will never happen. A conflict is never a reason.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    Guard,
+    Overflow,
+    NotInteger,
+    WrongType,
+    TooLarge,
+    Watch,
+    /// A command in a `MULTI` block failed.
+    Error,
+    /// `OUTCOME` settled the ID before any transaction did.
+    Fenced,
+}
+
+/// A reason, and the [`Step::position`] at fault or 0.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fault {
+    pub reason: Reason,
+    pub position: u32,
+}

@@ -1,0 +1,87 @@
+//! Two kinds of time: [`Instant`] measures durations, and [`Timestamp`] orders transactions.
+
+use std::{ops, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+/// A reading of this process's monotonic clock, in nanoseconds. It means nothing to another node.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Instant(pub u64);
+
+impl ops::Add<Duration> for Instant {
+    type Output = Instant;
+
+    #[inline]
+    fn add(self, duration: Duration) -> Instant {
+        Instant(self.0.saturating_add(duration.as_nanos() as u64))
+    }
+}
+
+impl ops::Sub for Instant {
+    type Output = Duration;
+
+    /// Zero if `earlier` is in fact later.
+    #[inline]
+    fn sub(self, earlier: Instant) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// A place in the order of commits and snapshots. It resembles wall time, and never decides safety.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Timestamp(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl ops::Add<Duration> for Timestamp {
+    type Output = Timestamp;
+
+    #[inline]
+    fn add(self, duration: Duration) -> Timestamp {
+        Timestamp(self.0.saturating_add(duration.as_nanos() as u64))
+    }
+}
+
+/// The monotonic clock plus an offset that only rises, so nodes that talk keep in step.
+#[derive(Debug)]
+pub struct Clock {
+    now: Instant,
+    reading: Timestamp,
+}
+
+impl Clock {
+    /// `wall` is only a first guess, and may be wrong by any amount.
+    pub fn new(now: Instant, wall: Timestamp) -> Clock {
+        Clock { now, reading: wall }
+    }
+
+    /// Lets time pass.
+    pub fn advance(&mut self, now: Instant) {
+        self.reading = self.reading + (now - self.now);
+        self.now = self.now.max(now);
+    }
+
+    #[inline]
+    pub fn now(&self) -> Instant {
+        self.now
+    }
+
+    /// At least every timestamp issued or observed so far.
+    #[inline]
+    pub fn reading(&self) -> Timestamp {
+        self.reading
+    }
+
+    /// Keeps up with a timestamp from elsewhere.
+    #[inline]
+    pub fn observe(&mut self, seen: Timestamp) {
+        self.reading = self.reading.max(seen);
+    }
+
+    /// Above every timestamp issued or observed so far.
+    #[inline]
+    pub fn issue(&mut self) -> Timestamp {
+        self.reading = self.reading + Duration::from_nanos(1);
+        self.reading
+    }
+}
