@@ -1,1 +1,207 @@
-//! Work for the disk.
+//! The contract between the pure core and a node's disk, real or simulated.
+//!
+//! A disk has two independent halves, and nothing orders one against the other.
+//!
+//! - **The log** holds each replica's entries and [`ReplicaRecord`], and the node's record. One
+//!   worker's writes take effect in the order asked, each atomically, and each is synced before it
+//!   is reported. A crash keeps all that was reported, and any prefix of the rest.
+//! - **The engine** holds each replica's rows and its [`Applied`]. One group's writes take effect
+//!   in the order asked, each atomically, and are readable once reported. They are durable only
+//!   once *flushed*: a crash takes a group back to the end of any write since its last flush.
+//!
+//! Reads may overtake writes that have not been reported, and may finish in any order.
+//!
+//! No request is refused or dropped. A full disk delays writes and says [`DiskEvent::Space`]; a
+//! broken one says [`DiskEvent::Damaged`]. The queues need no cap of their own, because each
+//! replica bounds what it has outstanding.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Blob, GroupId, ReplicaId,
+    rows::{Query, Row},
+};
+
+/// A place in a group's log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// First, so that positions compare as elections compare logs.
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub position: Position,
+    pub kind: EntryKind,
+    pub body: Bytes,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    /// The body is a [`Changes`](crate::rows::Changes), perhaps an empty one.
+    Rows,
+    /// The body means something only to replication.
+    Membership,
+}
+
+/// Who belongs to a group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub voters: Vec<ReplicaId>,
+    /// During a change of voters, the old ones. Decisions then need a majority of both lists.
+    pub outgoing: Vec<ReplicaId>,
+    pub learners: Vec<ReplicaId>,
+}
+
+/// What a replica keeps beside its entries. The disk stores it whole and never looks inside.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaRecord {
+    pub replica: ReplicaId,
+    pub term: u64,
+    pub vote: Option<ReplicaId>,
+    /// At least this much is committed.
+    pub commit: u64,
+    /// The position just before the log's first entry, and then where each later term begins.
+    pub terms: Vec<Position>,
+    /// The group's first voters, if this replica was one and still has the log from its start.
+    pub founders: Vec<ReplicaId>,
+}
+
+/// Which state a replica's rows are in. The disk stores it whole, atomically with those rows.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    pub replica: ReplicaId,
+    /// Zero while the rows are an unfinished copy.
+    pub position: Position,
+    pub membership: Membership,
+}
+
+#[derive(Debug, Clone)]
+pub enum DiskRequest {
+    /// The disk files everything by `group`, and only echoes `replica` in its events.
+    Replica { group: GroupId, replica: ReplicaId, work: Work },
+    /// Log: replaces the placement agent's record. Answered by [`DiskEvent::NodeSaved`].
+    SaveNode { save: u64, record: Bytes },
+}
+
+#[derive(Debug, Clone)]
+pub enum Work {
+    /// Log. Answered by [`Done::Appended`].
+    Append(Append),
+    /// Reads entries `first..=last`, all of which were reported as appended. It may stop once it
+    /// has `max_bytes` of bodies. Answered by [`Done::Fetched`].
+    Fetch { fetch: u64, first: u64, last: u64, max_bytes: usize },
+
+    /// Engine: applies these [`Changes`](crate::rows::Changes) in order and records `applied`, as
+    /// one atomic write. Answered by [`Done::Stored`].
+    Checkpoint { bodies: Vec<Bytes>, applied: Applied },
+    /// Reads the engine. Answered by [`Done::Loaded`].
+    Load { load: u64, query: Query },
+
+    /// Engine, in order with its writes: freezes a view of the group's rows. Answered by
+    /// [`Done::SnapshotOpened`]. A snapshot is named by its group and its number.
+    OpenSnapshot { snapshot: u64 },
+    /// Reads an opened view's rows whose names follow `after`, in order: at least one, if any is
+    /// left, and about `max_bytes`. Answered by [`Done::SnapshotRead`], unless closed meanwhile.
+    ReadSnapshot { snapshot: u64, after: Option<Blob>, max_bytes: usize },
+    /// Engine, in order with its writes: releases a view. Not answered.
+    CloseSnapshot { snapshot: u64 },
+
+    /// Engine: deletes all the group's rows and records `applied`, as one atomic write. Not
+    /// answered.
+    Wipe { applied: Applied },
+    /// Engine: puts these rows. Answered by [`Done::Ingested`].
+    Ingest { chunk: u64, rows: Vec<Row> },
+    /// Engine: records `applied` and flushes at once. Answered by [`Done::Installed`].
+    Install { applied: Applied },
+
+    /// Both halves, each in its own order: forgets the group's entries, record, rows, `Applied`
+    /// and views. Not answered. A crash may undo either half.
+    Drop,
+}
+
+/// One atomic, synced write to a replica's log. Its parts apply in the order of the fields.
+#[derive(Debug, Clone)]
+pub struct Append {
+    /// Rises by one with each of this replica's writes since it was started.
+    pub write: u64,
+    pub discard: Discard,
+    /// Replaces the record. A replica's first write has one, and so has any that discards.
+    pub record: Option<ReplicaRecord>,
+    /// Consecutive. They replace every entry from the first one's index on. They leave no gap,
+    /// though an empty log may start at any index.
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Discard {
+    Nothing,
+    /// Entries up to and including this index, which the engine has flushed.
+    Through(u64),
+    /// Every entry: a snapshot has replaced them.
+    Everything,
+}
+
+#[derive(Debug, Clone)]
+pub enum DiskEvent {
+    /// For the worker that owns `group`.
+    Replica { group: GroupId, replica: ReplicaId, done: Done },
+    /// For worker 0: this save, and every earlier one, is durable. See [`Recovered::mark`].
+    NodeSaved { save: u64, mark: u64 },
+    /// For every worker, whenever it changes; a disk starts out not full. It should say `full`
+    /// while it still has a reserve, since votes and truncation need a little room.
+    Space { full: bool },
+    /// A checksum or an fsync failed, or an entry's body was malformed. The request is never
+    /// answered and never retried. For the owner of `group`, or for every worker if it is `None`,
+    /// which means that the whole disk is in doubt.
+    Damaged { group: Option<GroupId>, detail: String },
+}
+
+#[derive(Debug, Clone)]
+pub enum Done {
+    /// This write, and the replica's earlier ones, are durable. See [`Recovered::mark`].
+    Appended { write: u64, mark: u64 },
+    /// Consecutive from `first`, and at least one, unless `first` was discarded meanwhile.
+    Fetched { fetch: u64, entries: Vec<Entry> },
+    /// The checkpoint whose `applied` has this index is readable, and so are earlier ones.
+    Stored { index: u64 },
+    Loaded { load: u64, rows: Vec<Row> },
+    /// `applied` is what the view holds: `None` if the group has had no engine write.
+    SnapshotOpened { snapshot: u64, applied: Option<Applied> },
+    /// `last` says that no row follows these.
+    SnapshotRead { snapshot: u64, rows: Vec<Row>, last: bool },
+    Ingested { chunk: u64 },
+    /// The installed `Applied`, which has this index, and all the rows before it are durable.
+    Installed { index: u64 },
+    /// Unasked: the checkpoint with this index is durable. The disk flushes when it likes.
+    Flushed { index: u64 },
+    /// Unasked: the log is over its budget, and would like entries through this index discarded.
+    /// The replica does so as far as they are flushed, so the disk should flush too. It holds back
+    /// those that a replica being caught up still needs.
+    Trim { through: u64 },
+}
+
+/// What a disk holds when its node starts. All of it is durable.
+#[derive(Debug, Clone, Default)]
+pub struct Recovered {
+    /// What [`DiskRequest::SaveNode`] last saved.
+    pub node: Option<Bytes>,
+    /// Every group that has a record. The disk deletes the rows of any that has none.
+    pub replicas: Vec<RecoveredReplica>,
+    /// A count of the node's synced log writes, itself stored with each of them. It is never below
+    /// a `mark` that this disk has reported, unless the disk has been rolled back.
+    pub mark: u64,
+    /// The files look copied or restored, so they may be old.
+    pub suspect: bool,
+}
+
+#[derive(Debug, Clone)]
+pub struct RecoveredReplica {
+    pub group: GroupId,
+    pub record: ReplicaRecord,
+    /// The index of the log's last entry, if it has any. The entries themselves are fetched later.
+    pub last_index: Option<u64>,
+    pub applied: Option<Applied>,
+}
