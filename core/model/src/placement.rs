@@ -1,6 +1,119 @@
-//! Messages of placement.
+//! The words of placement: the shard map, what nodes tell each other, and what operators ask.
 
+mod admin;
+mod map;
+
+use std::{sync::Arc, time::Duration};
+
+pub use admin::{
+    AdminAnswer, AdminRequest, Formed, IntentStatus, MapStatus, NodeStatus, ShardStatus, Status,
+};
+pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
 use serde::{Deserialize, Serialize};
 
+use crate::{ClusterId, GroupId, NodeId, ReplicaId, disk::Membership};
+
+/// From one node's agent to another's. Any of them may be lost, late or repeated.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Message {}
+pub enum Message {
+    /// From a node that has no map, or cannot find the planner with the one it has.
+    Hello { profile: Profile, holds: Option<(ClusterId, u64)> },
+    /// To the address of a silent member: whoever is there now may know of nobody to greet.
+    Invite,
+    /// A member passes a stranger's greeting on to the planner.
+    Sponsor { cluster: ClusterId, profile: Profile },
+
+    /// `init` asks who is at this address.
+    Canvass { attempt: ClusterId, address: String },
+    /// The answer, with every peer address that the node knows of.
+    Canvassed { attempt: ClusterId, address: String, node: Candidate, peers: Vec<String> },
+    /// `init` claims a node, provided that its claim is still the one that the canvass found.
+    Claim { claim: Claim, replacing: Option<ClusterId> },
+    /// Granted only once durable.
+    Claimed { attempt: ClusterId, granted: bool },
+    /// The first map, which each founder passes on to a few more.
+    Founded(Arc<ShardMap>),
+
+    /// To the planner, regularly.
+    Report(Report),
+    /// The planner's answer: what has changed since the reported version, usually nothing.
+    Changes { cluster: ClusterId, deltas: Vec<Arc<Delta>> },
+    /// For a node too far behind for deltas.
+    Map(Arc<ShardMap>),
+    /// The planner remembers this disk further on than this process found it.
+    OldDisk { incarnation: u64 },
+    /// Asks the planner to empty a node.
+    Decommission { cluster: ClusterId, node: NodeId },
+
+    /// `status` asks every node for a report.
+    RollCall { call: u64 },
+    Present { call: u64, report: Report },
+}
+
+/// A node, as `init` finds it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    pub profile: Profile,
+    pub standing: Standing,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// In no cluster, though an `init` may have claimed it.
+    Unformed { claimed_by: Option<ClusterId> },
+    /// Running an `init` of its own.
+    Founding,
+    Member,
+}
+
+/// A promise to found no cluster but this one, for as long as its founder is still trying.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub cluster: ClusterId,
+    /// The peer address of the node that runs the `init`.
+    pub founder: String,
+}
+
+/// All that a node has to say. Its size depends on the node's own replicas alone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub cluster: ClusterId,
+    pub profile: Profile,
+    /// Of the map that the node holds.
+    pub version: u64,
+    /// Random for each start of the process.
+    pub incarnation: u64,
+    /// Rises with each report of this incarnation.
+    pub sequence: u64,
+    /// The disk's sync mark as this process found it, and as it is now.
+    pub boot_mark: u64,
+    pub mark: u64,
+    /// About to exit, so it should lead nothing.
+    pub draining: bool,
+    pub replicas: Vec<ReplicaReport>,
+    /// Replicas that the map gives this node, but whose data it has lost.
+    pub lost: Vec<(GroupId, ReplicaId)>,
+}
+
+/// One running replica.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub group: GroupId,
+    pub replica: ReplicaId,
+    /// Only while it leads and serves.
+    pub leading: Option<Leading>,
+}
+
+/// A group, as its leader sees it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leading {
+    pub term: u64,
+    /// Must be committed: replicas are dropped on its word.
+    pub membership: Membership,
+    /// Heard from lately and not far behind. The leader is one.
+    pub caught_up: Vec<ReplicaId>,
+    /// Requests served in this leadership; the planner takes the rate as the group's load.
+    pub requests: u64,
+    pub open_intents: u64,
+    pub oldest_intent: Duration,
+}

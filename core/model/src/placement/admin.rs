@@ -1,0 +1,106 @@
+//! What an operator may ask of any node. Every request is answered within 3 seconds.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::Role;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    /// Forms a cluster of every node that can be found, once there are at least `nodes`.
+    Init { nodes: u16, shards: Option<u16> },
+    Status,
+    /// Empties the node with this client address. Asking again does no harm and shows progress.
+    Decommission { node: String },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminAnswer {
+    /// The cluster exists. Its shards serve once they have elected leaders, as `Status` shows.
+    Formed(Formed),
+    Status(Box<Status>),
+    /// The node holds nothing and has left.
+    Decommissioned,
+    /// Not done yet, for this reason: send the same request again.
+    Waiting(String),
+    /// Nothing was done. One line that says why, and what to do instead.
+    Refused(String),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Formed {
+    pub nodes: usize,
+    pub shards: u16,
+    pub replicas: usize,
+    /// How many nodes like these could each have a shard to lead on every worker thread.
+    pub room_for_nodes: usize,
+}
+
+impl fmt::Display for Formed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Formed { nodes, shards, replicas, room_for_nodes } = self;
+        write!(
+            f,
+            "formed a cluster of {nodes} nodes with {shards} shards, {replicas} replicas each; \
+             that keeps every thread busy on up to {room_for_nodes} such nodes \
+             (shards do not split, so choose --shards at init to grow further)"
+        )
+    }
+}
+
+/// The cluster as its nodes described it after the question was asked.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Every shard, and the map's group, has a leader and all its replicas, caught up.
+    pub healthy: bool,
+    /// One line for a person.
+    pub verdict: String,
+    /// How many more nodes, chosen as badly as possible, may fail with every shard still serving.
+    pub tolerates: usize,
+    /// `None` before `init`.
+    pub cluster: Option<String>,
+    pub nodes: Vec<NodeStatus>,
+    pub shards: ShardStatus,
+    pub intents: IntentStatus,
+    pub map: MapStatus,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub addr: String,
+    pub up: bool,
+    /// Of shards: the map's own group is not counted.
+    pub replicas: usize,
+    pub leaders: usize,
+    pub id: String,
+    pub zone: String,
+    pub threads: u16,
+    pub role: Role,
+    pub draining: bool,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub total: usize,
+    /// Without a leader that has a majority.
+    pub unavailable: usize,
+    /// With a replica that is missing or behind. The unavailable ones are counted here too.
+    pub under_replicated: usize,
+    pub moving: usize,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IntentStatus {
+    pub open: u64,
+    pub oldest_ms: u64,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapStatus {
+    pub version: u64,
+    /// The client address of the node that plans. While there is none, nothing moves.
+    pub leader: Option<String>,
+    /// The client addresses of the nodes that hold the map's group.
+    pub replicas: Vec<String>,
+}

@@ -1,0 +1,144 @@
+//! The shard map: which nodes there are, and which replicas each should hold.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, GroupId, NodeId, ReplicaId, disk::Membership};
+
+/// What a node says about itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub id: NodeId,
+    /// Where clients reach it, which is also its name.
+    pub client: String,
+    /// Where other nodes reach it.
+    pub peer: String,
+    /// Empty if none was given.
+    pub zone: String,
+    pub workers: u16,
+}
+
+impl Profile {
+    /// Nodes whose peer addresses differ only in the port share a machine.
+    pub fn machine(&self) -> &str {
+        self.peer.rsplit_once(':').map_or(&self.peer, |(host, _port)| host)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub profile: Profile,
+    pub role: Role,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Active,
+    /// Another node has taken its address. It is forgotten once it holds nothing.
+    Replaced,
+    /// Being decommissioned.
+    Leaving,
+    /// Decommissioned, and remembered only so that it does not come back.
+    Left,
+}
+
+/// Where one group should be. A replica only ever goes from `target` to `leaving` to gone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The voters that the group's leader should bring about, the preferred leader first.
+    pub target: Vec<ReplicaId>,
+    /// No longer wanted, but kept until the group has committed `target`.
+    pub leaving: Vec<ReplicaId>,
+    /// The voters that the group began with, all of generation zero. No other may start it.
+    pub founders: Vec<ReplicaId>,
+    /// The highest generation given out.
+    pub generation: u16,
+}
+
+impl Assignment {
+    /// Every replica that should exist, the likeliest leader first.
+    pub fn replicas(&self) -> impl Iterator<Item = ReplicaId> + '_ {
+        self.target.iter().chain(&self.leaving).copied()
+    }
+
+    /// The replica that `node` should run. A lost one yields to its replacement on the same node.
+    pub fn replica_on(&self, node: NodeId) -> Option<ReplicaId> {
+        self.replicas().filter(|replica| replica.node() == node).max()
+    }
+
+    /// Whether the group has moved on since this was written, so that a leader must not act on it.
+    pub fn is_behind(&self, membership: &Membership) -> bool {
+        let Membership { voters, outgoing, learners } = membership;
+        voters.iter().chain(outgoing).chain(learners).any(|replica| {
+            replica.generation() > self.generation
+        })
+    }
+
+    /// Whether `membership` is exactly the target.
+    pub fn is_met_by(&self, membership: &Membership) -> bool {
+        membership.outgoing.is_empty()
+            && membership.learners.is_empty()
+            && membership.voters.len() == self.target.len()
+            && self.target.iter().all(|replica| membership.voters.contains(replica))
+    }
+}
+
+/// Entries are shared between versions, so a copy with one change is cheap.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardMap {
+    pub cluster: ClusterId,
+    /// [`ShardMap::FIRST_VERSION`], and one more with each [`Delta`].
+    pub version: u64,
+    pub shards: u16,
+    pub members: BTreeMap<NodeId, Arc<Member>>,
+    /// Every shard, and [`GroupId::MAP`].
+    pub groups: BTreeMap<GroupId, Arc<Assignment>>,
+}
+
+/// What turns the map before `version` into the map at `version`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    pub version: u64,
+    /// `None` forgets the node.
+    pub members: BTreeMap<NodeId, Option<Arc<Member>>>,
+    pub groups: BTreeMap<GroupId, Arc<Assignment>>,
+}
+
+impl ShardMap {
+    /// The version that `init` writes. Every later one was committed by the map's own group.
+    pub const FIRST_VERSION: u64 = 1;
+
+    pub fn profile(&self, node: NodeId) -> Option<&Profile> {
+        self.members.get(&node).map(|member| &member.profile)
+    }
+
+    /// The nodes that hold `group`, the likeliest leader first.
+    pub fn nodes_of(&self, group: GroupId) -> Vec<NodeId> {
+        let mut nodes = Vec::new();
+        for replica in self.groups.get(&group).into_iter().flat_map(|group| group.replicas()) {
+            if !nodes.contains(&replica.node()) {
+                nodes.push(replica.node());
+            }
+        }
+        nodes
+    }
+
+    /// The replicas that `node` should run.
+    pub fn replicas_on(&self, node: NodeId) -> impl Iterator<Item = (GroupId, ReplicaId)> + '_ {
+        self.groups.iter().filter_map(move |(&id, group)| Some((id, group.replica_on(node)?)))
+    }
+
+    pub fn apply(&mut self, delta: &Delta) {
+        assert_eq!(delta.version, self.version + 1, "deltas apply in order");
+        self.version = delta.version;
+        for (&node, member) in &delta.members {
+            match member {
+                Some(member) => self.members.insert(node, member.clone()),
+                None => self.members.remove(&node),
+            };
+        }
+        self.groups.extend(delta.groups.iter().map(|(&id, group)| (id, group.clone())));
+    }
+}

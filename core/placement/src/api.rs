@@ -1,0 +1,120 @@
+//! What a node gives its agent, and what it gets back.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tallyport_model::{
+    GroupId, NodeId, ReplicaId,
+    placement::{AdminAnswer, Message, ShardMap},
+    request::Ticket,
+};
+
+/// What the command line says about this node.
+#[derive(Debug, Clone, Default)]
+pub struct Identity {
+    /// The advertised client address.
+    pub client: String,
+    /// The advertised peer address.
+    pub peer: String,
+    /// Empty if none was given.
+    pub zone: String,
+    /// Peer addresses to greet. They may include this node's own.
+    pub join: Vec<String>,
+}
+
+#[derive(Debug, Clone)]
+pub enum Effect {
+    /// To that node's agent: a node in the map, or one that has just been heard from. Never this.
+    Send { to: NodeId, message: Message },
+    /// To the agent of whichever node is at this peer address.
+    SendToAddress { address: String, message: Message },
+    /// Replace the node's record, and then call [`Agent::saved`](crate::Agent::saved).
+    Save { save: u64, record: Bytes },
+    /// Route by this from now on, and run exactly the replicas that it asks for.
+    Publish(View),
+    Answer { ticket: Ticket, answer: AdminAnswer },
+    Stop(Stop),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Stop {
+    /// The disk is old, or belongs to a node that was replaced: erase it and start as a new node.
+    Wipe,
+    /// The node was decommissioned and holds nothing: exit.
+    Removed,
+}
+
+/// The map, and this node's part in it.
+///
+/// That part is durable before it is published, so a replica that a view does not ask for may be
+/// dropped at once, and will never be asked for again.
+#[derive(Debug, Clone)]
+pub struct View {
+    pub map: Arc<ShardMap>,
+    /// In order of group.
+    pub duties: Vec<Duty>,
+}
+
+/// A replica that this node should run.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Duty {
+    pub group: GroupId,
+    pub replica: ReplicaId,
+    /// If the disk has no trace of the replica, it starts the group with these voters. If there
+    /// are none, it starts empty and waits for the leader to add it as a learner.
+    pub founders: Vec<ReplicaId>,
+}
+
+#[derive(Debug, Clone)]
+pub struct Tuning {
+    /// How often a node greets its peers until it has a map, and `init` repeats its questions.
+    pub greet_every: Duration,
+    /// How long `init` looks for nodes before it says whom it is waiting for.
+    pub init_patience: Duration,
+    pub report_every: Duration,
+    /// How long a map that does not change this node's duties may go unsaved.
+    pub save_within: Duration,
+    /// How long `status` waits for a silent node, in a small cluster. A large one gets twice this.
+    pub roll_call: Duration,
+    /// How often the planner looks for something to improve.
+    pub plan_every: Duration,
+    /// A node silent for this long is not chosen for anything.
+    pub down_after: Duration,
+    /// A node silent for this long has its replicas rebuilt elsewhere.
+    pub dead_after: Duration,
+    /// How long a node must have been up, or a group left alone, before a move made for balance.
+    pub settle_for: Duration,
+    /// How often the planner makes durable the sync marks that it has heard.
+    pub remember_marks_every: Duration,
+    /// How many copies a node may be sending or receiving when one more starts, to restore a
+    /// replica or empty a node, and for balance.
+    pub repairs_per_node: usize,
+    pub moves_per_node: usize,
+    /// Requests a second below which a shard is never thought hot.
+    pub busy_rate: u64,
+    /// How many shards `init` gives each worker thread to lead, and the fewest that it makes.
+    pub shards_per_worker: usize,
+    pub min_shards: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            greet_every: Duration::from_millis(200),
+            init_patience: Duration::from_millis(1500),
+            report_every: Duration::from_millis(500),
+            save_within: Duration::from_secs(10),
+            roll_call: Duration::from_millis(700),
+            plan_every: Duration::from_millis(250),
+            down_after: Duration::from_secs(2),
+            dead_after: Duration::from_secs(300),
+            settle_for: Duration::from_secs(3),
+            remember_marks_every: Duration::from_secs(5),
+            repairs_per_node: 6,
+            moves_per_node: 2,
+            busy_rate: 1000,
+            shards_per_worker: 2,
+            min_shards: 12,
+        }
+    }
+}
