@@ -1,6 +1,74 @@
-//! Messages of replication.
+//! What the replicas of one group say to each other: Raft's messages, and a few of our own.
 
 use serde::{Deserialize, Serialize};
 
+use crate::{
+    Blob, ReplicaId,
+    disk::{Applied, Entry, Position},
+    rows::Row,
+};
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Message {}
+pub struct Message {
+    pub from: ReplicaId,
+    /// Any other replica ignores the message, even a later one on the same node.
+    pub to: ReplicaId,
+    pub term: u64,
+    pub health: Health,
+    pub body: Body,
+}
+
+/// How a replica is doing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    /// It would make a good leader.
+    Fit,
+    /// It is behind with its disk, or has lately stalled or resigned.
+    Busy,
+    /// Its disk is full. From a leader: the group takes no new writes for want of space.
+    Full,
+    /// It has no usable rows, and needs a snapshot.
+    Empty,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Body {
+    Append { previous: Position, entries: Vec<Entry>, commit: u64 },
+    /// The sender's log durably matches the leader's through `index`.
+    Accepted { index: u64 },
+    /// The sender lacks the entry at `index`, and can match no later than `hint`.
+    Rejected { index: u64, hint: Position },
+    /// `commit` is something that the receiver has accepted.
+    Heartbeat { commit: Position },
+    Alive,
+
+    /// A `trial` is a pre-vote: it changes nobody's term.
+    Canvass { trial: bool, invited: bool, last: Position, commit: Position },
+    Vote { trial: bool, granted: bool, commit: Position },
+    /// The leader invites the receiver to campaign at once.
+    TakeOver,
+
+    /// "Have you heard of a later term?" Only those who have not will answer.
+    Confirm { round: u64 },
+    Confirmed { round: u64 },
+
+    /// The leader has a snapshot for a replica that cannot follow its log from `log_start`.
+    Offer { applied: Box<Applied>, log_start: Position },
+    /// Asks for the rows that follow `after` in the snapshot taken at `index`.
+    Pull { index: u64, after: Option<Blob> },
+    Chunk { index: u64, after: Option<Blob>, rows: Vec<Row>, last: bool },
+
+    /// A replica that has restarted asks what the others know.
+    Inquire { nonce: u64 },
+    Testify { nonce: u64, testimony: Testimony },
+}
+
+/// What a replica knows that bears on whether another's disk is old.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Testimony {
+    pub last: Position,
+    /// It could win an election with that log.
+    pub electable: bool,
+    /// From a leader: the last entry that the inquirer accepted. Its term is zero if forgotten.
+    pub accepted: Option<Position>,
+}
