@@ -1,0 +1,91 @@
+//! `tallyport node`.
+
+use std::{io::IsTerminal, path::PathBuf, time::Duration};
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use clap::value_parser;
+use tallyport_server::Config;
+use tracing_subscriber::EnvFilter;
+
+use crate::address;
+
+pub const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
+pub const LEAST_MEMORY: ByteSize = ByteSize::mib(16);
+pub const MAX_THREADS: i64 = 256;
+/// Beyond this, more threads make batches thinner faster than they add capacity.
+const MOST_THREADS_BY_DEFAULT: usize = 16;
+
+#[derive(clap::Args)]
+#[command(after_help = "The same command line serves for a first start, a restart, an empty or \
+    old disk, and a node added later.\nSIGTERM hands leadership over before stopping; SIGINT \
+    stops at once. TALLYPORT_LOG=debug logs more.")]
+pub struct Args {
+    /// Where the node keeps its data
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where clients connect
+    #[arg(long, value_name = "HOST:PORT", value_parser = address, default_value = "127.0.0.1:6379")]
+    listen: String,
+    /// Where other nodes connect
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    peer_listen: String,
+    /// A few nodes' peer addresses; this node's own may be among them
+    #[arg(long, value_name = "HOST:PORT,...", value_parser = address, value_delimiter = ',')]
+    join: Vec<String>,
+    /// The client address that names this node [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    advertise: Option<String>,
+    /// The address at which other nodes reach this one [default: --peer-listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    peer_advertise: Option<String>,
+    /// Serve /health and /metrics here
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    http: Option<String>,
+    /// Worker threads [default: one for each core, up to 16]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_THREADS))]
+    threads: Option<u16>,
+    /// The bound on caches and buffers
+    #[arg(long, default_value_t = DEFAULT_MEMORY)]
+    memory: ByteSize,
+    /// A shard's replicas are put in different zones where possible
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
+    /// How long a node may be silent before its replicas are rebuilt elsewhere
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    dead_after: Duration,
+    /// After a restart, stay silent until peers confirm that this disk was not rolled back
+    #[arg(long)]
+    strict_recovery: bool,
+    /// Allow listening beyond loopback, although nothing is encrypted or authenticated
+    #[arg(long)]
+    insecure: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    ensure!(args.memory >= LEAST_MEMORY, "--memory must be at least {LEAST_MEMORY}");
+    crate::dev::die_with_dev();
+    let filter = EnvFilter::try_from_env("TALLYPORT_LOG").unwrap_or_else(|_| "info".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_target(false)
+        .log_internal_errors(false)
+        .init();
+    tallyport_server::run(&Config {
+        dir: args.dir,
+        advertise: args.advertise.unwrap_or_else(|| args.listen.clone()),
+        peer_advertise: args.peer_advertise.unwrap_or_else(|| args.peer_listen.clone()),
+        listen: args.listen,
+        peer_listen: args.peer_listen,
+        http: args.http,
+        join: args.join,
+        threads: args.threads.unwrap_or_else(|| crate::cores().min(MOST_THREADS_BY_DEFAULT) as u16),
+        memory: args.memory.as_u64() as usize,
+        zone: args.zone.unwrap_or_default(),
+        dead_after: args.dead_after,
+        strict_recovery: args.strict_recovery,
+        insecure: args.insecure,
+    })
+}

@@ -1,0 +1,83 @@
+//! `tallyport status`: a verdict first, then how many more failures the cluster can take.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use tallyport_model::placement::{NodeStatus, Role, Status};
+
+use crate::admin::{Admin, Host};
+
+/// With more nodes than this, only those that need attention are listed.
+const LIST_ALL_UP_TO: usize = 50;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    host: Host,
+    /// Print everything, for programs
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let status = Admin::once(&args.host.host).status()?;
+    let out = &mut io::stdout().lock();
+    let written = match args.json {
+        true => writeln!(out, "{}", serde_json::to_string_pretty(&status)?),
+        false => describe(&status, out),
+    };
+    // A reader such as `head` may stop as soon as it has the verdict.
+    Ok(written.or_else(|error| match error.kind() {
+        io::ErrorKind::BrokenPipe => Ok(()),
+        _ => Err(error),
+    })?)
+}
+
+fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
+    let Status { verdict, shards, intents, map, nodes, .. } = status;
+    writeln!(out, "{verdict}")?;
+    let Some(cluster) = &status.cluster else { return Ok(()) };
+    match status.tolerates {
+        _ if shards.unavailable > 0 => {
+            writeln!(out, "can take no more failures: some shards are down")
+        }
+        0 => writeln!(out, "can take no more failures: the next may stop a shard"),
+        1 => writeln!(out, "can take 1 more node failure"),
+        many => writeln!(out, "can take {many} more node failures"),
+    }?;
+
+    let up = nodes.iter().filter(|node| node.up).count();
+    writeln!(out, "\ncluster  {cluster}, {up} of {} nodes up", nodes.len())?;
+    writeln!(
+        out,
+        "shards   {}: {} unavailable, {} under-replicated, {} moving",
+        shards.total, shards.unavailable, shards.under_replicated, shards.moving
+    )?;
+    writeln!(out, "intents  {} open, the oldest {} ms", intents.open, intents.oldest_ms)?;
+    let planner = map.leader.as_deref().unwrap_or("nobody, so nothing moves");
+    writeln!(out, "map      version {}, kept by {planner}\n", map.version)?;
+
+    let listed: Vec<_> =
+        nodes.iter().filter(|node| nodes.len() <= LIST_ALL_UP_TO || state(node) != "up").collect();
+    let width = listed.iter().map(|node| node.addr.len()).fold("NODE".len(), usize::max);
+    writeln!(out, "{:width$}  STATE     REPLICAS  LEADERS  THREADS  ZONE", "NODE")?;
+    for node @ NodeStatus { addr, replicas, leaders, threads, zone, .. } in &listed {
+        let (state, zone) = (state(node), if zone.is_empty() { "-" } else { zone });
+        writeln!(out, "{addr:width$}  {state:8}  {replicas:8}  {leaders:7}  {threads:7}  {zone}")?;
+    }
+    if listed.len() < nodes.len() {
+        writeln!(out, "and {} that are up; --json lists them", nodes.len() - listed.len())?;
+    }
+    Ok(())
+}
+
+fn state(node: &NodeStatus) -> &'static str {
+    match node.role {
+        Role::Replaced => "replaced",
+        Role::Left => "left",
+        _ if !node.up => "DOWN",
+        _ if node.draining => "stopping",
+        Role::Leaving => "leaving",
+        Role::Active => "up",
+    }
+}

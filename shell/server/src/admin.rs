@@ -1,0 +1,31 @@
+//! An operator's requests, as the Redis command `TALLYPORT verb ...`. Answers are JSON.
+
+use tallyport_model::placement::{AdminAnswer, AdminRequest};
+
+const USAGE: &str = "try TALLYPORT STATUS, TALLYPORT INIT nodes [shards] or \
+                     TALLYPORT DECOMMISSION host:port";
+
+pub fn parse(verb: &str, arguments: &[String]) -> Result<AdminRequest, String> {
+    let count = |word: &String| match word.parse() {
+        Ok(count @ 1..) => Ok(count),
+        _ => Err("a count must be from 1 to 65535"),
+    };
+    Ok(match (verb, arguments) {
+        ("status", []) => AdminRequest::Status,
+        ("init", [nodes]) => AdminRequest::Init { nodes: count(nodes)?, shards: None },
+        ("init", [nodes, shards]) => {
+            AdminRequest::Init { nodes: count(nodes)?, shards: Some(count(shards)?) }
+        }
+        ("decommission", [node]) => AdminRequest::Decommission { node: node.clone() },
+        _ => return Err(USAGE.to_owned()),
+    })
+}
+
+pub fn render(answer: &AdminAnswer) -> String {
+    let json = match answer {
+        // Bare, so that it is what `tallyport status --json` prints.
+        AdminAnswer::Status(status) => serde_json::to_string(status),
+        other => serde_json::to_string(other),
+    };
+    json.expect("an answer is plain data")
+}

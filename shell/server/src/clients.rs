@@ -1,0 +1,246 @@
+//! One worker's client connections.
+//!
+//! A connection gets at most one read, one write and a few calls in a turn, however much it has
+//! pipelined, and is not read at all while its replies go untaken. So no client delays another.
+//! When a node's connections together hold too much memory, the greediest are closed.
+
+use std::{
+    io::ErrorKind,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use mio::{Registry, Token, event::Event};
+use slab::Slab;
+use tallyport_model::request::Ticket;
+use tallyport_redis::{Call, Response, Session};
+
+use crate::socket::Socket;
+
+/// The most that one connection may have read in a turn.
+const READ_PER_TURN: usize = 64 << 10;
+/// The most calls that one connection may make in a turn, when they are answered at once.
+const CALLS_PER_TURN: u8 = 8;
+/// A ticket is a count of calls, then 8 bits for the worker, then these for the connection.
+const KEY_BITS: u32 = 24;
+
+/// The worker whose client holds `ticket`.
+pub fn worker_of(ticket: Ticket) -> u16 {
+    u16::from((ticket.0 >> KEY_BITS) as u8)
+}
+
+/// What all of a node's clients hold between them.
+pub struct ClientLoad {
+    /// For each worker. The door counts a connection in, and its worker counts it out.
+    pub connections: Vec<AtomicUsize>,
+    pub buffered: AtomicUsize,
+    max_buffered: usize,
+}
+
+impl ClientLoad {
+    pub fn new(workers: u16, max_buffered: usize) -> ClientLoad {
+        let connections = (0..workers).map(|_| AtomicUsize::new(0)).collect();
+        ClientLoad { connections, buffered: AtomicUsize::new(0), max_buffered }
+    }
+
+    pub fn total_connections(&self) -> usize {
+        self.connections.iter().map(|count| count.load(Relaxed)).sum()
+    }
+}
+
+struct Connection {
+    socket: Socket,
+    session: Session,
+    /// The call in flight.
+    ticket: Option<Ticket>,
+    /// It is on the list of connections to attend to in this turn.
+    listed: bool,
+    calls_left: u8,
+    /// The client will send no more, but may still be waiting for replies.
+    ended: bool,
+    /// Its part of [`Clients::buffered`].
+    buffered: usize,
+}
+
+pub struct Clients {
+    registry: Registry,
+    load: Arc<ClientLoad>,
+    worker: usize,
+    connections: Slab<Connection>,
+    /// Connections to read, and then to flush, in this turn.
+    listed: Vec<usize>,
+    /// Connections that may have a call to make.
+    to_poll: Vec<usize>,
+    calls: u64,
+    buffered: usize,
+    /// The value of `buffered` that `load` includes.
+    reported: usize,
+    /// No further calls are taken.
+    closing: bool,
+}
+
+impl Clients {
+    pub fn new(registry: Registry, load: Arc<ClientLoad>, worker: u16) -> Clients {
+        Clients {
+            registry,
+            load,
+            worker: worker.into(),
+            connections: Slab::new(),
+            listed: Vec::new(),
+            to_poll: Vec::new(),
+            calls: 0,
+            buffered: 0,
+            reported: 0,
+            closing: false,
+        }
+    }
+
+    pub fn accept(&mut self, socket: Socket, client_id: u64) {
+        let key = self.connections.insert(Connection {
+            socket,
+            session: Session::new(client_id),
+            ticket: None,
+            listed: false,
+            calls_left: CALLS_PER_TURN,
+            ended: false,
+            buffered: 0,
+        });
+        if self.connections[key].socket.register(&self.registry, Token(key)).is_err() {
+            self.close(key);
+        }
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        if let Some(connection) = self.connections.get_mut(event.token().0) {
+            connection.socket.note(event);
+            self.list(event.token().0);
+        }
+    }
+
+    /// Reads once from each connection that has something, and has room for it.
+    pub fn read(&mut self, scratch: &mut [u8]) {
+        for position in 0..self.listed.len() {
+            let key = self.listed[position];
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            if connection.session.wants_input() && !connection.ended {
+                match connection.socket.read(&mut scratch[..READ_PER_TURN]) {
+                    Ok(bytes) => connection.session.receive(bytes),
+                    Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                        connection.ended = true;
+                    }
+                    Err(_) => self.close(key),
+                }
+            }
+            self.to_poll.push(key);
+        }
+    }
+
+    /// The next call that a client has for the node. It must be given one [`Clients::respond`].
+    pub fn next_call(&mut self) -> Option<(Ticket, Call)> {
+        while let Some(key) = self.to_poll.pop() {
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            if connection.calls_left == 0 || self.closing {
+                continue;
+            }
+            if let Some(call) = connection.session.poll() {
+                self.calls += 1;
+                let ticket =
+                    Ticket((self.calls << 8 | self.worker as u64) << KEY_BITS | key as u64);
+                connection.ticket = Some(ticket);
+                connection.calls_left -= 1;
+                return Some((ticket, call));
+            }
+        }
+        None
+    }
+
+    /// Does nothing if the client has gone.
+    pub fn respond(&mut self, ticket: Ticket, response: Response) {
+        let key = (ticket.0 % (1 << KEY_BITS)) as usize;
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        if connection.ticket.take_if(|awaited| *awaited == ticket).is_some() {
+            connection.session.respond(response);
+            self.to_poll.push(key);
+            self.list(key);
+        }
+    }
+
+    /// Ends the turn: writes once to each connection that has something.
+    pub fn flush(&mut self) {
+        let mut listed = std::mem::take(&mut self.listed);
+        listed.retain(|&key| self.flush_one(key));
+        self.listed = listed;
+        self.to_poll.clear();
+        self.keep_within_budget();
+    }
+
+    /// Whether some connection has more to do without any further event.
+    pub fn is_busy(&self) -> bool {
+        !self.listed.is_empty()
+    }
+
+    /// Stops taking calls, and says whether all those taken have been answered.
+    pub fn wind_down(&mut self) -> bool {
+        self.closing = true;
+        self.connections.iter().all(|(_, connection)| connection.ticket.is_none())
+    }
+
+    /// Says whether the connection stays listed for the next turn.
+    fn flush_one(&mut self, key: usize) -> bool {
+        let Some(connection) = self.connections.get_mut(key) else { return false };
+        let Connection { socket, session, .. } = connection;
+        let was_held_back = !session.wants_input();
+        let Ok(written) = socket.write(session.output()) else {
+            self.close(key);
+            return false;
+        };
+        session.written(written);
+
+        let may_call = !session.is_waiting()
+            && (connection.calls_left == 0 || written > 0 && (was_held_back || connection.ended));
+        let may_read = socket.is_readable() && session.wants_input() && !connection.ended;
+        let idle = !may_call && !session.is_waiting() && session.output().is_empty();
+        if session.is_finished() || connection.ended && idle {
+            self.close(key);
+            return false;
+        }
+        self.buffered = self.buffered - connection.buffered + session.buffered_bytes();
+        connection.buffered = session.buffered_bytes();
+        connection.calls_left = CALLS_PER_TURN;
+        connection.listed = may_call || may_read;
+        connection.listed
+    }
+
+    /// While the node is over its budget, closes connections that hold more than an even share.
+    fn keep_within_budget(&mut self) {
+        loop {
+            if self.buffered != self.reported {
+                self.load.buffered.fetch_add(self.buffered.wrapping_sub(self.reported), Relaxed);
+                self.reported = self.buffered;
+            }
+            if self.load.buffered.load(Relaxed) <= self.load.max_buffered {
+                return;
+            }
+            let share = self.load.max_buffered / self.load.total_connections().max(1);
+            let holdings = self.connections.iter().map(|(key, client)| (client.buffered, key));
+            let Some((bytes, key)) = holdings.max().filter(|&(bytes, _)| bytes > share) else {
+                return;
+            };
+            tracing::warn!(bytes, "closed a client: client buffers are full; raise --memory");
+            self.close(key);
+        }
+    }
+
+    fn list(&mut self, key: usize) {
+        if !std::mem::replace(&mut self.connections[key].listed, true) {
+            self.listed.push(key);
+        }
+    }
+
+    fn close(&mut self, key: usize) {
+        self.buffered -= self.connections.remove(key).buffered;
+        self.load.connections[self.worker].fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,245 @@
+//! The main thread: it accepts connections, checks who a peer is, and hears signals.
+//!
+//! Workers see none of this, so a storm of connections or garbage on the peer port costs them
+//! nothing. Clients can never use up the file descriptors that the disk and the peers need.
+
+use std::{
+    collections::VecDeque,
+    io::{ErrorKind, Write},
+    net::SocketAddr,
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use mio::{
+    Events, Interest, Token,
+    net::{TcpListener, TcpStream},
+};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::{
+    consts::{SIGINT, SIGTERM},
+    iterator::Signals,
+};
+use slab::Slab;
+use socket2::{Domain, TcpKeepalive, Type};
+use tallyport_node::Stop;
+
+use crate::{
+    Config,
+    driver::Mail,
+    http::Http,
+    life::Shared,
+    mailbox::{Mailbox, Sleeper},
+    once_released,
+    peers::{self, Stranger},
+    socket::Socket,
+};
+
+/// Tokens below these are strangers'.
+const CLIENT_PORT: Token = Token(usize::MAX - 1);
+const PEER_PORT: Token = Token(usize::MAX - 2);
+
+const BACKLOG: i32 = 16_384;
+/// The most that a ticket has room for, and more than any machine has.
+const MAX_FILES: u64 = 1 << 24;
+/// With this many connections yet to greet, a new one displaces the oldest.
+const MAX_STRANGERS: usize = 1024;
+const GREET_WITHIN: Duration = Duration::from_secs(5);
+/// How soon to accept again after running out of file descriptors.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A client whose machine has vanished is noticed some time after this.
+const KEEPALIVE: Duration = Duration::from_secs(300);
+
+pub enum Notice {
+    /// SIGTERM: stop, once others have taken over.
+    Terminate,
+    /// SIGINT: stop now.
+    Interrupt,
+    Stop(Stop),
+    /// A worker has answered all that it took before [`Mail::WindDown`].
+    WoundDown,
+}
+
+pub struct Door {
+    sleeper: Sleeper<Notice>,
+    notices: VecDeque<Notice>,
+    client_port: TcpListener,
+    peer_port: TcpListener,
+    http: Option<Http>,
+    strangers: Slab<(Stranger, Instant)>,
+    max_strangers: usize,
+    max_clients: usize,
+    clients_so_far: u64,
+    /// Connections are waiting that could not be accepted.
+    stalled: bool,
+}
+
+impl Door {
+    pub fn open(config: &Config) -> Result<Door> {
+        let files = raise_file_limit();
+        let sleeper = Sleeper::new()?;
+        hear_signals(sleeper.mailbox())?;
+        check_advertised("--advertise", &config.advertise)?;
+        check_advertised("--peer-advertise", &config.peer_advertise)?;
+
+        let port = |option, address, token| -> Result<TcpListener> {
+            let listener = listen(option, address, config.insecure)?;
+            listener.set_nonblocking(true)?;
+            let mut listener = TcpListener::from_std(listener);
+            sleeper.registry().register(&mut listener, token, Interest::READABLE)?;
+            Ok(listener)
+        };
+        let http = config.http.as_ref().map(|address| listen("--http", address, config.insecure));
+        Ok(Door {
+            client_port: port("--listen", &config.listen, CLIENT_PORT)?,
+            peer_port: port("--peer-listen", &config.peer_listen, PEER_PORT)?,
+            http: http.map(|listener| Http::serve(listener?)).transpose()?,
+            sleeper,
+            notices: VecDeque::new(),
+            strangers: Slab::new(),
+            max_strangers: MAX_STRANGERS.min(files / 16).max(1),
+            max_clients: files - files / 4,
+            clients_so_far: 0,
+            stalled: false,
+        })
+    }
+
+    pub fn mailbox(&self) -> Arc<Mailbox<Notice>> {
+        self.sleeper.mailbox()
+    }
+
+    /// Lets go of a node whose workers have exited, and of what they had to say. Signals stand.
+    pub fn forget_workers(&mut self) {
+        if let Some(http) = &self.http {
+            http.describe(Weak::new());
+        }
+        let is_signal = |notice: &Notice| matches!(notice, Notice::Terminate | Notice::Interrupt);
+        self.notices.retain(is_signal);
+        self.mailbox().post_with(|waiting| waiting.retain(is_signal));
+    }
+
+    /// Lets connections in until there is a notice, or until `deadline`.
+    pub fn serve(&mut self, node: &Arc<Shared>, deadline: Option<Instant>) -> Option<Notice> {
+        if let Some(http) = &self.http {
+            http.describe(Arc::downgrade(node));
+        }
+        let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
+        while self.notices.is_empty() && deadline.is_none_or(|deadline| Instant::now() < deadline) {
+            let has_timers = self.stalled || !self.strangers.is_empty() || deadline.is_some();
+            let limit = if has_timers { RETRY_AFTER } else { Duration::from_secs(3600) };
+            self.sleeper.sleep(limit, &mut events, &mut mail);
+            self.notices.extend(mail.drain(..));
+
+            let retry = std::mem::take(&mut self.stalled);
+            let knocked = |port| retry || events.iter().any(|event| event.token() == port);
+            for event in &events {
+                if let Some((stranger, _)) = self.strangers.get_mut(event.token().0) {
+                    stranger.socket.note(event);
+                    self.question(event.token().0, node);
+                }
+            }
+            self.strangers.retain(|_, (_, since)| since.elapsed() < GREET_WITHIN);
+            while knocked(PEER_PORT)
+                && let Some(stream) = accept(&self.peer_port, &mut self.stalled)
+            {
+                self.admit_stranger(stream);
+            }
+            while knocked(CLIENT_PORT)
+                && let Some(stream) = accept(&self.client_port, &mut self.stalled)
+            {
+                self.admit_client(stream, node);
+            }
+        }
+        self.notices.pop_front()
+    }
+
+    /// Gives the client to the worker that has fewest.
+    fn admit_client(&mut self, mut stream: TcpStream, node: &Shared) {
+        if node.clients.total_connections() >= self.max_clients {
+            _ = stream.write(b"-ERR max number of clients reached\r\n");
+            return;
+        }
+        let counts = (0..node.config.threads).zip(&node.clients.connections);
+        let (worker, count) =
+            counts.min_by_key(|(_, count)| count.load(Relaxed)).expect("a worker");
+        count.fetch_add(1, Relaxed);
+        self.clients_so_far += 1;
+        node.mailbox(worker).post(Mail::Client(Socket::new(stream), self.clients_so_far));
+    }
+
+    fn admit_stranger(&mut self, stream: TcpStream) {
+        if self.strangers.len() >= self.max_strangers {
+            let oldest = self.strangers.iter().min_by_key(|(_, (_, since))| *since);
+            self.strangers.remove(oldest.expect("there are many").0);
+        }
+        let mut socket = Socket::new(stream);
+        if socket.register(self.sleeper.registry(), Token(self.strangers.vacant_key())).is_ok() {
+            self.strangers.insert((Stranger::new(socket), Instant::now()));
+        }
+    }
+
+    /// Once a stranger has greeted us properly, gives it to the worker that owns its lane.
+    fn question(&mut self, key: usize, node: &Shared) {
+        let Some(greeting) = self.strangers[key].0.listen(&node.roster).transpose() else { return };
+        let (mut stranger, _) = self.strangers.remove(key);
+        match greeting {
+            Err(fault) => tracing::debug!("refused a connection to the peer port: {fault}"),
+            Ok(hello) => {
+                let owner = hello.lane.owner(hello.from, node.config.threads);
+                if stranger.socket.deregister(self.sleeper.registry()).is_ok() {
+                    node.mailbox(owner).post(Mail::Peer(Box::new(stranger.into_guest(hello))));
+                }
+            }
+        }
+    }
+}
+
+fn accept(listener: &TcpListener, stalled: &mut bool) -> Option<TcpStream> {
+    // After any other error, such as having no descriptor, the rest of the queue raises no event.
+    let note = |error: &std::io::Error| *stalled |= error.kind() != ErrorKind::WouldBlock;
+    listener.accept().inspect_err(note).ok().map(|(stream, _)| stream)
+}
+
+fn listen(option: &str, address: &str, insecure: bool) -> Result<std::net::TcpListener> {
+    let context = || format!("choose another {option}: cannot listen on {address}");
+    let found = peers::resolve(address).with_context(context)?;
+    ensure!(
+        insecure || found.ip().is_loopback(),
+        "{option} {address} reaches beyond this machine, unencrypted and open to anyone; \
+         add --insecure if the network is trusted"
+    );
+    let bind = || {
+        let socket = socket2::Socket::new(Domain::for_address(found), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+        socket.bind(&found.into())?;
+        socket.listen(BACKLOG)?;
+        Ok(socket.into())
+    };
+    once_released(bind, |error: &std::io::Error| error.kind() == ErrorKind::AddrInUse)
+        .with_context(context)
+}
+
+fn check_advertised(option: &str, address: &str) -> Result<()> {
+    let is_wildcard = address.parse().is_ok_and(|found: SocketAddr| found.ip().is_unspecified());
+    ensure!(!is_wildcard, "nobody can dial {address}; give {option} this machine's own address");
+    Ok(())
+}
+
+/// Takes all the file descriptors that the system allows, and says how many that is.
+fn raise_file_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    getrlimit(Resource::Nofile).current.unwrap_or(MAX_FILES).min(MAX_FILES) as usize
+}
+
+fn hear_signals(door: Arc<Mailbox<Notice>>) -> Result<()> {
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    std::thread::Builder::new().name("signals".into()).spawn(move || {
+        for signal in &mut signals {
+            door.post(if signal == SIGTERM { Notice::Terminate } else { Notice::Interrupt });
+        }
+    })?;
+    Ok(())
+}

@@ -1,0 +1,300 @@
+//! A worker's thread. Each turn takes in all that has arrived, lets the worker act on it, and then
+//! sends: one batch to the disk, one to each sibling, one write to each peer and each client.
+//!
+//! System calls and wake-ups cost more than the work that they carry, so the busier the node, the
+//! more each turn holds and the less each request costs.
+
+use std::{io, sync::Arc, time::Duration};
+
+use mio::Events;
+use tallyport_model::{Envelope, Instant, disk::DiskRequest, placement::ShardMap, request::Ticket};
+use tallyport_node::{Effect, Input, Worker};
+use tallyport_redis::{Call, Location, Response};
+
+use crate::{
+    admin,
+    clients::{self, Clients},
+    door::Notice,
+    life::Shared,
+    mailbox::{MAIL, Sleeper},
+    metrics::{self, Tally},
+    peers::{self, Guest, Lane, Peers, Resolved, Target},
+    socket::Socket,
+};
+
+/// The most that one read takes from a peer.
+const SCRATCH: usize = 1 << 20;
+/// The most sockets attended to in one turn. The rest keep their place for the next.
+const EVENTS_PER_TURN: usize = 1024;
+/// With this much mail unread by a sibling, new work for it is dropped; with the second, any
+/// envelope is. All other mail is bounded by its senders.
+const BUSY_MAILBOX: usize = 1 << 16;
+const FULL_MAILBOX: usize = 1 << 18;
+const TALLY_EVERY: Duration = Duration::from_millis(250);
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+
+pub enum Mail {
+    Input(Input),
+    /// For a peer, on a lane that this worker owns.
+    Outgoing(Lane, Envelope),
+    /// From worker 0, for a client of this worker's that asked an operator's question.
+    Response(Ticket, Box<Response>),
+    /// A new connection, and its `CLIENT ID`.
+    Client(Socket, u64),
+    Peer(Box<Guest>),
+    Resolved(Box<Resolved>),
+    /// Take no more calls, and tell the door once the last is answered.
+    WindDown,
+    Exit,
+}
+
+pub struct Driver {
+    worker: Worker,
+    sleeper: Sleeper<Mail>,
+    clients: Clients,
+    post: Post,
+    scratch: Vec<u8>,
+    winding_down: bool,
+    next_tally: Instant,
+}
+
+/// Takes a turn's output to wherever it is going.
+struct Post {
+    node: Arc<Shared>,
+    index: u16,
+    peers: Peers,
+    for_siblings: Vec<Vec<Mail>>,
+    for_disk: Vec<DiskRequest>,
+    /// The last map whose addresses were learnt.
+    map: Option<Arc<ShardMap>>,
+}
+
+impl Driver {
+    pub fn new(
+        node: Arc<Shared>,
+        index: u16,
+        worker: Worker,
+        sleeper: Sleeper<Mail>,
+    ) -> io::Result<Driver> {
+        let mailbox = sleeper.mailbox();
+        let on_resolved = move |resolved| mailbox.post(Mail::Resolved(Box::new(resolved)));
+        Ok(Driver {
+            worker,
+            clients: Clients::new(sleeper.registry().try_clone()?, node.clients.clone(), index),
+            post: Post {
+                peers: Peers::new(
+                    node.roster.clone(),
+                    sleeper.registry().try_clone()?,
+                    on_resolved,
+                ),
+                for_siblings: node.mailboxes.iter().map(|_| Vec::new()).collect(),
+                for_disk: Vec::new(),
+                map: None,
+                node,
+                index,
+            },
+            sleeper,
+            scratch: vec![0; SCRATCH],
+            winding_down: false,
+            next_tally: Instant(0),
+        })
+    }
+
+    pub fn run(mut self) {
+        let (mut events, mut mail) = (Events::with_capacity(EVENTS_PER_TURN), Vec::new());
+        loop {
+            self.sleeper.sleep(self.time_to_spare(), &mut events, &mut mail);
+            let now = self.post.node.now();
+            for event in events.iter().filter(|event| event.token() != MAIL) {
+                if event.token().0 < peers::FIRST_TOKEN {
+                    self.clients.note(event);
+                } else {
+                    self.post.peers.note(event);
+                }
+            }
+            for mail in mail.drain(..) {
+                match mail {
+                    Mail::Input(input) => self.worker.handle(now, input),
+                    Mail::Outgoing(lane, envelope) => self.post.send_on(lane, &envelope, now),
+                    Mail::Response(ticket, response) => self.clients.respond(ticket, *response),
+                    Mail::Client(socket, id) => self.clients.accept(socket, id),
+                    Mail::Peer(guest) => self.post.peers.accept(*guest, now),
+                    Mail::Resolved(resolved) => self.post.peers.resolved(*resolved, now),
+                    Mail::WindDown => self.winding_down = true,
+                    Mail::Exit => return,
+                }
+            }
+            self.turn(now);
+        }
+    }
+
+    fn time_to_spare(&self) -> Duration {
+        if self.clients.is_busy() {
+            return Duration::ZERO;
+        }
+        let deadline = self.worker.deadline().into_iter().chain(self.post.peers.deadline()).min();
+        deadline
+            .map_or(LONGEST_SLEEP, |deadline| LONGEST_SLEEP.min(deadline - self.post.node.now()))
+    }
+
+    fn turn(&mut self, now: Instant) {
+        self.read_peers(now);
+        self.clients.read(&mut self.scratch);
+        self.take_calls(now);
+        // An answer lets its client's next pipelined call start, in time for this turn's packets.
+        loop {
+            let disk = &self.post.node.disk;
+            self.worker.turn(now, &mut |group, query| disk.try_load(group, query));
+            for effect in self.worker.effects() {
+                self.post.carry_out(effect, &mut self.clients, now);
+            }
+            if !self.take_calls(now) {
+                break;
+            }
+        }
+        self.post.flush(now);
+        self.clients.flush();
+
+        if self.winding_down && self.clients.wind_down() {
+            self.winding_down = false;
+            self.post.node.door.post(Notice::WoundDown);
+        }
+        if now >= self.next_tally {
+            self.next_tally = now + TALLY_EVERY;
+            let tally = Tally::of(&self.worker.report());
+            *self.post.node.tallies[usize::from(self.post.index)].lock().expect("no panic") = tally;
+        }
+    }
+
+    fn read_peers(&mut self, now: Instant) {
+        let Post { node, index, peers, for_siblings, .. } = &mut self.post;
+        peers.read(&mut self.scratch, now, |envelope| {
+            let owner = envelope.to.place.worker(node.config.threads);
+            if owner == *index {
+                self.worker.handle(now, Input::Envelope(envelope));
+            } else {
+                for_siblings[usize::from(owner)].push(Mail::Input(Input::Envelope(envelope)));
+            }
+        });
+    }
+
+    /// Says whether the worker was given anything.
+    fn take_calls(&mut self, now: Instant) -> bool {
+        let mut given = false;
+        while let Some((ticket, call)) = self.clients.next_call() {
+            let response = match call {
+                Call::Request(request) => {
+                    self.worker.handle(now, Input::Request(ticket, request));
+                    given = true;
+                    continue;
+                }
+                Call::Admin { verb, arguments } => match admin::parse(&verb, &arguments) {
+                    Ok(request) => {
+                        self.post.for_siblings[0].push(Mail::Input(Input::Admin(ticket, request)));
+                        continue;
+                    }
+                    Err(complaint) => Response::Admin(Err(complaint)),
+                },
+                Call::Locate(key) => {
+                    Response::Location(self.worker.locate(&key).map(|found| Location {
+                        shard: found.shard.0,
+                        leader: found.leader,
+                        replicas: found.replicas,
+                    }))
+                }
+                Call::Facts => Response::Facts(metrics::facts(&self.post.node)),
+            };
+            self.clients.respond(ticket, response);
+        }
+        given
+    }
+}
+
+impl Post {
+    fn carry_out(&mut self, effect: Effect, clients: &mut Clients, now: Instant) {
+        match effect {
+            Effect::Answer(ticket, answer) => clients.respond(ticket, Response::Answer(answer)),
+            Effect::Admin(ticket, answer) => {
+                let response = Box::new(Response::Admin(Ok(admin::render(&answer))));
+                self.hand_to(clients::worker_of(ticket), Mail::Response(ticket, response));
+            }
+            Effect::Send(envelope) => self.send(envelope, now),
+            Effect::SendToAddress(address, envelope) => {
+                self.peers.send(Target::Address(address), Lane::ONLY, &envelope, now);
+            }
+            Effect::Disk(request) => self.for_disk.push(request),
+            Effect::Note(worker, note) => self.hand_to(worker, Mail::Input(Input::Note(note))),
+            Effect::Map(map) => self.learn(map),
+            Effect::Cleared => {
+                if let Err(error) = self.node.disk.vouch() {
+                    tracing::warn!("the disk will be doubted again at the next start: {error}");
+                }
+            }
+            Effect::Delivered(_) => unreachable!("no echo was asked for"),
+            Effect::Stop(stop) => self.node.door.post(Notice::Stop(stop)),
+        }
+    }
+
+    fn send(&mut self, envelope: Envelope, now: Instant) {
+        let (roster, workers) = (&self.node.roster, self.node.config.threads);
+        if envelope.to.node == roster.node {
+            let owner = envelope.to.place.worker(workers);
+            return self.hand_to(owner, Mail::Input(Input::Envelope(envelope)));
+        }
+        let lane = Lane::of(&envelope, workers, roster.peers());
+        match lane.owner(envelope.to.node, workers) {
+            owner if owner == self.index => self.send_on(lane, &envelope, now),
+            owner => self.hand_to(owner, Mail::Outgoing(lane, envelope)),
+        }
+    }
+
+    fn send_on(&mut self, lane: Lane, envelope: &Envelope, now: Instant) {
+        self.peers.send(Target::Node(envelope.to.node), lane, envelope, now);
+    }
+
+    fn hand_to(&mut self, worker: u16, mail: Mail) {
+        self.for_siblings[usize::from(worker)].push(mail);
+    }
+
+    /// Takes only what has changed, since a node that has moved greets us before the map knows.
+    fn learn(&mut self, map: Arc<ShardMap>) {
+        self.node.roster.join(map.cluster);
+        for (&id, member) in &map.members {
+            let before = self.map.as_ref().and_then(|before| before.profile(id));
+            if before.is_none_or(|before| before.peer != member.profile.peer) {
+                self.node.roster.learn(id, &member.profile.peer);
+            }
+        }
+        self.map = Some(map);
+    }
+
+    /// The slowest first: the disk, then other threads, then the network.
+    fn flush(&mut self, now: Instant) {
+        if !self.for_disk.is_empty() {
+            self.node.disk.submit(self.for_disk.drain(..));
+        }
+        for (mailbox, batch) in self.node.mailboxes.iter().zip(&mut self.for_siblings) {
+            if !batch.is_empty() {
+                mailbox.post_with(|waiting| {
+                    let unread = waiting.len();
+                    if unread >= BUSY_MAILBOX {
+                        batch.retain(|mail| mail.is_worth_queueing_behind(unread));
+                    }
+                    waiting.append(batch);
+                });
+            }
+        }
+        self.peers.flush(now);
+    }
+}
+
+impl Mail {
+    fn is_worth_queueing_behind(&self, unread: usize) -> bool {
+        match self {
+            Mail::Input(Input::Envelope(envelope)) | Mail::Outgoing(_, envelope) => {
+                unread < FULL_MAILBOX && !peers::is_new_work(&envelope.message)
+            }
+            _ => true,
+        }
+    }
+}

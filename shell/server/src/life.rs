@@ -1,0 +1,186 @@
+//! One life of a node: from opening its disk to closing it, with its workers running in between.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use tallyport_model::{Timestamp, disk::DiskEvent};
+use tallyport_node::{self as node, Input, Stop, Worker};
+use tallyport_placement::Identity;
+use tallyport_storage::{self as storage, Disk, OpenError};
+
+use crate::{
+    Config,
+    clients::ClientLoad,
+    door::{Door, Notice},
+    driver::{Driver, Mail},
+    mailbox::{Mailbox, Sleeper},
+    metrics::Tally,
+    once_released,
+    peers::Roster,
+};
+
+/// Eighths of `--memory`. The last is slack, for messages and log entries on their way.
+const CACHE_EIGHTHS: usize = 3;
+const STORAGE_EIGHTHS: usize = 3;
+const CLIENT_EIGHTHS: usize = 1;
+/// Room for the largest request, however little memory there is.
+const LEAST_FOR_CLIENTS: usize = 32 << 20;
+
+/// A little over the time within which every request is answered.
+const ANSWER_WITHIN: Duration = Duration::from_millis(3200);
+
+/// What all the threads of a node have in common.
+pub struct Shared {
+    pub config: Config,
+    pub born: Instant,
+    pub roster: Arc<Roster>,
+    pub disk: Disk,
+    pub clients: Arc<ClientLoad>,
+    pub door: Arc<Mailbox<Notice>>,
+    /// These two have an entry for each worker.
+    pub mailboxes: Vec<Arc<Mailbox<Mail>>>,
+    pub tallies: Vec<Mutex<Tally>>,
+}
+
+impl Shared {
+    pub fn now(&self) -> tallyport_model::Instant {
+        tallyport_model::Instant(self.born.elapsed().as_nanos() as u64)
+    }
+
+    pub fn mailbox(&self, worker: u16) -> &Mailbox<Mail> {
+        &self.mailboxes[usize::from(worker)]
+    }
+
+    fn tell_all(&self, mail: impl Fn() -> Mail) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.post(mail()));
+    }
+}
+
+pub enum Ending {
+    Stopped(Stop),
+    /// A signal that does not wait.
+    Interrupted,
+    /// The disk did not open, because it is damaged.
+    Unreadable(String),
+}
+
+pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
+    let eighths = |count: usize| config.memory / 8 * count;
+    let sleepers: Result<Vec<_>, _> = (0..config.threads).map(|_| Sleeper::new()).collect();
+    let sleepers = sleepers.context("raise the limit on open files")?;
+    let mailboxes: Vec<_> = sleepers.iter().map(Sleeper::mailbox).collect();
+
+    let storage = storage::Config::new(&config.dir, eighths(STORAGE_EIGHTHS), config.threads);
+    let open = || Disk::open(&storage, deliver_to(mailboxes.clone()));
+    let (disk, recovered) = match once_released(open, |error| matches!(error, OpenError::Locked)) {
+        Err(OpenError::Damaged(reason)) => return Ok(Ending::Unreadable(reason)),
+        result => result.with_context(|| format!("cannot use --dir {}", config.dir.display()))?,
+    };
+    let for_clients = eighths(CLIENT_EIGHTHS).max(LEAST_FOR_CLIENTS);
+    let shared = Arc::new(Shared {
+        config: config.clone(),
+        born: Instant::now(),
+        roster: Arc::new(Roster::new(disk.node(), config.peer_advertise.clone())),
+        disk,
+        clients: Arc::new(ClientLoad::new(config.threads, for_clients)),
+        door: door.mailbox(),
+        tallies: mailboxes.iter().map(|_| Mutex::default()).collect(),
+        mailboxes,
+    });
+
+    let mut drivers = Vec::new();
+    for (index, sleeper) in (0..).zip(sleepers) {
+        let memory = eighths(CACHE_EIGHTHS) / usize::from(config.threads);
+        match Worker::new(worker_config(&shared, index, memory), &recovered, shared.now()) {
+            Ok(worker) => drivers.push(Driver::new(shared.clone(), index, worker, sleeper)?),
+            Err(malformed) => return Ok(Ending::Unreadable(format!("its record: {malformed}"))),
+        }
+    }
+    tracing::info!(
+        node = ?shared.roster.node,
+        clients = config.advertise,
+        peers = config.peer_advertise,
+        threads = config.threads,
+        replicas = recovered.replicas.len(),
+        "started"
+    );
+    drop(recovered);
+
+    std::thread::scope(|scope| {
+        let started = drivers.into_iter().enumerate().try_for_each(|(index, driver)| {
+            let thread = std::thread::Builder::new().name(format!("worker-{index}"));
+            thread.spawn_scoped(scope, || driver.run()).map(drop)
+        });
+        let ending = started.map(|()| preside(&shared, door));
+        shared.tell_all(|| Mail::Exit);
+        ending.context("use fewer --threads")
+    })
+    .inspect(|_| door.forget_workers())
+}
+
+/// Minds the door until the node should stop, and lets it stop gracefully if it can.
+fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
+    let mut draining = false;
+    let stop = loop {
+        match door.serve(shared, None) {
+            Some(Notice::Terminate) if !draining => {
+                tracing::info!("handing over leadership before stopping");
+                shared.mailbox(0).post(Mail::Input(Input::Drain));
+                draining = true;
+            }
+            Some(Notice::Interrupt) => return Ending::Interrupted,
+            Some(Notice::Stop(stop @ (Stop::Drained | Stop::Removed))) => break stop,
+            // The next life will find the same fault, and deal with it.
+            Some(Notice::Stop(Stop::Wipe(_))) if draining => return Ending::Interrupted,
+            Some(Notice::Stop(stop)) => return Ending::Stopped(stop),
+            Some(Notice::Terminate | Notice::WoundDown) | None => {}
+        }
+    };
+
+    shared.tell_all(|| Mail::WindDown);
+    let deadline = Instant::now() + ANSWER_WITHIN;
+    let mut busy = shared.config.threads;
+    while busy > 0 {
+        match door.serve(shared, Some(deadline)) {
+            Some(Notice::WoundDown) => busy -= 1,
+            Some(Notice::Interrupt) | None => break,
+            Some(Notice::Terminate | Notice::Stop(_)) => {}
+        }
+    }
+    Ending::Stopped(stop)
+}
+
+fn deliver_to(mailboxes: Vec<Arc<Mailbox<Mail>>>) -> impl Fn(usize, Vec<DiskEvent>) + Send + Sync {
+    move |worker, events| {
+        let mail = events.into_iter().map(|event| Mail::Input(Input::Disk(event)));
+        mailboxes[worker].post_with(|waiting| waiting.extend(mail));
+    }
+}
+
+fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
+    let config = &shared.config;
+    let mut tuning = node::Tuning::default();
+    tuning.placement.dead_after = config.dead_after;
+    tuning.replication.strict_recovery = config.strict_recovery;
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    node::Config {
+        node: shared.roster.node,
+        identity: Identity {
+            client: config.advertise.clone(),
+            peer: config.peer_advertise.clone(),
+            zone: config.zone.clone(),
+            join: config.join.clone(),
+        },
+        index,
+        workers: config.threads,
+        // The standard library keys its hashers from the operating system's entropy.
+        seed: std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), index),
+        wall: Timestamp(0) + wall,
+        memory,
+        echo_local: false,
+        tuning,
+    }
+}

@@ -1,0 +1,134 @@
+//! How a thread sleeps, and how others hand it work.
+//!
+//! No mail is left waiting while its owner sleeps, and a sender makes a system call only if the
+//! owner really is asleep, and then only the first sender.
+
+use std::{
+    io,
+    os::fd::AsFd,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use mio::{Events, Poll, Registry, Token, Waker};
+use rustix::event::{PollFd, PollFlags, Timespec};
+
+/// The token of the event that only says "look in the mailbox".
+pub const MAIL: Token = Token(usize::MAX);
+
+pub struct Mailbox<T> {
+    state: Mutex<State<T>>,
+    waker: Waker,
+}
+
+struct State<T> {
+    mail: Vec<T>,
+    asleep: bool,
+}
+
+impl<T> Mailbox<T> {
+    pub fn post(&self, mail: T) {
+        self.post_with(|waiting| waiting.push(mail));
+    }
+
+    /// Lets `add` see what is waiting, and add to it.
+    pub fn post_with(&self, add: impl FnOnce(&mut Vec<T>)) {
+        let mut state = self.lock();
+        add(&mut state.mail);
+        let wake = std::mem::take(&mut state.asleep);
+        drop(state);
+        if wake {
+            self.waker.wake().expect("an eventfd takes every write");
+        }
+    }
+
+    fn lock(&self) -> std::sync::MutexGuard<'_, State<T>> {
+        self.state.lock().expect("a panic stops the node")
+    }
+}
+
+/// The owner's side of a [`Mailbox`].
+pub struct Sleeper<T> {
+    poll: Poll,
+    mailbox: Arc<Mailbox<T>>,
+}
+
+impl<T> Sleeper<T> {
+    pub fn new() -> io::Result<Sleeper<T>> {
+        let poll = Poll::new()?;
+        let waker = Waker::new(poll.registry(), MAIL)?;
+        let state = Mutex::new(State { mail: Vec::new(), asleep: false });
+        Ok(Sleeper { poll, mailbox: Arc::new(Mailbox { state, waker }) })
+    }
+
+    pub fn mailbox(&self) -> Arc<Mailbox<T>> {
+        self.mailbox.clone()
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Waits at most `limit` for a socket or for mail, and collects both. `mail` must be empty.
+    pub fn sleep(&mut self, limit: Duration, events: &mut Events, mail: &mut Vec<T>) {
+        let mut state = self.mailbox.lock();
+        let limit = if state.mail.is_empty() { limit } else { Duration::ZERO };
+        state.asleep = !limit.is_zero();
+        drop(state);
+
+        match self.wait(limit, events) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => events.clear(),
+            result => result.expect("waiting on our own poller"),
+        }
+
+        let mut state = self.mailbox.lock();
+        state.asleep = false;
+        std::mem::swap(&mut state.mail, mail);
+    }
+
+    fn wait(&mut self, limit: Duration, events: &mut Events) -> io::Result<()> {
+        if limit.is_zero() || limit >= Duration::from_millis(1) {
+            return self.poll.poll(events, Some(limit));
+        }
+        // The poller rounds up to whole milliseconds, so wait *for* it with a finer timer.
+        let poller = self.poll.registry().as_fd();
+        let limit = Timespec { tv_sec: 0, tv_nsec: limit.subsec_nanos().into() };
+        events.clear();
+        if rustix::event::poll(&mut [PollFd::new(&poller, PollFlags::IN)], Some(&limit))? == 0 {
+            return Ok(());
+        }
+        self.poll.poll(events, Some(Duration::ZERO))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_wake_up_is_lost() {
+        const ROUNDS: u32 = 5_000;
+        let (left, right) = (Sleeper::new().unwrap(), Sleeper::new().unwrap());
+        let (to_left, to_right) = (left.mailbox(), right.mailbox());
+        // With one piece of mail in play, a lost wake-up leaves both sides asleep until the limit.
+        let play = |mut sleeper: Sleeper<u32>, other: Arc<Mailbox<u32>>| {
+            let (mut events, mut mail) = (Events::with_capacity(4), Vec::new());
+            loop {
+                let began = std::time::Instant::now();
+                sleeper.sleep(Duration::from_secs(60), &mut events, &mut mail);
+                assert!(began.elapsed() < Duration::from_secs(60));
+                if let Some(round) = mail.pop() {
+                    other.post(round + 1);
+                    if round >= ROUNDS {
+                        return;
+                    }
+                }
+            }
+        };
+        to_left.post(0);
+        std::thread::scope(|scope| {
+            scope.spawn(|| play(left, to_right));
+            scope.spawn(|| play(right, to_left));
+        });
+    }
+}

@@ -1,0 +1,211 @@
+//! Frames: how bytes between two nodes are delimited and checked.
+//!
+//! ```text
+//! "TP" | format: u16 | length: u32 | cluster: u64 | checksum: u64 | payload
+//! ```
+//!
+//! Nothing is decoded before its checksum has passed, and memory is spent only on bytes that have
+//! really arrived, whatever length a header claims.
+
+use serde::Serialize;
+use tallyport_model::{ClusterId, codec};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Fault;
+
+const MAGIC: [u8; 2] = *b"TP";
+/// Rises whenever older nodes could misread what newer ones send.
+pub const FORMAT: u16 = 1;
+const HEADER: usize = 24;
+/// The largest payload. A message that does not fit is dropped by its sender.
+pub const MAX_PAYLOAD: usize = 64 << 20;
+/// A frame that has grown this large takes no more messages.
+const FULL: usize = 256 << 10;
+/// What an emptied buffer may keep, so that a burst does not cost memory for ever.
+const SPARE: usize = 2 * FULL;
+
+pub struct Frame<'a> {
+    /// Missing until the sender has joined one.
+    pub cluster: Option<ClusterId>,
+    pub payload: &'a [u8],
+}
+
+/// Takes one frame from the front of `bytes`, if it is all there.
+pub fn take<'a>(bytes: &mut &'a [u8], max_payload: usize) -> Result<Option<Frame<'a>>, Fault> {
+    let Some((header, rest)) = bytes.split_first_chunk::<HEADER>() else { return Ok(None) };
+    let word = |at: usize| u64::from_le_bytes(header[at..at + 8].try_into().expect("8 bytes"));
+    let (format, length) = ((word(0) >> 16) as u16, (word(0) >> 32) as usize);
+    if header[..2] != MAGIC {
+        return Err(Fault::Garbage);
+    }
+    if format != FORMAT {
+        return Err(Fault::Format(format));
+    }
+    if length > max_payload {
+        return Err(Fault::Garbage);
+    }
+    let Some((payload, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    if xxh3_64_with_seed(payload, word(8)) != word(16) {
+        return Err(Fault::Checksum);
+    }
+    *bytes = rest;
+    Ok(Some(Frame { cluster: (word(8) != 0).then(|| ClusterId(word(8))), payload }))
+}
+
+/// Bytes that have arrived, and do not yet make a whole frame.
+#[derive(Default)]
+pub struct Inbound(Vec<u8>);
+
+impl Inbound {
+    /// Gives `each` every frame that `fresh` completes.
+    pub fn feed(
+        &mut self,
+        fresh: &[u8],
+        max_payload: usize,
+        mut each: impl FnMut(Frame) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let in_place = self.0.is_empty();
+        if !in_place {
+            self.0.extend_from_slice(fresh);
+        }
+        let mut rest = if in_place { fresh } else { &self.0 };
+        while let Some(frame) = take(&mut rest, max_payload)? {
+            each(frame)?;
+        }
+        let left = rest.len();
+        if in_place {
+            self.0.extend_from_slice(&fresh[fresh.len() - left..]);
+        } else if left < self.0.len() {
+            self.0.drain(..self.0.len() - left);
+            self.0.shrink_to(SPARE);
+        }
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl From<Vec<u8>> for Inbound {
+    fn from(bytes: Vec<u8>) -> Inbound {
+        Inbound(bytes)
+    }
+}
+
+/// Frames waiting for the socket. The last may still be open, and taking messages.
+#[derive(Default)]
+pub struct Outbound {
+    bytes: Vec<u8>,
+    written: usize,
+    /// Where the open frame's header is.
+    open: Option<usize>,
+}
+
+impl Outbound {
+    /// Adds a message to the open frame. `()` adds nothing, but does make a frame.
+    pub fn push(&mut self, message: &impl Serialize, cluster: Option<ClusterId>) {
+        let start = *self.open.get_or_insert_with(|| {
+            self.bytes.extend_from_slice(&[0; HEADER]);
+            self.bytes.len() - HEADER
+        });
+        let before = self.bytes.len();
+        codec::encode_into(message, &mut self.bytes);
+        let length = self.bytes.len() - start - HEADER;
+        if length > MAX_PAYLOAD {
+            tracing::warn!(length, "dropped a message that is too large to send");
+            self.bytes.truncate(before);
+        } else if length >= FULL {
+            self.seal(cluster);
+        }
+    }
+
+    /// Closes the open frame, if there is one.
+    pub fn seal(&mut self, cluster: Option<ClusterId>) {
+        let Some(start) = self.open.take() else { return };
+        let (header, payload) = self.bytes[start..].split_at_mut(HEADER);
+        let cluster = cluster.map_or(0, |cluster| cluster.0);
+        header[..2].copy_from_slice(&MAGIC);
+        header[2..4].copy_from_slice(&FORMAT.to_le_bytes());
+        header[4..8].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+        header[8..16].copy_from_slice(&cluster.to_le_bytes());
+        header[16..].copy_from_slice(&xxh3_64_with_seed(payload, cluster).to_le_bytes());
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.bytes.len() - self.written
+    }
+
+    /// Seals, and offers all that waits to `write`, which says how much it took.
+    pub fn flush(
+        &mut self,
+        cluster: Option<ClusterId>,
+        write: impl FnOnce(&[u8]) -> std::io::Result<usize>,
+    ) -> std::io::Result<()> {
+        self.seal(cluster);
+        self.written += write(&self.bytes[self.written..])?;
+        if self.written >= self.backlog() {
+            self.bytes.drain(..self.written);
+            self.bytes.shrink_to(SPARE);
+            self.written = 0;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLUSTER: Option<ClusterId> = Some(ClusterId(7));
+
+    fn wire(messages: &[Vec<u8>]) -> Vec<u8> {
+        let (mut outbound, mut wire) = (Outbound::default(), Vec::new());
+        let mut trickle = |outbound: &mut Outbound| {
+            let write = |bytes: &[u8]| {
+                wire.extend_from_slice(&bytes[..bytes.len().min(50_000)]);
+                Ok(bytes.len().min(50_000))
+            };
+            outbound.flush(CLUSTER, write).unwrap();
+        };
+        for pair in messages.chunks(2) {
+            pair.iter().for_each(|message| outbound.push(message, CLUSTER));
+            trickle(&mut outbound);
+        }
+        while outbound.backlog() > 0 {
+            trickle(&mut outbound);
+        }
+        wire
+    }
+
+    #[test]
+    fn messages_survive_any_division_of_the_stream() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let sent: Vec<Vec<u8>> = (0..40).map(|n| vec![n; rng.usize(..1 << (n % 20))]).collect();
+        let wire = wire(&sent);
+        let (mut inbound, mut received, mut rest) = (Inbound::default(), Vec::new(), &wire[..]);
+        while !rest.is_empty() {
+            let most = 1 << rng.u32(..18);
+            let piece = rest.split_off(..rng.usize(1..=most).min(rest.len())).unwrap();
+            let each = |mut frame: Frame| {
+                assert_eq!(frame.cluster, CLUSTER);
+                while !frame.payload.is_empty() {
+                    received.push(codec::take::<Vec<u8>>(&mut frame.payload).unwrap());
+                }
+                Ok(())
+            };
+            inbound.feed(piece, MAX_PAYLOAD, each).unwrap();
+        }
+        assert!(received == sent && inbound.is_empty());
+    }
+
+    #[test]
+    fn no_flipped_bit_gets_through() {
+        let wire = wire(&[b"thirty coins".to_vec()]);
+        for bit in 0..wire.len() * 8 {
+            let mut damaged = wire.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(!matches!(take(&mut &damaged[..], MAX_PAYLOAD), Ok(Some(_))), "bit {bit}");
+        }
+    }
+}

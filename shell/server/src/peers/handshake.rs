@@ -1,0 +1,168 @@
+//! The first frame in each direction, which says who is speaking and to whom.
+//!
+//! The dialler sends messages right behind its [`Greeting`] without waiting for one back. None of
+//! them is read unless the greeting is accepted, so a node never hears what was meant for another
+//! cluster, or for whoever had its address before.
+
+use std::sync::{
+    OnceLock, RwLock,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::{ClusterId, HashMap, NodeId, codec};
+
+use super::{
+    Fault, Lane,
+    frame::{self, Frame, Inbound, Outbound},
+};
+use crate::socket::Socket;
+
+/// The largest first frame.
+const MAX_GREETING: usize = 1024;
+/// With this many addresses known, those that strangers announce are no longer remembered.
+const MAX_ADDRESSES: usize = 1 << 16;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Greeting {
+    Hello(Hello),
+    /// Why the connection is about to close.
+    Refused(String),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub from: NodeId,
+    /// Where the sender can be dialled.
+    pub address: String,
+    /// Missing if whoever is at the dialled address will do.
+    pub to: Option<NodeId>,
+    pub lane: Lane,
+}
+
+/// Who this node is and where the others are: what all its threads' links have in common.
+pub struct Roster {
+    pub node: NodeId,
+    address: String,
+    cluster: OnceLock<ClusterId>,
+    addresses: RwLock<HashMap<NodeId, String>>,
+    /// The size of `addresses`, which is wanted for every envelope.
+    known: AtomicUsize,
+}
+
+impl Roster {
+    pub fn new(node: NodeId, address: String) -> Roster {
+        let (cluster, addresses, known) = Default::default();
+        Roster { node, address, cluster, addresses, known }
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster.get().copied()
+    }
+
+    pub fn join(&self, cluster: ClusterId) {
+        assert_eq!(*self.cluster.get_or_init(|| cluster), cluster, "a node has one cluster");
+    }
+
+    pub fn peers(&self) -> usize {
+        self.known.load(Ordering::Relaxed)
+    }
+
+    pub fn address_of(&self, peer: NodeId) -> Option<String> {
+        self.addresses.read().expect("a panic stops the node").get(&peer).cloned()
+    }
+
+    pub fn learn(&self, peer: NodeId, address: &str) {
+        let mut addresses = self.addresses.write().expect("a panic stops the node");
+        if peer != self.node && (addresses.len() < MAX_ADDRESSES || addresses.contains_key(&peer)) {
+            address.clone_into(addresses.entry(peer).or_default());
+            self.known.store(addresses.len(), Ordering::Relaxed);
+        }
+    }
+
+    /// An outbound queue that opens with this node's greeting.
+    pub fn greet(&self, to: Option<NodeId>, lane: Lane) -> Outbound {
+        self.opening(Greeting::Hello(Hello {
+            from: self.node,
+            address: self.address.clone(),
+            to,
+            lane,
+        }))
+    }
+
+    fn opening(&self, greeting: Greeting) -> Outbound {
+        let mut outbound = Outbound::default();
+        outbound.push(&greeting, self.cluster());
+        outbound.seal(self.cluster());
+        outbound
+    }
+
+    /// Checked for every frame, since either end may join a cluster after the handshake.
+    pub fn admit(&self, frame: &Frame) -> Result<(), Fault> {
+        match (frame.cluster, self.cluster()) {
+            (Some(theirs), Some(ours)) if theirs != ours => Err(Fault::OtherCluster),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn read_greeting(&self, frame: &Frame) -> Result<Hello, Fault> {
+        match codec::decode(frame.payload).map_err(|_| Fault::Garbage)? {
+            Greeting::Refused(reason) => Err(Fault::Refused(reason)),
+            Greeting::Hello(Hello { to: Some(wanted), .. }) if wanted != self.node => {
+                Err(Fault::OtherNode { wanted, found: self.node })
+            }
+            Greeting::Hello(hello) => {
+                self.admit(frame)?;
+                self.learn(hello.from, &hello.address);
+                Ok(hello)
+            }
+        }
+    }
+}
+
+/// A connection to the peer port that has not yet said who it is.
+pub struct Stranger {
+    pub socket: Socket,
+    received: Vec<u8>,
+}
+
+/// A connection whose greeting was accepted, on its way to the worker that will hold it.
+pub struct Guest {
+    pub socket: Socket,
+    pub hello: Hello,
+    /// Whatever followed the greeting.
+    pub inbound: Inbound,
+}
+
+impl Stranger {
+    pub fn new(socket: Socket) -> Stranger {
+        Stranger { socket, received: Vec::new() }
+    }
+
+    /// Reads what has arrived. A greeting that is refused is told why.
+    pub fn listen(&mut self, roster: &Roster) -> Result<Option<Hello>, Fault> {
+        let result = self.read_hello(roster);
+        if let Err(fault) = &result {
+            let mut refusal = roster.opening(Greeting::Refused(fault.to_string()));
+            _ = refusal.flush(roster.cluster(), |bytes| self.socket.write(bytes));
+        }
+        result
+    }
+
+    pub fn into_guest(self, hello: Hello) -> Guest {
+        Guest { socket: self.socket, hello, inbound: self.received.into() }
+    }
+
+    fn read_hello(&mut self, roster: &Roster) -> Result<Option<Hello>, Fault> {
+        while self.socket.is_readable() {
+            self.received.extend_from_slice(self.socket.read(&mut [0; MAX_GREETING])?);
+            let mut rest = &self.received[..];
+            if let Some(frame) = frame::take(&mut rest, MAX_GREETING)? {
+                let hello = roster.read_greeting(&frame)?;
+                self.received = rest.to_vec();
+                return Ok(Some(hello));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,159 @@
+//! One connection between two nodes, used in both directions.
+//!
+//! A link that has stopped working is noticed within about two seconds, whatever the kernel thinks
+//! of it: everything sent is followed by *something* coming back, if only an empty frame.
+
+use std::time::Duration;
+
+use tallyport_model::{Envelope, Instant, Message, NodeId, codec, protocol::ToShard};
+
+use super::{
+    Fault, Lane, Roster, Target,
+    frame::{Inbound, MAX_PAYLOAD, Outbound},
+    handshake::Guest,
+};
+use crate::socket::Socket;
+
+/// With this much unsent, new work is dropped, so that Raft and settling traffic still get through.
+const BUSY_BACKLOG: usize = 8 << 20;
+/// With this much unsent, everything is dropped.
+const FULL_BACKLOG: usize = 64 << 20;
+/// How long to wait for a message that would show the peer that we heard it.
+const ACKNOWLEDGE_AFTER: Duration = Duration::from_millis(250);
+const DEAD_AFTER: Duration = Duration::from_millis(1750);
+const IDLE_AFTER: Duration = Duration::from_secs(60);
+
+pub struct Link {
+    /// Missing while a name is being resolved.
+    pub socket: Option<Socket>,
+    /// Whom we dialled, if it was we that dialled.
+    pub dialled: Option<Target>,
+    /// Known once the other end's greeting has arrived.
+    pub peer: Option<NodeId>,
+    pub address: String,
+    /// Whether it is on the list of links to read, and on that of links to flush.
+    pub listed_to_read: bool,
+    pub listed_to_flush: bool,
+    inbound: Inbound,
+    outbound: Outbound,
+    /// Since when we have been sending without hearing anything.
+    waiting_since: Option<Instant>,
+    /// Since when we have been hearing without sending anything.
+    owing_since: Option<Instant>,
+    last_heard: Instant,
+}
+
+impl Link {
+    pub fn dial(
+        target: Target,
+        address: String,
+        lane: Lane,
+        roster: &Roster,
+        now: Instant,
+    ) -> Link {
+        Link {
+            socket: None,
+            outbound: roster.greet(target.node(), lane),
+            dialled: Some(target),
+            peer: None,
+            address,
+            listed_to_read: false,
+            listed_to_flush: false,
+            inbound: Inbound::default(),
+            waiting_since: Some(now),
+            owing_since: None,
+            last_heard: now,
+        }
+    }
+
+    pub fn accept(Guest { socket, hello, inbound }: Guest, roster: &Roster, now: Instant) -> Link {
+        Link {
+            socket: Some(socket),
+            outbound: roster.greet(Some(hello.from), hello.lane),
+            dialled: None,
+            peer: Some(hello.from),
+            address: hello.address,
+            listed_to_read: false,
+            listed_to_flush: false,
+            inbound,
+            waiting_since: None,
+            owing_since: None,
+            last_heard: now,
+        }
+    }
+
+    pub fn send(&mut self, envelope: &Envelope, roster: &Roster, now: Instant) {
+        let cap = if is_new_work(&envelope.message) { BUSY_BACKLOG } else { FULL_BACKLOG };
+        if self.outbound.backlog() < cap {
+            self.outbound.push(envelope, roster.cluster());
+            self.waiting_since.get_or_insert(now);
+            self.owing_since = None;
+        }
+    }
+
+    pub fn flush(&mut self, roster: &Roster) -> Result<(), Fault> {
+        let Some(socket) = &mut self.socket else { return Ok(()) };
+        Ok(self.outbound.flush(roster.cluster(), |bytes| socket.write(bytes))?)
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.outbound.backlog() > 0
+    }
+
+    /// Reads once, and says whether there is more to read.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        roster: &Roster,
+        now: Instant,
+        deliver: &mut impl FnMut(Envelope),
+    ) -> Result<bool, Fault> {
+        let Some(socket) = &mut self.socket else { return Ok(false) };
+        let fresh = socket.read(scratch)?;
+        let mut delivered = false;
+        self.inbound.feed(fresh, MAX_PAYLOAD, |mut frame| {
+            if self.peer.is_none() {
+                self.peer = Some(roster.read_greeting(&frame)?.from);
+                return Ok(());
+            }
+            roster.admit(&frame)?;
+            while !frame.payload.is_empty() {
+                deliver(codec::take(&mut frame.payload).map_err(|_| Fault::Garbage)?);
+                delivered = true;
+            }
+            Ok(())
+        })?;
+        if !fresh.is_empty() {
+            (self.waiting_since, self.last_heard) = (None, now);
+        }
+        if delivered || !self.inbound.is_empty() {
+            self.owing_since.get_or_insert(now);
+        }
+        Ok(socket.is_readable())
+    }
+
+    /// Queues an empty frame if one is due.
+    pub fn acknowledge(&mut self, roster: &Roster, now: Instant) {
+        if self.owing_since.take_if(|since| now - *since >= ACKNOWLEDGE_AFTER).is_some() {
+            self.outbound.push(&(), roster.cluster());
+        }
+    }
+
+    /// Fails if the link should close.
+    pub fn verdict(&self, now: Instant) -> Result<(), Fault> {
+        match self.waiting_since {
+            Some(since) if now - since >= DEAD_AFTER => Err(Fault::Silent),
+            None if now - self.last_heard >= IDLE_AFTER => Err(Fault::Idle),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Whether dropping this leaves nothing half done: its coordinator just tries again.
+pub fn is_new_work(message: &Message) -> bool {
+    match message {
+        Message::Shard(ToShard::Prepare { .. } | ToShard::Read { .. }) => true,
+        Message::Shard(ToShard::Decide(decide)) => decide.participants.is_empty(),
+        _ => false,
+    }
+}

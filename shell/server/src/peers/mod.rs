@@ -1,0 +1,327 @@
+//! One worker's links to other nodes.
+//!
+//! Links open on demand and close when long idle, so a node pays only for the peers that it talks
+//! to. Each is read at most once and written at most once a turn. Delivery is best effort: while a
+//! peer is unreachable its envelopes are dropped, and the core sends again what still matters.
+
+mod frame;
+mod handshake;
+mod lanes;
+mod link;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    io,
+    net::{SocketAddr, ToSocketAddrs},
+    sync::Arc,
+    time::Duration,
+};
+
+pub use handshake::{Guest, Roster, Stranger};
+pub use lanes::Lane;
+use link::Link;
+pub use link::is_new_work;
+use mio::{Registry, Token, event::Event, net::TcpStream};
+use slab::Slab;
+use tallyport_model::{Envelope, HashMap, Instant, NodeId};
+
+use crate::socket::Socket;
+
+/// Links have the tokens from this one up, and clients have those below.
+pub const FIRST_TOKEN: usize = 1 << 30;
+
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
+/// A peer that nobody has dialled for this long starts with a clean record.
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+
+/// Why a link closed.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("what arrived is not Tallyport's peer protocol; check the peer address")]
+    Garbage,
+    #[error("a frame failed its checksum")]
+    Checksum,
+    #[error("message format {0} cannot be read as format {ours}; run one release", ours = frame::FORMAT)]
+    Format(u16),
+    #[error("the two nodes belong to different clusters; check --join")]
+    OtherCluster,
+    #[error("the address of {wanted:?} now belongs to {found:?}")]
+    OtherNode { wanted: NodeId, found: NodeId },
+    #[error("refused: {0}")]
+    Refused(String),
+    #[error("no answer")]
+    Silent,
+    #[error("idle")]
+    Idle,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub enum Target {
+    Node(NodeId),
+    /// Whoever is there.
+    Address(String),
+}
+
+impl Target {
+    fn node(&self) -> Option<NodeId> {
+        match self {
+            Target::Node(node) => Some(*node),
+            Target::Address(_) => None,
+        }
+    }
+}
+
+/// The outcome of looking up a host name.
+pub struct Resolved {
+    address: String,
+    result: io::Result<SocketAddr>,
+}
+
+/// The record of a target that could not be reached.
+struct Backoff {
+    until: Instant,
+    pause: Duration,
+}
+
+pub struct Peers {
+    roster: Arc<Roster>,
+    registry: Registry,
+    /// Called from another thread; it must get its argument to [`Peers::resolved`].
+    on_resolved: Arc<dyn Fn(Resolved) + Send + Sync>,
+    links: Slab<Link>,
+    /// The link to send on. A peer may have others, which are only read.
+    routes: HashMap<Target, usize>,
+    backoffs: HashMap<Target, Backoff>,
+    /// Names being looked up, by one thread each.
+    resolving: Vec<String>,
+    to_read: Vec<usize>,
+    to_flush: Vec<usize>,
+    next_check: Instant,
+}
+
+impl Peers {
+    pub fn new(
+        roster: Arc<Roster>,
+        registry: Registry,
+        on_resolved: impl Fn(Resolved) + Send + Sync + 'static,
+    ) -> Peers {
+        Peers {
+            roster,
+            registry,
+            on_resolved: Arc::new(on_resolved),
+            links: Slab::new(),
+            routes: HashMap::default(),
+            backoffs: HashMap::default(),
+            resolving: Vec::new(),
+            to_read: Vec::new(),
+            to_flush: Vec::new(),
+            next_check: Instant(0),
+        }
+    }
+
+    /// Queues `envelope` until the next [`Peers::flush`].
+    pub fn send(&mut self, target: Target, lane: Lane, envelope: &Envelope, now: Instant) {
+        let route = self.routes.get(&target).copied();
+        if let Some(key) = route.or_else(|| self.dial(target, lane, now)) {
+            self.links[key].send(envelope, &self.roster, now);
+            self.list_to_flush(key);
+        }
+    }
+
+    pub fn accept(&mut self, guest: Guest, now: Instant) {
+        let key = self.links.insert(Link::accept(guest, &self.roster, now));
+        self.greeted(key);
+        self.list_to_read(key);
+        self.register(key, now);
+    }
+
+    pub fn resolved(&mut self, Resolved { address, result }: Resolved, now: Instant) {
+        self.resolving.retain(|name| *name != address);
+        let waits = |link: &Link| link.socket.is_none() && link.address == address;
+        while let Some((key, _)) = self.links.iter().find(|(_, link)| waits(link)) {
+            match &result {
+                Ok(found) => self.connect(key, *found, now),
+                Err(error) => self.close(key, io::Error::other(error.to_string()).into(), now),
+            }
+        }
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        let key = event.token().0 - FIRST_TOKEN;
+        let Some(link) = self.links.get_mut(key) else { return };
+        let Some(socket) = &mut link.socket else { return };
+        socket.note(event);
+        if socket.is_readable() {
+            self.list_to_read(key);
+        }
+        if self.links[key].has_backlog() {
+            self.list_to_flush(key);
+        }
+    }
+
+    /// Reads once from each link that has something.
+    pub fn read(&mut self, scratch: &mut [u8], now: Instant, mut deliver: impl FnMut(Envelope)) {
+        let listed = self.to_read.len();
+        for position in 0..listed {
+            let key = self.to_read[position];
+            let Some(link) = self.links.get_mut(key).filter(|link| link.listed_to_read) else {
+                continue;
+            };
+            link.listed_to_read = false;
+            let was_greeted = link.peer.is_some();
+            match link.read(scratch, &self.roster, now, &mut deliver) {
+                Err(fault) => self.close(key, fault, now),
+                Ok(more) => {
+                    if !was_greeted {
+                        self.greeted(key);
+                    }
+                    if more {
+                        self.list_to_read(key);
+                    }
+                }
+            }
+        }
+        self.to_read.drain(..listed);
+    }
+
+    /// Writes once to each link that has something.
+    pub fn flush(&mut self, now: Instant) {
+        if now >= self.next_check {
+            self.check(now);
+        }
+        while let Some(key) = self.to_flush.pop() {
+            let Some(link) = self.links.get_mut(key) else { continue };
+            link.listed_to_flush = false;
+            if let Err(fault) = link.flush(&self.roster) {
+                self.close(key, fault, now);
+            }
+        }
+    }
+
+    /// When the next turn is needed, if no event comes first.
+    pub fn deadline(&self) -> Option<Instant> {
+        if !self.to_read.is_empty() {
+            return Some(Instant(0));
+        }
+        (!self.links.is_empty()).then_some(self.next_check)
+    }
+
+    fn dial(&mut self, target: Target, lane: Lane, now: Instant) -> Option<usize> {
+        if self.backoffs.get(&target).is_some_and(|backoff| now < backoff.until) {
+            return None;
+        }
+        let address = match &target {
+            Target::Node(node) => self.roster.address_of(*node)?,
+            Target::Address(address) => address.clone(),
+        };
+        let link = Link::dial(target.clone(), address.clone(), lane, &self.roster, now);
+        let key = self.links.insert(link);
+        self.routes.insert(target, key);
+        match address.parse() {
+            Ok(numeric) => self.connect(key, numeric, now),
+            Err(_) => self.resolve(address),
+        }
+        self.links.contains(key).then_some(key)
+    }
+
+    fn resolve(&mut self, address: String) {
+        if self.resolving.contains(&address) {
+            return;
+        }
+        let (on_resolved, name) = (self.on_resolved.clone(), address.clone());
+        let look_up = move || on_resolved(Resolved { result: resolve(&address), address });
+        // With no thread to be had, the link times out and is dialled again.
+        if std::thread::Builder::new().name("resolver".into()).spawn(look_up).is_ok() {
+            self.resolving.push(name);
+        }
+    }
+
+    fn connect(&mut self, key: usize, address: SocketAddr, now: Instant) {
+        match TcpStream::connect(address) {
+            Ok(stream) => {
+                self.links[key].socket = Some(Socket::new(stream));
+                self.register(key, now);
+            }
+            Err(error) => self.close(key, error.into(), now),
+        }
+    }
+
+    fn register(&mut self, key: usize, now: Instant) {
+        let socket = self.links[key].socket.as_mut().expect("the link has just got its socket");
+        if let Err(error) = socket.register(&self.registry, Token(FIRST_TOKEN + key)) {
+            self.close(key, error.into(), now);
+        }
+    }
+
+    /// Once a link's peer is known, decides whether it is now the way to reach that peer.
+    fn greeted(&mut self, key: usize) {
+        let link = &self.links[key];
+        let Some(peer) = link.peer else { return };
+        let target = link.dialled.clone().unwrap_or(Target::Node(peer));
+        if self.backoffs.remove(&target).is_some_and(|backoff| backoff.pause == LONGEST_BACKOFF) {
+            tracing::info!(peer = link.address, "reachable again");
+        }
+        // When both ends dial at once, both choose the link that the lower ID dialled. Sharing one
+        // connection lets TCP's acknowledgements ride on replies.
+        let ours = self.routes.get(&target).is_some_and(|&key| self.links[key].dialled.is_some());
+        if link.dialled.is_none() && (!ours || peer < self.roster.node) {
+            self.routes.insert(target, key);
+        }
+    }
+
+    fn close(&mut self, key: usize, fault: Fault, now: Instant) {
+        let link = self.links.remove(key);
+        let Some(target) = link.dialled.or(link.peer.map(Target::Node)) else { return };
+        if self.routes.get(&target) != Some(&key) {
+            return;
+        }
+        self.routes.remove(&target);
+        if link.peer.is_some() && matches!(fault, Fault::Io(_) | Fault::Silent | Fault::Idle) {
+            // It worked until now, so another may work at once.
+            return tracing::debug!(peer = link.address, "link closed: {fault}");
+        }
+        let before = self.backoffs.get(&target).map_or(Duration::ZERO, |backoff| backoff.pause);
+        let pause = (before * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
+        if pause == LONGEST_BACKOFF && before < pause {
+            tracing::warn!(peer = link.address, "unreachable: {fault}");
+        }
+        self.backoffs.insert(target, Backoff { until: now + pause, pause });
+    }
+
+    fn check(&mut self, now: Instant) {
+        self.next_check = now + CHECK_EVERY;
+        self.backoffs.retain(|_, backoff| now - backoff.until < FORGET_AFTER);
+        for key in 0..self.links.capacity() {
+            let Some(link) = self.links.get_mut(key) else { continue };
+            link.acknowledge(&self.roster, now);
+            match link.verdict(now) {
+                Err(fault) => self.close(key, fault, now),
+                Ok(()) if link.has_backlog() => self.list_to_flush(key),
+                Ok(()) => {}
+            }
+        }
+    }
+
+    fn list_to_read(&mut self, key: usize) {
+        if !std::mem::replace(&mut self.links[key].listed_to_read, true) {
+            self.to_read.push(key);
+        }
+    }
+
+    fn list_to_flush(&mut self, key: usize) {
+        if !std::mem::replace(&mut self.links[key].listed_to_flush, true) {
+            self.to_flush.push(key);
+        }
+    }
+}
+
+/// Looks up `HOST:PORT`, which may block. Listeners and diallers both prefer IPv4, so they agree.
+pub fn resolve(address: &str) -> io::Result<SocketAddr> {
+    let found = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+    found.ok_or_else(|| io::Error::other("the name has no address"))
+}

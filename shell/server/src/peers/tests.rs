@@ -1,0 +1,153 @@
+//! Links over real sockets, with the test holding the clock.
+
+use std::net::TcpListener;
+
+use mio::{Events, Poll};
+use tallyport_model::{Address, ClusterId, Message, Place, Timestamp, protocol::ToShard};
+
+use super::*;
+
+/// A node with one worker, which also minds the door.
+struct End {
+    poll: Poll,
+    listener: TcpListener,
+    roster: Arc<Roster>,
+    peers: Peers,
+    strangers: Vec<Stranger>,
+    refusals: Vec<Fault>,
+    received: Vec<u64>,
+    now: Instant,
+}
+
+impl End {
+    fn new(node: u64, cluster: u64) -> End {
+        let (poll, listener) = (Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        listener.set_nonblocking(true).unwrap();
+        let roster =
+            Arc::new(Roster::new(NodeId(node), listener.local_addr().unwrap().to_string()));
+        roster.join(ClusterId(cluster));
+        let peers = Peers::new(roster.clone(), poll.registry().try_clone().unwrap(), drop);
+        let (strangers, refusals, received, now) = Default::default();
+        End { poll, listener, roster, peers, strangers, refusals, received, now }
+    }
+
+    fn address(&self) -> String {
+        self.listener.local_addr().unwrap().to_string()
+    }
+
+    fn send(&mut self, to: u64, number: u64) {
+        let [from, to] =
+            [self.roster.node, NodeId(to)].map(|node| Address { node, place: Place::Agent });
+        let message = Message::Shard(ToShard::Hail);
+        let envelope = Envelope { from, to, clock: Timestamp(number), message };
+        self.peers.send(Target::Node(to.node), Lane::ONLY, &envelope, self.now);
+    }
+
+    fn turn(&mut self) {
+        if let Ok((stream, _)) = self.listener.accept() {
+            stream.set_nonblocking(true).unwrap();
+            let mut socket = Socket::new(TcpStream::from_std(stream));
+            socket.register(self.poll.registry(), Token(0)).unwrap();
+            self.strangers.push(Stranger::new(socket));
+        }
+        let mut events = Events::with_capacity(16);
+        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        for event in &events {
+            if event.token() != Token(0) {
+                self.peers.note(event);
+                continue;
+            }
+            let mut stranger = self.strangers.pop().unwrap();
+            stranger.socket.note(event);
+            match stranger.listen(&self.roster) {
+                Ok(None) => self.strangers.push(stranger),
+                Err(fault) => self.refusals.push(fault),
+                Ok(Some(hello)) => {
+                    stranger.socket.deregister(self.poll.registry()).unwrap();
+                    self.peers.accept(stranger.into_guest(hello), self.now);
+                }
+            }
+        }
+        self.peers.read(&mut [0; 4096], self.now, |envelope| self.received.push(envelope.clock.0));
+        self.peers.flush(self.now);
+    }
+}
+
+fn run_until(a: &mut End, b: &mut End, done: impl Fn(&End, &End) -> bool) {
+    for _ in 0..30_000 {
+        a.turn();
+        b.turn();
+        if done(a, b) {
+            return;
+        }
+    }
+    panic!("it never happened");
+}
+
+fn linked() -> (End, End) {
+    let (mut a, mut b) = (End::new(1, 7), End::new(2, 7));
+    a.roster.learn(NodeId(2), &b.address());
+    a.send(2, 0);
+    run_until(&mut a, &mut b, |a, b| b.received == [0] && a.peers.links[0].peer.is_some());
+    (a, b)
+}
+
+#[test]
+fn a_reply_to_a_stranger_shares_its_connection() {
+    let (mut a, mut b) = linked();
+    (1..=10_000).for_each(|number| b.send(1, number));
+    run_until(&mut a, &mut b, |a, _| a.received.len() == 10_000);
+    assert!(a.received.iter().copied().eq(1..=10_000));
+    assert_eq!((a.peers.links.len(), b.peers.links.len()), (1, 1));
+}
+
+#[test]
+fn when_both_dial_at_once_both_choose_the_same_link() {
+    let (mut a, mut b) = (End::new(1, 7), End::new(2, 7));
+    a.roster.learn(NodeId(2), &b.address());
+    b.roster.learn(NodeId(1), &a.address());
+    a.send(2, 1);
+    b.send(1, 2);
+    run_until(&mut a, &mut b, |a, b| a.received == [2] && b.received == [1]);
+    let sends_on_its_own = |end: &End, to| {
+        end.peers.links[end.peers.routes[&Target::Node(NodeId(to))]].dialled.is_some()
+    };
+    assert!(sends_on_its_own(&a, 2) && !sends_on_its_own(&b, 1));
+}
+
+#[test]
+fn nothing_reaches_another_cluster_or_an_addresss_new_owner() {
+    for (node, cluster) in [(2, 8), (3, 7)] {
+        let (mut a, mut b) = (End::new(1, 7), End::new(node, cluster));
+        a.roster.learn(NodeId(2), &b.address());
+        a.send(2, 1);
+        run_until(&mut a, &mut b, |a, _| a.peers.links.is_empty());
+        assert!(matches!(
+            (node, &b.refusals[..]),
+            (2, [Fault::OtherCluster]) | (3, [Fault::OtherNode { .. }])
+        ));
+        a.send(2, 2);
+        assert!(b.received.is_empty() && a.peers.links.is_empty(), "it backs off");
+    }
+}
+
+#[test]
+fn a_silent_peer_is_given_up_within_two_seconds() {
+    let (mut a, _silent) = linked();
+    a.send(2, 1);
+    for _ in 0..8 {
+        a.now = a.now + CHECK_EVERY;
+        a.turn();
+    }
+    assert!(a.peers.links.is_empty());
+}
+
+#[test]
+fn a_peer_with_nothing_to_say_still_shows_that_it_listens() {
+    let (mut a, mut b) = linked();
+    a.send(2, 1);
+    run_until(&mut a, &mut b, |_, b| b.received == [0, 1]);
+    b.now = b.now + CHECK_EVERY;
+    let two_seconds = Instant(0) + Duration::from_secs(2);
+    run_until(&mut a, &mut b, |a, _| a.peers.links[0].verdict(two_seconds).is_ok());
+}
