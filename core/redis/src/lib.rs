@@ -1,0 +1,25 @@
+//! The Redis protocol: bytes become [`Request`](tallyport_model::request::Request)s, and answers
+//! become bytes. It knows nothing of sockets, shards or time.
+//!
+//! ```text
+//! bytes -> resp::Parser -> commands -> steps ---------> the node
+//!                             |                            |
+//! bytes <- resp::Replies <- Shape <------- outputs <-------+
+//! ```
+//!
+//! Start with [`Session`], which is all that a server needs.
+
+mod block;
+mod call;
+mod client;
+mod commands;
+mod error;
+pub mod limits;
+mod outcome;
+mod plan;
+mod resp;
+mod session;
+mod shape;
+
+pub use call::{Call, Fact, Location, Response};
+pub use session::Session;

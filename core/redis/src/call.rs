@@ -1,0 +1,47 @@
+//! What a [`Session`](crate::Session) asks of its node, and what it is told in return.
+
+use tallyport_model::{
+    Blob,
+    request::{Answer, Request},
+};
+
+/// Each call must get exactly one [`Response`], of the kind that it names.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Call {
+    /// Wants [`Response::Answer`].
+    Request(Request),
+    /// `LOCATE key`. Wants [`Response::Location`].
+    Locate(Blob),
+    /// `TALLYPORT verb [argument ...]`, with the verb in lower case. The node gives the words
+    /// their meaning. Wants [`Response::Admin`].
+    Admin { verb: String, arguments: Vec<String> },
+    /// `INFO`. Wants [`Response::Facts`].
+    Facts,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Response {
+    Answer(Answer),
+    /// `None` until the node belongs to a cluster.
+    Location(Option<Location>),
+    /// A payload, sent as one string, or a complaint, sent after `ERR `.
+    Admin(Result<String, String>),
+    Facts(Vec<Fact>),
+}
+
+/// Where a key lives. Nodes are named by their client addresses.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Location {
+    pub shard: u16,
+    pub leader: Option<String>,
+    pub replicas: Vec<String>,
+}
+
+/// One line of `INFO`. The session adds the constant lines that clients look for.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Fact {
+    /// As in the heading: `Server`, `Clients`, `Memory`, `Stats` or any other.
+    pub section: &'static str,
+    pub name: &'static str,
+    pub value: String,
+}

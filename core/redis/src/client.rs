@@ -1,0 +1,113 @@
+//! What commands can see and change of their connection, and how a response becomes a reply.
+
+use tallyport_model::{
+    Blob,
+    request::{Answer, Outcome, Request},
+};
+
+use crate::{
+    Call, Response,
+    block::Block,
+    commands::server,
+    error::Result,
+    outcome::{self, settled},
+    resp::Replies,
+    shape::{self, Shape},
+};
+
+#[derive(Default)]
+pub struct Client {
+    pub id: u64,
+    pub name: Blob,
+    pub library_name: Blob,
+    pub library_version: Blob,
+    pub replies: Replies,
+    pub block: Block,
+    /// No more commands will run.
+    pub closing: bool,
+    /// A call that the node has yet to collect.
+    pub call: Option<Call>,
+    pub awaited: Option<Awaited>,
+    /// One for each command in the read that is in flight.
+    pub reads: Vec<Shape>,
+}
+
+/// What the call in flight was made for.
+pub enum Awaited {
+    Reads,
+    Write(Shape),
+    /// `TXN` or `OUTCOME`.
+    Outcome,
+    Watch(Vec<Blob>),
+    Exec(Vec<Shape>),
+    Locate,
+    Admin,
+    /// `INFO`, with the sections asked for.
+    Info(Vec<Blob>),
+}
+
+impl Client {
+    pub fn call(&mut self, call: Call, awaited: Awaited) -> Result {
+        self.call = Some(call);
+        self.awaited = Some(awaited);
+        Ok(())
+    }
+
+    pub fn request(&mut self, request: Request, awaited: Awaited) -> Result {
+        self.call(Call::Request(request), awaited)
+    }
+
+    pub fn ok(&mut self) -> Result {
+        self.replies.ok();
+        Ok(())
+    }
+
+    /// Writes the reply that was waiting for this response, or returns the error that it is.
+    pub fn resume(&mut self, awaited: Awaited, response: Response) -> Result {
+        let replies = &mut self.replies;
+        match (awaited, response) {
+            (Awaited::Outcome, Response::Answer(answer)) => {
+                outcome::reply_to_id(&settled(answer)?, replies)?;
+            }
+            (Awaited::Exec(shapes), Response::Answer(answer)) => {
+                outcome::reply_to_exec(&shapes, &settled(answer)?, replies)?;
+            }
+            (Awaited::Reads, Response::Answer(answer)) => {
+                reply_to_commands(&self.reads, answer, replies)?;
+            }
+            (Awaited::Write(shape), Response::Answer(answer)) => {
+                reply_to_commands(&[shape], answer, replies)?;
+            }
+            (Awaited::Watch(keys), Response::Answer(Answer::Snapshot { at, .. })) => {
+                self.block.watch(keys, at);
+                replies.ok();
+            }
+            (Awaited::Watch(_), Response::Answer(refusal)) => {
+                self.block.watch_failed = true;
+                return Err(settled(refusal).expect_err("a read has no outcome"));
+            }
+            (Awaited::Locate, Response::Location(location)) => {
+                server::reply_to_locate(location, replies)?;
+            }
+            (Awaited::Admin, Response::Admin(result)) => {
+                replies.bulk(result.map_err(|complaint| format!("ERR {complaint}"))?);
+            }
+            (Awaited::Info(sections), Response::Facts(facts)) => {
+                server::reply_to_info(&sections, facts, replies);
+            }
+            (_, response) => panic!("{response:?} does not answer the call that was made"),
+        }
+        Ok(())
+    }
+}
+
+/// Replies to commands outside any block. Only a single one can fail as a whole.
+fn reply_to_commands(shapes: &[Shape], answer: Answer, replies: &mut Replies) -> Result {
+    match settled(answer)? {
+        Outcome::Committed { outputs, .. } => {
+            shape::deal(shapes, &outputs).for_each(|(shape, own)| shape.reply(own, replies));
+            Ok(())
+        }
+        Outcome::Aborted(fault) => Err(shapes[0].error(fault.reason)),
+    }
+}

@@ -1,0 +1,170 @@
+//! The handshakes that clients expect of a standalone Redis 7 that has no password.
+
+use tallyport_model::Blob;
+
+use super::{
+    Command, Keys,
+    Run::{Alone, Constant, Control},
+    server::REDIS_VERSION,
+    subcommand,
+};
+use crate::{
+    block::Block,
+    client::Client,
+    error::{Error, Limit, Result, SYNTAX, quote},
+    limits::MAX_KEY_BYTES,
+    plan::Plan,
+    resp::{Arguments, Protocol, integer, is},
+    shape::Shape,
+};
+
+pub const COMMANDS: &[Command] = &[
+    Command::new("ping", -1, Keys::None, Constant(ping))
+        .doc("[message]", "Answers PONG, or the message."),
+    Command::new("echo", 2, Keys::None, Constant(ping)).doc("message", "Answers the message."),
+    Command::new("select", 2, Keys::None, Constant(select))
+        .doc("index", "Selects database 0, the only one."),
+    Command::new("hello", -1, Keys::None, Alone(hello)).doc(
+        "[protover [AUTH username password] [SETNAME name]]",
+        "Chooses RESP2 or RESP3, and describes the server.",
+    ),
+    Command::new("auth", -2, Keys::None, Alone(auth))
+        .doc("[username] password", "Accepts the default user, who needs no password."),
+    Command::new("client", -2, Keys::None, Alone(client)).doc(
+        "(ID | INFO | GETNAME | SETNAME name | SETINFO attribute value)",
+        "Names or describes this connection.",
+    ),
+    Command::new("reset", 1, Keys::None, Control(reset))
+        .doc("", "Makes the connection as it was when new."),
+    Command::new("quit", -1, Keys::None, Control(quit)).doc("", "Closes the connection."),
+];
+
+fn ping(arguments: Arguments, _: &mut Plan) -> Result<Shape> {
+    match arguments.len() {
+        0 => Ok(Shape::Pong),
+        1 => Ok(Shape::Echo(arguments[0].into())),
+        _ => Err(Error::arity("ping")),
+    }
+}
+
+fn select(arguments: Arguments, _: &mut Plan) -> Result<Shape> {
+    match integer(&arguments[0])? {
+        0 => Ok(Shape::Ok),
+        _ => Err("ERR DB index is out of range".into()),
+    }
+}
+
+/// Changes nothing unless every option is good.
+fn hello(client: &mut Client, arguments: Arguments) -> Result {
+    let mut words = arguments.iter();
+    let protocol = match words.next().map(integer) {
+        None => client.replies.protocol,
+        Some(Ok(2)) => Protocol::Resp2,
+        Some(Ok(3)) => Protocol::Resp3,
+        Some(Ok(_)) => return Err("NOPROTO unsupported protocol version".into()),
+        Some(Err(_)) => return Err("ERR Protocol version is not an integer or out of range".into()),
+    };
+    let mut name = client.name.clone();
+    while let Some(option) = words.next() {
+        match words.next() {
+            Some(user) if is(option, "AUTH") && words.next().is_some() => log_in(user)?,
+            Some(new_name) if is(option, "SETNAME") => name = printable("Client names", new_name)?,
+            _ => return Err(format!("ERR Syntax error in HELLO option {}", quote(option)).into()),
+        }
+    }
+    client.name = name;
+
+    let replies = &mut client.replies;
+    replies.protocol = protocol;
+    replies.map(7);
+    replies.entry("server", "redis");
+    replies.entry("version", REDIS_VERSION);
+    replies.bulk("proto");
+    replies.integer(protocol as i64);
+    replies.bulk("id");
+    replies.integer(client.id as i64);
+    replies.entry("mode", "standalone");
+    replies.entry("role", "master");
+    replies.bulk("modules");
+    replies.array(0);
+    Ok(())
+}
+
+fn auth(client: &mut Client, arguments: Arguments) -> Result {
+    match arguments.len() {
+        1 => Err("ERR AUTH <password> called without any password configured for the default \
+                  user. Are you sure your configuration is correct?"
+            .into()),
+        2 => log_in(&arguments[0]).and_then(|()| client.ok()),
+        _ => Err(SYNTAX.into()),
+    }
+}
+
+fn log_in(user: &[u8]) -> Result {
+    match user {
+        b"default" => Ok(()),
+        _ => Err("WRONGPASS invalid username-password pair or user is disabled.".into()),
+    }
+}
+
+fn client(client: &mut Client, arguments: Arguments) -> Result {
+    let (verb, rest) = subcommand(arguments);
+    match (&verb[..], rest.len()) {
+        (b"id", 0) => client.replies.integer(client.id as i64),
+        (b"getname", 0) => {
+            client.replies.bulk_or_nil(Some(&*client.name).filter(|name| !name.is_empty()));
+        }
+        (b"setname", 1) => {
+            client.name = printable("Client names", &rest[0])?;
+            client.replies.ok();
+        }
+        (b"setinfo", 2) => {
+            match &rest[0].to_ascii_lowercase()[..] {
+                b"lib-name" => client.library_name = printable("lib-name", &rest[1])?,
+                b"lib-ver" => client.library_version = printable("lib-ver", &rest[1])?,
+                _ => return Err(format!("ERR Unrecognized option {}", quote(&rest[0])).into()),
+            }
+            client.replies.ok();
+        }
+        (b"info", 0) => {
+            let line = format!(
+                "id={} name={} db=0 user=default resp={} lib-name={} lib-ver={}\n",
+                client.id,
+                String::from_utf8_lossy(&client.name),
+                client.replies.protocol as u8,
+                String::from_utf8_lossy(&client.library_name),
+                String::from_utf8_lossy(&client.library_version),
+            );
+            client.replies.verbatim(&line);
+        }
+        (b"id" | b"getname" | b"setname" | b"setinfo" | b"info", _) => {
+            return Err(Error::arity(&format!("client|{}", verb.escape_ascii())));
+        }
+        _ => return Err(Error::unknown_subcommand("CLIENT", &arguments[0])),
+    }
+    Ok(())
+}
+
+/// A name that can stand in `CLIENT INFO`'s line.
+fn printable(what: &str, name: &[u8]) -> Result<Blob> {
+    if name.len() > MAX_KEY_BYTES {
+        Err(Limit::Name.into())
+    } else if name.iter().all(u8::is_ascii_graphic) {
+        Ok(name.into())
+    } else {
+        Err(format!("ERR {what} cannot contain spaces, newlines or special characters.").into())
+    }
+}
+
+fn reset(client: &mut Client, _: Arguments) -> Result {
+    client.block = Block::default();
+    client.name = Blob::default();
+    client.replies.protocol = Protocol::Resp2;
+    client.replies.status("RESET");
+    Ok(())
+}
+
+fn quit(client: &mut Client, _: Arguments) -> Result {
+    client.closing = true;
+    client.ok()
+}

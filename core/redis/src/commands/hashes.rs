@@ -1,0 +1,97 @@
+//! Hashes. Each field is a step of its own, so commands on different fields do not conflict.
+
+use tallyport_model::{Blob, step::Op};
+
+use super::{
+    Command, Keys,
+    Run::{Read, Write},
+};
+use crate::{
+    error::{Error, Result},
+    plan::Plan,
+    resp::{Arguments, integer},
+    shape::Shape,
+};
+
+pub const COMMANDS: &[Command] = &[
+    Command::new("hgetall", 2, Keys::First, Read(|key, plan| whole(key, Shape::Fields, plan)))
+        .doc("key", "Returns all of a hash's fields and values."),
+    Command::new("hget", 3, Keys::First, Read(hget)).doc("key field", "Returns a field's value."),
+    Command::new("hmget", -3, Keys::First, Read(hmget))
+        .doc("key field...", "Returns several fields' values."),
+    Command::new("hset", -4, Keys::First, Write(hset))
+        .doc("key (field value)...", "Sets fields, and counts the new ones."),
+    Command::new("hmset", -4, Keys::First, Write(hmset))
+        .doc("key (field value)...", "Sets fields."),
+    Command::new("hdel", -3, Keys::First, Write(hdel))
+        .doc("key field...", "Deletes fields, and counts those that existed."),
+    Command::new("hincrby", 4, Keys::First, Write(hincrby))
+        .doc("key field n", "Adds to a counter in a field."),
+    Command::new("hlen", 2, Keys::First, Read(hlen)).doc("key", "Counts a hash's fields."),
+    Command::new("hexists", 3, Keys::First, Read(hexists))
+        .doc("key field", "Says whether a field exists."),
+    Command::new("hstrlen", 3, Keys::First, Read(hstrlen))
+        .doc("key field", "Returns the length of a field's value."),
+    Command::new("hkeys", 2, Keys::First, Read(|key, plan| whole(key, Shape::FieldNames, plan)))
+        .doc("key", "Returns a hash's fields."),
+    Command::new("hvals", 2, Keys::First, Read(|key, plan| whole(key, Shape::FieldValues, plan)))
+        .doc("key", "Returns a hash's values."),
+];
+
+fn whole(arguments: Arguments, shape: Shape, plan: &mut Plan) -> Result<Shape> {
+    plan.ask(&arguments[0], Op::Fields)?;
+    Ok(shape)
+}
+
+fn hlen(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    plan.ask(&arguments[0], Op::Count)?;
+    Ok(Shape::Value)
+}
+
+fn hget(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    hmget(arguments, plan).map(|_| Shape::Value)
+}
+
+fn hstrlen(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    hmget(arguments, plan).map(|_| Shape::Length)
+}
+
+fn hmget(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    each_field(arguments, plan, |field| Op::Get { field }).map(Shape::Values)
+}
+
+fn hexists(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    each_field(arguments, plan, |field| Op::Exists { field }).map(Shape::Total)
+}
+
+fn hdel(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    each_field(arguments, plan, |field| Op::Delete { field }).map(Shape::Total)
+}
+
+fn hset(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    stores("hset", arguments)?.try_for_each(|op| plan.ask(&arguments[0], op))?;
+    Ok(Shape::Total(arguments.len() / 2))
+}
+
+fn hmset(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    stores("hmset", arguments)?.try_for_each(|op| plan.apply(&arguments[0], op))?;
+    Ok(Shape::Ok)
+}
+
+fn hincrby(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let (field, amount) = (Some(Blob::new(&arguments[1])), integer(&arguments[2])?);
+    plan.ask(&arguments[0], Op::Add { field, amount })?;
+    Ok(Shape::FieldSum)
+}
+
+/// Asks the same of each field after the key, and counts them.
+fn each_field(arguments: Arguments, plan: &mut Plan, op: fn(Option<Blob>) -> Op) -> Result<usize> {
+    let fields = arguments.skip(1);
+    fields.iter().try_for_each(|field| plan.ask(&arguments[0], op(Some(field.into()))))?;
+    Ok(fields.len())
+}
+
+fn stores(command: &str, arguments: Arguments) -> Result<impl Iterator<Item = Op>> {
+    let pairs = arguments.skip(1).pairs().ok_or_else(|| Error::arity(command))?;
+    Ok(pairs.map(|(field, value)| Op::Set { field: Some(field.into()), value: value.into() }))
+}

@@ -1,0 +1,103 @@
+//! `COMMAND`: the table, as Redis 7 would describe it.
+
+use super::{Command, Keys, Run, all, find, resolve, subcommand, syntax, txn};
+use crate::{
+    client::Client,
+    error::{Error, Result},
+    resp::{Arguments, Replies, is},
+};
+
+pub fn command(client: &mut Client, arguments: Arguments) -> Result {
+    let replies = &mut client.replies;
+    if arguments.is_empty() {
+        info(arguments, replies);
+        return Ok(());
+    }
+    let (verb, rest) = subcommand(arguments);
+    match (&verb[..], rest.len()) {
+        (b"count", 0) => replies.integer(all().count() as i64),
+        (b"list", 0) => {
+            replies.array(all().count());
+            all().for_each(|(_, command)| replies.bulk(command.name));
+        }
+        (b"info", _) => info(rest, replies),
+        (b"docs", _) => docs(rest, replies),
+        (b"getkeys", 1..) => getkeys(rest, replies)?,
+        (b"count" | b"list" | b"getkeys", _) => {
+            return Err(Error::arity(&format!("command|{}", verb.escape_ascii())));
+        }
+        _ => return Err(Error::unknown_subcommand("COMMAND", &arguments[0])),
+    }
+    Ok(())
+}
+
+fn info(names: Arguments, replies: &mut Replies) {
+    let commands: Vec<_> = match names.len() {
+        0 => all().map(Some).collect(),
+        _ => names.iter().map(find).collect(),
+    };
+    replies.array(commands.len());
+    for found in commands {
+        match found {
+            Some((_, command)) => describe(command, replies),
+            None => replies.nil(),
+        }
+    }
+}
+
+fn describe(command: &Command, replies: &mut Replies) {
+    replies.array(10);
+    replies.bulk(command.name);
+    replies.integer(command.arity);
+    replies.statuses(match command.run {
+        _ if command.keys == Keys::Clauses => &["write", "movablekeys", "no_multi"],
+        Run::Read(_) => &["readonly"],
+        Run::Write(_) => &["write"],
+        Run::Alone(_) => &["no_multi"],
+        Run::Constant(_) | Run::Control(_) => &["fast"],
+    });
+    let first_last_and_step = match command.keys {
+        Keys::None | Keys::Clauses => [0, 0, 0],
+        Keys::First => [1, 1, 1],
+        Keys::All => [1, -1, 1],
+        Keys::EveryOther => [1, -1, 2],
+    };
+    first_last_and_step.into_iter().for_each(|number| replies.integer(number));
+    // It has no ACL categories, tips, key specifications or separately described subcommands.
+    (0..4).for_each(|_| replies.array(0));
+}
+
+fn docs(names: Arguments, replies: &mut Replies) {
+    let is_wanted = |name| names.is_empty() || names.iter().any(|wanted| is(wanted, name));
+    let commands: Vec<_> = all().filter(|(_, command)| is_wanted(command.name)).collect();
+    replies.map(commands.len());
+    for (group, command) in commands {
+        replies.bulk(command.name);
+        replies.map(4);
+        replies.entry("summary", command.summary);
+        replies.entry("since", "0.1.0");
+        replies.entry("group", group);
+        syntax::describe(command.syntax, replies);
+    }
+}
+
+fn getkeys(words: Arguments, replies: &mut Replies) -> Result {
+    find(&words[0]).ok_or("ERR Invalid command specified")?;
+    let command =
+        resolve(words).map_err(|_| "ERR Invalid number of arguments specified for command")?;
+    let arguments = words.skip(1);
+    let steps;
+    let keys: Vec<&[u8]> = match command.keys {
+        Keys::None => return Err("ERR The command has no key arguments".into()),
+        Keys::First => vec![&arguments[0]],
+        Keys::All => arguments.iter().collect(),
+        Keys::EveryOther => arguments.iter().step_by(2).collect(),
+        Keys::Clauses => {
+            (steps, _) = txn::compile(arguments)?;
+            steps.iter().map(|step| &*step.key).collect()
+        }
+    };
+    replies.array(keys.len());
+    keys.iter().for_each(|key| replies.bulk(key));
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! The command table. Each command is declared once, beside its code, in its family's file;
+//! dispatch, arity checks and everything that `COMMAND` says come from that declaration.
+
+mod connection;
+mod hashes;
+mod introspection;
+mod keys;
+pub mod server;
+mod strings;
+mod syntax;
+mod transactions;
+mod txn;
+
+use crate::{
+    client::Client,
+    error::{Error, Result},
+    plan::Plan,
+    resp::{Arguments, is},
+    shape::Shape,
+};
+
+/// Each under the name of its group in Redis's documents. Searched in order, so busiest first.
+const FAMILIES: &[(&str, &[Command])] = &[
+    ("transactions", transactions::COMMANDS),
+    ("string", strings::COMMANDS),
+    ("hash", hashes::COMMANDS),
+    ("generic", keys::COMMANDS),
+    ("connection", connection::COMMANDS),
+    ("server", server::COMMANDS),
+];
+
+pub struct Command {
+    pub name: &'static str,
+    /// How many words it has, its name included. A negative number means at least that many.
+    arity: i64,
+    keys: Keys,
+    pub run: Run,
+    /// Its arguments, in the notation of [`syntax`].
+    syntax: &'static str,
+    summary: &'static str,
+}
+
+/// Adds a command's steps to a plan, and says how their outputs make its reply.
+pub type Compile = fn(Arguments, &mut Plan) -> Result<Shape>;
+/// Writes one reply, makes one call, or fails having done neither.
+type Handle = fn(&mut Client, Arguments) -> Result;
+
+/// The first three mean the same inside and outside `MULTI`.
+#[derive(Clone, Copy)]
+pub enum Run {
+    /// At least one step, and none that writes.
+    Read(Compile),
+    Write(Compile),
+    /// No steps.
+    Constant(Compile),
+    /// Cannot be part of a block.
+    Alone(Handle),
+    /// Runs at once, even inside a block.
+    Control(Handle),
+}
+
+/// Which of a command's arguments are keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Keys {
+    None,
+    First,
+    All,
+    EveryOther,
+    /// Those that `TXN`'s clauses name.
+    Clauses,
+}
+
+impl Command {
+    const fn new(name: &'static str, arity: i64, keys: Keys, run: Run) -> Command {
+        Command { name, arity, keys, run, syntax: "", summary: "" }
+    }
+
+    const fn doc(self, syntax: &'static str, summary: &'static str) -> Command {
+        Command { syntax, summary, ..self }
+    }
+}
+
+/// Every command, with its group.
+fn all() -> impl Iterator<Item = (&'static str, &'static Command)> {
+    FAMILIES.iter().flat_map(|(group, commands)| commands.iter().map(|command| (*group, command)))
+}
+
+fn find(name: &[u8]) -> Option<(&'static str, &'static Command)> {
+    all().find(|(_, command)| is(name, command.name))
+}
+
+/// The command that these words name, if there are the right number of them.
+pub fn resolve(words: Arguments) -> Result<&'static Command> {
+    let (_, command) = find(&words[0]).ok_or_else(|| Error::unknown_command(&words[0]))?;
+    let count = words.len() as i64;
+    let fits = if command.arity < 0 { count >= -command.arity } else { count == command.arity };
+    if fits { Ok(command) } else { Err(Error::arity(command.name)) }
+}
+
+/// A subcommand's name in lower case, and its arguments.
+fn subcommand(arguments: Arguments) -> (Vec<u8>, Arguments) {
+    (arguments[0].to_ascii_lowercase(), arguments.skip(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reference_lists_every_command_as_it_is_declared() {
+        let reference = include_str!("../../../../docs/commands.md").replace("\\|", "|");
+        for (_, command) in all().filter(|(_, command)| command.keys != Keys::Clauses) {
+            let usage = format!("{} {}", command.name.to_uppercase(), command.syntax);
+            assert!(reference.contains(&format!("`{}`", usage.trim())), "{usage} is missing");
+        }
+    }
+}

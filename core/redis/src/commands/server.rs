@@ -1,0 +1,129 @@
+//! Questions about the server and its cluster.
+
+use std::fmt::Write;
+
+use tallyport_model::Blob;
+
+use super::{Command, Keys, Run::Alone, introspection, subcommand};
+use crate::{
+    Call, Fact, Location,
+    client::{Awaited, Client},
+    error::{Error, Limit, Result},
+    limits::MAX_KEY_BYTES,
+    resp::{Arguments, Replies, is},
+};
+
+pub const COMMANDS: &[Command] = &[
+    Command::new("locate", 2, Keys::First, Alone(locate))
+        .doc("key", "Returns a key's shard, its leader and its replicas."),
+    Command::new("info", -1, Keys::None, Alone(info)).doc("[section...]", "Describes this node."),
+    Command::new("config", -2, Keys::None, Alone(config))
+        .doc("GET pattern...", "Returns the Redis settings that clients ask about."),
+    Command::new("command", -1, Keys::None, Alone(introspection::command)).doc(
+        "[COUNT | LIST | INFO [name...] | DOCS [name...] | GETKEYS command [argument...]]",
+        "Describes commands.",
+    ),
+    Command::new("tallyport", -2, Keys::None, Alone(admin))
+        .doc("verb [argument...]", "Carries the tallyport program's administrative requests."),
+];
+
+/// The Redis whose behaviour is followed. Clients choose features by it.
+pub const REDIS_VERSION: &str = "7.0.15";
+
+/// The lines of `INFO` that are true of every node.
+const CONSTANT_FACTS: [(&str, &str, &str); 7] = [
+    ("Server", "redis_version", REDIS_VERSION),
+    ("Server", "tallyport_version", env!("CARGO_PKG_VERSION")),
+    ("Server", "redis_mode", "standalone"),
+    ("Persistence", "loading", "0"),
+    ("Replication", "role", "master"),
+    ("Replication", "connected_slaves", "0"),
+    ("Cluster", "cluster_enabled", "0"),
+];
+
+/// The Redis settings that come nearest to what Tallyport does.
+const SETTINGS: [(&str, &str); 6] = [
+    ("appendfsync", "always"),
+    ("appendonly", "yes"),
+    ("databases", "1"),
+    ("maxmemory-policy", "noeviction"),
+    ("save", ""),
+    ("timeout", "0"),
+];
+
+fn locate(client: &mut Client, arguments: Arguments) -> Result {
+    if arguments[0].len() > MAX_KEY_BYTES {
+        return Err(Limit::Key.into());
+    }
+    client.call(Call::Locate(arguments[0].into()), Awaited::Locate)
+}
+
+pub fn reply_to_locate(location: Option<Location>, replies: &mut Replies) -> Result {
+    let location = location.ok_or("UNAVAILABLE this node is not yet part of a cluster")?;
+    replies.array(3);
+    replies.integer(location.shard.into());
+    replies.bulk_or_nil(location.leader);
+    replies.array(location.replicas.len());
+    location.replicas.iter().for_each(|replica| replies.bulk(replica));
+    Ok(())
+}
+
+fn admin(client: &mut Client, arguments: Arguments) -> Result {
+    let text = |word| String::from_utf8_lossy(word).into_owned();
+    let verb = text(&arguments[0]).to_lowercase();
+    let arguments = arguments.skip(1).iter().map(text).collect();
+    client.call(Call::Admin { verb, arguments }, Awaited::Admin)
+}
+
+fn info(client: &mut Client, sections: Arguments) -> Result {
+    client.call(Call::Facts, Awaited::Info(sections.iter().map(Blob::new).collect()))
+}
+
+pub fn reply_to_info(wanted: &[Blob], facts: Vec<Fact>, replies: &mut Replies) {
+    let is_named = |section| wanted.iter().any(|name| is(name, section));
+    let everything =
+        wanted.is_empty() || ["all", "default", "everything"].map(is_named).contains(&true);
+    let given = facts.iter().map(|fact| (fact.section, fact.name, &*fact.value));
+
+    let mut sections: Vec<(&str, String)> = Vec::new();
+    for (section, name, value) in CONSTANT_FACTS.into_iter().chain(given) {
+        let index = sections.iter().position(|(known, _)| *known == section).unwrap_or_else(|| {
+            sections.push((section, format!("# {section}\r\n")));
+            sections.len() - 1
+        });
+        write!(sections[index].1, "{name}:{value}\r\n").expect("a string takes any text");
+    }
+    sections.retain(|(section, _)| everything || is_named(section));
+    let texts: Vec<_> = sections.into_iter().map(|(_, text)| text).collect();
+    replies.verbatim(&texts.join("\r\n"));
+}
+
+fn config(client: &mut Client, arguments: Arguments) -> Result {
+    let (verb, patterns) = subcommand(arguments);
+    if verb != b"get" {
+        return Err(Error::unknown_subcommand("CONFIG", &arguments[0]));
+    }
+    if patterns.is_empty() {
+        return Err(Error::arity("config|get"));
+    }
+    let is_wanted = |name: &str| patterns.iter().any(|pattern| matches(pattern, name.as_bytes()));
+    let found: Vec<_> = SETTINGS.iter().filter(|(name, _)| is_wanted(name)).collect();
+    client.replies.map(found.len());
+    found.iter().for_each(|(name, value)| client.replies.entry(name, value));
+    Ok(())
+}
+
+/// Whether a name fits a pattern in which `*` stands for anything and `?` for any one byte.
+fn matches(pattern: &[u8], name: &[u8]) -> bool {
+    // Bit n says that the pattern so far can match the first n bytes of the name.
+    let mut reached = 1u64;
+    for &symbol in pattern {
+        let fits = |at: &usize| symbol == b'?' || symbol.eq_ignore_ascii_case(&name[*at]);
+        reached = match symbol {
+            _ if reached == 0 => return false,
+            b'*' => u64::MAX << reached.trailing_zeros(),
+            _ => (0..name.len()).filter(fits).map(|at| (reached & 1 << at) << 1).sum(),
+        };
+    }
+    reached & 1 << name.len() != 0
+}

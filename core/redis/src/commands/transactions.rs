@@ -1,0 +1,105 @@
+//! Transactions: Tallyport's own `TXN`, `OUTCOME` and `TXID`, and Redis's `MULTI` and `WATCH`.
+
+use std::mem;
+
+use tallyport_model::request::{Outcome, Request};
+
+use super::{
+    Command, Keys,
+    Run::{Alone, Control},
+    keys, txn,
+};
+use crate::{
+    block::{Block, Exec},
+    client::{Awaited, Client},
+    error::Result,
+    outcome,
+    plan::{Plan, transaction_id},
+    resp::Arguments,
+    shape::Shape,
+};
+
+pub const COMMANDS: &[Command] = &[
+    Command::new("txn", -4, Keys::Clauses, Alone(run_txn))
+        .doc(txn::SYNTAX, "Runs guards, writes and reads atomically, and at most once for an ID."),
+    Command::new("outcome", 2, Keys::None, Alone(ask_outcome))
+        .doc("id", "Returns an ID's final reply, fencing the ID if it has none."),
+    Command::new("multi", 1, Keys::None, Control(multi)).doc("", "Starts a block of commands."),
+    Command::new("txid", 2, Keys::None, Control(txid))
+        .doc("id", "Gives a block an ID, so that it takes effect at most once."),
+    Command::new("exec", 1, Keys::None, Control(exec)).doc("", "Runs all of a block or none."),
+    Command::new("discard", 1, Keys::None, Control(discard))
+        .doc("", "Drops a block and its watches."),
+    Command::new("watch", -2, Keys::All, Alone(watch))
+        .doc("key...", "Makes the next EXEC depend on these keys staying unwritten."),
+    Command::new("unwatch", 1, Keys::None, Control(unwatch)).doc("", "Drops all watches."),
+];
+
+fn run_txn(client: &mut Client, arguments: Arguments) -> Result {
+    let (steps, label) = txn::compile(arguments)?;
+    client.request(Request::Write { steps, label: Some(label) }, Awaited::Outcome)
+}
+
+fn ask_outcome(client: &mut Client, arguments: Arguments) -> Result {
+    client.request(Request::Outcome { id: transaction_id(&arguments[0])? }, Awaited::Outcome)
+}
+
+fn multi(client: &mut Client, _: Arguments) -> Result {
+    if mem::replace(&mut client.block.open, true) {
+        // Not returned as a failure because, as in Redis, it does not spoil the block.
+        client.replies.error("ERR MULTI calls can not be nested");
+        return Ok(());
+    }
+    client.ok()
+}
+
+fn txid(client: &mut Client, arguments: Arguments) -> Result {
+    client.block.identify(transaction_id(&arguments[0])?)?;
+    client.replies.status("QUEUED");
+    Ok(())
+}
+
+fn exec(client: &mut Client, _: Arguments) -> Result {
+    if !client.block.open {
+        return Err("ERR EXEC without MULTI".into());
+    }
+    match mem::take(&mut client.block).finish()? {
+        Exec::Ask(request, shapes) => client.request(request, Awaited::Exec(shapes)),
+        Exec::Trivial(shapes) => {
+            let outcome = Outcome::Committed { outputs: Vec::new(), memo: Default::default() };
+            outcome::reply_to_exec(&shapes, &outcome, &mut client.replies)
+        }
+        Exec::WatchFailed => {
+            client.replies.nil_array();
+            Ok(())
+        }
+    }
+}
+
+fn discard(client: &mut Client, _: Arguments) -> Result {
+    if !client.block.open {
+        return Err("ERR DISCARD without MULTI".into());
+    }
+    client.block = Block::default();
+    client.ok()
+}
+
+/// Reads the keys, for the sake of a timestamp that is above every commit acknowledged on them.
+fn watch(client: &mut Client, arguments: Arguments) -> Result {
+    client.block.admit(arguments)?;
+    let mut plan = Plan::default();
+    keys::exists(arguments, &mut plan)?;
+    let keys = plan.steps.iter().map(|step| step.key.clone()).collect();
+    client.request(Request::Read(plan.steps), Awaited::Watch(keys))
+}
+
+fn unwatch(client: &mut Client, arguments: Arguments) -> Result {
+    if client.block.open {
+        // By the time that it would run, the watches have done their work.
+        client.block.queue("unwatch", |_, _| Ok(Shape::Ok), arguments)?;
+        client.replies.status("QUEUED");
+        return Ok(());
+    }
+    client.block = Block::default();
+    client.ok()
+}

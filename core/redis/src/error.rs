@@ -1,0 +1,80 @@
+//! Error replies. Where Redis has words for an error, they are used, since clients match on them.
+
+use std::borrow::Cow;
+
+use crate::limits::{
+    MAX_ARGUMENTS, MAX_CLAUSES, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_REQUEST_BYTES, MAX_VALUE_BYTES,
+};
+
+/// The text of an error reply, prefix included.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Error(pub Cow<'static, str>);
+
+pub type Result<T = ()> = std::result::Result<T, Error>;
+
+pub const NOT_INTEGER: &str = "ERR value is not an integer or out of range";
+pub const SYNTAX: &str = "ERR syntax error";
+
+impl Error {
+    pub fn arity(command: &str) -> Error {
+        format!("ERR wrong number of arguments for '{command}' command").into()
+    }
+
+    pub fn unknown_command(name: &[u8]) -> Error {
+        format!("ERR unknown command {}, which Tallyport does not support", quote(name)).into()
+    }
+
+    pub fn unknown_subcommand(command: &str, name: &[u8]) -> Error {
+        let name = quote(name);
+        format!("ERR unknown subcommand {name} of {command}, which Tallyport does not support")
+            .into()
+    }
+}
+
+impl From<&'static str> for Error {
+    fn from(text: &'static str) -> Error {
+        Error(text.into())
+    }
+}
+
+impl From<String> for Error {
+    fn from(text: String) -> Error {
+        Error(text.into())
+    }
+}
+
+/// A limit that a request broke.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Limit {
+    Key,
+    Field,
+    Name,
+    Value,
+    Request,
+    Arguments,
+    Clauses,
+    Commands,
+    Id,
+}
+
+impl From<Limit> for Error {
+    fn from(limit: Limit) -> Error {
+        let (fault, most, unit) = match limit {
+            Limit::Key => ("key too large", MAX_KEY_BYTES >> 10, "KiB"),
+            Limit::Field => ("field too large", MAX_KEY_BYTES >> 10, "KiB"),
+            Limit::Name => ("name too large", MAX_KEY_BYTES >> 10, "KiB"),
+            Limit::Value => ("value too large", MAX_VALUE_BYTES >> 20, "MiB"),
+            Limit::Request => ("request too large", MAX_REQUEST_BYTES >> 20, "MiB"),
+            Limit::Arguments => ("request too large", MAX_ARGUMENTS, "arguments"),
+            Limit::Clauses => ("too many clauses", MAX_CLAUSES, "clauses"),
+            Limit::Commands => ("too many commands", MAX_CLAUSES, "queued commands"),
+            Limit::Id => ("ID too large", MAX_ID_BYTES, "bytes"),
+        };
+        format!("ERR {fault}: the limit is {most} {unit}").into()
+    }
+}
+
+/// A client's bytes, made short and safe enough to repeat back.
+pub fn quote(bytes: &[u8]) -> String {
+    format!("'{}'", bytes[..bytes.len().min(128)].escape_ascii())
+}

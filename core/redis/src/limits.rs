@@ -1,0 +1,28 @@
+//! How much a client may ask at once, and how much a session holds for it.
+
+/// A longer key or field is refused.
+pub const MAX_KEY_BYTES: usize = 4 << 10;
+/// A request with a longer argument is skipped and refused.
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// A longer command, or block with its watches, is refused. Counted as sent.
+pub const MAX_REQUEST_BYTES: usize = 8 << 20;
+/// Likewise for arguments, since a step takes far more memory than a tiny key on the wire.
+pub const MAX_ARGUMENTS: usize = 250_000;
+/// A `TXN` with more clauses, or a block with more commands, is refused.
+pub const MAX_CLAUSES: usize = 1000;
+/// A longer transaction ID is refused.
+pub const MAX_ID_BYTES: usize = 128;
+/// A longer inline command ends the connection, as in Redis.
+pub const MAX_INLINE_BYTES: usize = 64 << 10;
+
+/// Pipelined reads stop joining one request when it has this many steps.
+pub const MAX_MERGED_STEPS: usize = 128;
+/// With this much output unsent, a session runs no more commands.
+pub const MAX_UNSENT_BYTES: usize = 256 << 10;
+/// With this much input waiting its turn, a session wants no more.
+pub const MAX_READ_AHEAD_BYTES: usize = 64 << 10;
+/// The same, while output is stuck. Many clients send a whole pipeline before they read any
+/// reply, and would wait for us while we waited for them.
+pub const MAX_STALLED_INPUT_BYTES: usize = 32 << 20;
+/// An empty buffer gives back what it holds beyond this.
+pub(crate) const IDLE_BUFFER_BYTES: usize = 16 << 10;

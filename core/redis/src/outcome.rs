@@ -1,0 +1,125 @@
+//! The replies that speak of a whole transaction: `TXN`'s, `OUTCOME`'s and `EXEC`'s, and the errors
+//! that are not final.
+//!
+//! A final reply is made from the stored outcome alone, so it is the same from any node for ever.
+
+use tallyport_model::{
+    codec,
+    request::{Answer, Outcome},
+    step::{Fault, Output, Reason},
+};
+
+use crate::{
+    error::Result,
+    limits::MAX_CLAUSES,
+    resp::Replies,
+    shape::{self, Shape},
+};
+
+/// A block's commands take the positions above those of any `TXN`. A stored fault thus says which
+/// kind of transaction it ended, which `OUTCOME` must know and could not otherwise tell.
+pub const BLOCK_POSITIONS: u32 = MAX_CLAUSES as u32;
+
+/// The outcome that an answer holds, or the error to give for want of one.
+///
+/// No prefix here is one that a stock client retries by itself.
+pub fn settled(answer: Answer) -> Result<Outcome> {
+    let error = match answer {
+        Answer::Final(outcome) => return Ok(outcome),
+        Answer::Snapshot { outputs, .. } => {
+            return Ok(Outcome::Committed { outputs, memo: Default::default() });
+        }
+        Answer::IdReused => "IDREUSED this ID belongs to a different transaction",
+        Answer::Unavailable => {
+            "UNAVAILABLE a shard has no majority; this request had no effect, so send it again later"
+        }
+        Answer::Overloaded => "OVERLOADED this request had no effect; back off and send it again",
+        Answer::Unknown => {
+            "UNKNOWN this request may or may not take effect; if it has an ID, send it again or ask OUTCOME"
+        }
+    };
+    Err(error.into())
+}
+
+/// The reply to `TXN` and `OUTCOME`. An empty memo means a `TXN`, and any other a block's shapes.
+pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
+    match outcome {
+        Outcome::Committed { outputs, memo } if memo.is_empty() => {
+            committed(replies);
+            Shape::Values(outputs.len()).reply(outputs, replies);
+        }
+        Outcome::Committed { outputs, memo } => {
+            let shapes = recall(memo)?;
+            committed(replies);
+            reply_to_each(&shapes, outputs, replies);
+        }
+        Outcome::Aborted(fault) => {
+            let command = command_at_fault(fault);
+            replies.array(3);
+            replies.bulk("aborted");
+            replies.bulk(match fault.reason {
+                Reason::TooLarge => "toolarge",
+                Reason::Watch => "watch",
+                Reason::Fenced => "fenced",
+                Reason::Error => "error",
+                _ if command.is_some() => "error",
+                Reason::Guard => "guard",
+                Reason::Overflow => "overflow",
+                Reason::NotInteger => "notinteger",
+                Reason::WrongType => "wrongtype",
+            });
+            replies.integer(command.unwrap_or(fault.position).into());
+        }
+    }
+    Ok(())
+}
+
+/// The reply to `EXEC`, for a block whose commands have these shapes.
+pub fn reply_to_exec(shapes: &[Shape], outcome: &Outcome, replies: &mut Replies) -> Result {
+    let (reason, command) = match outcome {
+        Outcome::Aborted(fault) => (fault.reason, command_at_fault(fault)),
+        Outcome::Committed { outputs, memo } if !memo.is_empty() => {
+            reply_to_each(&recall(memo)?, outputs, replies);
+            return Ok(());
+        }
+        // The steps of a read fail one by one, but a block fails as a whole.
+        Outcome::Committed { outputs, .. } => {
+            let mut commands = shape::deal(shapes, outputs).zip(1..);
+            let failed = commands.find_map(|((_, own), n)| Some((shape::failure(own)?, Some(n))));
+            let Some(failed) = failed else {
+                reply_to_each(shapes, outputs, replies);
+                return Ok(());
+            };
+            failed
+        }
+    };
+    if reason == Reason::Watch {
+        replies.nil_array();
+        return Ok(());
+    }
+    let shape = command.and_then(|number| shapes.get(number as usize - 1)).unwrap_or(&Shape::Ok);
+    let culprit = command.map(|number| format!(" command {number}")).unwrap_or_default();
+    let error = shape.error(reason).0;
+    Err(format!("EXECABORT Transaction discarded because of{culprit}: {error}").into())
+}
+
+/// Which command of a block is at fault, counted from 1.
+fn command_at_fault(fault: &Fault) -> Option<u32> {
+    fault.position.checked_sub(BLOCK_POSITIONS).filter(|&number| number > 0)
+}
+
+fn recall(memo: &[u8]) -> Result<Vec<Shape>> {
+    // This must not pass for a refusal: the transaction did commit.
+    codec::decode(memo)
+        .map_err(|_| "UNKNOWN this node is too old to read the ID's outcome; ask another".into())
+}
+
+fn committed(replies: &mut Replies) {
+    replies.array(2);
+    replies.bulk("committed");
+}
+
+fn reply_to_each(shapes: &[Shape], outputs: &[Output], replies: &mut Replies) {
+    replies.array(shapes.len());
+    shape::deal(shapes, outputs).for_each(|(shape, own)| shape.reply(own, replies));
+}

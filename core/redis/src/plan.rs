@@ -1,0 +1,65 @@
+//! The makings of a request: its steps, its ID and its fingerprint, each checked against its limit.
+
+use tallyport_model::{
+    Blob,
+    step::{Op, Step},
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{
+    error::{Limit, Result},
+    limits::{MAX_ID_BYTES, MAX_KEY_BYTES},
+};
+
+/// Steps being collected from one or more commands or clauses.
+#[derive(Default)]
+pub struct Plan {
+    pub steps: Vec<Step>,
+    /// Whom to blame for the steps that come next.
+    pub position: u32,
+}
+
+impl Plan {
+    /// Adds a step whose output the reply needs.
+    pub fn ask(&mut self, key: &[u8], op: Op) -> Result {
+        self.push(key, op, true)
+    }
+
+    /// Adds a step whose output the reply does not need.
+    pub fn apply(&mut self, key: &[u8], op: Op) -> Result {
+        self.push(key, op, false)
+    }
+
+    #[inline]
+    fn push(&mut self, key: &[u8], op: Op, answered: bool) -> Result {
+        if key.len() > MAX_KEY_BYTES {
+            return Err(Limit::Key.into());
+        }
+        if op.field().is_some_and(|field| field.len() > MAX_KEY_BYTES) {
+            return Err(Limit::Field.into());
+        }
+        self.steps.push(Step { key: key.into(), op, position: self.position, answered });
+        Ok(())
+    }
+}
+
+pub fn transaction_id(id: &[u8]) -> Result<Blob> {
+    match id.len() {
+        0 => Err(format!("ERR ID is empty: it must have 1 to {MAX_ID_BYTES} bytes").into()),
+        1..=MAX_ID_BYTES => Ok(id.into()),
+        _ => Err(Limit::Id.into()),
+    }
+}
+
+/// A hash of a request's words, with keywords in one case and without their framing.
+///
+/// Receipts keep it for ever, so how it is computed must never change. For that reason it does not
+/// hash the steps, which a later version may compile differently.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Fingerprint(pub u64);
+
+impl Fingerprint {
+    pub fn add(&mut self, word: impl AsRef<[u8]>) {
+        self.0 = xxh3_64_with_seed(word.as_ref(), self.0);
+    }
+}

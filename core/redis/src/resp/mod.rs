@@ -1,0 +1,10 @@
+//! The wire format: RESP and inline commands in, RESP2 or RESP3 out.
+
+mod arguments;
+mod inline;
+mod parser;
+mod replies;
+
+pub use arguments::{Arguments, Size, integer, is};
+pub use parser::{Frame, Parser};
+pub use replies::{Protocol, Replies};

@@ -1,0 +1,256 @@
+//! Finds commands in a stream of bytes.
+//!
+//! The parser resumes where it stopped, so it takes linear time however the bytes are split. It
+//! holds only bytes that have arrived, whatever length they claim, and drops an oversized command
+//! as it streams past, so that the connection outlives it.
+
+use std::ops::Range;
+
+use tallyport_model::Blob;
+
+use super::{Arguments, Size, inline};
+use crate::{
+    error::Limit,
+    limits::{IDLE_BUFFER_BYTES, MAX_INLINE_BYTES, MAX_VALUE_BYTES},
+};
+
+/// A count or length with more digits than this is taken for garbage.
+const MAX_DIGITS: usize = 9;
+
+pub enum Frame<'a> {
+    /// A name and its arguments.
+    Command(Arguments<'a>),
+    /// A well-formed command that broke a limit. Only its name was kept.
+    Oversized { name: &'a [u8], limit: Limit },
+    /// Not RESP. Nothing after it can be trusted.
+    Broken(&'static str),
+}
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Start,
+    /// Looking for the end of an inline command.
+    Line,
+    /// Expecting `$length`, with `left` arguments to come.
+    Length {
+        left: usize,
+    },
+    /// Expecting the bytes of an argument, with `left` more after it.
+    Body {
+        length: usize,
+        left: usize,
+    },
+    Complete {
+        inline: bool,
+    },
+    Broken(&'static str),
+}
+
+#[derive(Default)]
+pub struct Parser {
+    buffer: Vec<u8>,
+    /// Where [`Parser::rewind`] goes back to. `mark <= start <= cursor`.
+    mark: Option<usize>,
+    /// Where the current command begins, or what is left of an oversized one.
+    start: usize,
+    cursor: usize,
+    state: State,
+    /// The arguments so far: relative to `start`, or for an inline command within `words`.
+    spans: Vec<Range<usize>>,
+    words: Vec<u8>,
+    oversized: Option<(Blob, Limit)>,
+    starved: bool,
+}
+
+impl Parser {
+    pub fn receive(&mut self, bytes: &[u8]) {
+        self.compact();
+        self.buffer.extend_from_slice(bytes);
+        self.starved &= bytes.is_empty();
+    }
+
+    /// The next frame, if all of it is here. It stays the next until it is consumed.
+    pub fn peek(&mut self) -> Option<Frame<'_>> {
+        loop {
+            let next = match self.state {
+                State::Complete { inline } => return Some(self.frame(inline)),
+                State::Broken(why) => return Some(Frame::Broken(why)),
+                State::Start => self.read_count(),
+                State::Line => self.read_line(),
+                State::Length { left } => self.read_length(left),
+                State::Body { length, left } => self.read_body(length, left),
+            };
+            let Some(next) = next else {
+                self.starve();
+                return None;
+            };
+            self.state = next;
+        }
+    }
+
+    pub fn consume(&mut self) {
+        self.start = self.cursor;
+        self.state = State::Start;
+        self.spans.clear();
+        self.words.clear();
+        self.oversized = None;
+    }
+
+    /// Keeps the current command and all that follow, until [`Parser::unmark`].
+    pub fn mark(&mut self) {
+        self.mark = Some(self.start);
+    }
+
+    pub fn unmark(&mut self) {
+        self.mark = None;
+    }
+
+    /// Goes back to the marked command.
+    pub fn rewind(&mut self) {
+        self.cursor = self.mark.take().expect("a rewind follows a mark");
+        self.starved = false;
+        self.consume();
+    }
+
+    /// Whether nothing more can be parsed without more bytes.
+    pub fn is_starved(&self) -> bool {
+        self.starved
+    }
+
+    /// Bytes received and not yet consumed.
+    pub fn backlog(&self) -> usize {
+        self.buffer.len() - self.start
+    }
+
+    pub fn memory(&self) -> usize {
+        self.buffer.capacity()
+            + self.words.capacity()
+            + self.spans.capacity() * size_of::<Range<usize>>()
+    }
+
+    fn frame(&self, inline: bool) -> Frame<'_> {
+        if let Some((name, limit)) = &self.oversized {
+            return Frame::Oversized { name, limit: *limit };
+        }
+        let bytes = if inline { &self.words } else { &self.buffer[self.start..self.cursor] };
+        Frame::Command(Arguments { bytes, spans: &self.spans })
+    }
+
+    // Each `read_` returns the next state, or nothing if it needs more bytes.
+
+    fn read_count(&mut self) -> Option<State> {
+        self.start = self.cursor;
+        if *self.buffer.get(self.cursor)? != b'*' {
+            return Some(State::Line);
+        }
+        Some(match self.read_number()? {
+            Ok(..=0) => State::Start,
+            Ok(count) => State::Length { left: count as usize },
+            Err(()) => State::Broken("invalid multibulk length"),
+        })
+    }
+
+    fn read_length(&mut self, left: usize) -> Option<State> {
+        if *self.buffer.get(self.cursor)? != b'$' {
+            return Some(State::Broken("expected '$'"));
+        }
+        let Ok(length @ 0..) = self.read_number()? else {
+            return Some(State::Broken("invalid bulk length"));
+        };
+        let length = length as usize;
+        if self.oversized.is_none() {
+            let so_far = Size { bytes: self.cursor - self.start, arguments: self.spans.len() };
+            if length > MAX_VALUE_BYTES {
+                self.refuse(Limit::Value);
+            } else if let Err(limit) = so_far.plus(Size { bytes: length + 2, arguments: 1 }) {
+                self.refuse(limit);
+            }
+        }
+        Some(State::Body { length, left: left - 1 })
+    }
+
+    fn read_body(&mut self, length: usize, left: usize) -> Option<State> {
+        if self.oversized.is_some() && length > 0 {
+            let skipped = length.min(self.buffer.len() - self.cursor);
+            self.cursor += skipped;
+            return (skipped > 0).then_some(State::Body { length: length - skipped, left });
+        }
+        let end = self.cursor + length;
+        if self.buffer.get(end..end + 2)? != b"\r\n" {
+            return Some(State::Broken("a bulk string is longer than it claims"));
+        }
+        if self.oversized.is_none() {
+            self.spans.push(self.cursor - self.start..end - self.start);
+        }
+        self.cursor = end + 2;
+        Some(if left == 0 { State::Complete { inline: false } } else { State::Length { left } })
+    }
+
+    /// Reads `*12\r\n` or `$12\r\n`. It is short, so an incomplete one is simply read again.
+    fn read_number(&mut self) -> Option<Result<i64, ()>> {
+        let negative = *self.buffer.get(self.cursor + 1)? == b'-';
+        let first = self.cursor + 1 + usize::from(negative);
+        let (mut end, mut number) = (first, 0);
+        while let digit @ b'0'..=b'9' = *self.buffer.get(end)? {
+            if end - first == MAX_DIGITS {
+                return Some(Err(()));
+            }
+            number = number * 10 + i64::from(digit - b'0');
+            end += 1;
+        }
+        if end == first || self.buffer[end] != b'\r' || *self.buffer.get(end + 1)? != b'\n' {
+            return Some(Err(()));
+        }
+        self.cursor = end + 2;
+        Some(Ok(if negative { -number } else { number }))
+    }
+
+    fn read_line(&mut self) -> Option<State> {
+        let horizon = self.buffer.len().min(self.start + MAX_INLINE_BYTES);
+        let unseen = &self.buffer[self.cursor..horizon];
+        let Some(newline) = unseen.iter().position(|&byte| byte == b'\n') else {
+            self.cursor = horizon;
+            let too_big = horizon - self.start == MAX_INLINE_BYTES;
+            return too_big.then_some(State::Broken("too big inline request"));
+        };
+        self.cursor += newline + 1;
+        let line = &self.buffer[self.start..self.cursor];
+        Some(match inline::split(line, &mut self.words, &mut self.spans) {
+            None => State::Broken("unbalanced quotes in request"),
+            Some(()) if self.spans.is_empty() => State::Start,
+            Some(()) => State::Complete { inline: true },
+        })
+    }
+
+    fn refuse(&mut self, limit: Limit) {
+        let name = self.spans.first().cloned().unwrap_or_default();
+        self.oversized = Some((Blob::new(&self.buffer[self.start..][name]), limit));
+        self.spans.clear();
+    }
+
+    /// Waits for more bytes, holding as little as possible meanwhile.
+    fn starve(&mut self) {
+        self.starved = true;
+        if self.oversized.is_some() {
+            self.start = self.cursor;
+        }
+        self.compact();
+        if self.buffer.is_empty() {
+            self.buffer.shrink_to(IDLE_BUFFER_BYTES);
+            self.words.shrink_to(IDLE_BUFFER_BYTES);
+            self.spans.shrink_to(IDLE_BUFFER_BYTES / size_of::<Range<usize>>());
+        }
+    }
+
+    /// Drops spent bytes once they outnumber the rest, so that moving the rest is paid for.
+    fn compact(&mut self) {
+        let spent = self.mark.unwrap_or(self.start);
+        if spent > 0 && spent >= self.buffer.len() - spent {
+            self.buffer.drain(..spent);
+            self.mark = self.mark.map(|_| 0);
+            self.start -= spent;
+            self.cursor -= spent;
+        }
+    }
+}

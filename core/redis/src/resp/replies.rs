@@ -1,0 +1,132 @@
+//! Writes replies in the connection's version of RESP, and holds them until they are sent.
+
+use crate::{error::Error, limits::IDLE_BUFFER_BYTES};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Protocol {
+    #[default]
+    Resp2 = 2,
+    Resp3 = 3,
+}
+
+#[derive(Default)]
+pub struct Replies {
+    pub protocol: Protocol,
+    buffer: Vec<u8>,
+    sent: usize,
+}
+
+impl Replies {
+    pub fn unsent(&self) -> &[u8] {
+        &self.buffer[self.sent..]
+    }
+
+    pub fn mark_sent(&mut self, count: usize) {
+        assert!(count <= self.unsent().len(), "more was sent than was there");
+        self.sent += count;
+        if self.sent >= self.unsent().len() {
+            self.buffer.drain(..self.sent);
+            self.sent = 0;
+        }
+        if self.buffer.is_empty() {
+            self.buffer.shrink_to(IDLE_BUFFER_BYTES);
+        }
+    }
+
+    pub fn memory(&self) -> usize {
+        self.buffer.capacity()
+    }
+
+    pub fn ok(&mut self) {
+        self.status("OK");
+    }
+
+    pub fn status(&mut self, status: &'static str) {
+        self.line(b'+', status.as_bytes());
+    }
+
+    pub fn error(&mut self, error: impl Into<Error>) {
+        // A line break would let the rest of the text pass for another reply.
+        self.line(b'-', error.into().0.replace(['\r', '\n'], " ").as_bytes());
+    }
+
+    pub fn integer(&mut self, integer: i64) {
+        self.number(b':', integer);
+    }
+
+    pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
+        let bytes = bytes.as_ref();
+        self.number(b'$', bytes.len());
+        self.buffer.extend_from_slice(bytes);
+        self.buffer.extend_from_slice(b"\r\n");
+    }
+
+    pub fn bulk_or_nil(&mut self, bytes: Option<impl AsRef<[u8]>>) {
+        match bytes {
+            Some(bytes) => self.bulk(bytes),
+            None => self.nil(),
+        }
+    }
+
+    /// Text for people, which `redis-cli` shows unquoted.
+    pub fn verbatim(&mut self, text: &str) {
+        match self.protocol {
+            Protocol::Resp2 => self.bulk(text),
+            Protocol::Resp3 => {
+                self.number(b'=', "txt:".len() + text.len());
+                self.buffer.extend_from_slice(format!("txt:{text}\r\n").as_bytes());
+            }
+        }
+    }
+
+    pub fn nil(&mut self) {
+        self.nil_of(b'$');
+    }
+
+    pub fn nil_array(&mut self) {
+        self.nil_of(b'*');
+    }
+
+    /// To be followed by `length` replies.
+    pub fn array(&mut self, length: usize) {
+        self.number(b'*', length);
+    }
+
+    /// To be followed by twice `pairs` replies.
+    pub fn map(&mut self, pairs: usize) {
+        match self.protocol {
+            Protocol::Resp2 => self.array(2 * pairs),
+            Protocol::Resp3 => self.number(b'%', pairs),
+        }
+    }
+
+    /// A set of flags.
+    pub fn statuses(&mut self, statuses: &[&'static str]) {
+        self.number(if self.protocol == Protocol::Resp2 { b'*' } else { b'~' }, statuses.len());
+        statuses.iter().for_each(|status| self.status(status));
+    }
+
+    /// One pair of a map.
+    pub fn entry(&mut self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
+        self.bulk(name);
+        self.bulk(value);
+    }
+
+    fn nil_of(&mut self, kind: u8) {
+        match self.protocol {
+            Protocol::Resp2 => self.line(kind, b"-1"),
+            Protocol::Resp3 => self.line(b'_', b""),
+        }
+    }
+
+    fn number(&mut self, kind: u8, number: impl itoa::Integer) {
+        self.line(kind, itoa::Buffer::new().format(number).as_bytes());
+    }
+
+    #[inline]
+    fn line(&mut self, kind: u8, text: &[u8]) {
+        self.buffer.push(kind);
+        self.buffer.extend_from_slice(text);
+        self.buffer.extend_from_slice(b"\r\n");
+    }
+}

@@ -1,0 +1,201 @@
+//! One connection: bytes in, bytes out, and at most one call in flight.
+//!
+//! Commands take effect in the order sent, because each call is answered before the next is made.
+//! The one shortcut keeps that order: reads that follow each other in the buffer share a snapshot.
+
+use tallyport_model::{
+    probe,
+    request::{Answer, Request},
+};
+
+use crate::{
+    Call, Response,
+    client::{Awaited, Client},
+    commands::{self, Run},
+    error::{Error, Result},
+    limits::{MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_STALLED_INPUT_BYTES, MAX_UNSENT_BYTES},
+    plan::Plan,
+    resp::{Arguments, Frame, Parser, is},
+};
+
+/// The server's side of one client connection.
+///
+/// ```
+/// # use tallyport_model::{Timestamp, request::Answer, step::Output};
+/// # use tallyport_redis::{Call, Response, Session};
+/// let mut session = Session::new(1);
+/// session.receive(b"GET wallet\r\n");
+/// assert!(matches!(session.poll(), Some(Call::Request(_))));
+///
+/// let outputs = vec![Output::Text("70".into())];
+/// session.respond(Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs }));
+/// assert_eq!(session.poll(), None);
+/// assert_eq!(session.output(), b"$2\r\n70\r\n");
+/// ```
+pub struct Session {
+    parser: Parser,
+    client: Client,
+    /// How many reads must go alone, because they were refused together.
+    solitary_reads: usize,
+}
+
+impl Session {
+    /// `id` is what `CLIENT ID` answers.
+    pub fn new(id: u64) -> Session {
+        let client = Client { id, ..Client::default() };
+        Session { parser: Parser::default(), client, solitary_reads: 0 }
+    }
+
+    /// Takes bytes from the client. Nothing runs until [`Session::poll`].
+    pub fn receive(&mut self, bytes: &[u8]) {
+        if !self.client.closing {
+            self.parser.receive(bytes);
+        }
+    }
+
+    /// Runs commands until one needs the node. Call it after each `receive`, `respond` and
+    /// `written`. `None` means that the session awaits a response, input, or room for output.
+    pub fn poll(&mut self) -> Option<Call> {
+        while !self.is_waiting() && !self.client.closing && !self.is_output_full() {
+            let read = match self.parser.peek()? {
+                Frame::Command(words) => run(&mut self.client, words).unwrap_or_else(|error| {
+                    refuse(&mut self.client, &words[0], error);
+                    None
+                }),
+                Frame::Oversized { name, limit } => {
+                    refuse(&mut self.client, name, limit.into());
+                    None
+                }
+                Frame::Broken(why) => {
+                    self.client.replies.error(format!("ERR Protocol error: {why}"));
+                    self.client.closing = true;
+                    None
+                }
+            };
+            match read {
+                Some(plan) => return Some(self.merge_reads(plan)),
+                None => self.parser.consume(),
+            }
+        }
+        self.client.call.take()
+    }
+
+    /// Answers the call that [`Session::poll`] last returned.
+    pub fn respond(&mut self, response: Response) {
+        let awaited = self.client.awaited.take().expect("a response follows a call");
+        let served = matches!(response, Response::Answer(Answer::Snapshot { .. }));
+        if self.client.reads.len() > 1 && !served {
+            // Perhaps only one of them needs the shard at fault, and the others must not suffer.
+            probe::reached("merged reads retried singly");
+            self.solitary_reads = self.client.reads.len();
+            self.parser.rewind();
+        } else if let Err(error) = self.client.resume(awaited, response) {
+            self.client.replies.error(error);
+        }
+        self.client.reads.clear();
+        self.parser.unmark();
+    }
+
+    /// Bytes for the client. Send them even while a call is in flight: a client that has seen
+    /// `QUEUED` is less likely to resend its block.
+    pub fn output(&self) -> &[u8] {
+        self.client.replies.unsent()
+    }
+
+    /// The first `count` bytes of the output have been sent.
+    pub fn written(&mut self, count: usize) {
+        self.client.replies.mark_sent(count);
+    }
+
+    /// Whether to read from the client. Ask again after each [`Session::poll`].
+    pub fn wants_input(&self) -> bool {
+        let room =
+            if self.is_output_full() { MAX_STALLED_INPUT_BYTES } else { MAX_READ_AHEAD_BYTES };
+        !self.client.closing && (self.parser.is_starved() || self.parser.backlog() < room)
+    }
+
+    /// Whether a call is in flight.
+    pub fn is_waiting(&self) -> bool {
+        self.client.awaited.is_some()
+    }
+
+    /// Whether the last reply has been sent, and the connection should be closed.
+    pub fn is_finished(&self) -> bool {
+        self.client.closing && self.output().is_empty()
+    }
+
+    /// The memory held for input, output and the next `EXEC`.
+    pub fn buffered_bytes(&self) -> usize {
+        self.parser.memory() + self.client.replies.memory() + self.client.block.memory()
+    }
+
+    fn is_output_full(&self) -> bool {
+        self.output().len() >= MAX_UNSENT_BYTES
+    }
+
+    /// Sends the current command, a read, together with the reads right behind it. Their bytes are
+    /// kept, so that retrying them costs nothing until it is needed.
+    fn merge_reads(&mut self, mut plan: Plan) -> Call {
+        self.parser.mark();
+        self.parser.consume();
+        while self.solitary_reads == 0
+            && plan.steps.len() < MAX_MERGED_STEPS
+            && let Some(Frame::Command(words)) = self.parser.peek()
+            && let Ok(Run::Read(compile)) = commands::resolve(words).map(|command| command.run)
+        {
+            let merged = plan.steps.len();
+            let Ok(shape) = compile(words.skip(1), &mut plan) else {
+                // It is refused when its turn comes.
+                plan.steps.truncate(merged);
+                break;
+            };
+            self.client.reads.push(shape);
+            self.parser.consume();
+        }
+        self.solitary_reads = self.solitary_reads.saturating_sub(1);
+        self.client.awaited = Some(Awaited::Reads);
+        Call::Request(Request::Read(plan.steps))
+    }
+}
+
+/// Runs or queues one command. For a read it returns the plan instead, which others may join.
+fn run(client: &mut Client, words: Arguments) -> Result<Option<Plan>> {
+    let command = commands::resolve(words)?;
+    let arguments = words.skip(1);
+    let mut plan = Plan { steps: Vec::new(), position: 1 };
+    match command.run {
+        Run::Control(handle) => handle(client, arguments)?,
+        Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if client.block.open => {
+            client.block.queue(command.name, compile, arguments)?;
+            client.replies.status("QUEUED");
+        }
+        Run::Alone(_) if client.block.open => {
+            let name = command.name.to_uppercase();
+            return Err(format!("ERR {name} inside MULTI is not allowed").into());
+        }
+        Run::Alone(handle) => handle(client, arguments)?,
+        Run::Constant(compile) => compile(arguments, &mut plan)?.reply(&[], &mut client.replies),
+        Run::Write(compile) => {
+            let shape = compile(arguments, &mut plan)?;
+            let request = Request::Write { steps: plan.steps, label: None };
+            client.request(request, Awaited::Write(shape))?;
+        }
+        Run::Read(compile) => {
+            client.reads.push(compile(arguments, &mut plan)?);
+            return Ok(Some(plan));
+        }
+    }
+    Ok(None)
+}
+
+/// Answers a command with an error, and sees that no `EXEC` goes ahead without it.
+fn refuse(client: &mut Client, name: &[u8], error: Error) {
+    client.replies.error(error);
+    if is(name, "watch") {
+        client.block.watch_failed = true;
+    } else if client.block.open {
+        client.block.spoiled = true;
+    }
+    // A web page can make a browser post to a local port, with commands for a body.
+    client.closing |= is(name, "post") || is(name, "host:");
+}
