@@ -1,0 +1,236 @@
+//! A node's real disk: the contract of [`tallyport_model::disk`], kept with one raft-engine log and
+//! one RocksDB.
+//!
+//! ```text
+//! submit ─┬─ log writer      all that is queued, in one write and one fsync
+//!         ├─ engine writer   checkpoints, coalesced and sorted ── copier: reads snapshots
+//!         └─ readers         loads that missed the cache, and old log entries
+//!            janitor         flushes, trims the log, watches free space
+//! ```
+//!
+//! No caller ever waits for I/O. A disk that cannot prove that it still holds all that it
+//! acknowledged refuses to open, and [`wipe`] turns it into the empty disk of a new node.
+
+mod config;
+mod directory;
+mod engine;
+mod error;
+mod janitor;
+mod log;
+mod notifier;
+mod reader;
+mod recovery;
+mod space;
+
+use std::{
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
+
+use crossbeam_channel::{Sender, unbounded};
+use tallyport_model::{
+    GroupId, NodeId, ReplicaId,
+    disk::{DiskEvent, DiskRequest, Done, Recovered, Work},
+    rows::{Query, Row},
+};
+
+pub use crate::{config::Config, directory::wipe, error::OpenError};
+use crate::{
+    directory::Directory, engine::Engine, error::Damage, log::Log, notifier::Notifier, space::Space,
+};
+
+/// An open data directory. Dropping it finishes the queued writes and flushes the engine.
+pub struct Disk {
+    // Fields drop in order: the queues close, so the threads end, and then the files close.
+    log_jobs: Sender<Vec<log::Job>>,
+    engine_jobs: Sender<(Asker, engine::Job)>,
+    reads: Sender<(Asker, reader::Job)>,
+    _threads: Threads,
+    shared: Arc<Shared>,
+}
+
+/// What the disk holds and has done, for operators.
+#[derive(Debug, Clone, Copy)]
+pub struct Usage {
+    pub log_bytes: u64,
+    pub engine_bytes: u64,
+    pub memory_bytes: u64,
+    pub free_bytes: u64,
+    /// Log syncs in this disk's whole life.
+    pub syncs: u64,
+}
+
+/// What all the disk's threads use.
+struct Shared {
+    log: Log,
+    engine: Engine,
+    space: Arc<Space>,
+    notifier: Arc<Notifier>,
+    /// Last, so that the lock is held until all else is closed.
+    directory: Directory,
+}
+
+impl Shared {
+    /// Reports a write that failed.
+    ///
+    /// Damage gets a disk wiped, and a shortage, of descriptors say, can strike every node at once.
+    /// So a shortage ends the process instead, with the data intact.
+    fn fail(&self, damage: Damage) {
+        if damage.is_shortage() {
+            assert!(self.space.is_stopping(), "cannot go on writing: {}", damage.0);
+        } else {
+            self.notifier.condemn(damage);
+        }
+    }
+}
+
+/// The replica that an answer goes to.
+#[derive(Debug, Clone, Copy)]
+struct Asker {
+    group: GroupId,
+    replica: ReplicaId,
+}
+
+impl Asker {
+    fn answer(self, done: Done) -> DiskEvent {
+        DiskEvent::Replica { group: self.group, replica: self.replica, done }
+    }
+}
+
+impl Disk {
+    /// Opens the directory, or makes it a new node's if it is empty.
+    ///
+    /// `deliver` is given a worker's number and events for it. It runs on the disk's threads and
+    /// must not block.
+    pub fn open(
+        config: &Config,
+        deliver: impl Fn(usize, Vec<DiskEvent>) + Send + Sync + 'static,
+    ) -> Result<(Disk, Recovered), OpenError> {
+        let notifier = Arc::new(Notifier::new(config, Box::new(deliver)));
+        let (shared, log_writer, recovered) = recovery::recover(config, notifier)?;
+        let shared = Arc::new(shared);
+
+        // Declared before the queues, so that they close first if a thread fails to start.
+        let mut threads = Threads { shared: shared.clone(), handles: Vec::new() };
+        let (log_jobs, log_queue) = unbounded();
+        let (engine_jobs, engine_queue) = unbounded();
+        let (reads, read_queue) = unbounded();
+        let (chores, chore_queue) = unbounded();
+        let log_chores = chores.clone();
+        threads.spawn("log", move |shared| log_writer.run(shared, &log_queue, &log_chores))?;
+        threads.spawn("engine", move |shared| engine::write(shared, &engine_queue, &chores))?;
+        threads.spawn("janitor", move |shared| janitor::run(shared, &chore_queue))?;
+        for _ in 0..config.readers.max(1) {
+            let queue = read_queue.clone();
+            threads.spawn("reader", move |shared| reader::run(shared, &queue))?;
+        }
+        Ok((Disk { log_jobs, engine_jobs, reads, _threads: threads, shared }, recovered))
+    }
+
+    /// The name that belongs to this disk.
+    pub fn node(&self) -> NodeId {
+        self.shared.directory.node()
+    }
+
+    /// Queues a turn's requests. Its log writes share one sync.
+    pub fn submit(&self, requests: impl IntoIterator<Item = DiskRequest>) {
+        let mut writes = Vec::new();
+        for request in requests {
+            match request {
+                DiskRequest::SaveNode { save, record } => {
+                    writes.push(log::Job::SaveNode { save, record });
+                }
+                DiskRequest::Replica { group, replica, work } => {
+                    self.route(Asker { group, replica }, work, &mut writes);
+                }
+            }
+        }
+        if !writes.is_empty() {
+            send(&self.log_jobs, writes);
+        }
+    }
+
+    fn route(&self, asker: Asker, work: Work, writes: &mut Vec<log::Job>) {
+        use engine::Job;
+        let read = |job| send(&self.reads, (asker, job));
+        let job = match work {
+            Work::Append(append) => return writes.push(log::Job::Append(asker, append)),
+            Work::Load { load, query } => return read(reader::Job::Load { load, query }),
+            Work::Fetch { fetch, first, last, max_bytes } => {
+                return read(reader::Job::Fetch { fetch, range: first..=last, max_bytes });
+            }
+            Work::Checkpoint { bodies, applied } => Job::Checkpoint { bodies, applied },
+            Work::OpenSnapshot { snapshot } => Job::OpenSnapshot { snapshot },
+            Work::ReadSnapshot { snapshot, after, max_bytes } => {
+                Job::ReadSnapshot { snapshot, after, max_bytes }
+            }
+            Work::CloseSnapshot { snapshot } => Job::CloseSnapshot { snapshot },
+            Work::Wipe { applied } => Job::Wipe { applied },
+            Work::Ingest { chunk, rows } => Job::Ingest { chunk, rows },
+            Work::Install { applied } => Job::Install { applied },
+            Work::Drop => {
+                writes.push(log::Job::Drop(asker.group));
+                Job::Drop
+            }
+        };
+        send(&self.engine_jobs, (asker, job));
+    }
+
+    /// Answers a query on the caller's thread, if that is quick and takes no I/O. Otherwise the
+    /// caller submits it as a [`Work::Load`].
+    pub fn try_load(&self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
+        self.shared.engine.try_load(group, query)
+    }
+
+    /// Records that the cluster has found these files current, and syncs. Until then a disk that
+    /// was [`Recovered::suspect`] stays so, however often it is opened.
+    pub fn vouch(&self) -> std::io::Result<()> {
+        self.shared.directory.vouch()
+    }
+
+    pub fn usage(&self) -> Usage {
+        let Shared { log, engine, space, directory, .. } = &*self.shared;
+        Usage {
+            log_bytes: log.size(),
+            engine_bytes: engine.size(),
+            memory_bytes: engine.memory(),
+            free_bytes: space.free(),
+            syncs: directory.witnessed(),
+        }
+    }
+}
+
+/// Queues work for a thread. One that has met damage has said so and gone, and its work is never
+/// answered.
+fn send<T>(queue: &Sender<T>, job: T) {
+    let _ = queue.send(job);
+}
+
+/// Threads that are joined on drop.
+struct Threads {
+    shared: Arc<Shared>,
+    handles: Vec<JoinHandle<()>>,
+}
+
+impl Threads {
+    fn spawn(
+        &mut self,
+        name: &str,
+        body: impl FnOnce(&Shared) + Send + 'static,
+    ) -> std::io::Result<()> {
+        let shared = self.shared.clone();
+        let builder = thread::Builder::new().name(format!("disk-{name}"));
+        self.handles.push(builder.spawn(move || body(&shared))?);
+        Ok(())
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.shared.space.stop_waiting();
+        for handle in self.handles.drain(..) {
+            // A thread that panicked has already printed why.
+            let _ = handle.join();
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Where things are in RocksDB.
+//!
+//! ```text
+//! ROW      group  name    a row, in the column family that its name picks
+//! APPLIED  group          the state that the group's rows are in
+//! OWNER                   the node that this engine belongs to
+//! ```
+
+use tallyport_model::GroupId;
+
+const ROW: u8 = 0;
+pub const APPLIED: u8 = 1;
+pub const OWNER: &[u8] = &[2];
+
+/// The bytes of a row's key that come before its name.
+pub const ROW_HEADER: usize = 3;
+
+/// A column family. They are listed in the order of their rows' names.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Family {
+    /// Rows that live for seconds, and our own bookkeeping. Kept apart, their tombstones die young
+    /// instead of sinking through the levels of everything else.
+    Ledger,
+    Data,
+}
+
+impl Family {
+    pub const ALL: [Family; 2] = [Family::Ledger, Family::Data];
+
+    pub fn of(name: &[u8]) -> Family {
+        match name {
+            [] | [0, ..] => Family::Ledger,
+            _ => Family::Data,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Family::Ledger => "ledger",
+            Family::Data => rocksdb::DEFAULT_COLUMN_FAMILY_NAME,
+        }
+    }
+}
+
+pub fn row(group: GroupId, name: &[u8]) -> Vec<u8> {
+    let mut key = Vec::with_capacity(ROW_HEADER + name.len());
+    set_row(&mut key, group, name);
+    key
+}
+
+pub fn set_row(key: &mut Vec<u8>, group: GroupId, name: &[u8]) {
+    let [high, low] = group.0.to_be_bytes();
+    key.clear();
+    key.extend_from_slice(&[ROW, high, low]);
+    key.extend_from_slice(name);
+}
+
+/// The first key after all rows whose names start with `prefix`.
+pub fn after_rows(group: GroupId, prefix: &[u8]) -> Vec<u8> {
+    let mut key = row(group, prefix);
+    while key.pop_if(|byte| *byte == u8::MAX).is_some() {}
+    *key.last_mut().expect("the first byte is small") += 1;
+    key
+}
+
+pub fn applied(group: GroupId) -> [u8; 3] {
+    let [high, low] = group.0.to_be_bytes();
+    [APPLIED, high, low]
+}

@@ -1,0 +1,146 @@
+//! Every replica's rows, in one RocksDB with no write-ahead log of its own.
+//!
+//! Each write carries its group's [`Applied`], and a flush takes whole writes. So a crash leaves a
+//! group at the end of some write, and the Raft log supplies the rest.
+
+mod coalesce;
+mod keys;
+mod options;
+mod read;
+mod writer;
+
+use std::collections::BTreeMap;
+
+use rocksdb::{Cache, ColumnFamily, DB, ReadOptions, ReadTier, WriteBatch, properties};
+use tallyport_model::{
+    GroupId,
+    codec::{self, Malformed},
+    disk::Applied,
+};
+
+use self::keys::Family;
+pub(crate) use self::writer::{Job, write};
+use crate::{
+    Config, OpenError,
+    directory::{Directory, ENGINE},
+    error::Damage,
+    space::Space,
+};
+
+pub(crate) struct Engine {
+    db: DB,
+    cache: Cache,
+    /// Made once, since every transaction uses it.
+    without_io: ReadOptions,
+}
+
+impl Engine {
+    pub fn open(config: &Config, directory: &Directory) -> Result<Engine, OpenError> {
+        let cache = options::cache(config);
+        let database = options::database(config, directory.is_new());
+        let families = Family::ALL.map(|family| options::family(family, config, &cache));
+        let db = DB::open_cf_descriptors(&database, config.dir.join(ENGINE), families)
+            .map_err(OpenError::from_library)?;
+        let engine = Engine { db, cache, without_io: reading(ReadTier::BlockCache) };
+        match engine.owner(directory).map_err(OpenError::from_library)? {
+            Some(owner) if owner == codec::encode(&directory.node()) => Ok(engine),
+            _ => Err(OpenError::Damaged("the engine is empty or another node's".into())),
+        }
+    }
+
+    fn owner(&self, directory: &Directory) -> Result<Option<Vec<u8>>, rocksdb::Error> {
+        let ledger = self.family(Family::Ledger);
+        if directory.is_new() {
+            let mut batch = WriteBatch::default();
+            batch.put_cf(ledger, keys::OWNER, codec::encode(&directory.node()));
+            self.db.write_without_wal(batch)?;
+            self.try_flush()?;
+        }
+        self.db.get_cf(ledger, keys::OWNER)
+    }
+
+    /// Each group's state as a crash would leave it.
+    pub fn flushed(&self) -> Result<BTreeMap<GroupId, Applied>, Damage> {
+        let (ledger, persisted) = (self.family(Family::Ledger), reading(ReadTier::Persisted));
+        // Only a lookup can skip the write buffers, so the iterator just supplies the keys.
+        let mut cursor = self.db.raw_iterator_cf(ledger);
+        cursor.seek([keys::APPLIED]);
+        let mut flushed = BTreeMap::new();
+        while let Some(key @ [keys::APPLIED, group @ ..]) = cursor.key() {
+            let group = GroupId(u16::from_be_bytes(group.try_into().map_err(|_| Malformed)?));
+            if let Some(applied) = self.db.get_pinned_cf_opt(ledger, key, &persisted)? {
+                flushed.insert(group, codec::decode(&applied)?);
+            }
+            cursor.next();
+        }
+        cursor.status()?;
+        Ok(flushed)
+    }
+
+    /// Deletes these groups' rows, durably.
+    pub fn forget(&self, groups: impl Iterator<Item = GroupId>) -> Result<(), OpenError> {
+        let mut batch = WriteBatch::default();
+        groups.for_each(|group| self.stage_removal(&mut batch, group));
+        let written = self.db.write_without_wal(batch).and_then(|()| self.try_flush());
+        written.map_err(OpenError::from_library)
+    }
+
+    /// Makes every finished write durable.
+    pub fn flush(&self, space: &Space) -> Result<(), Damage> {
+        patiently(space, || self.try_flush())
+    }
+
+    fn try_flush(&self) -> Result<(), rocksdb::Error> {
+        self.db.flush_cfs_opt(&Family::ALL.map(|family| self.family(family)), &Default::default())
+    }
+
+    /// A number that changes with every flush.
+    pub fn version(&self) -> u64 {
+        self.total(properties::CURRENT_SUPER_VERSION_NUMBER)
+    }
+
+    pub fn size(&self) -> u64 {
+        self.total(properties::TOTAL_SST_FILES_SIZE) + self.total(c"rocksdb.total-blob-file-size")
+    }
+
+    pub fn memory(&self) -> u64 {
+        self.total(properties::SIZE_ALL_MEM_TABLES) + self.cache.get_usage() as u64
+    }
+
+    fn total(&self, property: impl rocksdb::CStrLike + Copy) -> u64 {
+        let value = |family| self.db.property_int_value_cf(self.family(family), property).ok()?;
+        Family::ALL.into_iter().filter_map(value).sum()
+    }
+
+    fn family(&self, family: Family) -> &ColumnFamily {
+        self.db.cf_handle(family.name()).expect("opened with every family")
+    }
+
+    fn stage_removal(&self, batch: &mut WriteBatch, group: GroupId) {
+        let (start, end) = (keys::row(group, &[]), keys::after_rows(group, &[]));
+        for family in Family::ALL {
+            batch.delete_range_cf(self.family(family), &start, &end);
+        }
+        batch.delete_cf(self.family(Family::Ledger), keys::applied(group));
+    }
+}
+
+fn reading(tier: ReadTier) -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.set_read_tier(tier);
+    options
+}
+
+/// Repeats a write while RocksDB is out of space. It resumes by itself when there is room, and
+/// writes the files that failed afresh.
+fn patiently(
+    space: &Space,
+    mut write: impl FnMut() -> Result<(), rocksdb::Error>,
+) -> Result<(), Damage> {
+    loop {
+        match write() {
+            Err(error) if error.as_ref().contains("No space left") && space.wait_for_room() => {}
+            result => return Ok(result?),
+        }
+    }
+}

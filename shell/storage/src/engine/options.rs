@@ -1,0 +1,97 @@
+//! How RocksDB is set up. journal/storage-engine.md has the measurements behind each choice.
+//!
+//! Of the memory budget, up to 3/8 buffers data rows, 3/32 buffers ledger rows, and half is the
+//! one cache that rows, indexes and filters all compete for.
+
+use std::{sync::Once, thread};
+
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, Env,
+    LogLevel, Options,
+};
+
+use super::keys::Family;
+use crate::{Config, config::MIB};
+
+/// Compaction yields to the workers, but still gets a quarter of a busy core. At the lowest
+/// priority it would get nothing under load, until writes stalled.
+const COMPACTION_NICENESS: i32 = 5;
+/// Values from this size on are written once, beside the tables, and not at every compaction.
+const BLOB_BYTES: u64 = 1024;
+
+pub fn cache(config: &Config) -> Cache {
+    // This kind takes no lock on a hit. Zero lets it size its own table as it fills.
+    Cache::new_hyper_clock_cache(config.memory / 2, 0)
+}
+
+pub fn database(config: &Config, new: bool) -> Options {
+    let compactions = i32::from(config.workers.div_ceil(2));
+    start_compaction_threads(compactions);
+    let mut options = Options::default();
+    options.create_if_missing(new);
+    options.create_missing_column_families(new);
+    // Without a write-ahead log, only this keeps the families at one checkpoint.
+    options.set_atomic_flush(true);
+    options.set_allow_concurrent_memtable_write(false);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_max_file_opening_threads(2);
+    // Small, steady write-backs keep a flush from stalling the log's syncs.
+    options.set_bytes_per_sync(MIB);
+    options.set_manifest_preallocation_size(0);
+    options.set_max_manifest_file_size(16 << 20);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_max_log_file_size(4 << 20);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    let jobs = format!("max_background_flushes=1;max_background_compactions={compactions}");
+    options.get_options_from_string(jobs).expect("valid options")
+}
+
+/// The pool belongs to the process, and its threads inherit the priority of whoever starts them.
+fn start_compaction_threads(count: i32) {
+    static STARTED: Once = Once::new();
+    let start = move || {
+        #[cfg(target_os = "linux")]
+        let _ = rustix::process::nice(COMPACTION_NICENESS);
+        Env::new().map(|mut env| env.set_low_priority_background_threads(count))
+    };
+    // On failure RocksDB starts its own, at the usual priority.
+    STARTED.call_once(|| drop(thread::spawn(start).join()));
+}
+
+pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDescriptor {
+    let buffer = (config.memory as u64 / 8).clamp(MIB, 256 * MIB);
+    let mut options = Options::default();
+    options.set_compression_type(DBCompressionType::None);
+    options.set_max_write_buffer_number(3);
+    options.set_arena_block_size((buffer / 32).min(MIB) as usize);
+
+    let mut table = BlockBasedOptions::default();
+    table.set_block_cache(cache);
+    table.set_cache_index_and_filter_blocks(true);
+    // In pieces, so that a miss reads one block of an index or filter and not megabytes.
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_pin_top_level_index_and_filter(true);
+    match family {
+        Family::Ledger => {
+            options.set_write_buffer_size(buffer as usize / 4);
+            options.set_level_zero_file_num_compaction_trigger(2);
+        }
+        Family::Data => {
+            table.set_bloom_filter(10.0, false);
+            table.set_partition_filters(true);
+            table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+            options.set_write_buffer_size(buffer as usize);
+            options.set_memtable_whole_key_filtering(true);
+            options.set_memtable_prefix_bloom_ratio(0.02);
+            options.set_max_bytes_for_level_base(4 * buffer);
+            options.set_enable_blob_files(true);
+            options.set_min_blob_size(BLOB_BYTES);
+            options.set_enable_blob_gc(true);
+            options.set_blob_cache(cache);
+        }
+    }
+    options.set_block_based_table_factory(&table);
+    ColumnFamilyDescriptor::new(family.name(), options)
+}

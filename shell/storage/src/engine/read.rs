@@ -1,0 +1,132 @@
+//! Reading rows: at once from memory, patiently from files, or in chunks from a frozen view.
+
+use rocksdb::{ReadOptions, ReadTier, Snapshot};
+use tallyport_model::{
+    Blob, GroupId, codec,
+    disk::Applied,
+    rows::{Query, Row},
+};
+
+use super::{
+    Engine,
+    keys::{self, Family, ROW_HEADER},
+    reading,
+};
+use crate::error::Damage;
+
+/// A worker reads no more than this for one query, and leaves longer answers to a reader thread.
+const INLINE_BYTES: usize = 32 << 10;
+/// Nor does it step over more deleted or overwritten rows than this in a row.
+const INLINE_SKIPS: u64 = 256;
+
+/// Rows being gathered, until they use up an allowance of bytes.
+struct Harvest {
+    rows: Vec<Row>,
+    allowance: usize,
+}
+
+impl Harvest {
+    fn new(allowance: usize) -> Harvest {
+        Harvest { rows: Vec::new(), allowance }
+    }
+}
+
+impl Engine {
+    /// Any error, damage included, is left for the reader thread to meet and report.
+    pub fn try_load(&self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
+        match query {
+            Query::Row(name) => self.row(group, name, &self.without_io).ok(),
+            Query::Prefix(prefix) if Family::of(prefix) == Family::Ledger => None,
+            Query::Prefix(prefix) => {
+                let mut options = reading(ReadTier::BlockCache);
+                options.set_max_skippable_internal_keys(INLINE_SKIPS);
+                let mut harvest = Harvest::new(INLINE_BYTES);
+                let whole = self.scan_prefix(group, prefix, options, &mut harvest).ok()?;
+                whole.then_some(harvest.rows)
+            }
+        }
+    }
+
+    pub fn load(&self, group: GroupId, query: &Query) -> Result<Vec<Row>, Damage> {
+        match query {
+            Query::Row(name) => self.row(group, name, &ReadOptions::default()),
+            // This one spans the families, which must be read at one moment.
+            Query::Prefix(prefix) if prefix.is_empty() => {
+                Ok(self.read_view(&self.db.snapshot(), group, None, usize::MAX)?.0)
+            }
+            Query::Prefix(prefix) => {
+                let mut harvest = Harvest::new(usize::MAX);
+                self.scan_prefix(group, prefix, ReadOptions::default(), &mut harvest)?;
+                Ok(harvest.rows)
+            }
+        }
+    }
+
+    /// Returns about `max_bytes` of the rows that follow `after`, and whether they are the last.
+    pub(super) fn read_view(
+        &self,
+        view: &Snapshot,
+        group: GroupId,
+        after: Option<&[u8]>,
+        max_bytes: usize,
+    ) -> Result<(Vec<Row>, bool), Damage> {
+        let mut start = keys::row(group, after.unwrap_or_default());
+        start.extend(after.map(|_| 0));
+        let mut harvest = Harvest::new(max_bytes.max(1));
+        for family in Family::ALL {
+            let mut options = ReadOptions::default();
+            options.set_snapshot(view);
+            options.fill_cache(false);
+            options.set_total_order_seek(true);
+            options.set_iterate_upper_bound(keys::after_rows(group, &[]));
+            if !self.scan(family, &start, options, &mut harvest)? {
+                return Ok((harvest.rows, false));
+            }
+        }
+        Ok((harvest.rows, true))
+    }
+
+    pub(super) fn applied(&self, group: GroupId) -> Result<Option<Applied>, Damage> {
+        let stored = self.db.get_pinned_cf(self.family(Family::Ledger), keys::applied(group))?;
+        Ok(stored.map(|applied| codec::decode(&applied)).transpose()?)
+    }
+
+    fn row(&self, group: GroupId, name: &Blob, options: &ReadOptions) -> Result<Vec<Row>, Damage> {
+        let family = self.family(Family::of(name));
+        let value = self.db.get_pinned_cf_opt(family, keys::row(group, name), options)?;
+        Ok(value.iter().map(|value| Row { name: name.clone(), value: Blob::new(value) }).collect())
+    }
+
+    fn scan_prefix(
+        &self,
+        group: GroupId,
+        prefix: &[u8],
+        mut options: ReadOptions,
+        harvest: &mut Harvest,
+    ) -> Result<bool, Damage> {
+        options.set_iterate_upper_bound(keys::after_rows(group, prefix));
+        self.scan(Family::of(prefix), &keys::row(group, prefix), options, harvest)
+    }
+
+    /// Gathers rows from `start` to the options' upper bound. Returns whether it got that far.
+    fn scan(
+        &self,
+        family: Family,
+        start: &[u8],
+        options: ReadOptions,
+        harvest: &mut Harvest,
+    ) -> Result<bool, Damage> {
+        let mut cursor = self.db.raw_iterator_cf_opt(self.family(family), options);
+        cursor.seek(start);
+        while let Some((key, value)) = cursor.item() {
+            if harvest.allowance == 0 {
+                return Ok(false);
+            }
+            harvest.allowance = harvest.allowance.saturating_sub(key.len() + value.len());
+            harvest.rows.push(Row { name: key[ROW_HEADER..].into(), value: value.into() });
+            cursor.next();
+        }
+        cursor.status()?;
+        Ok(true)
+    }
+}

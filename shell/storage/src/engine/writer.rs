@@ -1,0 +1,178 @@
+//! The one thread that changes the engine, and so puts each group's writes and views in order.
+
+use std::{sync::Arc, thread};
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use rocksdb::{Snapshot, WriteBatch};
+use tallyport_model::{
+    Blob, GroupId, HashMap, HashSet, codec,
+    disk::{Applied, DiskEvent, Done},
+    rows::Row,
+};
+
+use super::{
+    coalesce::{Outcome, coalesce},
+    keys::{self, Family},
+    patiently,
+};
+use crate::{Asker, Shared, error::Damage, janitor::Chore, send};
+
+/// Answers are held back for at most this many jobs, to share a worker's wake-up.
+const JOBS_PER_BATCH: usize = 16;
+
+/// The engine's share of [`Work`](tallyport_model::disk::Work).
+pub(crate) enum Job {
+    Checkpoint { bodies: Vec<Bytes>, applied: Applied },
+    OpenSnapshot { snapshot: u64 },
+    ReadSnapshot { snapshot: u64, after: Option<Blob>, max_bytes: usize },
+    CloseSnapshot { snapshot: u64 },
+    Wipe { applied: Applied },
+    Ingest { chunk: u64, rows: Vec<Row> },
+    Install { applied: Applied },
+    Drop,
+}
+
+/// A read of a view. These have their own thread, so that copying a shard delays no one.
+struct Chunk<'a> {
+    asker: Asker,
+    snapshot: u64,
+    view: Arc<Snapshot<'a>>,
+    after: Option<Blob>,
+    max_bytes: usize,
+}
+
+struct Writer<'a> {
+    shared: &'a Shared,
+    chores: &'a Sender<Chore>,
+    chunks: Sender<Chunk<'a>>,
+    views: HashMap<(GroupId, u64), Arc<Snapshot<'a>>>,
+    /// Groups that lost a checkpoint. No later one may be applied over the hole.
+    broken: HashSet<GroupId>,
+    events: Vec<DiskEvent>,
+}
+
+pub(crate) fn write(shared: &Shared, jobs: &Receiver<(Asker, Job)>, chores: &Sender<Chore>) {
+    thread::scope(|scope| {
+        let (chunks, chunk_queue) = unbounded();
+        let copier = thread::Builder::new().name("disk-copier".into());
+        copier.spawn_scoped(scope, move || copy(shared, &chunk_queue)).expect("a thread starts");
+        let (views, broken, events) = Default::default();
+        let mut writer = Writer { shared, chores, chunks, views, broken, events };
+        for first in jobs {
+            for (asker, job) in std::iter::once(first).chain(jobs.try_iter()).take(JOBS_PER_BATCH) {
+                if let Err(damage) = writer.perform(asker, job) {
+                    return shared.fail(damage);
+                }
+            }
+            shared.notifier.notify(writer.events.drain(..));
+        }
+    });
+}
+
+fn copy(shared: &Shared, chunks: &Receiver<Chunk>) {
+    for Chunk { asker, snapshot, view, after, max_bytes } in chunks {
+        let event = match shared.engine.read_view(&view, asker.group, after.as_deref(), max_bytes) {
+            Ok((rows, last)) => asker.answer(Done::SnapshotRead { snapshot, rows, last }),
+            Err(damage) => damage.to(asker.group),
+        };
+        shared.notifier.notify([event]);
+    }
+}
+
+impl Writer<'_> {
+    fn perform(&mut self, asker: Asker, job: Job) -> Result<(), Damage> {
+        let (engine, group) = (&self.shared.engine, asker.group);
+        match job {
+            Job::Checkpoint { .. } if self.broken.contains(&group) => {}
+            Job::Checkpoint { bodies, applied } => match coalesce(&bodies) {
+                Ok(outcomes) => {
+                    self.store(group, &outcomes, Some(&applied))?;
+                    self.events.push(asker.answer(Done::Stored { index: applied.position.index }));
+                }
+                Err(malformed) => {
+                    self.broken.insert(group);
+                    self.events.push(Damage::from(malformed).to(group));
+                }
+            },
+            Job::OpenSnapshot { snapshot } => {
+                self.views.insert((group, snapshot), Arc::new(engine.db.snapshot()));
+                let applied = engine.applied(group)?;
+                self.events.push(asker.answer(Done::SnapshotOpened { snapshot, applied }));
+            }
+            Job::ReadSnapshot { snapshot, after, max_bytes } => {
+                if let Some(view) = self.views.get(&(group, snapshot)).cloned() {
+                    send(&self.chunks, Chunk { asker, snapshot, view, after, max_bytes });
+                }
+            }
+            Job::CloseSnapshot { snapshot } => drop(self.views.remove(&(group, snapshot))),
+            Job::Wipe { applied } => self.clear(group, Some(&applied))?,
+            Job::Ingest { chunk, rows } => {
+                let puts: Vec<_> = rows.iter().map(|row| (&*row.name, Some(&*row.value))).collect();
+                self.store(group, &puts, None)?;
+                self.events.push(asker.answer(Done::Ingested { chunk }));
+            }
+            Job::Install { applied } => {
+                self.store(group, &[], Some(&applied))?;
+                // Earlier answers go first, since the janitor gives this one.
+                self.shared.notifier.notify(self.events.drain(..));
+                send(self.chores, Chore::Install(asker, applied.position.index));
+            }
+            Job::Drop => {
+                self.views.retain(|&(owner, _), _| owner != group);
+                self.clear(group, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn store(
+        &self,
+        group: GroupId,
+        outcomes: &[Outcome],
+        applied: Option<&Applied>,
+    ) -> Result<(), Damage> {
+        let families = Family::ALL.map(|family| self.shared.engine.family(family));
+        self.write(group, applied, |batch| {
+            let mut key = Vec::new();
+            for &(name, value) in outcomes {
+                let family = families[Family::of(name) as usize];
+                keys::set_row(&mut key, group, name);
+                match value {
+                    Some(value) => batch.put_cf(family, &key, value),
+                    None => batch.delete_cf(family, &key),
+                }
+            }
+        })
+    }
+
+    fn clear(&mut self, group: GroupId, applied: Option<&Applied>) -> Result<(), Damage> {
+        self.broken.remove(&group);
+        // A range deletion slows every group's reads for a while, so a new replica is spared it.
+        let has_rows = self.shared.engine.applied(group)?.is_some();
+        self.write(group, applied, |batch| {
+            if has_rows {
+                self.shared.engine.stage_removal(batch, group);
+            }
+        })
+    }
+
+    /// Writes what `stage` puts in a batch and then `applied`, atomically.
+    fn write(
+        &self,
+        group: GroupId,
+        applied: Option<&Applied>,
+        stage: impl Fn(&mut WriteBatch),
+    ) -> Result<(), Damage> {
+        let engine = &self.shared.engine;
+        patiently(&self.shared.space, || {
+            let mut batch = WriteBatch::default();
+            stage(&mut batch);
+            if let Some(applied) = applied {
+                let ledger = engine.family(Family::Ledger);
+                batch.put_cf(ledger, keys::applied(group), codec::encode(applied));
+            }
+            engine.db.write_without_wal(batch)
+        })
+    }
+}

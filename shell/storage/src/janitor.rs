@@ -1,0 +1,113 @@
+//! The slow work that neither writer may wait for: flushes, deleting log files, watching space.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+use tallyport_model::{
+    GroupId, ReplicaId,
+    disk::{Applied, Done},
+};
+
+use crate::{Asker, Shared, error::Damage};
+
+const ROUND: Duration = Duration::from_millis(500);
+
+pub(crate) enum Chore {
+    /// Flush, and say that the copy which ends at this index is installed.
+    Install(Asker, u64),
+    /// The log has grown by a stride. Ask these replicas to discard through these indexes.
+    Trim(Vec<(Asker, u64)>),
+}
+
+struct Janitor<'a> {
+    shared: &'a Shared,
+    /// What each group has been told is flushed.
+    flushed: BTreeMap<GroupId, (ReplicaId, u64)>,
+    /// The engine's files when that was last brought up to date.
+    engine_version: u64,
+    witness_synced: u64,
+}
+
+pub(crate) fn run(shared: &Shared, chores: &Receiver<Chore>) {
+    let mut janitor =
+        Janitor { shared, flushed: BTreeMap::new(), engine_version: 0, witness_synced: 0 };
+    if let Err(damage) = janitor.work(chores) {
+        shared.fail(damage);
+    }
+}
+
+impl Janitor<'_> {
+    fn work(&mut self, chores: &Receiver<Chore>) -> Result<(), Damage> {
+        let mut next_round = Instant::now() + ROUND;
+        loop {
+            match chores.recv_deadline(next_round) {
+                Ok(Chore::Install(asker, index)) => {
+                    self.flush()?;
+                    self.shared.notifier.notify([asker.answer(Done::Installed { index })]);
+                }
+                Ok(Chore::Trim(wishes)) => self.trim(wishes)?,
+                Err(RecvTimeoutError::Timeout) => {}
+                // Both writers have finished. A flush now spares the next start a replay.
+                Err(RecvTimeoutError::Disconnected) => return self.flush(),
+            }
+            if Instant::now() >= next_round {
+                self.round()?;
+                next_round = Instant::now() + ROUND;
+            }
+        }
+    }
+
+    fn round(&mut self) -> Result<(), Damage> {
+        let Shared { space, directory, .. } = self.shared;
+        space.check();
+        let witnessed = directory.witnessed();
+        if std::mem::replace(&mut self.witness_synced, witnessed) != witnessed {
+            directory.sync_witness().map_err(|error| Damage(format!("witness: {error}")))?;
+        }
+        self.report_flushes()
+    }
+
+    fn trim(&mut self, wishes: Vec<(Asker, u64)>) -> Result<(), Damage> {
+        self.shared.space.check();
+        self.shared.space.lay_ballast();
+        // This frees what was discarded after the last time of asking.
+        self.shared.log.purge()?;
+        self.report_flushes()?;
+        let is_flushed = |&(asker, through): &(Asker, u64)| {
+            let flushed = self.flushed.get(&asker.group);
+            flushed.is_some_and(|&(replica, index)| replica == asker.replica && index >= through)
+        };
+        if !wishes.iter().all(is_flushed) {
+            self.flush()?;
+            self.report_flushes()?;
+        }
+        let trims = wishes.into_iter().map(|(asker, through)| asker.answer(Done::Trim { through }));
+        self.shared.notifier.notify(trims);
+        Ok(())
+    }
+
+    fn flush(&self) -> Result<(), Damage> {
+        self.shared.engine.flush(&self.shared.space)
+    }
+
+    fn report_flushes(&mut self) -> Result<(), Damage> {
+        let version = self.shared.engine.version();
+        if std::mem::replace(&mut self.engine_version, version) == version {
+            return Ok(());
+        }
+        let mut events = Vec::new();
+        let told = std::mem::take(&mut self.flushed);
+        for (group, Applied { replica, position, .. }) in self.shared.engine.flushed()? {
+            let index = position.index;
+            self.flushed.insert(group, (replica, index));
+            if index > 0 && told.get(&group) != Some(&(replica, index)) {
+                events.push(Asker { group, replica }.answer(Done::Flushed { index }));
+            }
+        }
+        self.shared.notifier.notify(events);
+        Ok(())
+    }
+}

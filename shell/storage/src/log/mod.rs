@@ -1,0 +1,139 @@
+//! Every replica's Raft log, in one sequence of files.
+//!
+//! Beside its entries each group has a [`Header`], and every write ends with a [`Stamp`] that
+//! counts it and sums up all the headers. Recovery uses them to prove that nothing is missing.
+
+mod files;
+mod recovery;
+mod writer;
+
+use std::{ops::RangeInclusive, sync::RwLock};
+
+use raft::eraftpb::{self, EntryType};
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    GroupId,
+    disk::{Entry, EntryKind, Position, ReplicaRecord},
+};
+
+pub(crate) use self::{
+    recovery::recover,
+    writer::{Job, Writer},
+};
+use crate::error::Damage;
+
+/// raft-engine files everything under a number. Groups use their own, and the node this one.
+const NODE: u64 = 1 << 16;
+/// The key of a group's header, and of the node's record.
+const RECORD: &[u8] = b"r";
+
+pub(crate) struct Log {
+    store: raft_engine::Engine<files::Files>,
+    /// Keeps a file from being reused while entries are read from it.
+    purging: RwLock<()>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub record: ReplicaRecord,
+    pub entries: Option<RangeInclusive<u64>>,
+    /// Entries through this one were discarded because the engine had flushed them.
+    pub trimmed: u64,
+}
+
+/// Stored under the disk's secret, by which it can be found in a file that does not parse.
+#[derive(Debug, Clone, Copy, Default)]
+struct Stamp {
+    mark: u64,
+    /// The sum of [`digest`] over every header and the node's record.
+    digest: u64,
+}
+
+impl Stamp {
+    const SIZE: usize = 24;
+
+    fn encode(self) -> Vec<u8> {
+        let check = xxhash_rust::xxh3::xxh3_64(&self.mark.to_le_bytes());
+        [self.mark, self.digest, check].map(u64::to_le_bytes).concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Stamp> {
+        let [mark, digest, _] = bytes.as_chunks().0 else { return None };
+        let stamp = Stamp { mark: u64::from_le_bytes(*mark), digest: u64::from_le_bytes(*digest) };
+        (stamp.encode() == bytes).then_some(stamp)
+    }
+}
+
+fn digest(owner: u64, record: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(record, owner)
+}
+
+impl Log {
+    /// Reads about `max_bytes` from the start of `range`, or nothing if that has been discarded.
+    pub fn fetch(
+        &self,
+        group: GroupId,
+        range: RangeInclusive<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, Damage> {
+        let _no_purge = self.purging.read().expect("not poisoned");
+        let (owner, first) = (group.0.into(), *range.start());
+        let mut stored = Vec::new();
+        loop {
+            let last = self.store.last_index(owner).unwrap_or(0).min(*range.end());
+            if first > last {
+                break;
+            }
+            let (end, limit) = (last + 1, Some(max_bytes));
+            match self.store.fetch_entries_to::<Stored>(owner, first, end, limit, &mut stored) {
+                Ok(_) | Err(raft_engine::Error::EntryCompacted) => break,
+                // The log's end was replaced by a shorter one just now.
+                Err(raft_engine::Error::EntryNotFound) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(stored.into_iter().map(Stored::into_entry).collect())
+    }
+
+    /// Recycles the oldest files. The few entries that quiet groups have there are copied aside.
+    pub fn purge(&self) -> Result<(), Damage> {
+        let _no_fetch = self.purging.write().expect("not poisoned");
+        self.store.purge_expired_files()?;
+        Ok(())
+    }
+
+    pub fn size(&self) -> u64 {
+        self.store.get_used_size() as u64
+    }
+}
+
+/// raft-engine stores only protocol buffers, so entries borrow raft's.
+struct Stored;
+
+impl raft_engine::MessageExt for Stored {
+    type Entry = eraftpb::Entry;
+
+    fn index(entry: &eraftpb::Entry) -> u64 {
+        entry.index
+    }
+}
+
+impl Stored {
+    fn from_entry(Entry { position, kind, body }: Entry) -> eraftpb::Entry {
+        let entry_type = match kind {
+            EntryKind::Rows => EntryType::EntryNormal,
+            EntryKind::Membership => EntryType::EntryConfChangeV2,
+        };
+        let Position { term, index } = position;
+        eraftpb::Entry { entry_type, term, index, data: body, ..Default::default() }
+    }
+
+    fn into_entry(stored: eraftpb::Entry) -> Entry {
+        let kind = match stored.entry_type {
+            EntryType::EntryNormal => EntryKind::Rows,
+            _ => EntryKind::Membership,
+        };
+        let position = Position { term: stored.term, index: stored.index };
+        Entry { position, kind, body: stored.data }
+    }
+}

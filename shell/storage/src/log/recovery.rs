@@ -1,0 +1,117 @@
+//! Opens the log, and tells a torn last write from the loss of an acknowledged one.
+//!
+//! raft-engine cuts its newest file at the first write that does not parse, whatever follows, and
+//! skips files before a missing one. Three checks make that safe:
+//!
+//! - The log must reach the witness's mark, which trails the last sync by moments.
+//! - If any stamp in the newest file has mark *n*, write *n* − 1 was synced, so it must reach that.
+//! - The headers must add up to the last stamp's digest, and their entries must all be there.
+
+use std::{fs, io, path::Path, sync::Arc};
+
+use bytes::Bytes;
+use raft_engine::ReadableSize;
+use tallyport_model::{GroupId, codec};
+
+use super::{Header, Log, NODE, RECORD, Stamp, Writer, files::Files, writer::STRIDES};
+use crate::{
+    Config, OpenError,
+    directory::{Directory, LOG},
+    error::Damage,
+    notifier::Notifier,
+    space::Space,
+};
+
+/// Returns the log, its writer and the node's record.
+pub(crate) fn recover(
+    config: &Config,
+    directory: &Directory,
+    space: &Arc<Space>,
+    notifier: &Arc<Notifier>,
+) -> Result<(Log, Writer, Option<Bytes>), OpenError> {
+    let (path, secret) = (config.dir.join(LOG), directory.secret());
+    let synced = directory.witnessed().max(highest_mark(&path, &secret)?.saturating_sub(1));
+    // Opening destroys the evidence, and a second try must fail like the first.
+    directory.witness(synced)?;
+    directory.sync_witness()?;
+
+    let files = Files { space: space.clone(), notifier: notifier.clone() };
+    let store = raft_engine::Engine::open_with_file_system(settings(config)?, Arc::new(files))
+        .map_err(OpenError::from_library)?;
+    let log = Log { store, purging: Default::default() };
+
+    let stamp = match log.store.get(NODE, &secret).and_then(|stamp| Stamp::decode(&stamp)) {
+        Some(stamp) => stamp,
+        None if directory.is_new() => Stamp::default(),
+        None => return Err(OpenError::Damaged("the log is empty or another node's".into())),
+    };
+    if stamp.mark < synced {
+        let detail = format!("the log ends at write {}, but {synced} was synced", stamp.mark);
+        return Err(OpenError::Damaged(detail));
+    }
+
+    let mut writer = Writer::new(secret, stamp.mark, config.log_budget);
+    let node = log.store.get(NODE, RECORD);
+    writer.account(NODE, node.as_deref());
+    for group in log.store.raft_groups().into_iter().filter_map(|owner| owner.try_into().ok()) {
+        recover_group(&log, GroupId(group), &mut writer)?;
+    }
+    if writer.digest() != stamp.digest {
+        return Err(OpenError::Damaged("the log has lost a record".into()));
+    }
+    // A process that was killed may have left its last write unsynced. The mark stays as it is, so
+    // that an old disk cannot restart its way up to the mark that its peers remember.
+    writer.commit(&log, notifier).map_err(OpenError::from_library)?;
+    directory.witness(stamp.mark)?;
+    Ok((log, writer, node.map(Bytes::from)))
+}
+
+fn recover_group(log: &Log, group: GroupId, writer: &mut Writer) -> Result<(), Damage> {
+    let owner = group.0.into();
+    let Some(encoded) = log.store.get(owner, RECORD) else { return Ok(()) };
+    let header: Header = codec::decode(&encoded)?;
+    let found = log.store.first_index(owner).zip(log.store.last_index(owner));
+    // Entries that were copied aside come back if the write that discarded them has been purged.
+    let stale = match (&header.entries, found) {
+        (None, found) => found.map(|(_, last)| last),
+        (Some(entries), Some((first, last)))
+            if first <= *entries.start() && last == *entries.end() =>
+        {
+            (first < *entries.start()).then(|| entries.start() - 1)
+        }
+        (Some(entries), _) => {
+            return Err(Damage(format!("the log lacks some of group {owner}'s {entries:?}")));
+        }
+    };
+    writer.account(owner, Some(&encoded));
+    writer.adopt(group, header, stale);
+    Ok(())
+}
+
+/// The highest mark anywhere in the newest file. A recycled file's leftovers have only lower ones.
+fn highest_mark(path: &Path, secret: &[u8]) -> io::Result<u64> {
+    let files =
+        fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    let is_log = |file: &&std::path::PathBuf| file.extension().is_some_and(|e| e == "raftlog");
+    let Some(newest) = files.iter().filter(is_log).max() else { return Ok(0) };
+    let bytes = fs::read(newest)?;
+    let stamps = memchr::memmem::find_iter(&bytes, secret).filter_map(|key| {
+        // A value follows its key and one byte of length.
+        Stamp::decode(bytes.get(key + secret.len() + 1..)?.get(..Stamp::SIZE)?)
+    });
+    Ok(stamps.map(|stamp| stamp.mark).max().unwrap_or(0))
+}
+
+fn settings(config: &Config) -> io::Result<raft_engine::Config> {
+    let dir = config.dir.join(LOG).into_os_string().into_string();
+    Ok(raft_engine::Config {
+        dir: dir.map_err(|_| io::Error::other("the data directory's name is not UTF-8"))?,
+        // Zero turns compression off.
+        batch_compression_threshold: ReadableSize(0),
+        target_file_size: ReadableSize(config.log_budget / STRIDES / 4),
+        purge_threshold: ReadableSize(config.log_budget * 3 / 4),
+        recovery_threads: 2,
+        recovery_read_block_size: ReadableSize::kb(256),
+        ..Default::default()
+    })
+}

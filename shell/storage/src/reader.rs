@@ -1,0 +1,30 @@
+//! Threads that wait for the device, so that nothing else has to.
+
+use std::ops::RangeInclusive;
+
+use crossbeam_channel::Receiver;
+use tallyport_model::{disk::Done, rows::Query};
+
+use crate::{Asker, Shared};
+
+pub(crate) enum Job {
+    Load { load: u64, query: Query },
+    Fetch { fetch: u64, range: RangeInclusive<u64>, max_bytes: usize },
+}
+
+/// Takes one job at a time and answers at once, so that a slow read holds up no other.
+pub(crate) fn run(shared: &Shared, jobs: &Receiver<(Asker, Job)>) {
+    for (asker, job) in jobs {
+        let group = asker.group;
+        let done = match job {
+            Job::Load { load, query } => {
+                shared.engine.load(group, &query).map(|rows| Done::Loaded { load, rows })
+            }
+            Job::Fetch { fetch, range, max_bytes } => {
+                let entries = shared.log.fetch(group, range, max_bytes);
+                entries.map(|entries| Done::Fetched { fetch, entries })
+            }
+        };
+        shared.notifier.notify([done.map_or_else(|damage| damage.to(group), |d| asker.answer(d))]);
+    }
+}

@@ -1,0 +1,162 @@
+//! The engine holds exactly the rows that its `Applied` says, through crashes and copies.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{
+    Blob, GroupId,
+    disk::*,
+    rows::{Change, Query, Row},
+};
+
+use crate::rig::*;
+
+const MAP: u16 = GroupId::MAP.0;
+
+fn put<'a>(row: &'a [u8], value: &'a [u8]) -> Change<'a> {
+    Change::Put { row, value }
+}
+
+/// Short names from few bytes, so that they collide, nest, and fall in every family.
+fn some_name(random: &mut fastrand::Rng) -> Vec<u8> {
+    (0..random.usize(..6)).map(|_| [0, 1, 2, 255][random.usize(..4)]).collect()
+}
+
+#[test]
+fn random_checkpoints_read_back_like_a_map() {
+    let dir = scratch();
+    let mut random = fastrand::Rng::with_seed(1);
+    let groups = [0, 255, 256, MAP];
+    let mut models = groups.map(|_| BTreeMap::<Vec<u8>, Vec<u8>>::new());
+    let mut index = 0;
+    for _restart in 0..6 {
+        let mut rig = Rig::open(dir.path());
+        for (group, model) in groups.into_iter().zip(&mut models) {
+            rig.append(group, Discard::Nothing, vec![]);
+            let mut bodies = Vec::new();
+            for _ in 0..200 {
+                let row = &some_name(&mut random);
+                let value = &vec![random.u8(..); [0, 9, 2000][random.usize(..3)]];
+                let change = if random.bool() {
+                    model.remove(row);
+                    Change::Delete { row }
+                } else if model.insert(row.clone(), value.clone()).is_none() {
+                    Change::Create { row, value }
+                } else {
+                    put(row, value)
+                };
+                bodies.push(body([change]));
+                if random.u8(..40) == 0 {
+                    index += 1;
+                    rig.checkpoint(group, index, std::mem::take(&mut bodies));
+                }
+            }
+            rig.checkpoint(group, index, bodies);
+            for _ in 0..100 {
+                let name = some_name(&mut random);
+                let matching = model.iter().filter(|(found, _)| found.starts_with(&name));
+                let mut expected: Vec<_> = matching.map(|(name, value)| row(name, value)).collect();
+                assert_eq!(rig.load(group, Query::Prefix(Blob::new(&name))), expected);
+                expected.retain(|row| *row.name == name);
+                assert_eq!(rig.load(group, Query::Row(Blob::new(&name))), expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_inline_load_leaves_files_to_the_readers_and_then_hits() {
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    rig.append(1, Discard::Nothing, vec![]);
+    rig.checkpoint(1, 1, vec![body([put(b"coins", b"5"), put(b"sword", &[1; 2000])])]);
+    drop(rig);
+    let mut rig = Rig::open(dir.path());
+    for query in [Query::Row("coins".into()), Query::Prefix("sword".into())] {
+        assert_eq!(rig.disk.try_load(GroupId(1), &query), None);
+        let rows = rig.load(1, query.clone());
+        assert_eq!((rows.len(), rig.disk.try_load(GroupId(1), &query)), (1, Some(rows)));
+    }
+}
+
+#[test]
+fn a_crash_goes_back_to_a_whole_checkpoint_and_only_that_is_called_flushed() {
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    rig.append(1, Discard::Nothing, vec![]);
+    rig.checkpoint(1, 1, vec![body([put(b"\0intent", b"1"), put(b"coins", b"5")])]);
+    rig.ask(1, Work::Install { applied: applied(1) });
+    rig.checkpoint(1, 2, vec![body([Change::Delete { row: b"\0intent" }, put(b"coins", b"6")])]);
+    let event = rig.unasked.pop().unwrap_or_else(|| rig.next_event());
+    assert!(matches!(event, DiskEvent::Replica { done: Done::Flushed { index: 1 }, .. }));
+
+    let image = rig.crash_image();
+    let mut after = Rig::open(image.path());
+    assert_eq!(after.recovered.replicas[0].applied, Some(applied(1)));
+    assert_eq!(after.all_rows(1), [row(b"\0intent", b"1"), row(b"coins", b"5")]);
+}
+
+#[test]
+fn a_snapshot_is_frozen_and_replaces_everything_where_it_is_installed() {
+    let (source_dir, target_dir) = (scratch(), scratch());
+    let (mut source, mut target) = (Rig::open(source_dir.path()), Rig::open(target_dir.path()));
+    let rows: Vec<Row> =
+        (0..200u8).map(|n| row(&[n / 50, n], &vec![n; n.into()].repeat(9))).collect();
+    source.checkpoint(MAP, 9, vec![body(rows.iter().map(|row| put(&row.name, &row.value)))]);
+    source.tell(MAP, Work::OpenSnapshot { snapshot: 1 });
+    let DiskEvent::Replica { done: Done::SnapshotOpened { applied: frozen, .. }, .. } =
+        source.next_event()
+    else {
+        panic!()
+    };
+    source.checkpoint(MAP, 10, vec![body([put(b"later", b""), Change::Delete { row: &[3, 199] }])]);
+
+    for group in [1, MAP] {
+        target.append(group, Discard::Nothing, vec![]);
+        target.checkpoint(group, 1, vec![body([put(b"\0old", b""), put(b"\xffold", b"")])]);
+    }
+    target.tell(MAP, Work::Wipe { applied: applied(0) });
+    let mut after = None;
+    loop {
+        let read = Work::ReadSnapshot { snapshot: 1, after, max_bytes: 4000 };
+        let Done::SnapshotRead { rows, last, .. } = source.ask(MAP, read) else { panic!() };
+        assert!(rows.iter().map(|row| row.value.len()).sum::<usize>() < 6000);
+        after = rows.last().map(|row| row.name.clone());
+        target.ask(MAP, Work::Ingest { chunk: 0, rows });
+        if last {
+            break;
+        }
+    }
+    target.ask(MAP, Work::Install { applied: frozen.unwrap() });
+
+    let image = target.crash_image();
+    let mut restarted = Rig::open(image.path());
+    assert_eq!(restarted.recovered.replicas[1].applied, Some(applied(9)));
+    assert_eq!(restarted.all_rows(MAP), rows);
+    assert_eq!(restarted.all_rows(1).len(), 2);
+}
+
+#[test]
+fn rows_are_forgotten_when_their_replica_is_dropped_or_has_no_record() {
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    rig.append(1, Discard::Nothing, vec![]);
+    for group in [1, 2] {
+        rig.checkpoint(group, 1, vec![body([put(b"coins", b"5")])]);
+    }
+    rig.tell(1, Work::Drop);
+    drop(rig);
+    let mut rig = Rig::open(dir.path());
+    assert!(rig.recovered.replicas.is_empty());
+    assert_eq!([rig.all_rows(1), rig.all_rows(2)], [[], []]);
+}
+
+#[test]
+fn nothing_is_applied_after_a_malformed_entry() {
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    let bodies = vec![body([put(b"a", b"")]), b"\x00\xff\xff"[..].into()];
+    rig.try_ask(1, Work::Checkpoint { bodies, applied: applied(2) }).unwrap_err();
+    rig.tell(1, Work::Checkpoint { bodies: vec![body([put(b"b", b"")])], applied: applied(3) });
+    rig.checkpoint(2, 1, vec![]);
+    assert_eq!(rig.all_rows(1), []);
+}

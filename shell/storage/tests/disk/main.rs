@@ -1,0 +1,6 @@
+//! The disk's contract, on real files. A crash is a copy of the directory taken while it is open.
+
+mod damage;
+mod engine;
+mod log;
+mod rig;
