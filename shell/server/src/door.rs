@@ -56,6 +56,8 @@ pub enum Notice {
     Terminate,
     /// SIGINT: stop now.
     Interrupt,
+    /// The disk is not old. Recording that takes a sync, which no worker may wait for.
+    Cleared,
     Stop(Stop),
     /// A worker has answered all that it took before [`Mail::WindDown`].
     WoundDown,

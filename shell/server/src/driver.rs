@@ -225,11 +225,7 @@ impl Post {
             Effect::Disk(request) => self.for_disk.push(request),
             Effect::Note(worker, note) => self.hand_to(worker, Mail::Input(Input::Note(note))),
             Effect::Map(map) => self.learn(map),
-            Effect::Cleared => {
-                if let Err(error) = self.node.disk.vouch() {
-                    tracing::warn!("the disk will be doubted again at the next start: {error}");
-                }
-            }
+            Effect::Cleared => self.node.door.post(Notice::Cleared),
             Effect::Delivered(_) => unreachable!("no echo was asked for"),
             Effect::Stop(stop) => self.node.door.post(Notice::Stop(stop)),
         }

@@ -24,7 +24,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tallyport_node::Stop;
 
 use crate::{door::Door, life::Ending};
@@ -68,11 +68,8 @@ pub fn run(config: &Config) -> Result<()> {
                 tracing::info!("decommissioned; {dir} may be deleted");
                 break;
             }
-            Ending::Stopped(Stop::Failed(reason)) => {
-                bail!("the disk failed ({reason}); check the device under {dir}, then restart")
-            }
             Ending::Stopped(Stop::Wipe(reason)) => reason,
-            Ending::Unreadable(reason) => {
+            Ending::Stopped(Stop::Failed(reason)) | Ending::Unreadable(reason) => {
                 let own = [&config.peer_listen, &config.peer_advertise];
                 ensure!(
                     config.join.iter().any(|peer| !own.contains(&peer)),

@@ -136,6 +136,11 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
             // The next life will find the same fault, and deal with it.
             Some(Notice::Stop(Stop::Wipe(_))) if draining => return Ending::Interrupted,
             Some(Notice::Stop(stop)) => return Ending::Stopped(stop),
+            Some(Notice::Cleared) => {
+                if let Err(error) = shared.disk.vouch() {
+                    tracing::warn!("the disk will be doubted again at the next start: {error}");
+                }
+            }
             Some(Notice::Terminate | Notice::WoundDown) | None => {}
         }
     };
@@ -147,7 +152,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
         match door.serve(shared, Some(deadline)) {
             Some(Notice::WoundDown) => busy -= 1,
             Some(Notice::Interrupt) | None => break,
-            Some(Notice::Terminate | Notice::Stop(_)) => {}
+            Some(Notice::Terminate | Notice::Cleared | Notice::Stop(_)) => {}
         }
     }
     Ending::Stopped(stop)

@@ -53,6 +53,8 @@ impl ClientLoad {
 struct Connection {
     socket: Socket,
     session: Session,
+    /// A call that has had to wait for the next turn.
+    deferred: Option<Call>,
     /// The call in flight.
     ticket: Option<Ticket>,
     /// It is on the list of connections to attend to in this turn.
@@ -101,6 +103,7 @@ impl Clients {
         let key = self.connections.insert(Connection {
             socket,
             session: Session::new(client_id),
+            deferred: None,
             ticket: None,
             listed: false,
             calls_left: CALLS_PER_TURN,
@@ -144,7 +147,7 @@ impl Clients {
             if connection.calls_left == 0 || self.closing {
                 continue;
             }
-            if let Some(call) = connection.session.poll() {
+            if let Some(call) = connection.deferred.take().or_else(|| connection.session.poll()) {
                 self.calls += 1;
                 let ticket =
                     Ticket((self.calls << 8 | self.worker as u64) << KEY_BITS | key as u64);
@@ -191,17 +194,21 @@ impl Clients {
     fn flush_one(&mut self, key: usize) -> bool {
         let Some(connection) = self.connections.get_mut(key) else { return false };
         let Connection { socket, session, .. } = connection;
-        let was_held_back = !session.wants_input();
         let Ok(written) = socket.write(session.output()) else {
             self.close(key);
             return false;
         };
         session.written(written);
 
-        let may_call = !session.is_waiting()
-            && (connection.calls_left == 0 || written > 0 && (was_held_back || connection.ended));
+        // The session may have stopped for want of room or of calls, and no event will say so.
+        let unsent = session.output().len();
+        if !self.closing && connection.deferred.is_none() {
+            connection.deferred = session.poll();
+        }
+        let has_more =
+            connection.deferred.is_some() && !self.closing || session.output().len() > unsent;
         let may_read = socket.is_readable() && session.wants_input() && !connection.ended;
-        let idle = !may_call && !session.is_waiting() && session.output().is_empty();
+        let idle = !session.is_waiting() && session.output().is_empty();
         if session.is_finished() || connection.ended && idle {
             self.close(key);
             return false;
@@ -209,7 +216,7 @@ impl Clients {
         self.buffered = self.buffered - connection.buffered + session.buffered_bytes();
         connection.buffered = session.buffered_bytes();
         connection.calls_left = CALLS_PER_TURN;
-        connection.listed = may_call || may_read;
+        connection.listed = has_more || may_read;
         connection.listed
     }
 
@@ -244,3 +251,6 @@ impl Clients {
         self.load.connections[self.worker].fetch_sub(1, Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,99 @@
+//! Awkward clients over real sockets, against a node that answers every read at once.
+
+use std::{
+    io::{Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    thread::{JoinHandle, spawn},
+    time::Duration,
+};
+
+use mio::{Events, Poll};
+use tallyport_model::{
+    Timestamp,
+    request::{Answer, Request},
+    step::Output,
+};
+
+use super::*;
+
+struct Node {
+    poll: Poll,
+    clients: Clients,
+    scratch: Vec<u8>,
+}
+
+impl Node {
+    fn new(max_buffered: usize) -> Node {
+        let poll = Poll::new().unwrap();
+        let load = Arc::new(ClientLoad::new(1, max_buffered));
+        let clients = Clients::new(poll.registry().try_clone().unwrap(), load, 0);
+        Node { poll, clients, scratch: vec![0; READ_PER_TURN] }
+    }
+
+    fn connect(&mut self) -> TcpStream {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (ours, _) = listener.accept().unwrap();
+        ours.set_nonblocking(true).unwrap();
+        self.clients.load.connections[0].fetch_add(1, Relaxed);
+        self.clients.accept(Socket::new(mio::net::TcpStream::from_std(ours)), 1);
+        client
+    }
+
+    /// Like the real driver, it sleeps until an event unless a connection says that it is busy.
+    fn serve_until_only(&mut self, connections: usize) {
+        let mut events = Events::with_capacity(16);
+        while self.clients.connections.len() > connections {
+            let limit = Duration::from_secs(if self.clients.is_busy() { 0 } else { 60 });
+            self.poll.poll(&mut events, Some(limit)).unwrap();
+            assert!(limit.is_zero() || !events.is_empty(), "a connection was forgotten");
+            events.iter().for_each(|event| self.clients.note(event));
+            self.clients.read(&mut self.scratch);
+            while let Some((ticket, call)) = self.clients.next_call() {
+                let Call::Request(Request::Read(steps)) = call else { panic!("{call:?}") };
+                let outputs = vec![Output::Text("v".into()); steps.len()];
+                let answer = Answer::Snapshot { at: Timestamp(1), outputs };
+                self.clients.respond(ticket, Response::Answer(answer));
+            }
+            self.clients.flush();
+        }
+    }
+}
+
+/// Sends it all, says that no more is coming, and collects the replies.
+fn converse(mut client: TcpStream, requests: String) -> JoinHandle<String> {
+    let mut writer = client.try_clone().unwrap();
+    spawn(move || {
+        writer.write_all(requests.as_bytes()).unwrap();
+        writer.shutdown(Shutdown::Write).unwrap();
+    });
+    spawn(move || {
+        let mut replies = String::new();
+        client.read_to_string(&mut replies).unwrap();
+        replies
+    })
+}
+
+#[test]
+fn a_huge_pipeline_is_answered_in_full_after_its_sender_has_finished() {
+    let mut node = Node::new(usize::MAX);
+    let calls = converse(node.connect(), "GET k\r\nPING\r\n".repeat(50_000));
+    let no_calls = converse(node.connect(), "PING\r\n".repeat(500_000));
+    node.serve_until_only(0);
+    assert!(calls.join().unwrap() == "$1\r\nv\r\n+PONG\r\n".repeat(50_000));
+    assert!(no_calls.join().unwrap() == "+PONG\r\n".repeat(500_000));
+    assert_eq!(node.clients.load.buffered.load(Relaxed), 0);
+}
+
+#[test]
+fn when_memory_runs_out_only_the_hoarder_is_closed() {
+    let mut node = Node::new(256 << 10);
+    let (modest, mut hoarder) = (node.connect(), node.connect());
+    let unfinished = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$900000\r\n{}", "x".repeat(800_000));
+    let hoarding = spawn(move || (hoarder.write_all(unfinished.as_bytes()), hoarder));
+    node.serve_until_only(1);
+    let replies = converse(modest, "PING\r\n".into());
+    node.serve_until_only(0);
+    assert_eq!(replies.join().unwrap(), "+PONG\r\n");
+    drop(hoarding.join());
+}
