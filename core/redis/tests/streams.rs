@@ -1,0 +1,308 @@
+//! Whatever bytes arrive, and however they are split: the same replies, no panic, bounded memory.
+
+use proptest::{collection::vec, prelude::*, sample::select};
+use tallyport_model::{
+    Blob, Timestamp,
+    request::{Answer, Outcome, Request},
+    step::{Op, Output, Step, Test},
+};
+use tallyport_redis::{Call, Response, Session, limits::*};
+
+/// A session, a client that reads every reply, and a node on which each key holds its own name,
+/// except that `dead` is on a shard with no majority.
+struct Rig {
+    session: Session,
+    replies: Vec<u8>,
+    /// Every request but the reads, whose merging depends on how the bytes were split.
+    writes: Vec<Request>,
+    widest_read: usize,
+    most_buffered: usize,
+}
+
+impl Rig {
+    fn run(bytes: &[u8], sizes: &[usize]) -> Rig {
+        let session = Session::new(1);
+        let mut rig =
+            Rig { session, replies: vec![], writes: vec![], widest_read: 0, most_buffered: 0 };
+        let (mut rest, mut sizes) = (bytes, sizes.iter().cycle());
+        while !rest.is_empty() && !rig.session.is_finished() {
+            assert!(rig.session.wants_input(), "an idle session must not stall");
+            let size = rest.len().min(*sizes.next().unwrap());
+            rig.session.receive(rest.split_off(..size).unwrap());
+            rig.settle();
+        }
+        rig
+    }
+
+    fn settle(&mut self) {
+        loop {
+            let call = self.session.poll();
+            self.most_buffered = self.most_buffered.max(self.session.buffered_bytes());
+            // A slow socket: it takes about half of what it is offered.
+            let taken = self.session.output().len().div_ceil(2);
+            self.replies.extend_from_slice(&self.session.output()[..taken]);
+            self.session.written(taken);
+            let response = match call {
+                None if taken == 0 => return,
+                None => continue,
+                Some(Call::Request(request)) => Response::Answer(self.answer(request)),
+                Some(Call::Locate(_)) => Response::Location(None),
+                Some(Call::Admin { verb, .. }) => Response::Admin(Err(verb)),
+                Some(Call::Facts) => Response::Facts(vec![]),
+            };
+            self.session.respond(response);
+        }
+    }
+
+    fn answer(&mut self, request: Request) -> Answer {
+        let outputs = |steps: &[Step]| {
+            let answered = steps.iter().filter(|step| step.answered);
+            answered.map(|step| Output::Text(step.key.clone())).collect()
+        };
+        let answer = match &request {
+            Request::Read(steps) => {
+                assert!(!steps.is_empty() && !steps.iter().any(|step| step.op.writes()));
+                self.widest_read = self.widest_read.max(steps.len());
+                if steps.iter().any(|step| *step.key == *b"dead") {
+                    return Answer::Unavailable;
+                }
+                return Answer::Snapshot { at: Timestamp(1), outputs: outputs(steps) };
+            }
+            Request::Write { steps, label } => {
+                let memo = label.as_ref().map(|label| label.memo.clone()).unwrap_or_default();
+                Answer::Final(Outcome::Committed { outputs: outputs(steps), memo })
+            }
+            Request::Abort { fault, .. } => Answer::Final(Outcome::Aborted(*fault)),
+            Request::Outcome { .. } => Answer::Unknown,
+        };
+        self.writes.push(request);
+        answer
+    }
+
+    fn text(&self) -> String {
+        String::from_utf8_lossy(&self.replies).into_owned()
+    }
+}
+
+fn encode<W: AsRef<[u8]>>(words: impl IntoIterator<Item = W>) -> Vec<u8> {
+    let bulk = |word: &[u8]| [format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat();
+    let bulks: Vec<_> = words.into_iter().map(|word| bulk(word.as_ref())).collect();
+    [format!("*{}\r\n", bulks.len()).into_bytes(), bulks.concat()].concat()
+}
+
+/// How many replies these bytes hold. Panics unless they are whole and well formed.
+fn count_replies(mut bytes: &[u8]) -> usize {
+    let (mut replies, mut owed) = (0, 0);
+    while !bytes.is_empty() {
+        let end = bytes.iter().position(|byte| b"\r\n".contains(byte)).unwrap();
+        let line = bytes.split_off(..end).unwrap();
+        assert_eq!(bytes.split_off(..2).unwrap(), b"\r\n");
+        let count = str::from_utf8(&line[1..]).ok().and_then(|count| count.parse::<usize>().ok());
+        (replies, owed) = if owed == 0 { (replies + 1, 0) } else { (replies, owed - 1) };
+        match (line[0], count) {
+            (b'*' | b'~', Some(count)) => owed += count,
+            (b'%', Some(count)) => owed += 2 * count,
+            (b'$' | b'=', Some(count)) => {
+                assert!(bytes.split_off(..count + 2).unwrap().ends_with(b"\r\n"));
+            }
+            (kind, _) => assert!(b"+-:_".contains(&kind) || line.ends_with(b"-1")),
+        }
+    }
+    assert_eq!(owed, 0);
+    replies
+}
+
+fn one_of(words: &'static str) -> impl Strategy<Value = Vec<u8>> {
+    select(words.split_whitespace().collect::<Vec<_>>()).prop_map(Vec::from)
+}
+
+/// A real name and plausible arguments, so that most go deep and many are still wrong.
+fn command() -> impl Strategy<Value = Vec<Vec<u8>>> {
+    let name = one_of(
+        "get get get mget hget hmget hgetall hkeys hlen type strlen getrange exists set mset del \
+         incrby decrby hset hdel hincrby getdel txn txn outcome txid txid watch ping echo hello \
+         auth client select info config command locate tallyport nonsense",
+    );
+    let word = prop_oneof![
+        4 => one_of("a b dead 0 3 -1 9223372036854775807 -9223372036854775808 *"),
+        3 => one_of("get if hif add hset exists ge eq setname setinfo docs info getkeys txn"),
+        1 => vec(any::<u8>(), 0..30),
+    ];
+    prop_oneof![
+        6 => (name, vec(word, 0..5)).prop_map(|(name, words)| [vec![name], words].concat()),
+        1 => one_of("multi multi exec exec exec discard unwatch reset").prop_map(|name| vec![name]),
+    ]
+}
+
+/// A clause's words, and the operation that it should become.
+fn clause() -> impl Strategy<Value = (Vec<Vec<u8>>, Op)> {
+    let word = || prop_oneof![one_of("GET IF EXISTS HSET 1"), vec(any::<u8>(), 0..40)];
+    let parts = (0..7, word(), proptest::option::of(word()), word(), any::<i64>());
+    parts.prop_map(|(kind, key, name, bytes, amount)| {
+        let (field, value) = (name.as_deref().map(Blob::new), Blob::new(&bytes));
+        let number = amount.to_string().into_bytes();
+        let (verb, operands, op) = match kind {
+            0 => ("GET", vec![], Op::Get { field }),
+            1 => ("del", vec![], Op::Delete { field }),
+            2 => ("SET", vec![bytes], Op::Set { field, value }),
+            3 => ("ADD", vec![number], Op::Add { field, amount }),
+            4 => ("IF", vec!["absent".into()], Op::Guard { field, test: Test::Absent }),
+            5 => ("IF", vec!["EQ".into(), bytes], Op::Guard { field, test: Test::Equal(value) }),
+            _ => ("if", vec!["LT".into(), number], Op::Guard { field, test: Test::Less(amount) }),
+        };
+        let verb = if name.is_some() { format!("H{verb}") } else { verb.into() };
+        ([verb.into_bytes(), key].into_iter().chain(name).chain(operands).collect(), op)
+    })
+}
+
+proptest! {
+    /// Byte by byte, no reads merge. So this also shows that merging changes no reply.
+    #[test]
+    fn each_command_gets_one_reply_however_it_is_split(
+        commands in vec(command(), 1..40),
+        sizes in vec(1..400usize, 1..8),
+    ) {
+        let bytes: Vec<u8> = commands.iter().flat_map(encode).collect();
+        let (dribbled, chunked) = (Rig::run(&bytes, &[1]), Rig::run(&bytes, &sizes));
+        prop_assert_eq!(count_replies(&chunked.replies), commands.len());
+        prop_assert_eq!(dribbled.text(), chunked.text());
+        prop_assert_eq!(dribbled.writes, chunked.writes);
+    }
+
+    #[test]
+    fn garbage_gets_well_formed_replies_and_little_memory(
+        pieces in vec(prop_oneof![
+            4 => command().prop_map(encode),
+            3 => command().prop_map(|words| words.join(&b' ')),
+            3 => select(&["\r\n", "\n", " "][..]).prop_map(Vec::from),
+            2 => one_of(r#"* $ - 0 2 *999999999 $999999999 $1048576 99999999999999999999 " ' \ \x"#),
+            1 => vec(any::<u8>(), 0..10),
+        ], 1..30),
+        sizes in vec(1..100usize, 1..8),
+    ) {
+        let bytes = pieces.concat();
+        let (whole, chunked) = (Rig::run(&bytes, &[bytes.len()]), Rig::run(&bytes, &sizes));
+        count_replies(&chunked.replies);
+        prop_assert_eq!(whole.text(), chunked.text());
+        prop_assert!(chunked.most_buffered < 16 * bytes.len() + 2 * chunked.replies.len() + 4096);
+    }
+
+    #[test]
+    fn clauses_become_their_steps_whatever_their_operands_look_like(clauses in vec(clause(), 1..20)) {
+        let words = clauses.iter().flat_map(|(words, _)| words).map(Vec::as_slice);
+        let rig = Rig::run(&encode([&b"TXN"[..], b"id"].into_iter().chain(words)), &[64]);
+        let expected = clauses.into_iter().zip(1..).map(|((words, op), position)| {
+            Step { key: words[1][..].into(), answered: matches!(op, Op::Get { .. }), op, position }
+        });
+        let [Request::Write { steps, .. }] = &rig.writes[..] else { panic!("{}", rig.text()) };
+        prop_assert_eq!(steps, &expected.collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn a_request_at_a_limit_runs_and_one_beyond_it_is_refused_by_name() {
+    type Build = fn(usize) -> Vec<u8>;
+    fn mset(count: usize) -> Vec<u8> {
+        let value = "v".repeat(MAX_VALUE_BYTES);
+        encode(["MSET"].into_iter().chain(["k", &value].repeat(count)))
+    }
+    fn block(command: &[u8], count: usize) -> Vec<u8> {
+        [b"MULTI\r\n", &command.repeat(count)[..], b"EXEC\r\n"].concat()
+    }
+    let cases: [(usize, &str, Build); 9] = [
+        (MAX_KEY_BYTES, "4 KiB", |n| encode(["DEL", &"k".repeat(n)])),
+        (MAX_KEY_BYTES, "4 KiB", |n| encode(["TXN", "id", "HDEL", "k", &"f".repeat(n)])),
+        (MAX_VALUE_BYTES, "1 MiB", |n| encode(["SET", "k", &"v".repeat(n)])),
+        (MAX_ID_BYTES, "128 bytes", |n| encode(["TXN", &"i".repeat(n), "DEL", "k"])),
+        (MAX_CLAUSES, "1000 clauses", |n| {
+            encode([vec!["TXN", "id"], ["DEL", "k"].repeat(n)].concat())
+        }),
+        (MAX_CLAUSES, "1000 queued commands", |n| block(b"DEL k\r\n", n)),
+        (MAX_ARGUMENTS, "250000 arguments", |n| encode(["DEL"].repeat(n))),
+        (7, "8 MiB", mset),
+        (7, "8 MiB", |n| block(&mset(1), n)),
+    ];
+    for (most, limit, build) in cases {
+        assert_eq!(Rig::run(&build(most), &[10_000]).writes.len(), 1, "{limit}");
+        let rig = Rig::run(&[&build(most + 1)[..], b"PING\r\n"].concat(), &[10_000]);
+        assert!(rig.writes.is_empty(), "{limit}");
+        assert!(rig.text().contains(&format!(": the limit is {limit}\r\n")), "{limit}");
+        assert!(rig.text().ends_with("+PONG\r\n"), "{limit}");
+    }
+}
+
+#[test]
+fn an_oversized_value_streams_past_and_still_dooms_its_block() {
+    let huge = "x".repeat(20 << 20);
+    for (name, exec) in [("DEL", "previous errors.\r\n"), ("WATCH", "*-1\r\n")] {
+        let bytes = [b"MULTI\r\nDEL a\r\n", &encode([name, &huge, "b"])[..], b"EXEC\r\n"].concat();
+        let rig = Rig::run(&bytes, &[16 << 10]);
+        assert!(rig.text().ends_with(exec) && rig.writes.is_empty(), "{}", rig.text());
+        assert!(rig.most_buffered < 64 << 10);
+    }
+}
+
+/// A parser that started over at each byte would take hours here.
+#[test]
+fn a_long_command_can_arrive_a_byte_at_a_time() {
+    let rig = Rig::run(&encode(["DEL"].repeat(100_000)), &[1]);
+    assert_eq!(rig.writes.len(), 1);
+    assert!(rig.session.buffered_bytes() < 64 << 10, "an idle session keeps little");
+}
+
+#[test]
+fn an_endless_line_ends_the_connection() {
+    let rig = Rig::run(&vec![b'x'; 1 << 20], &[1000]);
+    assert_eq!(rig.text(), "-ERR Protocol error: too big inline request\r\n");
+    assert!(rig.session.is_finished());
+}
+
+#[test]
+fn merged_reads_are_bounded() {
+    let rig = Rig::run(&b"GET a\r\n".repeat(1000), &[usize::MAX]);
+    assert_eq!((rig.widest_read, count_replies(&rig.replies)), (MAX_MERGED_STEPS, 1000));
+}
+
+#[test]
+fn a_client_that_sends_faster_than_it_is_served_is_held_back() {
+    let fill = |command: &[u8]| {
+        let (mut session, mut accepted) = (Session::new(1), 0);
+        let burst = command.repeat(1000);
+        while session.wants_input() {
+            session.receive(&burst);
+            session.poll();
+            accepted += burst.len();
+            assert!(accepted < 2 * MAX_STALLED_INPUT_BYTES);
+        }
+        (accepted, session.output().len())
+    };
+    let (accepted, _) = fill(b"INCR unanswered\r\n");
+    assert!(accepted < 2 * MAX_READ_AHEAD_BYTES);
+    let (accepted, unsent) = fill(b"ECHO unread\r\n");
+    assert!(accepted >= MAX_STALLED_INPUT_BYTES && unsent < MAX_UNSENT_BYTES + 100);
+}
+
+#[test]
+fn every_command_can_be_described() {
+    let rig =
+        Rig::run(b"COMMAND\r\nCOMMAND DOCS\r\nHELLO 3\r\nCOMMAND DOCS\r\nCOMMAND LIST\r\n", &[9]);
+    assert_eq!(count_replies(&rig.replies), 5);
+}
+
+/// Receipts on disk hold these. If they change, a resend after an upgrade gets the wrong reply.
+#[test]
+fn fingerprints_and_memos_never_change() {
+    let bytes = b"TXN t ADD a 1\r\nMULTI\r\nTXID t\r\nSET a 1\r\nPING\r\nECHO e\r\nGET a\r\n\
+        HINCRBY h f 1\r\nMGET a\r\nDEL a\r\nSTRLEN a\r\nGETRANGE a 0 1\r\nTYPE a\r\nHKEYS h\r\n\
+        HVALS h\r\nHGETALL h\r\nEXEC\r\n";
+    let labels: Vec<_> = Rig::run(bytes, &[99])
+        .writes
+        .into_iter()
+        .map(|request| match request {
+            Request::Write { label: Some(label), .. } => (label.fingerprint, label.memo.to_vec()),
+            other => panic!("{other:?}"),
+        })
+        .collect();
+    let memo = vec![14, 0, 0, 1, 2, 1, b'e', 3, 4, 5, 1, 6, 1, 7, 8, 0, 2, 9, 10, 11, 12];
+    assert_eq!(labels, [(11857139546451736162, vec![]), (17554353655027369103, memo)]);
+}

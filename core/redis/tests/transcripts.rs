@@ -1,0 +1,161 @@
+//! Plays the conversations in `transcripts/`.
+//!
+//! ```text
+//! > a line from the client; lines in a row arrive together
+//! < the session's output, with a space for each CRLF
+//! ? the session's call: each step is position:key op, and a star if it is answered
+//! ! the node's response
+//! ~ the client reconnects, perhaps to another node
+//! ```
+//!
+//! Every call and every byte of output must appear. Fingerprints are numbered as they turn up.
+
+use tallyport_model::{
+    Blob, HashMap, Timestamp,
+    request::{Answer, Label, Outcome, Request},
+    step::{Fault, Output, Reason, Step},
+};
+use tallyport_redis::{Call, Fact, Location, Response, Session};
+
+macro_rules! transcripts {
+    ($($name:ident),*) => {$(
+        #[test]
+        fn $name() {
+            play(include_str!(concat!("transcripts/", stringify!($name), ".txt")));
+        }
+    )*};
+}
+
+transcripts!(blocks, commands, handshakes, ids, pipelines, txn, watches);
+
+fn play(transcript: &str) {
+    let (mut session, mut node, mut call) = (Session::new(7), Node::default(), None);
+    for (line, number) in transcript.lines().chain(["~ the end"]).zip(1..) {
+        let Some((mark, text)) = line.split_once(' ').filter(|(mark, _)| *mark != "#") else {
+            continue;
+        };
+        if mark == ">" {
+            session.receive(format!("{text}\r\n").as_bytes());
+            continue;
+        }
+        call = call.or_else(|| session.poll());
+        let output = String::from_utf8_lossy(session.output()).replace("\r\n", " ");
+        session.written(session.output().len());
+        assert_eq!(output.trim_end(), if mark == "<" { text } else { "" }, "line {number}");
+        if mark == "<" {
+            continue;
+        }
+        let shown = call.take().map(|call| node.show(call)).unwrap_or_default();
+        assert_eq!(shown, if mark == "?" { text } else { "" }, "line {number}");
+        match mark {
+            "!" => session.respond(node.response(text)),
+            "~" => session = Session::new(7),
+            _ => assert_eq!(mark, "?", "line {number}"),
+        }
+    }
+}
+
+/// Remembers only what a receipt would: the memo that each ID first came with.
+#[derive(Default)]
+struct Node {
+    fingerprints: Vec<u64>,
+    memos: HashMap<Blob, Blob>,
+    asked_about: Option<Blob>,
+}
+
+impl Node {
+    fn show(&mut self, call: Call) -> String {
+        self.asked_about = None;
+        let text = match call {
+            Call::Request(Request::Read(steps)) => format!("read {}", show_steps(&steps)),
+            Call::Request(Request::Write { steps, label }) => {
+                let label = label.map(|label| self.show_label(label)).unwrap_or_default();
+                format!("write {label}{}", show_steps(&steps))
+            }
+            Call::Request(Request::Abort { label, fault }) => {
+                format!("abort {}{:?} {}", self.show_label(label), fault.reason, fault.position)
+            }
+            Call::Request(Request::Outcome { id }) => {
+                format!("outcome {:?}", self.asked_about.insert(id))
+            }
+            other => format!("{other:?}"),
+        };
+        text.trim_end().replace('"', "")
+    }
+
+    fn show_label(&mut self, Label { id, fingerprint, memo }: Label) -> String {
+        if !self.fingerprints.contains(&fingerprint) {
+            self.fingerprints.push(fingerprint);
+        }
+        let number = self.fingerprints.iter().position(|seen| *seen == fingerprint).unwrap() + 1;
+        self.memos.entry(id.clone()).or_insert(memo);
+        format!("{:?}#{number} ", self.asked_about.insert(id))
+    }
+
+    fn response(&self, text: &str) -> Response {
+        let words: Vec<_> = text.split(' ').collect();
+        let outputs = || words[1..].iter().map(|word| output(word)).collect();
+        Response::Answer(match words[..] {
+            ["snapshot", ..] => Answer::Snapshot { at: Timestamp(50), outputs: outputs() },
+            ["committed", ..] => {
+                let memo = self.asked_about.as_ref().map(|id| self.memos[id].clone());
+                let memo = memo.unwrap_or_default();
+                Answer::Final(Outcome::Committed { outputs: outputs(), memo })
+            }
+            ["aborted", why, position] => {
+                let fault = Fault { reason: reason(why), position: position.parse().unwrap() };
+                Answer::Final(Outcome::Aborted(fault))
+            }
+            ["reused"] => Answer::IdReused,
+            ["unavailable"] => Answer::Unavailable,
+            ["overloaded"] => Answer::Overloaded,
+            ["unknown"] => Answer::Unknown,
+            ["nowhere"] => return Response::Location(None),
+            ["shard", shard, leader, ref replicas @ ..] => {
+                return Response::Location(Some(Location {
+                    shard: shard.parse().unwrap(),
+                    leader: (leader != "nil").then(|| leader.into()),
+                    replicas: replicas.iter().map(|&replica| replica.into()).collect(),
+                }));
+            }
+            ["payload", payload] => return Response::Admin(Ok(payload.into())),
+            ["complaint", complaint] => return Response::Admin(Err(complaint.into())),
+            ["port", port] => {
+                let fact = Fact { section: "Server", name: "tcp_port", value: port.into() };
+                return Response::Facts(vec![fact]);
+            }
+            _ => panic!("no such response: {text}"),
+        })
+    }
+}
+
+fn show_steps(steps: &[Step]) -> String {
+    let show = |Step { key, op, position, answered }: &Step| {
+        let op = format!("{op:?}").replace("field: None", "").replace("Timestamp", "");
+        let noise = ["", "field", "Some", "value", "amount", "test", "since"];
+        let words = op.split(|letter: char| " {}():,".contains(letter));
+        let words: Vec<_> = words.filter(|word| !noise.contains(word)).collect();
+        format!("{position}:{key:?} {}{}", words.join(" "), if *answered { "*" } else { "" })
+    };
+    steps.iter().map(show).collect::<Vec<_>>().join(", ")
+}
+
+/// `nil`, `:integer`, `!reason`, `{field=value,field=value}` or text.
+fn output(word: &str) -> Output {
+    match word.split_at(1) {
+        _ if word == "nil" => Output::Nil,
+        (":", integer) => Output::Integer(integer.parse().unwrap()),
+        ("!", why) => Output::Failed(reason(why)),
+        ("{", pairs) => {
+            let pairs = pairs.split([',', '}']).filter_map(|pair| pair.split_once('='));
+            Output::Fields(pairs.map(|(name, value)| (name.as_bytes(), value.as_bytes())).collect())
+        }
+        _ => Output::Text(word.into()),
+    }
+}
+
+fn reason(name: &str) -> Reason {
+    use Reason::*;
+    let all = [Guard, Overflow, NotInteger, WrongType, TooLarge, Watch, Error, Fenced];
+    all.into_iter().find(|reason| format!("{reason:?}") == name).unwrap()
+}
