@@ -1,0 +1,29 @@
+//! A small blocking client for Tallyport.
+//!
+//! Any Redis client will do. This one adds the habits that make a trade happen exactly once: it gives
+//! each transaction a good ID, and sends that ID to one node after another until the outcome is final.
+//!
+//! ```no_run
+//! use tallyport_client::{Client, Outcome, Test, Transaction};
+//!
+//! let mut client = Client::new(["127.0.0.1:6379", "127.0.0.1:6380"]);
+//! let trade = Transaction::near("wallet:{ann}")
+//!     .require("wallet:{ann}", Test::AtLeast(30))
+//!     .require_field("inv:{bob}", "sword", Test::Exists)
+//!     .add("wallet:{ann}", -30)
+//!     .add("wallet:{bob}", 30)
+//!     .hdel("inv:{bob}", "sword")
+//!     .hset("inv:{ann}", "sword", "+3");
+//! match client.run(&trade)? {
+//!     Outcome::Committed(_) => println!("sold"),
+//!     Outcome::Aborted { reason, clause } => println!("no sale: {reason} at clause {clause}"),
+//! }
+//! # Ok::<(), tallyport_client::Error>(())
+//! ```
+
+mod client;
+mod transaction;
+
+pub use client::{Client, Error, Location};
+pub use redis;
+pub use transaction::{Outcome, Test, Transaction};

@@ -1,0 +1,160 @@
+//! One connection at a time, to whichever node answers.
+//!
+//! A command that may have taken effect is sent again only if that is harmless.
+
+use std::time::{Duration, Instant};
+
+use redis::{Cmd, Connection, FromRedisValue, RedisError, RedisResult, Value};
+
+use crate::{Outcome, Transaction};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that is running answers within 3 seconds.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(30);
+const BACKOFF_MIN: Duration = Duration::from_millis(5);
+const BACKOFF_MAX: Duration = Duration::from_millis(500);
+
+/// A blocking client for one cluster. It connects when it is first used.
+pub struct Client {
+    hosts: Vec<String>,
+    current: usize,
+    connection: Option<Connection>,
+    reply_timeout: Duration,
+    patience: Duration,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// No node could be connected to, so nothing was sent.
+    #[error("cannot reach {host}: {cause}")]
+    Unreachable { host: String, cause: RedisError },
+    /// The request may or may not have taken effect. Send its ID again, or ask for its outcome.
+    #[error("no final answer from {host}: {cause}")]
+    Unsettled { host: String, cause: RedisError },
+    /// The server's last word: its error line, such as `IDREUSED ...`.
+    #[error("{0}")]
+    Refused(String),
+    /// The reply is not of the type that the caller asked for.
+    #[error("unexpected reply: {0}")]
+    Unexpected(#[from] redis::ParsingError),
+}
+
+/// Where a key lives. Nodes are named by their client addresses.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Location {
+    pub shard: u32,
+    pub leader: Option<String>,
+    pub replicas: Vec<String>,
+}
+
+impl Client {
+    /// `hosts` are the `HOST:PORT` client addresses of any of the cluster's nodes: at least one.
+    pub fn new(hosts: impl IntoIterator<Item = impl Into<String>>) -> Client {
+        let hosts: Vec<String> = hosts.into_iter().map(Into::into).collect();
+        assert!(!hosts.is_empty(), "a client needs a host");
+        Client {
+            hosts,
+            current: 0,
+            connection: None,
+            reply_timeout: REPLY_TIMEOUT,
+            patience: PATIENCE,
+        }
+    }
+
+    /// How long to wait for one reply before taking the node for dead. The default is 5 seconds.
+    pub fn with_reply_timeout(self, reply_timeout: Duration) -> Client {
+        Client { reply_timeout, connection: None, ..self }
+    }
+
+    /// How long to go on resending before giving up. The default is 30 seconds.
+    pub fn with_patience(self, patience: Duration) -> Client {
+        Client { patience, ..self }
+    }
+
+    /// Runs a transaction exactly once, however often it has to be sent.
+    pub fn run(&mut self, transaction: &Transaction) -> Result<Outcome, Error> {
+        self.insist(transaction.command())
+    }
+
+    /// The final outcome of an ID. One that has none yet is fenced, and can then never commit.
+    pub fn outcome(&mut self, id: &str) -> Result<Outcome, Error> {
+        self.insist(redis::cmd("OUTCOME").arg(id))
+    }
+
+    pub fn locate(&mut self, key: &str) -> Result<Location, Error> {
+        let (shard, leader, replicas) = self.insist(redis::cmd("LOCATE").arg(key))?;
+        Ok(Location { shard, leader, replicas })
+    }
+
+    /// Sends any command, at most once, to the first node that accepts a connection.
+    pub fn call<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
+        self.connect()?;
+        let connection = self.connection.as_mut().expect("just connected");
+        match command.query::<Value>(connection) {
+            Ok(reply) => Ok(T::from_redis_value(reply)?),
+            Err(cause) => Err(match cause.code() {
+                None | Some("UNAVAILABLE" | "OVERLOADED" | "UNKNOWN") => {
+                    Error::Unsettled { host: self.leave_host(), cause }
+                }
+                Some(code) => Error::Refused(format!("{code} {}", cause.detail().unwrap_or(""))),
+            }),
+        }
+    }
+
+    /// Sends a command that is harmless to repeat, such as a read, until its answer is final.
+    pub fn insist<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
+        let deadline = Instant::now() + self.patience;
+        let mut backoff = BACKOFF_MIN;
+        let mut unsettled = None;
+        loop {
+            let unreachable = match self.call(command) {
+                Err(error @ Error::Unreachable { .. }) => Some(error),
+                Err(error @ Error::Unsettled { .. }) => {
+                    unsettled = Some(error);
+                    None
+                }
+                settled => return settled,
+            };
+            if Instant::now() + backoff > deadline {
+                // Once a copy has gone out, "nothing was sent" would be a lie.
+                return Err(unsettled.or(unreachable).expect("the last try failed"));
+            }
+            std::thread::sleep(backoff);
+            backoff = BACKOFF_MAX.min(backoff * 2);
+        }
+    }
+
+    fn connect(&mut self) -> Result<(), Error> {
+        let mut hosts_left = self.hosts.len();
+        while self.connection.is_none() {
+            match open(&self.hosts[self.current], self.reply_timeout) {
+                Ok(connection) => self.connection = Some(connection),
+                Err(cause) => {
+                    let host = self.leave_host();
+                    hosts_left -= 1;
+                    if hosts_left == 0 {
+                        return Err(Error::Unreachable { host, cause });
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves on to the next host, and names the one left behind.
+    fn leave_host(&mut self) -> String {
+        let left = self.hosts[self.current].clone();
+        self.connection = None;
+        self.current = (self.current + 1) % self.hosts.len();
+        left
+    }
+}
+
+fn open(host: &str, reply_timeout: Duration) -> RedisResult<Connection> {
+    let client = redis::Client::open(format!("redis://{host}"))?;
+    let connection = client.get_connection_with_timeout(CONNECT_TIMEOUT)?;
+    connection.set_read_timeout(Some(reply_timeout))?;
+    connection.set_write_timeout(Some(reply_timeout))?;
+    Ok(connection)
+}

@@ -1,0 +1,162 @@
+//! Builds a `TXN` command and reads its final reply.
+
+use redis::{Cmd, FromRedisValue, ParsingError, ToSingleRedisArg, Value};
+
+/// One transaction under one ID. Clauses run in the order in which they are added.
+#[derive(Clone, Debug)]
+pub struct Transaction {
+    id: String,
+    command: Cmd,
+}
+
+/// What a guard requires of a value. To the integer tests, a missing value is 0.
+#[derive(Clone, Copy, Debug)]
+pub enum Test<'a> {
+    Exists,
+    Absent,
+    Equals(&'a [u8]),
+    Differs(&'a [u8]),
+    Below(i64),
+    AtMost(i64),
+    Above(i64),
+    AtLeast(i64),
+}
+
+/// How a transaction ended. It is durable, and the same for ever from any node.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Outcome {
+    /// All of it happened. There is one value for each read clause.
+    Committed(Vec<Value>),
+    /// None of it happened or ever will. `clause` counts from 1, and is 0 if none is at fault.
+    Aborted { reason: String, clause: usize },
+}
+
+impl Transaction {
+    /// A transaction with a fresh ID that lives beside `key`, so that it involves no further shard.
+    /// The ID ends in a UUIDv7, which lets an operator retire its outcome one day.
+    pub fn near(key: &str) -> Transaction {
+        const TAG_BYTES_MAX: usize = 128 - "{}".len() - uuid::fmt::Hyphenated::LENGTH;
+        let (tag, uuid) = (hash_tag(key), uuid::Uuid::now_v7());
+        let fits = tag.len() <= TAG_BYTES_MAX;
+        Transaction::with_id(if fits { format!("{{{tag}}}{uuid}") } else { uuid.to_string() })
+    }
+
+    /// A transaction under an ID of your own, such as an order number: 1 to 128 bytes.
+    pub fn with_id(id: impl Into<String>) -> Transaction {
+        let (id, mut command) = (id.into(), redis::cmd("TXN"));
+        command.arg(&id);
+        Transaction { id, command }
+    }
+
+    /// Store this before running the transaction, to be able to ask for its outcome after a crash.
+    pub fn id(&self) -> &str {
+        &self.id
+    }
+
+    /// The command itself, for sending through any connection of the `redis` crate.
+    pub fn command(&self) -> &Cmd {
+        &self.command
+    }
+
+    pub fn require(self, key: &str, test: Test) -> Transaction {
+        self.with(("IF", key)).with_test(test)
+    }
+
+    pub fn require_field(self, key: &str, field: &str, test: Test) -> Transaction {
+        self.with(("HIF", key, field)).with_test(test)
+    }
+
+    pub fn set(self, key: &str, value: impl ToSingleRedisArg) -> Transaction {
+        self.with(("SET", key, value))
+    }
+
+    pub fn del(self, key: &str) -> Transaction {
+        self.with(("DEL", key))
+    }
+
+    pub fn add(self, key: &str, amount: i64) -> Transaction {
+        self.with(("ADD", key, amount))
+    }
+
+    pub fn get(self, key: &str) -> Transaction {
+        self.with(("GET", key))
+    }
+
+    pub fn hset(self, key: &str, field: &str, value: impl ToSingleRedisArg) -> Transaction {
+        self.with(("HSET", key, field, value))
+    }
+
+    pub fn hdel(self, key: &str, field: &str) -> Transaction {
+        self.with(("HDEL", key, field))
+    }
+
+    pub fn hadd(self, key: &str, field: &str, amount: i64) -> Transaction {
+        self.with(("HADD", key, field, amount))
+    }
+
+    pub fn hget(self, key: &str, field: &str) -> Transaction {
+        self.with(("HGET", key, field))
+    }
+
+    fn with_test(self, test: Test) -> Transaction {
+        match test {
+            Test::Exists => self.with("EXISTS"),
+            Test::Absent => self.with("ABSENT"),
+            Test::Equals(bytes) => self.with(("EQ", bytes)),
+            Test::Differs(bytes) => self.with(("NE", bytes)),
+            Test::Below(bound) => self.with(("LT", bound)),
+            Test::AtMost(bound) => self.with(("LE", bound)),
+            Test::Above(bound) => self.with(("GT", bound)),
+            Test::AtLeast(bound) => self.with(("GE", bound)),
+        }
+    }
+
+    fn with(mut self, words: impl redis::ToRedisArgs) -> Transaction {
+        self.command.arg(words);
+        self
+    }
+}
+
+impl Outcome {
+    pub fn is_committed(&self) -> bool {
+        matches!(self, Outcome::Committed(_))
+    }
+}
+
+impl FromRedisValue for Outcome {
+    fn from_redis_value(reply: Value) -> Result<Outcome, ParsingError> {
+        let is = |word: &Value, expected: &str| {
+            String::from_redis_value_ref(word).is_ok_and(|word| word == expected)
+        };
+        match reply.as_sequence() {
+            Some([word, Value::Array(values)]) if is(word, "committed") => {
+                Ok(Outcome::Committed(values.clone()))
+            }
+            Some([word, reason, clause]) if is(word, "aborted") => Ok(Outcome::Aborted {
+                reason: String::from_redis_value_ref(reason)?,
+                clause: usize::from_redis_value_ref(clause)?,
+            }),
+            _ => Err(format!("not an outcome: {reply:?}").into()),
+        }
+    }
+}
+
+/// The part of a key that decides where it lives, by Redis Cluster's rule.
+fn hash_tag(key: &str) -> &str {
+    let braced = key.split_once('{').and_then(|(_, rest)| rest.split_once('}'));
+    braced.map(|(tag, _)| tag).filter(|tag| !tag.is_empty()).unwrap_or(key)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_lives_beside_its_key_and_fits_the_limit() {
+        assert!(Transaction::near("wallet:{ann}").id().starts_with("{ann}"));
+        assert!(Transaction::near("stock").id().starts_with("{stock}"));
+        assert_eq!(Transaction::near(&"k".repeat(90)).id().len(), 128);
+        assert_eq!(Transaction::near(&"k".repeat(91)).id().len(), 36);
+        assert_ne!(Transaction::near("stock").id(), Transaction::near("stock").id());
+    }
+}
