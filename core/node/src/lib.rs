@@ -1,0 +1,31 @@
+//! A [`Worker`] is one thread's share of a node: a coordinator, some replicas, and on worker 0 the
+//! placement agent. The server and the simulator drive it in the same way:
+//!
+//! ```text
+//! loop {
+//!     wait for input, or until worker.deadline()
+//!     for each input: worker.handle(now, input)
+//!     worker.turn(now, quick_load)
+//!     carry out worker.effects()
+//! }
+//! ```
+//!
+//! Whatever can be decided without a socket or a file is decided here, so that it is simulated.
+//! Start with [`Worker::turn`].
+
+mod api;
+mod desk;
+mod note;
+mod office;
+mod post;
+mod replica;
+mod roster;
+mod steward;
+mod survey;
+mod worker;
+
+pub use api::{
+    Config, Counters, Effect, Input, Location, QuickLoad, ReplicaState, Report, Stop, Tuning,
+};
+pub use note::Note;
+pub use worker::Worker;

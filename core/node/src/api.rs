@@ -1,0 +1,166 @@
+//! What a driver gives a worker, and what it gets back.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyport_coordinator as coordinator;
+use tallyport_model::{
+    Envelope, GroupId, NodeId, ReplicaId, Timestamp,
+    disk::{DiskEvent, DiskRequest},
+    placement::{AdminAnswer, AdminRequest, Leading, ShardMap},
+    request::{Answer, Request, Ticket},
+    rows::{Query, Row},
+};
+use tallyport_placement::{self as placement, Identity};
+use tallyport_replication as replication;
+use tallyport_shard as shard;
+
+use crate::Note;
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    pub node: NodeId,
+    pub identity: Identity,
+    /// Which of the node's `workers` this is.
+    pub index: u16,
+    pub workers: u16,
+    /// Random for each worker and each start of the process.
+    pub seed: u64,
+    pub wall: Timestamp,
+    /// Bytes of cache, which this worker divides among the shards that it leads.
+    pub memory: usize,
+    /// Whether to emit [`Effect::Delivered`].
+    pub echo_local: bool,
+    pub tuning: Tuning,
+}
+
+#[derive(Debug, Clone)]
+pub struct Tuning {
+    pub shard: shard::Tuning,
+    pub coordinator: coordinator::Tuning,
+    pub replication: replication::Tuning,
+    pub placement: placement::Tuning,
+    /// How many messages may wait for a new leader to load its ledger. The rest are dropped.
+    pub max_held: usize,
+    /// How stale the agent's idea of this worker's counters may be.
+    pub report_every: Duration,
+    /// How long a draining node waits for others to take over what it leads.
+    pub drain_limit: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            shard: Default::default(),
+            coordinator: Default::default(),
+            replication: Default::default(),
+            placement: Default::default(),
+            max_held: 1024,
+            report_every: Duration::from_millis(250),
+            drain_limit: Duration::from_secs(2),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub enum Input {
+    /// Gets exactly one [`Effect::Answer`].
+    Request(Ticket, Request),
+    /// For worker 0 only. Gets exactly one [`Effect::Admin`].
+    Admin(Ticket, AdminRequest),
+    /// For the worker that owns `to.place`. One that makes no sense there is dropped.
+    Envelope(Envelope),
+    Disk(DiskEvent),
+    /// What a sibling emitted as [`Effect::Note`].
+    Note(Note),
+    /// For worker 0 only: take no more requests, finish those under way, hand over every
+    /// leadership, and then emit [`Stop::Drained`].
+    Drain,
+}
+
+/// Answers a query if that takes no I/O. With `None` the query goes to the disk instead.
+pub type QuickLoad<'a> = dyn FnMut(GroupId, &Query) -> Option<Vec<Row>> + 'a;
+
+#[derive(Debug)]
+pub enum Effect {
+    Answer(Ticket, Answer),
+    Admin(Ticket, AdminAnswer),
+    /// For another node, or another worker of this one. It may be lost, late or repeated.
+    Send(Envelope),
+    /// For worker 0 of whichever node is at this peer address. Its `to.node` means nothing.
+    SendToAddress(String, Envelope),
+    /// A turn's requests should reach the disk together, in order.
+    Disk(DiskRequest),
+    /// For this other worker of the node, which must get every note, in order.
+    Note(u16, Note),
+    /// From worker 0, before any message that needs it: the cluster's ID and its members' addresses.
+    Map(Arc<ShardMap>),
+    /// From worker 0, once: the disk has been found not to be old, so its files may be vouched for.
+    Cleared,
+    /// A copy of an envelope that never left this worker, for an observer.
+    Delivered(Envelope),
+    /// From any worker: stop them all.
+    Stop(Stop),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Stop {
+    /// Others lead in this node's place, or it has waited long enough: exit.
+    Drained,
+    /// The node was decommissioned: exit.
+    Removed,
+    /// The disk is old or damaged, for this reason: erase it and start as a new node.
+    Wipe(String),
+    /// The whole disk is in doubt, for this reason: exit with an error.
+    Failed(String),
+}
+
+/// Where a key lives, with each node as its client address.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Location {
+    pub shard: GroupId,
+    pub leader: Option<String>,
+    pub replicas: Vec<String>,
+}
+
+/// One worker's state, for metrics and for checks.
+#[derive(Debug, Clone)]
+pub struct Report {
+    pub counters: Counters,
+    pub disk_full: bool,
+    /// In order of group.
+    pub replicas: Vec<ReplicaState>,
+}
+
+#[derive(Debug, Clone)]
+pub struct ReplicaState {
+    pub group: GroupId,
+    pub replica: ReplicaId,
+    /// Only while it leads and serves.
+    pub leading: Option<Leading>,
+    /// Likewise, and never for the map's group.
+    pub shard: Option<shard::Report>,
+}
+
+/// Totals since the worker started.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub turns: u64,
+    /// Answers, by kind.
+    pub reads: u64,
+    pub committed: u64,
+    pub aborted: u64,
+    pub unavailable: u64,
+    pub overloaded: u64,
+    pub unknown: u64,
+    /// Envelopes that left this worker, that stayed in it, and that made no sense.
+    pub sent: u64,
+    pub delivered: u64,
+    pub dropped: u64,
+    /// Log entries proposed, and the bytes in them.
+    pub entries: u64,
+    pub entry_bytes: u64,
+    /// Loads answered within the turn, and loads left to the disk.
+    pub quick_loads: u64,
+    pub slow_loads: u64,
+    pub elections_won: u64,
+}

@@ -1,0 +1,137 @@
+//! The front desk: this worker's coordinator, and the map that it routes by. Every request that
+//! comes in here gets exactly one answer.
+
+use std::sync::Arc;
+
+use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
+use tallyport_model::{
+    Address, GroupId, Instant, Message, NodeId, Place, Slot,
+    placement::ShardMap,
+    protocol::{ToCoordinator, ToShard},
+    request::{Answer, Outcome, Request, Ticket},
+};
+
+use crate::{Config, Effect, Location, post::Post};
+
+pub(crate) struct Desk {
+    coordinator: Coordinator,
+    place: Place,
+    map: Option<Arc<ShardMap>>,
+    unanswered: usize,
+    closed: bool,
+}
+
+struct Routes(Arc<ShardMap>);
+
+impl Directory for Routes {
+    fn shards(&self) -> u16 {
+        self.0.shards
+    }
+
+    fn replicas(&self, group: GroupId) -> Vec<NodeId> {
+        self.0.nodes_of(group)
+    }
+}
+
+impl Desk {
+    pub fn new(config: &Config, incarnation: u64) -> Desk {
+        Desk {
+            coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone()),
+            place: Place::Coordinator(config.index),
+            map: None,
+            unanswered: 0,
+            closed: false,
+        }
+    }
+
+    pub fn route_by(&mut self, map: &Arc<ShardMap>) {
+        self.coordinator.set_routes(Arc::new(Routes(map.clone())));
+        self.map = Some(map.clone());
+    }
+
+    pub fn is_shard(&self, group: GroupId) -> bool {
+        self.map.as_ref().is_some_and(|map| group.0 < map.shards)
+    }
+
+    /// Turns new requests away, so that the node can exit without leaving intents behind.
+    pub fn close(&mut self) {
+        self.closed = true;
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.closed && self.unanswered == 0
+    }
+
+    pub fn submit(&mut self, ticket: Ticket, request: Request, post: &mut Post) {
+        if self.closed {
+            return answer(ticket, Answer::Unavailable, post);
+        }
+        self.unanswered += 1;
+        self.coordinator.submit(ticket, request, &mut post.clock);
+    }
+
+    pub fn receive(&mut self, from: Address, message: ToCoordinator, post: &mut Post) {
+        self.coordinator.receive(from, message, &mut post.clock);
+    }
+
+    /// Sends one shard's message to another, whose leader only the coordinator keeps track of.
+    /// With no leader known it is dropped, and the shard will send it again.
+    pub fn tell(&mut self, from: GroupId, to: Slot, message: ToShard, post: &mut Post) {
+        if let Some(to) = self.coordinator.route(to, &post.clock) {
+            post.send(Place::Group(from), to, Message::Shard(message));
+        }
+    }
+
+    pub fn tick(&mut self, post: &mut Post) {
+        if self.deadline() <= post.now() {
+            self.coordinator.tick(&mut post.clock);
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.coordinator.deadline()
+    }
+
+    /// Posts whatever the coordinator has to say.
+    pub fn relay(&mut self, post: &mut Post) {
+        for effect in self.coordinator.effects() {
+            match effect {
+                coordinator::Effect::Send { to, message } => {
+                    post.send(self.place, to, Message::Shard(message));
+                }
+                coordinator::Effect::Answer { ticket, answer: reply } => {
+                    self.unanswered -= 1;
+                    answer(ticket, reply, post);
+                }
+            }
+        }
+    }
+
+    pub fn shard_of(&self, key: &[u8]) -> Option<GroupId> {
+        Some(Slot::of(key).shard(self.map.as_ref()?.shards))
+    }
+
+    pub fn leader(&self, shard: GroupId, now: Instant) -> Option<NodeId> {
+        self.coordinator.leader(shard, now)
+    }
+
+    pub fn location(&self, shard: GroupId, leader: Option<NodeId>) -> Option<Location> {
+        let map = self.map.as_ref()?;
+        let name = |node| Some(map.profile(node)?.client.clone());
+        let replicas = map.nodes_of(shard).into_iter().filter_map(name).collect();
+        Some(Location { shard, leader: leader.and_then(name), replicas })
+    }
+}
+
+fn answer(ticket: Ticket, answer: Answer, post: &mut Post) {
+    let counters = &mut post.counters;
+    *match answer {
+        Answer::Snapshot { .. } => &mut counters.reads,
+        Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,
+        Answer::Final(Outcome::Aborted(_)) | Answer::IdReused => &mut counters.aborted,
+        Answer::Unavailable => &mut counters.unavailable,
+        Answer::Overloaded => &mut counters.overloaded,
+        Answer::Unknown => &mut counters.unknown,
+    } += 1;
+    post.emit(Effect::Answer(ticket, answer));
+}

@@ -1,0 +1,33 @@
+//! What the workers of one node tell each other. They share no memory that changes.
+
+use std::sync::Arc;
+
+use tallyport_model::{GroupId, ReplicaId};
+use tallyport_placement::View;
+
+use crate::survey::Survey;
+
+/// A message between two workers of one node. The driver only carries it.
+#[derive(Debug, Clone)]
+pub struct Note(pub(crate) Memo);
+
+#[derive(Debug, Clone)]
+pub(crate) enum Memo {
+    Order(Order),
+    News { worker: u16, news: News },
+}
+
+/// From the steward to every worker, its own included.
+#[derive(Debug, Clone)]
+pub(crate) enum Order {
+    Adopt(Arc<View>),
+    Drain,
+}
+
+/// From a worker to the steward.
+#[derive(Debug, Clone)]
+pub(crate) enum News {
+    Survey(Survey),
+    /// This replica is damaged and has been stopped.
+    Lost(GroupId, ReplicaId),
+}

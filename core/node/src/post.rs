@@ -1,0 +1,99 @@
+//! The way out of every part of a worker. Each envelope is stamped with the worker's clock here,
+//! and one for the same worker never reaches the driver.
+
+use std::{collections::VecDeque, vec::Drain};
+
+use tallyport_model::{Address, Clock, Envelope, Instant, Message, NodeId, Place};
+
+use crate::{
+    Config, Counters, Effect, Input, Note,
+    note::{Memo, News, Order},
+};
+
+pub(crate) struct Post {
+    pub node: NodeId,
+    pub clock: Clock,
+    pub counters: Counters,
+    index: u16,
+    workers: u16,
+    echo_local: bool,
+    /// What this worker has sent to itself. Each pass of a turn empties it, so it needs no cap.
+    local: VecDeque<Input>,
+    effects: Vec<Effect>,
+}
+
+impl Post {
+    pub fn new(config: &Config, now: Instant) -> Post {
+        Post {
+            node: config.node,
+            clock: Clock::new(now, config.wall),
+            counters: Counters::default(),
+            index: config.index,
+            workers: config.workers,
+            echo_local: config.echo_local,
+            local: VecDeque::new(),
+            effects: Vec::new(),
+        }
+    }
+
+    pub fn now(&self) -> Instant {
+        self.clock.now()
+    }
+
+    /// Whether `place`, on this node, belongs to this worker.
+    pub fn owns(&self, place: Place) -> bool {
+        place.worker(self.workers) == self.index
+    }
+
+    pub fn envelope(&self, from: Place, to: Address, message: Message) -> Envelope {
+        let from = Address { node: self.node, place: from };
+        Envelope { from, to, clock: self.clock.reading(), message }
+    }
+
+    pub fn send(&mut self, from: Place, to: Address, message: Message) {
+        let envelope = self.envelope(from, to, message);
+        if to.node != self.node || !self.owns(to.place) {
+            self.counters.sent += 1;
+            return self.emit(Effect::Send(envelope));
+        }
+        if self.echo_local {
+            self.emit(Effect::Delivered(envelope.clone()));
+        }
+        self.counters.delivered += 1;
+        self.local.push_back(Input::Envelope(envelope));
+    }
+
+    pub fn tell_steward(&mut self, news: News) {
+        self.note(Place::Agent.worker(self.workers), Memo::News { worker: self.index, news });
+    }
+
+    pub fn tell_workers(&mut self, order: Order) {
+        for worker in 0..self.workers {
+            self.note(worker, Memo::Order(order.clone()));
+        }
+    }
+
+    fn note(&mut self, worker: u16, memo: Memo) {
+        if worker == self.index {
+            self.local.push_back(Input::Note(Note(memo)));
+        } else {
+            self.emit(Effect::Note(worker, Note(memo)));
+        }
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        self.effects.push(effect);
+    }
+
+    pub fn has_local(&self) -> bool {
+        !self.local.is_empty()
+    }
+
+    pub fn next_local(&mut self) -> Option<Input> {
+        self.local.pop_front()
+    }
+
+    pub fn effects(&mut self) -> Drain<'_, Effect> {
+        self.effects.drain(..)
+    }
+}

@@ -1,0 +1,255 @@
+//! One replica: a Raft group, and the [`Office`] that it runs while it leads.
+
+use std::sync::Arc;
+
+use tallyport_model::{
+    Address, GroupId, Instant, Message, NodeId, Place, ReplicaId,
+    disk::Done,
+    placement::{Assignment, Leading},
+    probe,
+    protocol::{ToCoordinator, ToShard},
+    replication,
+};
+use tallyport_replication::{Effect as RaftEffect, Group};
+
+use crate::{
+    Effect, QuickLoad, ReplicaState, Stop, office::Office, post::Post, worker::Surroundings,
+};
+
+pub(crate) struct Replica {
+    group: GroupId,
+    raft: Group,
+    office: Office,
+    assignment: Arc<Assignment>,
+    /// What arrived between winning an election and being ready to serve.
+    held: Vec<(Address, ToShard)>,
+}
+
+impl Replica {
+    pub fn new(group: GroupId, raft: Group, assignment: Arc<Assignment>) -> Replica {
+        let office = Office::new(group, raft.replica());
+        let mut replica = Replica { group, raft, office, assignment, held: Vec::new() };
+        replica.aim();
+        replica
+    }
+
+    pub fn id(&self) -> ReplicaId {
+        self.raft.replica()
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.raft.leader().map(ReplicaId::node)
+    }
+
+    fn has_won(&self) -> bool {
+        self.raft.leader() == Some(self.id())
+    }
+
+    pub fn leads_shard(&self) -> bool {
+        self.office.leader().is_some()
+    }
+
+    /// Returns whether anything changed.
+    pub fn reassign(&mut self, assignment: &Arc<Assignment>) -> bool {
+        let changed = self.assignment != *assignment;
+        if changed {
+            self.assignment = assignment.clone();
+            self.aim();
+        }
+        changed
+    }
+
+    /// Gives the group its target, unless the group has already moved past our copy of the map: a
+    /// leader must not bring back replicas that have been dropped.
+    fn aim(&mut self) {
+        let target = &self.assignment.target;
+        if self.assignment.is_behind(&self.raft.report().membership) {
+            probe::reached("a replica is ahead of its node's map");
+            self.raft.set_target(&[], None);
+        } else {
+            self.raft.set_target(target, target.first().copied());
+        }
+    }
+
+    pub fn set_disk_full(&mut self, full: bool) {
+        self.raft.set_disk_full(full);
+    }
+
+    pub fn set_memory(&mut self, bytes: usize) {
+        if let Some(leader) = self.office.leader_mut() {
+            leader.set_memory(bytes);
+        }
+    }
+
+    pub fn hand_over(&mut self) {
+        self.raft.hand_over();
+    }
+
+    /// Whether it leads, and another voter could do so instead.
+    pub fn could_hand_over(&self) -> bool {
+        let successor = |report: tallyport_replication::Report| {
+            let voters = report.membership.voters;
+            report.caught_up.iter().any(|other| *other != self.id() && voters.contains(other))
+        };
+        self.has_won() && successor(self.raft.report())
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.raft.report().silent
+    }
+
+    pub fn replicate(&mut self, from: NodeId, message: replication::Message) {
+        self.raft.receive(from, message);
+    }
+
+    pub fn disk_done(&mut self, replica: ReplicaId, done: Done, around: &mut Surroundings) {
+        match done {
+            Done::Loaded { load, rows } if replica == self.id() => {
+                self.office.loaded(load, rows, around);
+            }
+            Done::Loaded { .. } => {}
+            done => self.raft.disk_done(replica, done),
+        }
+    }
+
+    pub fn serve(&mut self, from: Address, message: ToShard, around: &mut Surroundings) {
+        if let Some(leader) = self.office.leader_mut() {
+            leader.receive(from, message, &mut around.post.clock);
+        } else if !self.has_won() {
+            turn_away(self.group, self.leader(), from, message, &mut around.post);
+        } else if self.held.len() < around.tuning.max_held {
+            self.held.push((from, message));
+        } else {
+            probe::reached("too many messages waited for a new leader");
+        }
+    }
+
+    /// The start of a turn: runs timers, and acts on what has arrived.
+    pub fn wake(&mut self, around: &mut Surroundings) {
+        let now = around.post.now();
+        if self.raft.deadline() <= now {
+            self.raft.turn(now);
+        }
+        self.relay_raft(around);
+        if let Some(leader) = self.office.leader_mut() {
+            leader.set_full(self.raft.is_full());
+            if leader.deadline() <= now {
+                leader.tick(&mut around.post.clock);
+            }
+        }
+        if !self.held.is_empty() && (self.office.is_open() || !self.has_won()) {
+            probe::reached("messages waited for a new leader");
+            for (from, message) in std::mem::take(&mut self.held) {
+                self.serve(from, message, around);
+            }
+        }
+    }
+
+    pub fn relay(&mut self, around: &mut Surroundings, quick_load: &mut QuickLoad) {
+        self.office.relay(around, quick_load);
+    }
+
+    /// The end of a turn: makes one log entry and one confirmation round of all that it did.
+    pub fn flush(&mut self, around: &mut Surroundings, quick_load: &mut QuickLoad) {
+        if !self.office.is_open() {
+            return;
+        }
+        let now = around.post.now();
+        if self.raft.can_propose()
+            && let Some(batch) = self.office.take_batch(around)
+        {
+            around.post.counters.entries += 1;
+            around.post.counters.entry_bytes += batch.len() as u64;
+            self.raft.propose(batch, now);
+        }
+        if self.raft.can_confirm()
+            && self.office.leader_mut().is_some_and(|leader| leader.take_round())
+        {
+            self.raft.confirm(now);
+        }
+        self.relay_raft(around);
+        self.relay(around, quick_load);
+    }
+
+    fn relay_raft(&mut self, around: &mut Surroundings) {
+        let place = Place::Group(self.group);
+        let mut elected = false;
+        for effect in self.raft.effects() {
+            match effect {
+                RaftEffect::Send { to, message } => {
+                    let to = Address { node: to, place };
+                    around.post.send(place, to, Message::Replication(message));
+                }
+                RaftEffect::Disk(request) => around.post.emit(Effect::Disk(request)),
+                RaftEffect::Elected => {
+                    elected = true;
+                    self.office.elected(around);
+                }
+                RaftEffect::Deposed => self.office.deposed(around),
+                RaftEffect::Committed(count) => self.office.committed(count, around),
+                RaftEffect::Stored(count) => {
+                    if let Some(leader) = self.office.leader_mut() {
+                        leader.stored(count);
+                    }
+                }
+                RaftEffect::Confirmed(count) => {
+                    if let Some(leader) = self.office.leader_mut() {
+                        leader.confirmed(count);
+                    }
+                }
+                RaftEffect::OldDisk => {
+                    let reason = format!("{:?} has lost writes that it had synced", self.group);
+                    around.post.emit(Effect::Stop(Stop::Wipe(reason)));
+                }
+            }
+        }
+        if elected {
+            self.aim();
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        let raft = self.raft.deadline();
+        self.office.deadline().map_or(raft, |office| office.min(raft))
+    }
+
+    /// Ends the replica, and leaves its disk as it is.
+    pub fn stop(mut self, around: &mut Surroundings) {
+        self.office.deposed(around);
+    }
+
+    pub fn state(&self, now: Instant) -> ReplicaState {
+        let shard = self.office.leader().map(|leader| leader.report(now));
+        let leading = self.office.is_open().then(|| {
+            let tallyport_replication::Report { term, membership, caught_up, .. } =
+                self.raft.report();
+            let mut leading = Leading { term, membership, caught_up, ..Leading::default() };
+            if let Some(shard) = &shard {
+                leading.requests = shard.requests;
+                leading.open_intents = shard.open_intents as u64;
+                leading.oldest_intent = shard.oldest_intent;
+            }
+            leading
+        });
+        ReplicaState { group: self.group, replica: self.id(), leading, shard }
+    }
+}
+
+/// Answers a message that reached a node which does not lead `shard`.
+pub(crate) fn turn_away(
+    shard: GroupId,
+    leader: Option<NodeId>,
+    from: Address,
+    message: ToShard,
+    post: &mut Post,
+) {
+    let here = Place::Group(shard);
+    post.send(here, from, Message::Coordinator(ToCoordinator::NotLeading { leader }));
+
+    // A coordinator sends again at once, but a shard only after a timeout, with keys held meanwhile.
+    // The copy comes from `here`, so it is not passed on a second time.
+    let from_another_shard = matches!(from.place, Place::Group(_)) && from.place != here;
+    if from_another_shard && let Some(node) = leader {
+        post.send(here, Address { node, place: here }, Message::Shard(message));
+    }
+}

@@ -1,0 +1,209 @@
+//! A worker's replicas: exactly those that the latest [`View`] gives it, and which of them a turn
+//! must visit. A turn costs nothing for a replica that got no input and has no timer due.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyport_model::{
+    GroupId, Instant, Place, ReplicaId,
+    disk::{DiskRequest, Recovered, RecoveredReplica, Work},
+    probe,
+};
+use tallyport_placement::{Duty, View};
+use tallyport_replication::{Group, Identity};
+
+use crate::{Effect, QuickLoad, note::News, post::Post, replica::Replica, worker::Surroundings};
+
+pub(crate) struct Roster {
+    running: BTreeMap<GroupId, Box<Seat>>,
+    /// Found on the disk at the start. They wait for the first view to say whether they are wanted.
+    recovered: BTreeMap<GroupId, RecoveredReplica>,
+    /// Stopped, and never started again. Their data stays until a view no longer lists them.
+    damaged: BTreeMap<GroupId, ReplicaId>,
+    /// Those that this turn visits, each once.
+    touched: Vec<GroupId>,
+    /// Each seat's `alarm`.
+    alarms: BTreeSet<(Instant, GroupId)>,
+    suspect_disk: bool,
+    disk_full: bool,
+    seeds: fastrand::Rng,
+}
+
+struct Seat {
+    replica: Replica,
+    touched: bool,
+    /// No later than the replica's deadline. It is not moved when that recedes, which under load
+    /// it does on every turn.
+    alarm: Option<Instant>,
+}
+
+impl Roster {
+    pub fn new(recovered: &Recovered, seed: u64, post: &Post) -> Roster {
+        let ours = recovered.replicas.iter().filter(|found| post.owns(Place::Group(found.group)));
+        Roster {
+            running: BTreeMap::new(),
+            recovered: ours.map(|found| (found.group, found.clone())).collect(),
+            damaged: BTreeMap::new(),
+            touched: Vec::new(),
+            alarms: BTreeSet::new(),
+            suspect_disk: recovered.suspect,
+            disk_full: false,
+            seeds: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub fn get(&self, group: GroupId) -> Option<&Replica> {
+        self.running.get(&group).map(|seat| &seat.replica)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Replica> {
+        self.running.values().map(|seat| &seat.replica)
+    }
+
+    /// The only way to change a replica, so that the turn visits it afterwards.
+    pub fn touch(&mut self, group: GroupId) -> Option<&mut Replica> {
+        Some(self.running.get_mut(&group)?.touch(group, &mut self.touched))
+    }
+
+    pub fn touch_all(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.running.iter_mut().map(|(&group, seat)| seat.touch(group, &mut self.touched))
+    }
+
+    /// The start of a turn, for every replica that got input or whose alarm is due.
+    pub fn wake(&mut self, around: &mut Surroundings) {
+        while let Some(&(alarm, group)) = self.alarms.first()
+            && alarm <= around.post.now()
+        {
+            self.alarms.pop_first();
+            let seat = self.running.get_mut(&group).expect("alarms end with their replica");
+            seat.alarm = None;
+            seat.touch(group, &mut self.touched);
+        }
+        self.each_touched(|replica| replica.wake(around));
+    }
+
+    pub fn relay(&mut self, around: &mut Surroundings, quick_load: &mut QuickLoad) {
+        self.each_touched(|replica| replica.relay(around, quick_load));
+    }
+
+    fn each_touched(&mut self, mut visit: impl FnMut(&mut Replica)) {
+        for group in &self.touched {
+            visit(&mut self.running.get_mut(group).expect("only the running are touched").replica);
+        }
+    }
+
+    /// The end of a turn. Afterwards no replica counts as touched.
+    pub fn flush(&mut self, around: &mut Surroundings, quick_load: &mut QuickLoad) {
+        for group in self.touched.drain(..) {
+            let seat = self.running.get_mut(&group).expect("only the running are touched");
+            seat.touched = false;
+            seat.replica.flush(around, quick_load);
+            let deadline = seat.replica.deadline();
+            if seat.alarm.is_none_or(|alarm| deadline < alarm) {
+                if let Some(later) = seat.alarm.replace(deadline) {
+                    self.alarms.remove(&(later, group));
+                }
+                self.alarms.insert((deadline, group));
+            }
+        }
+    }
+
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        if self.touched.is_empty() { self.alarms.first().map(|alarm| alarm.0) } else { Some(now) }
+    }
+
+    /// Drops the replicas that `view` does not list, and starts those that it does.
+    pub fn adopt(&mut self, view: &View, around: &mut Surroundings) {
+        let ours = view.duties.iter().filter(|duty| around.post.owns(Place::Group(duty.group)));
+        let duties: BTreeMap<GroupId, &Duty> = ours.map(|duty| (duty.group, duty)).collect();
+
+        for (group, replica) in self.on_disk() {
+            if duties.get(&group).is_none_or(|duty| duty.replica != replica) {
+                self.stop(group, around);
+                self.recovered.remove(&group);
+                self.damaged.remove(&group);
+                let drop = DiskRequest::Replica { group, replica, work: Work::Drop };
+                around.post.emit(Effect::Disk(drop));
+            }
+        }
+        for (group, duty) in duties {
+            let assignment = &view.map.groups[&group];
+            if let Some(seat) = self.running.get_mut(&group) {
+                if seat.replica.reassign(assignment) {
+                    seat.touch(group, &mut self.touched);
+                }
+            } else if !self.damaged.contains_key(&group) {
+                let replica = Replica::new(group, self.start(duty, around), assignment.clone());
+                self.running.insert(group, Box::new(Seat { replica, touched: false, alarm: None }));
+                self.touch(group);
+            }
+        }
+    }
+
+    fn on_disk(&self) -> Vec<(GroupId, ReplicaId)> {
+        let running = self.running.iter().map(|(&group, seat)| (group, seat.replica.id()));
+        let recovered = self.recovered.iter().map(|(&group, found)| (group, found.record.replica));
+        let damaged = self.damaged.iter().map(|(&group, &replica)| (group, replica));
+        running.chain(recovered).chain(damaged).collect()
+    }
+
+    fn start(&mut self, duty: &Duty, around: &Surroundings) -> Group {
+        let (tuning, now) = (around.tuning.replication.clone(), around.post.now());
+        let seed = self.seeds.u64(..);
+        let identity = Identity { group: duty.group, replica: duty.replica, seed };
+        let mut raft = match self.recovered.remove(&duty.group) {
+            Some(found) => Group::recover(found, self.suspect_disk, seed, tuning, now),
+            None if duty.founders.is_empty() => Group::join(identity, tuning, now),
+            None => Group::found(identity, &duty.founders, tuning, now),
+        };
+        raft.set_disk_full(self.disk_full);
+        raft
+    }
+
+    fn stop(&mut self, group: GroupId, around: &mut Surroundings) -> Option<ReplicaId> {
+        let Seat { replica, alarm, .. } = *self.running.remove(&group)?;
+        self.touched.retain(|&touched| touched != group);
+        if let Some(alarm) = alarm {
+            self.alarms.remove(&(alarm, group));
+        }
+        let id = replica.id();
+        replica.stop(around);
+        Some(id)
+    }
+
+    /// Stops a replica whose data is damaged, and asks for another in its place.
+    pub fn lose(&mut self, group: GroupId, around: &mut Surroundings) {
+        if let Some(replica) = self.stop(group, around) {
+            probe::reached("a damaged replica was stopped");
+            self.damaged.insert(group, replica);
+            around.post.tell_steward(News::Lost(group, replica));
+        }
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.disk_full
+    }
+
+    pub fn set_disk_full(&mut self, full: bool) {
+        self.disk_full = full;
+        self.touch_all().for_each(|replica| replica.set_disk_full(full));
+    }
+
+    /// Divides `bytes` of cache evenly among the shards that this worker leads.
+    pub fn share_memory(&mut self, bytes: usize) {
+        let leaders = self.iter().filter(|replica| replica.leads_shard()).count();
+        for (&group, seat) in &mut self.running {
+            if seat.replica.leads_shard() {
+                seat.touch(group, &mut self.touched).set_memory(bytes / leaders);
+            }
+        }
+    }
+}
+
+impl Seat {
+    fn touch(&mut self, group: GroupId, touched: &mut Vec<GroupId>) -> &mut Replica {
+        if !std::mem::replace(&mut self.touched, true) {
+            touched.push(group);
+        }
+        &mut self.replica
+    }
+}

@@ -1,0 +1,150 @@
+//! What worker 0 does for the whole node. It runs the placement agent, gives every worker each new
+//! view, and gathers their surveys to decide when the node is cleared and when it has drained.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyport_model::{
+    Address, Instant, Message, NodeId, Place,
+    codec::Malformed,
+    disk::{DiskRequest, Recovered},
+};
+use tallyport_placement::{self as placement, Agent};
+
+use crate::{
+    Config, Effect, Stop,
+    note::{News, Order},
+    post::Post,
+    survey::Survey,
+};
+
+pub(crate) struct Steward {
+    agent: Agent,
+    /// The agent has been called since its effects were last relayed.
+    stirred: bool,
+    /// For each worker, what its last survey said.
+    cleared: Vec<bool>,
+    drained: Vec<bool>,
+    drain: Drain,
+}
+
+#[derive(Clone, Copy)]
+enum Drain {
+    NotAsked,
+    Until(Instant),
+    Over,
+}
+
+impl Steward {
+    pub fn new(
+        config: &Config,
+        recovered: &Recovered,
+        seed: u64,
+        now: Instant,
+    ) -> Result<Steward, Malformed> {
+        let (identity, tuning) = (config.identity.clone(), config.tuning.placement.clone());
+        let agent = Agent::new(config.node, config.workers, identity, recovered, seed, tuning, now)?;
+        let nobody = vec![false; usize::from(config.workers)];
+        let (cleared, drained) = (nobody.clone(), nobody);
+        Ok(Steward { agent, stirred: true, cleared, drained, drain: Drain::NotAsked })
+    }
+
+    pub fn agent(&mut self) -> &mut Agent {
+        self.stirred = true;
+        &mut self.agent
+    }
+
+    pub fn hear(&mut self, worker: u16, news: News, post: &mut Post) {
+        match news {
+            News::Lost(group, replica) => self.agent().lose(group, replica, post.now()),
+            News::Survey(Survey { replicas, mark, cleared, drained }) => {
+                self.agent().synced(mark);
+                self.agent().observe(worker, replicas, post.now());
+
+                let was_cleared = all(&self.cleared);
+                self.cleared[usize::from(worker)] = cleared;
+                if !was_cleared && all(&self.cleared) {
+                    post.emit(Effect::Cleared);
+                }
+                self.drained[usize::from(worker)] = drained;
+                if all(&self.drained) {
+                    self.end_drain(post);
+                }
+            }
+        }
+    }
+
+    pub fn drain(&mut self, limit: Duration, post: &mut Post) {
+        if let Drain::NotAsked = self.drain {
+            self.drain = Drain::Until(post.now() + limit);
+            self.agent().drain(post.now());
+            post.tell_workers(Order::Drain);
+        }
+    }
+
+    fn end_drain(&mut self, post: &mut Post) {
+        if let Drain::Until(_) = std::mem::replace(&mut self.drain, Drain::Over) {
+            post.emit(Effect::Stop(Stop::Drained));
+        }
+    }
+
+    pub fn tick(&mut self, post: &mut Post) {
+        let now = post.now();
+        if self.agent.deadline() <= now {
+            self.agent().tick(now);
+        }
+        if matches!(self.drain, Drain::Until(limit) if limit <= now) {
+            self.end_drain(post);
+        }
+    }
+
+    pub fn deadline(&self, now: Instant) -> Instant {
+        match self.drain {
+            _ if self.stirred => now,
+            Drain::Until(limit) => limit.min(self.agent.deadline()),
+            Drain::NotAsked | Drain::Over => self.agent.deadline(),
+        }
+    }
+
+    /// Posts whatever the agent has to say. Returns whether it has done anything since last time,
+    /// in which case its planner may have something to log.
+    pub fn relay(&mut self, post: &mut Post) -> bool {
+        if !std::mem::take(&mut self.stirred) {
+            return false;
+        }
+        let agent_of = |node| Address { node, place: Place::Agent };
+        for effect in self.agent.effects() {
+            match effect {
+                placement::Effect::Send { to, message } => {
+                    post.send(Place::Agent, agent_of(to), Message::Placement(Box::new(message)));
+                }
+                placement::Effect::SendToAddress { address, message } => {
+                    let message = Message::Placement(Box::new(message));
+                    let envelope = post.envelope(Place::Agent, agent_of(NodeId(0)), message);
+                    post.emit(Effect::SendToAddress(address, envelope));
+                }
+                placement::Effect::Save { save, record } => {
+                    post.emit(Effect::Disk(DiskRequest::SaveNode { save, record }));
+                }
+                placement::Effect::Publish(view) => {
+                    post.emit(Effect::Map(view.map.clone()));
+                    post.tell_workers(Order::Adopt(Arc::new(view)));
+                }
+                placement::Effect::Answer { ticket, answer } => {
+                    post.emit(Effect::Admin(ticket, answer));
+                }
+                placement::Effect::Stop(placement::Stop::Removed) => {
+                    post.emit(Effect::Stop(Stop::Removed));
+                }
+                placement::Effect::Stop(placement::Stop::Wipe) => {
+                    let reason = "the cluster has seen a later state of this disk, or replaced it";
+                    post.emit(Effect::Stop(Stop::Wipe(reason.into())));
+                }
+            }
+        }
+        true
+    }
+}
+
+fn all(workers: &[bool]) -> bool {
+    !workers.contains(&false)
+}

@@ -1,0 +1,85 @@
+//! How a worker keeps the steward informed: promptly of a new leadership, every so often of its
+//! counters, and not at all while nothing changes.
+
+use std::time::Duration;
+
+use tallyport_model::{Instant, placement::ReplicaReport};
+
+use crate::{ReplicaState, note::News, post::Post, replica::Replica, roster::Roster};
+
+/// All that the steward needs to know of one worker.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Survey {
+    pub replicas: Vec<ReplicaReport>,
+    /// The highest sync mark that the disk has reported.
+    pub mark: u64,
+    /// Every replica is running, and knows that its disk is not old.
+    pub cleared: bool,
+    /// The worker was told to drain, and has nothing left to finish or hand over.
+    pub drained: bool,
+}
+
+pub(crate) struct Surveyor {
+    every: Duration,
+    next: Instant,
+    /// Something may have changed, so the next survey is worth waking for. Otherwise it waits for
+    /// a turn that would have happened anyway.
+    stirred: bool,
+    mark: u64,
+    has_view: bool,
+    sent: Option<Survey>,
+}
+
+impl Surveyor {
+    pub fn new(every: Duration, mark: u64, now: Instant) -> Surveyor {
+        Surveyor { every, next: now, stirred: false, mark, has_view: false, sent: None }
+    }
+
+    pub fn stir(&mut self) {
+        self.stirred = true;
+    }
+
+    /// Surveys at the end of this turn.
+    pub fn hurry(&mut self) {
+        self.next = Instant::default();
+        self.stir();
+    }
+
+    pub fn adopted_view(&mut self) {
+        self.has_view = true;
+        self.hurry();
+    }
+
+    pub fn synced(&mut self, mark: u64) {
+        self.mark = self.mark.max(mark);
+        self.stir();
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.stirred.then_some(self.next)
+    }
+
+    pub fn survey_if_due(&mut self, roster: &Roster, desk_finished: bool, post: &mut Post) {
+        let now = post.now();
+        if now < self.next {
+            return;
+        }
+        self.next = now + self.every;
+        let report = |replica: &Replica| {
+            let ReplicaState { group, replica, leading, .. } = replica.state(now);
+            ReplicaReport { group, replica, leading }
+        };
+        let was_cleared = self.sent.as_ref().is_some_and(|sent| sent.cleared);
+        let survey = Survey {
+            replicas: roster.iter().map(report).collect(),
+            mark: self.mark,
+            cleared: was_cleared || self.has_view && !roster.iter().any(Replica::is_silent),
+            drained: desk_finished && !roster.iter().any(Replica::could_hand_over),
+        };
+        self.stirred = self.sent.as_ref() != Some(&survey);
+        if self.stirred {
+            self.sent = Some(survey.clone());
+            post.tell_steward(News::Survey(survey));
+        }
+    }
+}

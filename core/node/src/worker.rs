@@ -1,0 +1,278 @@
+//! The worker itself: which part each input goes to, and the order of a turn.
+
+use std::vec::Drain;
+
+use tallyport_model::{
+    Envelope, GroupId, Instant, Message, Place,
+    codec::Malformed,
+    disk::{DiskEvent, Done, Recovered},
+    protocol::ToCoordinator,
+};
+use tallyport_placement::Agent;
+
+use crate::{
+    Config, Effect, Input, Location, Note, QuickLoad, Report, Stop, Tuning,
+    desk::Desk,
+    note::{Memo, Order},
+    post::Post,
+    replica::{self, Replica},
+    roster::Roster,
+    steward::Steward,
+    survey::Surveyor,
+};
+
+/// How many times in a row a worker's parts may answer each other. What is left waits for the
+/// next turn, so that no exchange can keep the worker from its inputs.
+const MAX_PASSES: usize = 8;
+
+pub struct Worker {
+    roster: Roster,
+    around: Surroundings,
+    surveyor: Surveyor,
+    memory: usize,
+    draining: bool,
+}
+
+/// The rest of the worker, as a replica sees it.
+pub(crate) struct Surroundings {
+    pub post: Post,
+    pub desk: Desk,
+    pub tuning: Tuning,
+    /// A leadership began or ended during this turn.
+    pub offices_changed: bool,
+    steward: Option<Steward>,
+}
+
+impl Surroundings {
+    pub fn agent(&mut self) -> &mut Agent {
+        self.steward().0.agent()
+    }
+
+    fn steward(&mut self) -> (&mut Steward, &mut Post) {
+        (self.steward.as_mut().expect("only worker 0 is given the steward's work"), &mut self.post)
+    }
+}
+
+impl Worker {
+    /// `recovered` is the whole node's. Fails if the node's record cannot be read.
+    pub fn new(config: Config, recovered: &Recovered, now: Instant) -> Result<Worker, Malformed> {
+        assert!(config.index < config.workers);
+        let mut seeds = fastrand::Rng::with_seed(config.seed);
+        let post = Post::new(&config, now);
+        let desk = Desk::new(&config, seeds.u64(..));
+        let steward = post
+            .owns(Place::Agent)
+            .then(|| Steward::new(&config, recovered, seeds.u64(..), now))
+            .transpose()?;
+        let Config { tuning, memory, .. } = config;
+        Ok(Worker {
+            roster: Roster::new(recovered, seeds.u64(..), &post),
+            surveyor: Surveyor::new(tuning.report_every, recovered.mark, now),
+            around: Surroundings { post, desk, tuning, offices_changed: false, steward },
+            memory,
+            draining: false,
+        })
+    }
+
+    /// Takes one input. Follow a batch of them with a [`turn`](Worker::turn).
+    pub fn handle(&mut self, now: Instant, input: Input) {
+        self.around.post.clock.advance(now);
+        self.take(input);
+    }
+
+    /// Does everything that the inputs and the time call for, with at most one log entry and one
+    /// confirmation round for each group.
+    pub fn turn(&mut self, now: Instant, quick_load: &mut QuickLoad) {
+        let around = &mut self.around;
+        around.post.clock.advance(now);
+        around.post.counters.turns += 1;
+
+        around.desk.tick(&mut around.post);
+        if let Some(steward) = &mut around.steward {
+            steward.tick(&mut around.post);
+        }
+        self.roster.wake(around);
+        self.converse(quick_load);
+        self.take_stock();
+        self.roster.flush(&mut self.around, quick_load);
+        // A group with one replica confirms at once, and a shard may have made the desk hail.
+        if self.around.post.has_local() {
+            self.converse(quick_load);
+        } else {
+            self.around.desk.relay(&mut self.around.post);
+        }
+    }
+
+    /// What the driver must now do, in order.
+    pub fn effects(&mut self) -> Drain<'_, Effect> {
+        self.around.post.effects()
+    }
+
+    /// When the next turn is due if no input comes first. Ask after each turn.
+    pub fn deadline(&self) -> Option<Instant> {
+        let Surroundings { post, desk, steward, .. } = &self.around;
+        let now = post.now();
+        let deadlines = [
+            post.has_local().then_some(now),
+            Some(desk.deadline()),
+            steward.as_ref().map(|steward| steward.deadline(now)),
+            self.roster.deadline(now),
+            self.surveyor.deadline(),
+        ];
+        let first = deadlines.into_iter().flatten().min()?;
+        (first < Instant(u64::MAX)).then_some(first.max(now))
+    }
+
+    /// `None` until the node belongs to a cluster.
+    pub fn locate(&self, key: &[u8]) -> Option<Location> {
+        let Surroundings { post, desk, .. } = &self.around;
+        let shard = desk.shard_of(key)?;
+        let follows = self.roster.get(shard).and_then(Replica::leader);
+        desk.location(shard, follows.or_else(|| desk.leader(shard, post.now())))
+    }
+
+    pub fn report(&self) -> Report {
+        let post = &self.around.post;
+        Report {
+            counters: post.counters,
+            disk_full: self.roster.is_disk_full(),
+            replicas: self.roster.iter().map(|replica| replica.state(post.now())).collect(),
+        }
+    }
+
+    /// Lets the worker's parts talk until they have nothing more to say to each other.
+    fn converse(&mut self, quick_load: &mut QuickLoad) {
+        for pass in 0.. {
+            let around = &mut self.around;
+            self.roster.relay(around, quick_load);
+            around.desk.relay(&mut around.post);
+            if around.steward.as_mut().is_some_and(|steward| steward.relay(&mut around.post)) {
+                self.roster.touch(GroupId::MAP);
+            }
+            if !around.post.has_local() || pass == MAX_PASSES {
+                return;
+            }
+            while let Some(input) = self.around.post.next_local() {
+                self.take(input);
+            }
+        }
+    }
+
+    fn take_stock(&mut self) {
+        let Surroundings { post, desk, offices_changed, .. } = &mut self.around;
+        if std::mem::take(offices_changed) {
+            self.roster.share_memory(self.memory);
+            self.surveyor.hurry();
+        }
+        if self.draining {
+            self.surveyor.hurry();
+        }
+        self.surveyor.survey_if_due(&self.roster, desk.is_finished(), post);
+    }
+
+    fn take(&mut self, input: Input) {
+        let around = &mut self.around;
+        let now = around.post.now();
+        match input {
+            Input::Request(ticket, request) => {
+                around.desk.submit(ticket, request, &mut around.post);
+            }
+            Input::Admin(ticket, request) => around.agent().admin(ticket, request, now),
+            Input::Envelope(envelope) => self.deliver(envelope),
+            Input::Disk(event) => self.disk_event(event),
+            Input::Note(Note(Memo::Order(order))) => self.obey(order),
+            Input::Note(Note(Memo::News { worker, news })) => {
+                let (steward, post) = around.steward();
+                steward.hear(worker, news, post);
+            }
+            Input::Drain => {
+                let limit = around.tuning.drain_limit;
+                let (steward, post) = around.steward();
+                steward.drain(limit, post);
+            }
+        }
+    }
+
+    /// Anything may arrive from the network, so only the pairings named here get through.
+    fn deliver(&mut self, Envelope { from, to, clock, message }: Envelope) {
+        let around = &mut self.around;
+        around.post.clock.observe(clock);
+        // A stranger greets the agent without knowing whose it is.
+        let for_this_node = to.node == around.post.node || to.place == Place::Agent;
+        if !for_this_node || !around.post.owns(to.place) {
+            around.post.counters.dropped += 1;
+            return;
+        }
+        match (from.place, to.place, message) {
+            (Place::Coordinator(_) | Place::Group(_), Place::Group(shard), Message::Shard(message))
+                if shard != GroupId::MAP =>
+            {
+                self.surveyor.stir();
+                match self.roster.touch(shard) {
+                    Some(replica) => replica.serve(from, message, around),
+                    None => replica::turn_away(shard, None, from, message, &mut around.post),
+                }
+            }
+            // A shard's messages are routed by the coordinator beside it, which must hear of misses.
+            (Place::Group(shard), Place::Coordinator(_), Message::Coordinator(message))
+            | (
+                Place::Group(shard),
+                Place::Group(_),
+                Message::Coordinator(message @ ToCoordinator::NotLeading { .. }),
+            ) if around.desk.is_shard(shard) => {
+                around.desk.receive(from, message, &mut around.post);
+            }
+            (Place::Group(sender), Place::Group(group), Message::Replication(message))
+                if sender == group =>
+            {
+                if let Some(replica) = self.roster.touch(group) {
+                    replica.replicate(from.node, message);
+                }
+            }
+            (Place::Agent, Place::Agent, Message::Placement(message)) => {
+                let now = around.post.now();
+                around.agent().receive(from.node, *message, now);
+            }
+            _ => around.post.counters.dropped += 1,
+        }
+    }
+
+    fn disk_event(&mut self, event: DiskEvent) {
+        let around = &mut self.around;
+        match event {
+            DiskEvent::Replica { group, replica: id, done } => {
+                if let Done::Appended { mark, .. } = done {
+                    self.surveyor.synced(mark);
+                }
+                if let Some(replica) = self.roster.touch(group) {
+                    replica.disk_done(id, done, around);
+                }
+            }
+            DiskEvent::NodeSaved { save, mark } => {
+                let now = around.post.now();
+                around.agent().synced(mark);
+                around.agent().saved(save, now);
+            }
+            DiskEvent::Space { full } => self.roster.set_disk_full(full),
+            DiskEvent::Damaged { group: Some(group), .. } => self.roster.lose(group, around),
+            DiskEvent::Damaged { group: None, detail } => {
+                around.post.emit(Effect::Stop(Stop::Failed(detail)));
+            }
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Adopt(view) => {
+                self.around.desk.route_by(&view.map);
+                self.roster.adopt(&view, &mut self.around);
+                self.surveyor.adopted_view();
+            }
+            Order::Drain => {
+                self.draining = true;
+                self.around.desk.close();
+                self.roster.touch_all().for_each(Replica::hand_over);
+            }
+        }
+    }
+}
