@@ -83,12 +83,12 @@ impl Desk {
     }
 
     pub fn tick(&mut self, post: &mut Post) {
-        if self.deadline() <= post.now() {
+        if self.deadline().is_some_and(|due| due <= post.now()) {
             self.coordinator.tick(&mut post.clock);
         }
     }
 
-    pub fn deadline(&self) -> Instant {
+    pub fn deadline(&self) -> Option<Instant> {
         self.coordinator.deadline()
     }
 

@@ -9,6 +9,7 @@ use tallyport_model::{
     GroupId, HashMap, Instant, Message, Place, ReplicaId,
     codec::Malformed,
     disk::{DiskRequest, Work},
+    probe,
     rows::{Query, Row},
 };
 use tallyport_placement as placement;
@@ -104,13 +105,13 @@ impl Office {
     pub fn take_batch(&mut self, around: &mut Surroundings) -> Option<Bytes> {
         match &mut self.holder {
             Holder::Shard(leader) => leader.take_batch(around.post.now()),
-            Holder::Planner => around.agent().take_batch(),
+            Holder::Planner => around.steward().0.take_batch(),
             Holder::Nobody => None,
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.leader().map(Leader::deadline)
+        self.leader()?.deadline()
     }
 
     /// Posts what the leader has to say, and serves its loads, until it has nothing more.
@@ -160,7 +161,7 @@ impl Office {
     pub fn loaded(&mut self, load: u64, rows: Vec<Row>, around: &mut Surroundings) {
         match self.loads.remove(&load) {
             Some(purpose) => self.accept(purpose, rows, around),
-            None => tallyport_model::probe::reached("a load outlived its leadership"),
+            None => probe::reached("a load outlived its leadership"),
         }
     }
 
@@ -186,8 +187,8 @@ impl Office {
             around.agent().elected(ledger, now)?;
             Holder::Planner
         } else {
-            let tuning = around.tuning.shard.clone();
-            Holder::Shard(Box::new(Leader::new(ledger, tuning, &mut around.post.clock)?))
+            let (tuning, seed) = (around.tuning.shard.clone(), around.seeds.u64(..));
+            Holder::Shard(Box::new(Leader::new(ledger, tuning, seed, &mut around.post.clock)?))
         };
         around.offices_changed = true;
         Ok(())

@@ -10,7 +10,8 @@ use tallyport_model::{
     protocol::{ToCoordinator, ToShard},
     replication,
 };
-use tallyport_replication::{Effect as RaftEffect, Group};
+use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
+use tallyport_shard as shard;
 
 use crate::{
     Effect, QuickLoad, ReplicaState, Stop, office::Office, post::Post, worker::Surroundings,
@@ -87,7 +88,7 @@ impl Replica {
 
     /// Whether it leads, and another voter could do so instead.
     pub fn could_hand_over(&self) -> bool {
-        let successor = |report: tallyport_replication::Report| {
+        let successor = |report: RaftReport| {
             let voters = report.membership.voters;
             report.caught_up.iter().any(|other| *other != self.id() && voters.contains(other))
         };
@@ -127,13 +128,13 @@ impl Replica {
     /// The start of a turn: runs timers, and acts on what has arrived.
     pub fn wake(&mut self, around: &mut Surroundings) {
         let now = around.post.now();
-        if self.raft.deadline() <= now {
-            self.raft.turn(now);
-        }
+        // An election comes first, so that a new leader is aimed before it moves any replica.
+        self.relay_raft(around);
+        self.raft.turn(now);
         self.relay_raft(around);
         if let Some(leader) = self.office.leader_mut() {
-            leader.set_full(self.raft.is_full());
-            if leader.deadline() <= now {
+            leader.refuse_writes(self.raft.is_full());
+            if leader.deadline().is_some_and(|due| due <= now) {
                 leader.tick(&mut around.post.clock);
             }
         }
@@ -221,11 +222,11 @@ impl Replica {
     pub fn state(&self, now: Instant) -> ReplicaState {
         let shard = self.office.leader().map(|leader| leader.report(now));
         let leading = self.office.is_open().then(|| {
-            let tallyport_replication::Report { term, membership, caught_up, .. } =
-                self.raft.report();
+            let RaftReport { term, membership, caught_up, .. } = self.raft.report();
             let mut leading = Leading { term, membership, caught_up, ..Leading::default() };
             if let Some(shard) = &shard {
-                leading.requests = shard.requests;
+                let shard::Counters { prepares, commits, reads, .. } = shard.counters;
+                leading.requests = prepares + commits + reads;
                 leading.open_intents = shard.open_intents as u64;
                 leading.oldest_intent = shard.oldest_intent;
             }

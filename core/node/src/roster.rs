@@ -25,7 +25,6 @@ pub(crate) struct Roster {
     alarms: BTreeSet<(Instant, GroupId)>,
     suspect_disk: bool,
     disk_full: bool,
-    seeds: fastrand::Rng,
 }
 
 struct Seat {
@@ -37,7 +36,7 @@ struct Seat {
 }
 
 impl Roster {
-    pub fn new(recovered: &Recovered, seed: u64, post: &Post) -> Roster {
+    pub fn new(recovered: &Recovered, post: &Post) -> Roster {
         let ours = recovered.replicas.iter().filter(|found| post.owns(Place::Group(found.group)));
         Roster {
             running: BTreeMap::new(),
@@ -47,7 +46,6 @@ impl Roster {
             alarms: BTreeSet::new(),
             suspect_disk: recovered.suspect,
             disk_full: false,
-            seeds: fastrand::Rng::with_seed(seed),
         }
     }
 
@@ -146,9 +144,9 @@ impl Roster {
         running.chain(recovered).chain(damaged).collect()
     }
 
-    fn start(&mut self, duty: &Duty, around: &Surroundings) -> Group {
+    fn start(&mut self, duty: &Duty, around: &mut Surroundings) -> Group {
         let (tuning, now) = (around.tuning.replication.clone(), around.post.now());
-        let seed = self.seeds.u64(..);
+        let seed = around.seeds.u64(..);
         let identity = Identity { group: duty.group, replica: duty.replica, seed };
         let mut raft = match self.recovered.remove(&duty.group) {
             Some(found) => Group::recover(found, self.suspect_disk, seed, tuning, now),

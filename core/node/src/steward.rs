@@ -3,6 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use tallyport_model::{
     Address, Instant, Message, NodeId, Place,
     codec::Malformed,
@@ -42,7 +43,8 @@ impl Steward {
         now: Instant,
     ) -> Result<Steward, Malformed> {
         let (identity, tuning) = (config.identity.clone(), config.tuning.placement.clone());
-        let agent = Agent::new(config.node, config.workers, identity, recovered, seed, tuning, now)?;
+        let agent =
+            Agent::new(config.node, config.workers, identity, recovered, seed, tuning, now)?;
         let nobody = vec![false; usize::from(config.workers)];
         let (cleared, drained) = (nobody.clone(), nobody);
         Ok(Steward { agent, stirred: true, cleared, drained, drain: Drain::NotAsked })
@@ -51,6 +53,11 @@ impl Steward {
     pub fn agent(&mut self) -> &mut Agent {
         self.stirred = true;
         &mut self.agent
+    }
+
+    /// The planner's next log entry. Taking it leaves the agent with nothing new to say.
+    pub fn take_batch(&mut self) -> Option<Bytes> {
+        self.agent.take_batch()
     }
 
     pub fn hear(&mut self, worker: u16, news: News, post: &mut Post) {

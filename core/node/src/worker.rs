@@ -38,6 +38,7 @@ pub(crate) struct Surroundings {
     pub post: Post,
     pub desk: Desk,
     pub tuning: Tuning,
+    pub seeds: fastrand::Rng,
     /// A leadership began or ended during this turn.
     pub offices_changed: bool,
     steward: Option<Steward>,
@@ -48,7 +49,7 @@ impl Surroundings {
         self.steward().0.agent()
     }
 
-    fn steward(&mut self) -> (&mut Steward, &mut Post) {
+    pub fn steward(&mut self) -> (&mut Steward, &mut Post) {
         (self.steward.as_mut().expect("only worker 0 is given the steward's work"), &mut self.post)
     }
 }
@@ -66,9 +67,9 @@ impl Worker {
             .transpose()?;
         let Config { tuning, memory, .. } = config;
         Ok(Worker {
-            roster: Roster::new(recovered, seeds.u64(..), &post),
+            roster: Roster::new(recovered, &post),
             surveyor: Surveyor::new(tuning.report_every, recovered.mark, now),
-            around: Surroundings { post, desk, tuning, offices_changed: false, steward },
+            around: Surroundings { post, desk, tuning, seeds, offices_changed: false, steward },
             memory,
             draining: false,
         })
@@ -114,13 +115,12 @@ impl Worker {
         let now = post.now();
         let deadlines = [
             post.has_local().then_some(now),
-            Some(desk.deadline()),
+            desk.deadline(),
             steward.as_ref().map(|steward| steward.deadline(now)),
             self.roster.deadline(now),
             self.surveyor.deadline(),
         ];
-        let first = deadlines.into_iter().flatten().min()?;
-        (first < Instant(u64::MAX)).then_some(first.max(now))
+        Some(deadlines.into_iter().flatten().min()?.max(now))
     }
 
     /// `None` until the node belongs to a cluster.
@@ -204,9 +204,11 @@ impl Worker {
             return;
         }
         match (from.place, to.place, message) {
-            (Place::Coordinator(_) | Place::Group(_), Place::Group(shard), Message::Shard(message))
-                if shard != GroupId::MAP =>
-            {
+            (
+                Place::Coordinator(_) | Place::Group(_),
+                Place::Group(shard),
+                Message::Shard(message),
+            ) if shard != GroupId::MAP => {
                 self.surveyor.stir();
                 match self.roster.touch(shard) {
                     Some(replica) => replica.serve(from, message, around),
