@@ -1,0 +1,110 @@
+//! The coordinator: it takes a client's request to the shards, and answers within a deadline.
+//!
+//! It keeps nothing durable. Whatever it was doing when it died is settled by the shards, from the
+//! status record.
+//!
+//! | module | story |
+//! |---|---|
+//! | `write` | attempts: Prepare, Decide, and trying again |
+//! | `read` | a snapshot in one round or two |
+//! | `seal` | making a failure final, and `OUTCOME` |
+//! | `routes` | who leads each shard, and which shards have gone quiet |
+//! | `heat` | which keys are hot, and so make the best anchor |
+//! | `parts` | dividing steps among shards, and putting their outputs back in order |
+
+mod coordinator;
+mod heat;
+mod parts;
+mod read;
+mod routes;
+mod seal;
+mod write;
+
+use std::time::Duration;
+
+pub use coordinator::Coordinator;
+use tallyport_model::{
+    Address, GroupId, NodeId,
+    protocol::ToShard,
+    request::{Answer, Ticket},
+};
+
+/// What a coordinator needs of the shard map.
+pub trait Directory: Send + Sync {
+    fn shards(&self) -> u16;
+    /// The likeliest leader first.
+    fn replicas(&self, shard: GroupId) -> Vec<NodeId>;
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Effect {
+    Send { to: Address, message: ToShard },
+    Answer { ticket: Ticket, answer: Answer },
+}
+
+/// None of these bears on safety.
+#[derive(Debug, Clone)]
+pub struct Tuning {
+    /// Every request is answered within this, and one sweep.
+    pub deadline: Duration,
+    /// How long a request waits for a shard to find a leader. An election takes less.
+    pub leaderless: Duration,
+    /// How long a message may go unanswered before it is presumed lost.
+    pub resend: Duration,
+    /// How long a shard may be silent before its leader is hailed.
+    pub quiet: Duration,
+    /// How long a hail may go unanswered before that leader is given up.
+    pub unanswered: Duration,
+    /// A write goes only to shards that were heard from as recently as this.
+    pub fresh: Duration,
+    /// How long a write keeps trying shards whose queues are full.
+    pub busy: Duration,
+    /// How long `OUTCOME` lets a transaction that may be under way finish.
+    pub outcome_grace: Duration,
+    /// How long a key counts as hot after a shard last said so.
+    pub heat: Duration,
+    /// How often all of the above are looked at.
+    pub sweep: Duration,
+    /// Further requests are answered `Overloaded`.
+    pub max_requests: usize,
+    /// Further requests for leaderless shards are answered `Unavailable`.
+    pub max_held: usize,
+    /// How many held requests one sweep releases to a new leader.
+    pub ramp: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        let ms = Duration::from_millis;
+        Tuning {
+            deadline: ms(2500),
+            leaderless: ms(2000),
+            resend: ms(500),
+            quiet: ms(100),
+            unanswered: ms(250),
+            fresh: ms(500),
+            busy: ms(1000),
+            outcome_grace: ms(100),
+            heat: ms(3000),
+            sweep: ms(10),
+            max_requests: 16_384,
+            max_held: 4096,
+            ramp: 256,
+        }
+    }
+}
+
+/// Totals since the start.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Counters {
+    pub committed: u64,
+    pub aborted: u64,
+    pub snapshots: u64,
+    /// Answers that are not final.
+    pub unavailable: u64,
+    pub overloaded: u64,
+    pub unknown: u64,
+    /// Attempts after a transaction's first, and rounds after a read's first.
+    pub retries: u64,
+    pub rereads: u64,
+}

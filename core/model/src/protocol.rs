@@ -18,7 +18,9 @@ use crate::{
 };
 
 /// One try at a transaction. Attempts sort by birth.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Attempt {
     pub birth: Timestamp,
     /// Random for each start of a coordinator.
@@ -47,24 +49,60 @@ impl Contender {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToShard {
     /// Claim these steps' keys, and the receipt if `id` lives here.
-    Prepare { contender: Contender, steps: Vec<Step>, id: Option<Blob> },
+    /// `participant` is the slot by which the anchor will know this shard.
+    Prepare {
+        contender: Contender,
+        participant: Slot,
+        steps: Vec<Step>,
+        id: Option<Blob>,
+    },
     Decide(Box<Decide>),
     /// From a coordinator that knows that the attempt will never commit.
-    Release { attempt: Attempt },
+    Release {
+        attempt: Attempt,
+    },
     /// From the anchor to the shard that owns `participant`: the attempt committed.
-    Resolve { attempt: Attempt, participant: Slot, commit: Commit },
+    Resolve {
+        attempt: Attempt,
+        anchor: Slot,
+        participant: Slot,
+        commit: Commit,
+    },
     /// To the anchor: the shard that owns `participant` has durably resolved.
-    Resolved { attempt: Attempt, participant: Slot },
+    Resolved {
+        attempt: Attempt,
+        participant: Slot,
+    },
     /// To the anchor: abort the attempt unless it has decided, and say what stands.
-    Push { attempt: Attempt, asker: Slot },
+    Push {
+        attempt: Attempt,
+        asker: Slot,
+    },
     /// To the anchor: say what stands, and if nothing does, commit only above `at`.
-    Lookup { attempt: Attempt, asker: Slot, at: Timestamp },
+    Lookup {
+        attempt: Attempt,
+        asker: Slot,
+        at: Timestamp,
+        serial: u64,
+    },
     /// The answer to a `Push` or a `Lookup`.
-    Status { attempt: Attempt, status: Status },
+    Status {
+        attempt: Attempt,
+        status: Status,
+    },
     /// Store `receipt` under `id` unless one is there, and say which is. With none, only look.
-    Seal { call: Attempt, id: Blob, receipt: Option<Receipt> },
+    Seal {
+        call: Attempt,
+        id: Blob,
+        receipt: Option<Receipt>,
+    },
     /// Run steps on the snapshot at `at`, or with `or_later` on the shard's newest.
-    Read { call: Attempt, at: Timestamp, or_later: bool, steps: Vec<Step> },
+    Read {
+        call: Attempt,
+        at: Timestamp,
+        or_later: bool,
+        steps: Vec<Step>,
+    },
     /// Do you lead? Asked of every replica of a shard that has gone quiet.
     Hail,
 }
@@ -97,8 +135,10 @@ pub struct Commit {
 pub enum Status {
     Committed(Commit),
     Aborted,
-    /// It will commit above `through`, the timestamp of the lookup, if at all.
-    Undecided { through: Timestamp },
+    /// It will commit above the timestamp of the lookup with this serial number, if at all.
+    Undecided {
+        serial: u64,
+    },
     /// Born below the anchor's floor, with no record: it aborted, or everyone has resolved it.
     TooOld,
 }
@@ -106,14 +146,33 @@ pub enum Status {
 /// A shard's reply. Its envelope says which shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToCoordinator {
-    Prepared { attempt: Attempt, result: Result<Done, Refusal> },
-    Decided { attempt: Attempt, result: Result<Done, Refusal> },
-    Sealed { call: Attempt, result: Result<Option<Receipt>, Refusal> },
-    Read { call: Attempt, result: Result<Reading, Refusal> },
+    Prepared {
+        attempt: Attempt,
+        result: Result<Done, Refusal>,
+    },
+    Decided {
+        attempt: Attempt,
+        result: Result<Done, Refusal>,
+    },
+    Sealed {
+        call: Attempt,
+        result: Result<Option<Receipt>, Refusal>,
+    },
+    Read {
+        call: Attempt,
+        result: Result<Reading, Refusal>,
+    },
+    /// This key is wanted exclusively about `heat` times a second, so anchor on it.
+    Hot {
+        key: Blob,
+        heat: u32,
+    },
     /// The answer to a `Hail`, from a leader that a majority has just confirmed.
     Leading,
     /// The message reached a replica that does not lead, and was dropped.
-    NotLeading { leader: Option<NodeId> },
+    NotLeading {
+        leader: Option<NodeId>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,11 +198,11 @@ pub enum Refusal {
     Failed(Fault),
     /// The ID has this receipt.
     Settled(Box<Receipt>),
-    /// Someone pushed the attempt.
+    /// Someone pushed the attempt, or it waited too long for its keys. Another may succeed.
     Wounded,
-    /// A queue was full, or the wait was too long.
+    /// A queue was full.
     Busy,
-    /// The keys are held by an attempt whose anchor does not answer.
+    /// The keys are held by an attempt whose anchor does not answer, or the disk is full.
     Blocked,
     /// Born below the shard's floor. From an anchor this says nothing about the outcome.
     TooOld,

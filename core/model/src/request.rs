@@ -56,7 +56,10 @@ pub enum Answer {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// One output for each answered step, and the label's memo (empty without a label).
-    Committed { outputs: Vec<Output>, memo: Blob },
+    Committed {
+        outputs: Vec<Output>,
+        memo: Blob,
+    },
     Aborted(Fault),
 }
 

@@ -14,11 +14,19 @@ use crate::{
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 pub enum Change<'a> {
-    Put { row: &'a [u8], value: &'a [u8] },
+    Put {
+        row: &'a [u8],
+        value: &'a [u8],
+    },
     /// A `Put` of a row that did not exist, so that if it is deleted before the next checkpoint
     /// the engine need hear of neither.
-    Create { row: &'a [u8], value: &'a [u8] },
-    Delete { row: &'a [u8] },
+    Create {
+        row: &'a [u8],
+        value: &'a [u8],
+    },
+    Delete {
+        row: &'a [u8],
+    },
 }
 
 /// Changes that apply in order and atomically: the body of one log entry.

@@ -14,6 +14,19 @@ pub struct Step {
     pub answered: bool,
 }
 
+impl Step {
+    /// Whether this step can share a counter with other transactions: it adds without looking, or
+    /// only keeps the counter within a bound.
+    pub fn commutes(&self) -> bool {
+        use Test::{AtLeast, AtMost, Greater, Less};
+        match &self.op {
+            Op::Add { .. } => !self.answered,
+            Op::Guard { test, .. } => matches!(test, Less(_) | AtMost(_) | Greater(_) | AtLeast(_)),
+            _ => false,
+        }
+    }
+}
+
 /// An operation with `field: Some(..)` acts on that field of a hash, and otherwise on the key.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {

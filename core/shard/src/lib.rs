@@ -1,0 +1,153 @@
+//! One shard's leader: versions, intents, wait queues and status records.
+//!
+//! A [`Leader`] exists from an election until the next. It runs each request against its memory
+//! at once, so that the next request builds on it, logs the rows that changed, and holds back
+//! every message until the log has committed what that message depends on. A deposed leader is
+//! simply dropped, and whatever it had not committed goes with it.
+//!
+//! | module | story |
+//! |---|---|
+//! | `write` | Prepare, Decide and Seal: from arrival, through the queue, to the log |
+//! | `settle` | how an intent ends: Resolve, Release, Push and Lookup |
+//! | `read` | snapshots, and readers that meet intents |
+//! | `claim`, `escrow` | who conflicts with whom, and which adds may share a counter |
+//! | `ledger` | status records, resolved attempts, the floor and the ceiling |
+//! | `key`, `draft`, `plan`, `cache` | values, their recent past, and what steps do to them |
+//! | `outbox`, `layout` | the open log entry, held messages, and the names of rows |
+
+mod cache;
+mod claim;
+mod draft;
+mod escrow;
+mod key;
+mod layout;
+mod leader;
+mod ledger;
+mod outbox;
+mod plan;
+mod read;
+mod settle;
+mod write;
+
+use std::time::Duration;
+
+pub use leader::Leader;
+pub use ledger::commits_in;
+use tallyport_model::{
+    Address, Slot,
+    protocol::{ToCoordinator, ToShard},
+    rows::Query,
+};
+
+/// What a leader asks of the world.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Effect {
+    Reply {
+        to: Address,
+        message: ToCoordinator,
+    },
+    /// For the leader of the shard that owns this slot.
+    Tell {
+        to: Slot,
+        message: ToShard,
+    },
+    /// Answer with [`Leader::loaded`].
+    Load {
+        load: u64,
+        query: Query,
+    },
+}
+
+/// None of these bears on safety.
+#[derive(Debug, Clone)]
+pub struct Tuning {
+    /// How long an older waiter lets a younger holder finish by itself.
+    pub wound_grace: Duration,
+    /// How long a reader hopes for a Resolve before the status record is looked up.
+    pub lookup_delay: Duration,
+    /// How long an intent may stand before its coordinator is presumed dead.
+    pub suspicion: Duration,
+    /// How soon an unanswered Push, Lookup or Resolve is sent again.
+    pub resend: Duration,
+    /// How long an anchor may ignore pushes before requests for the intent's keys are refused.
+    pub stuck: Duration,
+    /// How long a write waits for its keys before it is sent back to try again.
+    pub write_patience: Duration,
+    pub read_patience: Duration,
+    /// How often all of the above are looked at.
+    pub sweep: Duration,
+    /// How long overwritten versions can still be read.
+    pub history: Duration,
+    /// How long finished attempts are remembered. Longer than any request lives.
+    pub floor_lag: Duration,
+    /// How far ahead of its reads the logged ceiling runs.
+    pub ceiling_lead: Duration,
+    /// How long changes that no client waits for may wait for company.
+    pub linger: Duration,
+    /// Writes are refused while the open log entry is larger than this.
+    pub max_batch_bytes: usize,
+    /// Further writes, or reads, are refused while this many are parked.
+    pub max_parked: usize,
+    /// The most that may wait for one key.
+    pub max_queue: usize,
+    /// The most of those that would go on to hold it exclusively, each for two rounds.
+    pub max_exclusive_queue: usize,
+    /// The most adds that may be pending on one counter.
+    pub max_sharers: usize,
+    /// Exclusive requests a second at which coordinators are told that a key is hot.
+    pub hot: u32,
+    /// The most Resolves, and the most Pushes, that one sweep sends again.
+    pub cleanup_budget: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        let ms = Duration::from_millis;
+        Tuning {
+            wound_grace: ms(10),
+            lookup_delay: ms(1),
+            suspicion: ms(1000),
+            resend: ms(200),
+            stuck: ms(1500),
+            write_patience: ms(300),
+            read_patience: ms(2000),
+            sweep: ms(20),
+            history: ms(1000),
+            floor_lag: ms(3000),
+            ceiling_lead: ms(500),
+            linger: ms(20),
+            max_batch_bytes: 4 << 20,
+            max_parked: 16_384,
+            max_queue: 2048,
+            max_exclusive_queue: 16,
+            max_sharers: 4096,
+            hot: 30,
+            cleanup_budget: 1024,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Report {
+    pub open_intents: usize,
+    pub oldest_intent: Duration,
+    /// Status records and resolved attempts that are not yet collected.
+    pub records: usize,
+    /// Parked writes and reads.
+    pub waiting: usize,
+    pub cached_bytes: usize,
+    pub counters: Counters,
+}
+
+/// Totals since the election.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Counters {
+    pub prepares: u64,
+    pub commits: u64,
+    pub reads: u64,
+    /// Writes that had to wait for their keys.
+    pub conflicts: u64,
+    /// Pushes and Lookups that this shard sent.
+    pub pushes: u64,
+    pub lookups: u64,
+}

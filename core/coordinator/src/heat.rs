@@ -1,0 +1,45 @@
+//! The keys that shards have reported as hot.
+//!
+//! An attempt's anchor holds no intents, so anchoring on its hottest key means that this key is
+//! never locked across a round of consensus.
+
+use std::time::Duration;
+
+use tallyport_model::{Blob, HashMap, Instant, step::Step};
+
+/// When this many are known, a report is ignored until others have cooled.
+const MAX_KEYS: usize = 4096;
+
+#[derive(Default)]
+pub struct Heat {
+    /// Each key's exclusive requests a second, and when that was said.
+    keys: HashMap<Blob, (u32, Instant)>,
+    pruned: Instant,
+}
+
+impl Heat {
+    pub fn note(&mut self, key: Blob, heat: u32, now: Instant, lasts: Duration) {
+        if now - self.pruned >= lasts {
+            self.keys.retain(|_, (_, said)| now - *said < lasts);
+            self.pruned = now;
+        }
+        if self.keys.len() < MAX_KEYS || self.keys.contains_key(&key) {
+            self.keys.insert(key, (heat, now));
+        }
+    }
+
+    /// The heat of the hottest key that these steps need exclusively, or 0.
+    pub fn of(&self, steps: &[Step], now: Instant, lasts: Duration) -> u32 {
+        let exclusive = steps.iter().filter(|step| !step.commutes());
+        let reports = exclusive.filter_map(|step| self.keys.get(&step.key));
+        reports.filter(|(_, said)| now - *said < lasts).map(|(heat, _)| *heat).max().unwrap_or(0)
+    }
+
+    /// The hottest keys first.
+    pub fn hottest(&self, now: Instant, lasts: Duration) -> Vec<(Blob, u32)> {
+        let current = self.keys.iter().filter(|(_, (_, said))| now - *said < lasts);
+        let mut keys: Vec<_> = current.map(|(key, (heat, _))| (key.clone(), *heat)).collect();
+        keys.sort_by_key(|(_, heat)| std::cmp::Reverse(*heat));
+        keys
+    }
+}

@@ -1,0 +1,67 @@
+//! A request's steps, divided by shard.
+
+use smallvec::SmallVec;
+use tallyport_model::{
+    GroupId, Slot,
+    step::{Output, Step},
+};
+
+use crate::routes::Sent;
+
+pub struct Part {
+    pub shard: GroupId,
+    /// A slot of that shard's, by which other shards can name it.
+    pub slot: Slot,
+    pub steps: Vec<Step>,
+    /// The message of this attempt or round, once it has left.
+    pub sent: Option<Sent>,
+    pub outputs: Option<Vec<Output>>,
+}
+
+pub struct Parts {
+    pub parts: SmallVec<[Part; 2]>,
+    /// For each answered step, the part that it went to.
+    order: SmallVec<[u16; 8]>,
+}
+
+impl Parts {
+    pub fn divide(steps: Vec<Step>, shards: u16) -> Parts {
+        let mut divided = Parts { parts: SmallVec::new(), order: SmallVec::new() };
+        let places: SmallVec<[u16; 16]> =
+            steps.iter().map(|step| divided.place(Slot::of(&step.key), shards) as u16).collect();
+        let answered = steps.iter().zip(&places).filter(|(step, _)| step.answered);
+        divided.order.extend(answered.map(|(_, &place)| place));
+        if let [only] = &mut *divided.parts {
+            only.steps = steps;
+        } else {
+            for (step, place) in steps.into_iter().zip(places) {
+                divided.parts[usize::from(place)].steps.push(step);
+            }
+        }
+        divided
+    }
+
+    /// The part for the shard that owns `slot`, added if there is none.
+    pub fn place(&mut self, slot: Slot, shards: u16) -> usize {
+        let shard = slot.shard(shards);
+        self.find(shard).unwrap_or_else(|| {
+            self.parts.push(Part { shard, slot, steps: Vec::new(), sent: None, outputs: None });
+            self.parts.len() - 1
+        })
+    }
+
+    pub fn find(&self, shard: GroupId) -> Option<usize> {
+        self.parts.iter().position(|part| part.shard == shard)
+    }
+
+    pub fn reset(&mut self) {
+        self.parts.iter_mut().for_each(|part| (part.sent, part.outputs) = (None, None));
+    }
+
+    /// Takes the outputs, in the order of the steps, with gaps for a part that has given none.
+    pub fn merge(&mut self) -> impl Iterator<Item = Option<Output>> {
+        let given = self.parts.iter_mut().map(|part| part.outputs.take().unwrap_or_default());
+        let mut given: SmallVec<[_; 4]> = given.map(Vec::into_iter).collect();
+        self.order.iter().map(move |&place| given[usize::from(place)].next())
+    }
+}

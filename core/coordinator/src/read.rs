@@ -1,0 +1,111 @@
+//! A snapshot across shards, with no timestamp oracle and no trust in clocks.
+//!
+//! The first round reads at this coordinator's clock. Every shard also reports the newest commit on
+//! the keys asked for, which includes any that was acknowledged before the read began. If one is
+//! later than the first round's timestamp, a second and last round reads at that.
+
+use tallyport_model::{
+    Clock, GroupId, Timestamp, probe,
+    protocol::{Attempt, Refusal, ToCoordinator, ToShard},
+    request::Answer,
+    step::Step,
+};
+
+use crate::{
+    coordinator::{Progress, World},
+    parts::Parts,
+};
+
+pub struct Read {
+    parts: Parts,
+    /// The name of the round in flight.
+    pub call: Option<Attempt>,
+    at: Timestamp,
+    first_round: bool,
+    newest: Timestamp,
+    /// Whether a shard no longer had the versions at `at`.
+    too_old: bool,
+}
+
+impl Read {
+    pub fn new(steps: Vec<Step>, shards: u16) -> Read {
+        let (parts, zero) = (Parts::divide(steps, shards), Timestamp(0));
+        Read { parts, call: None, at: zero, first_round: true, newest: zero, too_old: false }
+    }
+
+    pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
+        let now = clock.now();
+        let mut missing = self.parts.parts.iter().filter(|part| part.outputs.is_none());
+        if let Some(part) = missing.find(|part| !world.reach(part.shard, now)) {
+            return Progress::Held(part.shard);
+        }
+        if late {
+            return Progress::Done(Answer::Overloaded);
+        }
+        let call = *self.call.get_or_insert_with(|| {
+            let call = world.name(clock);
+            if self.first_round {
+                self.at = call.birth;
+            }
+            call
+        });
+        // A lone shard has nobody to agree with, so it may as well read its newest.
+        let or_later = self.first_round && self.parts.parts.len() == 1;
+        for part in self.parts.parts.iter_mut().filter(|part| part.outputs.is_none()) {
+            if world.is_due(part.shard, part.sent, now) {
+                let message =
+                    ToShard::Read { call, at: self.at, or_later, steps: part.steps.clone() };
+                part.sent = world.send(part.shard, message, now);
+            }
+        }
+        self.finish().unwrap_or(Progress::Waiting)
+    }
+
+    pub fn receive(
+        &mut self,
+        shard: GroupId,
+        reply: ToCoordinator,
+        world: &mut World,
+        clock: &mut Clock,
+    ) -> Option<Progress> {
+        let ToCoordinator::Read { result, .. } = reply else { return None };
+        let place =
+            self.parts.find(shard).filter(|&place| self.parts.parts[place].outputs.is_none())?;
+        let reading = match result {
+            Ok(reading) => reading,
+            Err(Refusal::Blocked) => return Some(Progress::Done(Answer::Unavailable)),
+            Err(_) => return Some(Progress::Done(Answer::Overloaded)),
+        };
+        self.at = reading.at;
+        self.newest = self.newest.max(reading.newest);
+        self.too_old |= reading.outputs.is_none();
+        self.parts.parts[place].outputs = Some(reading.outputs.unwrap_or_default());
+        clock.observe(self.at.max(self.newest));
+
+        let behind = self.first_round && self.newest > self.at;
+        if self.is_complete() && (behind || self.too_old) {
+            probe::reached(if behind {
+                "a read takes a second round"
+            } else {
+                "a read starts again"
+            });
+            world.counters.rereads += 1;
+            (self.call, self.at, self.first_round, self.too_old) =
+                (None, self.newest, !behind, false);
+            self.parts.reset();
+        }
+        self.finish()
+    }
+
+    fn is_complete(&self) -> bool {
+        self.parts.parts.iter().all(|part| part.outputs.is_some())
+    }
+
+    fn finish(&mut self) -> Option<Progress> {
+        self.is_complete().then(|| {
+            let outputs = self.parts.merge().collect::<Option<_>>();
+            let snapshot = outputs.map(|outputs| Answer::Snapshot { at: self.at, outputs });
+            Progress::Done(snapshot.unwrap_or(Answer::Unavailable))
+        })
+    }
+}

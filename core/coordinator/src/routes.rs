@@ -1,0 +1,199 @@
+//! Who leads each shard, as far as this coordinator has heard.
+//!
+//! A shard that stays silent after being asked something is *hailed*. If that goes unanswered too,
+//! its leader is given up and all of its replicas are hailed until one answers. Work for it waits
+//! meanwhile, so a shard without a leader gets one small message and not a flood.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyport_model::{Address, GroupId, Instant, NodeId, Place, probe, protocol::ToShard};
+
+use crate::{Directory, Effect, Tuning};
+
+/// Hailing stops when nobody has wanted the shard for this long.
+const INTEREST: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Routes {
+    pub directory: Option<Arc<dyn Directory>>,
+    routes: Vec<Route>,
+    /// The shards that owe an answer.
+    watched: Vec<GroupId>,
+}
+
+#[derive(Default, Clone)]
+struct Route {
+    leader: Option<NodeId>,
+    /// Rises whenever messages sent so far may have gone to the wrong node.
+    epoch: u32,
+    heard: Instant,
+    wanted: Instant,
+    /// Since when it has owed an answer.
+    asked: Option<Instant>,
+    /// When it was first and last hailed.
+    hailed: Option<(Instant, Instant)>,
+    watched: bool,
+}
+
+/// When and under which leader a message left.
+#[derive(Debug, Clone, Copy)]
+pub struct Sent {
+    pub at: Instant,
+    epoch: u32,
+}
+
+impl Routes {
+    pub fn set_directory(&mut self, directory: Arc<dyn Directory>) {
+        self.routes.resize(directory.shards().into(), Route::default());
+        self.directory = Some(directory);
+    }
+
+    pub fn shards(&self) -> u16 {
+        self.routes.len() as u16
+    }
+
+    pub fn leader(&self, shard: GroupId) -> Option<NodeId> {
+        self.routes.get(usize::from(shard.0))?.leader
+    }
+
+    pub fn heard_within(&self, shard: GroupId, recently: Duration, now: Instant) -> Option<NodeId> {
+        self.leader(shard).filter(|_| now - self.routes[usize::from(shard.0)].heard <= recently)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.watched.is_empty()
+    }
+
+    /// Whether the shard has a leader that was heard from within `recently`. If not, it is hailed.
+    pub fn reach(
+        &mut self,
+        shard: GroupId,
+        recently: Duration,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
+        let ready = self.heard_within(shard, recently, now).is_some();
+        let route = &mut self.routes[usize::from(shard.0)];
+        route.wanted = now;
+        if !ready && route.hailed.is_none() {
+            self.hail(shard, now, effects);
+        }
+        ready
+    }
+
+    /// Where to send, noting that an answer is now owed. Without a leader, it is the map's guess.
+    pub fn address(&mut self, shard: GroupId, now: Instant) -> Option<(Address, Sent)> {
+        self.watch(shard, now);
+        self.routes[usize::from(shard.0)].wanted = now;
+        let route = &self.routes[usize::from(shard.0)];
+        let node = route.leader.or_else(|| self.replicas(shard).first().copied())?;
+        Some((Address { node, place: Place::Group(shard) }, Sent { at: now, epoch: route.epoch }))
+    }
+
+    /// Whether the message went to a node that is no longer thought to lead.
+    pub fn went_astray(&self, shard: GroupId, sent: Sent) -> bool {
+        self.routes[usize::from(shard.0)].epoch != sent.epoch
+    }
+
+    /// How long the shard has been hailed in vain.
+    pub fn silence(&self, shard: GroupId, now: Instant) -> Duration {
+        self.routes[usize::from(shard.0)].hailed.map_or(Duration::ZERO, |(first, _)| now - first)
+    }
+
+    /// Any reply shows that its sender led a moment ago. Only a hail's may change the route.
+    pub fn heard(&mut self, shard: GroupId, node: NodeId, hail_answered: bool, now: Instant) {
+        let route = &mut self.routes[usize::from(shard.0)];
+        if hail_answered && route.leader != Some(node) {
+            route.leader = Some(node);
+            route.epoch = route.epoch.wrapping_add(1);
+        }
+        if route.leader == Some(node) {
+            (route.heard, route.asked, route.hailed) = (now, None, None);
+        }
+    }
+
+    /// Returns whether that is news.
+    pub fn not_leading(
+        &mut self,
+        shard: GroupId,
+        node: NodeId,
+        hint: Option<NodeId>,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
+        let news = self.leader(shard) == Some(node);
+        if news {
+            self.routes[usize::from(shard.0)].give_up();
+            self.hail(shard, now, effects);
+        }
+        // With the map's group down, the leader may be a node that the cached map does not list.
+        let (replicas, lost) = (self.replicas(shard), self.leader(shard).is_none());
+        let asked_by_us = news || replicas.contains(&node);
+        effects.extend(
+            hint.filter(|it| lost && asked_by_us && !replicas.contains(it))
+                .map(|it| hail(shard, it)),
+        );
+        news
+    }
+
+    pub fn sweep(&mut self, now: Instant, tuning: &Tuning, effects: &mut Vec<Effect>) {
+        for shard in std::mem::take(&mut self.watched) {
+            let route = &mut self.routes[usize::from(shard.0)];
+            let Some(asked) = route.asked.filter(|_| now - route.wanted < INTEREST) else {
+                (route.asked, route.hailed, route.watched) = (None, None, false);
+                continue;
+            };
+            self.watched.push(shard);
+            let due = match route.hailed {
+                None => now - asked >= tuning.quiet,
+                Some((first, _)) if route.leader.is_some() && now - first >= tuning.unanswered => {
+                    probe::reached("a silent leader is given up");
+                    route.give_up();
+                    true
+                }
+                // Briskly while a hand-over may be ending, or when a request is about to be
+                // refused; at leisure during an election.
+                Some((first, last)) => {
+                    let about_to_refuse = now - first >= tuning.leaderless && route.wanted > last;
+                    let brisk =
+                        route.leader.is_none() && (now - first < tuning.quiet || about_to_refuse);
+                    brisk && now - last >= tuning.sweep || now - last >= tuning.quiet
+                }
+            };
+            if due {
+                self.hail(shard, now, effects);
+            }
+        }
+    }
+
+    fn hail(&mut self, shard: GroupId, now: Instant, effects: &mut Vec<Effect>) {
+        let route = &mut self.routes[usize::from(shard.0)];
+        route.hailed = Some((route.hailed.map_or(now, |(first, _)| first), now));
+        let nodes = route.leader.map_or_else(|| self.replicas(shard), |leader| vec![leader]);
+        effects.extend(nodes.into_iter().map(|node| hail(shard, node)));
+        self.watch(shard, now);
+    }
+
+    fn watch(&mut self, shard: GroupId, now: Instant) {
+        let route = &mut self.routes[usize::from(shard.0)];
+        route.asked.get_or_insert(now);
+        if !std::mem::replace(&mut route.watched, true) {
+            self.watched.push(shard);
+        }
+    }
+
+    pub fn replicas(&self, shard: GroupId) -> Vec<NodeId> {
+        self.directory.as_ref().map_or_else(Vec::new, |directory| directory.replicas(shard))
+    }
+}
+
+impl Route {
+    fn give_up(&mut self) {
+        self.leader = None;
+        self.epoch = self.epoch.wrapping_add(1);
+    }
+}
+
+fn hail(shard: GroupId, node: NodeId) -> Effect {
+    Effect::Send { to: Address { node, place: Place::Group(shard) }, message: ToShard::Hail }
+}

@@ -1,0 +1,141 @@
+//! Settling an ID with the shard that holds its receipt.
+//!
+//! A receipt is written only if there is none, and only once no attempt has a claim on it. So
+//! whichever comes first of a commit, a failure and a fence is the ID's outcome for ever.
+
+use tallyport_model::{
+    Blob, Clock, GroupId, Instant, Slot, probe,
+    protocol::{Attempt, Refusal, ToCoordinator, ToShard},
+    request::{Answer, Label, Outcome, Receipt},
+    step::{Fault, Reason},
+};
+
+use crate::{
+    coordinator::{Progress, World},
+    routes::Sent,
+};
+
+const FENCED: Fault = Fault { reason: Reason::Fenced, position: 0 };
+
+pub struct Seal {
+    id: Blob,
+    shard: GroupId,
+    /// The asking request's, if it has a body.
+    fingerprint: Option<u64>,
+    purpose: Purpose,
+    pub call: Option<Attempt>,
+    sent: Option<Sent>,
+    not_before: Instant,
+    /// Whether something that this request sent may yet take effect.
+    pub doubt: bool,
+}
+
+enum Purpose {
+    /// Make this failure final.
+    Abort(Fault),
+    /// Look, and fence the ID if it still has no receipt a moment later.
+    Outcome,
+    /// Look, in case a twin has committed, and otherwise give this answer.
+    Consult(Answer),
+}
+
+impl Seal {
+    pub fn abort(label: &Label, fault: Fault, shards: u16) -> Seal {
+        Seal::new(label.id.clone(), Some(label.fingerprint), Purpose::Abort(fault), shards)
+    }
+
+    pub fn consult(label: &Label, otherwise: Answer, shards: u16) -> Seal {
+        Seal::new(label.id.clone(), Some(label.fingerprint), Purpose::Consult(otherwise), shards)
+    }
+
+    pub fn outcome(id: Blob, shards: u16) -> Seal {
+        Seal::new(id, None, Purpose::Outcome, shards)
+    }
+
+    fn new(id: Blob, fingerprint: Option<u64>, purpose: Purpose, shards: u16) -> Seal {
+        let shard = Slot::of(&id).shard(shards);
+        Seal {
+            id,
+            shard,
+            fingerprint,
+            purpose,
+            call: None,
+            sent: None,
+            not_before: Instant(0),
+            doubt: false,
+        }
+    }
+
+    pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
+        let now = clock.now();
+        let reached = world.reach(self.shard, now);
+        let due = world.is_due(self.shard, self.sent, now);
+        // Consulting is a courtesy, and gets one try.
+        let spent =
+            matches!(self.purpose, Purpose::Consult(_)) && (!reached || due && self.sent.is_some());
+        if !reached && !spent {
+            return Progress::Held(self.shard);
+        }
+        if late || spent {
+            return Progress::Done(self.give_up(Answer::Overloaded));
+        }
+        if due && now >= self.not_before {
+            let receipt = match self.purpose {
+                Purpose::Abort(fault) => {
+                    let fingerprint = self.fingerprint.unwrap_or_default();
+                    Some(Receipt { fingerprint, outcome: Outcome::Aborted(fault) })
+                }
+                Purpose::Outcome | Purpose::Consult(_) => None,
+            };
+            self.doubt |= receipt.is_some();
+            let call = *self.call.get_or_insert_with(|| world.name(clock));
+            self.sent =
+                world.send(self.shard, ToShard::Seal { call, id: self.id.clone(), receipt }, now);
+        }
+        Progress::Waiting
+    }
+
+    pub fn receive(
+        &mut self,
+        reply: ToCoordinator,
+        world: &World,
+        clock: &Clock,
+    ) -> Option<Progress> {
+        let ToCoordinator::Sealed { result, .. } = reply else { return None };
+        let pause = match (result, &self.purpose) {
+            (Ok(Some(receipt)), _) => {
+                return Some(Progress::Done(answer(receipt, self.fingerprint)));
+            }
+            (Err(Refusal::Blocked), _) | (_, Purpose::Consult(_)) => {
+                return Some(Progress::Done(self.give_up(Answer::Unavailable)));
+            }
+            (Ok(None), Purpose::Outcome) => {
+                probe::reached("OUTCOME sets out to fence an ID");
+                self.purpose = Purpose::Abort(FENCED);
+                world.tuning.outcome_grace
+            }
+            _ => world.tuning.sweep,
+        };
+        (self.call, self.sent, self.not_before) = (None, None, clock.now() + pause);
+        None
+    }
+
+    /// `error` says "no effect", so it is given only if that is certain.
+    pub fn give_up(&self, error: Answer) -> Answer {
+        match &self.purpose {
+            _ if self.doubt => Answer::Unknown,
+            Purpose::Consult(otherwise) => otherwise.clone(),
+            Purpose::Abort(_) | Purpose::Outcome => error,
+        }
+    }
+}
+
+/// What a receipt means to a request with this fingerprint. A fence answers any body.
+pub fn answer(receipt: Receipt, fingerprint: Option<u64>) -> Answer {
+    let fenced = receipt.outcome == Outcome::Aborted(FENCED);
+    if fenced || fingerprint.is_none_or(|fingerprint| fingerprint == receipt.fingerprint) {
+        Answer::Final(receipt.outcome)
+    } else {
+        Answer::IdReused
+    }
+}

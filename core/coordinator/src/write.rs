@@ -1,0 +1,282 @@
+//! A transaction: attempts, until one commits, one fails for a reason, or time runs out.
+//!
+//! Until its Decide is sent, an attempt is the coordinator's to abandon. From then on only the
+//! anchor's status record ends it, and without that the answer is `Unknown`.
+
+use tallyport_model::{
+    Clock, GroupId, Instant, Slot, Timestamp, probe,
+    protocol::{Attempt, Contender, Decide, Done, Refusal, ToCoordinator, ToShard},
+    request::{Answer, Label, Outcome},
+    step::{Op, Output, Step},
+};
+
+use crate::{
+    coordinator::{Progress, World},
+    parts::{Part, Parts},
+    seal::{self, Seal},
+};
+
+/// What keeping the receipt on the anchor saves, as if it were this many bytes of steps.
+const RECEIPT_WEIGHT: usize = 256;
+
+pub struct Write {
+    parts: Parts,
+    label: Option<Label>,
+    /// The part that holds the receipt.
+    receipt: Option<usize>,
+    anchor: usize,
+    phase: Phase,
+    submitted: Instant,
+    first_birth: Option<Timestamp>,
+    /// Whether an attempt may have committed without our hearing of it.
+    doubt: bool,
+}
+
+enum Phase {
+    /// No attempt is under way, and no keys are held.
+    Resting {
+        until: Instant,
+    },
+    Preparing {
+        contender: Contender,
+        above: Timestamp,
+    },
+    Deciding(Box<Decide>),
+}
+
+impl Write {
+    pub fn new(steps: Vec<Step>, label: Option<Label>, shards: u16, now: Instant) -> Write {
+        let mut parts = Parts::divide(steps, shards);
+        let receipt = label.as_ref().map(|label| parts.place(Slot::of(&label.id), shards));
+        let phase = Phase::Resting { until: now };
+        Write {
+            parts,
+            label,
+            receipt,
+            anchor: 0,
+            phase,
+            submitted: now,
+            first_birth: None,
+            doubt: false,
+        }
+    }
+
+    pub fn attempt(&self) -> Option<Attempt> {
+        match &self.phase {
+            Phase::Resting { .. } => None,
+            Phase::Preparing { contender, .. } => Some(contender.attempt),
+            Phase::Deciding(decide) => Some(decide.contender.attempt),
+        }
+    }
+
+    pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
+        let now = clock.now();
+        if let Phase::Preparing { .. } = self.phase {
+            // Never wait for a shard that may have no leader while holding keys on the others.
+            let lost =
+                |part: &Part| part.outputs.is_none() && world.is_due(part.shard, part.sent, now);
+            if late || self.participants().any(lost) {
+                probe::reached("a Prepare goes unanswered");
+                self.abandon(world, now);
+            }
+        }
+        if let Phase::Resting { until } = self.phase {
+            if self.parts.parts.is_empty() {
+                return self.committed(Vec::new());
+            }
+            // Hearing from each shard first also keeps the attempt's birth above their floors.
+            let shards = self.parts.parts.iter().map(|part| part.shard);
+            if let Some(shard) = shards.filter(|&shard| !world.reach_fresh(shard, now)).min() {
+                return Progress::Held(shard);
+            }
+            if late {
+                return self.give_up(Answer::Overloaded, world);
+            }
+            if now >= until {
+                self.prepare(world, clock);
+            }
+        }
+        if let Phase::Preparing { contender, above } = self.phase
+            && self.participants().all(|part| part.outputs.is_some())
+        {
+            let anchor = self.parts.parts[self.anchor].shard;
+            if !world.reach_fresh(anchor, now) {
+                probe::reached("an anchor goes quiet before the Decide");
+                self.abandon(world, now);
+                return Progress::Held(anchor);
+            }
+            self.phase = Phase::Deciding(self.decide(contender, above));
+        }
+        if let Phase::Deciding(decide) = &self.phase {
+            let anchor = &mut self.parts.parts[self.anchor];
+            if late {
+                return Progress::Done(Answer::Unknown);
+            }
+            if world.is_due(anchor.shard, anchor.sent, now) && world.reach(anchor.shard, now) {
+                let decide = Box::new(Decide { steps: anchor.steps.clone(), ..(**decide).clone() });
+                anchor.sent = world.send(anchor.shard, ToShard::Decide(decide), now);
+            }
+        }
+        Progress::Waiting
+    }
+
+    fn participants(&self) -> impl Iterator<Item = &Part> {
+        let parts = self.parts.parts.iter().enumerate();
+        parts.filter(|(place, _)| *place != self.anchor).map(|(_, part)| part)
+    }
+
+    /// The anchor takes no intents, so it is the shard with the hottest key, or failing that the
+    /// one whose intents would cost most to log.
+    fn choose_anchor(&self, world: &World, now: Instant) -> usize {
+        let merit = |&place: &usize| {
+            let steps = &self.parts.parts[place].steps;
+            let weight = |step: &Step| match &step.op {
+                Op::Set { value, .. } => step.key.len() + value.len(),
+                _ => step.key.len(),
+            };
+            let receipt = if self.receipt == Some(place) { RECEIPT_WEIGHT } else { 0 };
+            (
+                world.heat.of(steps, now, world.tuning.heat),
+                receipt + steps.iter().map(weight).sum::<usize>(),
+            )
+        };
+        (0..self.parts.parts.len()).max_by_key(merit).expect("a write has a part")
+    }
+
+    fn prepare(&mut self, world: &mut World, clock: &mut Clock) {
+        let (attempt, now) = (world.name(clock), clock.now());
+        world.counters.retries += u64::from(self.first_birth.is_some());
+        self.anchor = self.choose_anchor(world, now);
+        let contender = Contender {
+            attempt,
+            first_birth: *self.first_birth.get_or_insert(attempt.birth),
+            anchor: self.parts.parts[self.anchor].slot,
+        };
+        for (place, part) in self.parts.parts.iter_mut().enumerate() {
+            if place != self.anchor {
+                let label = self.label.as_ref().filter(|_| self.receipt == Some(place));
+                let (steps, id) = (part.steps.clone(), label.map(|label| label.id.clone()));
+                let message = ToShard::Prepare { contender, participant: part.slot, steps, id };
+                part.sent = world.send(part.shard, message, now);
+            }
+        }
+        self.phase = Phase::Preparing { contender, above: attempt.birth };
+    }
+
+    /// All of the Decide but its steps, which stay with their part.
+    fn decide(&mut self, contender: Contender, above: Timestamp) -> Box<Decide> {
+        let receipt = self.receipt.filter(|&place| place != self.anchor);
+        Box::new(Decide {
+            contender,
+            steps: Vec::new(),
+            label: self.label.clone(),
+            receipt_at: receipt.map(|place| self.parts.parts[place].slot),
+            participants: self.participants().map(|part| part.slot).collect(),
+            outputs: self.parts.merge().collect(),
+            above,
+        })
+    }
+
+    pub fn receive(
+        &mut self,
+        shard: GroupId,
+        reply: ToCoordinator,
+        world: &mut World,
+        clock: &mut Clock,
+    ) -> Option<Progress> {
+        let place = self.parts.find(shard)?;
+        let part = &mut self.parts.parts[place];
+        let refusal = match (reply, &mut self.phase) {
+            (ToCoordinator::Prepared { result, .. }, Phase::Preparing { above, .. })
+                if place != self.anchor && part.outputs.is_none() =>
+            {
+                match result {
+                    Ok(Done { at, outputs }) => {
+                        *above = at.max(*above);
+                        part.outputs = Some(outputs);
+                        return None;
+                    }
+                    Err(refusal) => {
+                        part.sent = None;
+                        refusal
+                    }
+                }
+            }
+            (ToCoordinator::Decided { result, .. }, Phase::Deciding(_)) if place == self.anchor => {
+                match result {
+                    Ok(Done { at, outputs }) => {
+                        clock.observe(at);
+                        return Some(self.committed(outputs));
+                    }
+                    Err(Refusal::TooOld) => return self.forgotten(clock.now()),
+                    Err(refusal) => refusal,
+                }
+            }
+            _ => return None,
+        };
+        self.abandon(world, clock.now());
+        self.refused(refusal, world, clock.now())
+    }
+
+    fn committed(&mut self, outputs: Vec<Output>) -> Progress {
+        let memo = self.label.take().map(|label| label.memo).unwrap_or_default();
+        Progress::Done(Answer::Final(Outcome::Committed { outputs, memo }))
+    }
+
+    /// The anchor no longer knows. An earlier copy of the Decide may have committed, so nothing is
+    /// released, and only a receipt can make another attempt safe.
+    fn forgotten(&mut self, now: Instant) -> Option<Progress> {
+        probe::reached("an anchor has forgotten an attempt");
+        self.doubt = true;
+        self.parts.reset();
+        self.phase = Phase::Resting { until: now };
+        self.label.is_none().then_some(Progress::Done(Answer::Unknown))
+    }
+
+    fn refused(&mut self, refusal: Refusal, world: &mut World, now: Instant) -> Option<Progress> {
+        let fingerprint = self.label.as_ref().map(|label| label.fingerprint);
+        Some(match (refusal, &self.label) {
+            (Refusal::Settled(receipt), _) => Progress::Done(seal::answer(*receipt, fingerprint)),
+            (Refusal::Failed(fault), None) => {
+                Progress::Done(Answer::Final(Outcome::Aborted(fault)))
+            }
+            (Refusal::Failed(fault), Some(label)) => {
+                self.seal(Seal::abort(label, fault, world.routes.shards()))
+            }
+            (Refusal::Blocked, _) => self.give_up(Answer::Unavailable, world),
+            (Refusal::Busy, _) if now - self.submitted >= world.tuning.busy => {
+                self.give_up(Answer::Overloaded, world)
+            }
+            (Refusal::Busy, _) => {
+                // The pause grows with the wait so far, so a full queue is not asked ever harder.
+                let pause = (now - self.submitted).max(world.tuning.sweep);
+                self.phase = Phase::Resting { until: now + pause * world.random.u32(8..24) / 16 };
+                return None;
+            }
+            (Refusal::Wounded | Refusal::TooOld, _) => return None,
+        })
+    }
+
+    /// Lets go of an attempt that will never commit.
+    fn abandon(&mut self, world: &mut World, now: Instant) {
+        let attempt = self.attempt().expect("only an attempt is abandoned");
+        for part in self.participants().filter(|part| part.sent.is_some()) {
+            world.send(part.shard, ToShard::Release { attempt }, now);
+        }
+        self.parts.reset();
+        self.phase = Phase::Resting { until: now };
+    }
+
+    /// Ends a resting transaction with an error, unless a twin turns out to have an outcome.
+    pub fn give_up(&self, error: Answer, world: &World) -> Progress {
+        match &self.label {
+            Some(label) => self.seal(Seal::consult(label, error, world.routes.shards())),
+            None => Progress::Done(error),
+        }
+    }
+
+    fn seal(&self, mut seal: Seal) -> Progress {
+        seal.doubt = self.doubt;
+        Progress::Sealing(Box::new(seal))
+    }
+}

@@ -1,0 +1,248 @@
+//! The keys that are in memory: loading them from the engine, and letting them go.
+//!
+//! A key stays until the engine has its last write, so a load never returns anything stale.
+
+use std::{collections::VecDeque, ops, time::Duration};
+
+use slab::Slab;
+use smallvec::{SmallVec, smallvec};
+use tallyport_model::{
+    Blob, HashMap, Instant, Timestamp,
+    codec::{self, Malformed},
+    protocol::Attempt,
+    request::Receipt,
+    rows::{Query, Row},
+};
+
+use crate::{
+    Effect,
+    draft::Draft,
+    key::{Key, Part, Value},
+    layout::{self, Space},
+    outbox::Outbox,
+    plan::Stamp,
+};
+
+/// The most keys that one call of [`Cache::trim`] looks at.
+const EVICTION_STEPS: usize = 8192;
+
+/// Good for as long as the key is pinned.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KeyId(pub u32);
+
+/// Something that waits for a load.
+#[derive(Debug, Clone, Copy)]
+pub enum Sleeper {
+    Job(Attempt),
+    Reader(Attempt),
+    Intent(Attempt),
+}
+
+pub type Sleepers = SmallVec<[Sleeper; 1]>;
+
+pub struct Cache {
+    keys: Slab<Key>,
+    data: HashMap<Blob, KeyId>,
+    receipts: HashMap<Blob, KeyId>,
+    loads: Slab<(KeyId, Part)>,
+    sleepers: HashMap<(KeyId, Part), Sleepers>,
+    /// Recent commits, oldest first, each with the entries that it added to its key's history.
+    commits: VecDeque<(Instant, KeyId, usize)>,
+    /// No key that is missing from both memory and the engine was deleted later than this.
+    vanished: Timestamp,
+    /// Where the search for something to evict goes on.
+    hand: usize,
+    pub stored: u64,
+    pub bytes: usize,
+    pub budget: usize,
+}
+
+impl Cache {
+    pub fn new(highest_commit: Timestamp) -> Cache {
+        Cache {
+            keys: Slab::new(),
+            data: HashMap::default(),
+            receipts: HashMap::default(),
+            loads: Slab::new(),
+            sleepers: HashMap::default(),
+            commits: VecDeque::new(),
+            vanished: highest_commit,
+            hand: 0,
+            stored: 0,
+            bytes: 0,
+            budget: 16 << 20,
+        }
+    }
+
+    /// The key of this name, which may not be loaded yet. Pin it before anything is evicted.
+    pub fn find(&mut self, space: Space, name: &Blob) -> KeyId {
+        let index = if space == Space::Data { &mut self.data } else { &mut self.receipts };
+        if let Some(&id) = index.get(name) {
+            self.keys[id.0 as usize].recently_used = true;
+            return id;
+        }
+        let key = Key::new(space, name.clone());
+        self.bytes += key.bytes();
+        let id = KeyId(self.keys.insert(key) as u32);
+        index.insert(name.clone(), id);
+        id
+    }
+
+    /// For an ID that may have outlived its pin.
+    pub fn get(&self, id: KeyId) -> Option<&Key> {
+        self.keys.get(id.0 as usize)
+    }
+
+    pub fn pin(&mut self, id: KeyId) {
+        self[id].pins += 1;
+    }
+
+    pub fn unpin(&mut self, id: KeyId) {
+        self[id].pins -= 1;
+        // A receipt is hardly ever wanted twice.
+        if self[id].space == Space::Receipts && self.may_evict(&self[id]) {
+            self.evict(id);
+        }
+    }
+
+    /// True if `part` is not in memory, in which case `sleeper` is woken once it is.
+    pub fn load(&mut self, id: KeyId, part: Part, sleeper: Sleeper, outbox: &mut Outbox) -> bool {
+        if self[id].has(&part) {
+            return false;
+        }
+        if let Some(sleepers) = self.sleepers.get_mut(&(id, part.clone())) {
+            sleepers.push(sleeper);
+            return true;
+        }
+        let head = self[id].row();
+        let query = match &part {
+            Part::Head => Query::Row(Blob::new(&head)),
+            Part::Field(name) => Query::Row(Blob::new(&layout::field(&head, name))),
+            Part::AllFields => Query::Prefix(Blob::new(&layout::field(&head, &[]))),
+        };
+        self[id].loads += 1;
+        self.sleepers.insert((id, part.clone()), smallvec![sleeper]);
+        outbox.send(Effect::Load { load: self.loads.insert((id, part)) as u64, query });
+        true
+    }
+
+    pub fn loaded(&mut self, load: u64, mut rows: Vec<Row>) -> Result<Sleepers, Malformed> {
+        let (id, part) = self.loads.remove(load as usize);
+        let vanished = self.vanished;
+        self.change(id, |key| {
+            key.loads -= 1;
+            match &part {
+                Part::Head => {
+                    let head = rows.pop().map(|row| codec::decode(&row.value)).transpose()?;
+                    let (version, value) = head.unwrap_or((vanished, Value::Missing));
+                    if let (Space::Receipts, Some(receipt)) = (key.space, value.text()) {
+                        codec::decode::<Receipt>(receipt)?;
+                    }
+                    key.load_head(version, value);
+                }
+                Part::Field(name) => key.load_field(name.clone(), rows.pop().map(|row| row.value)),
+                Part::AllFields => {
+                    let prefix = layout::field(&key.row(), &[]);
+                    for row in rows {
+                        let name = row.name.strip_prefix(&*prefix).ok_or(Malformed)?;
+                        key.load_field(Blob::new(name), Some(row.value));
+                    }
+                    key.mark_complete();
+                }
+            }
+            Ok(())
+        })?;
+        Ok(self.sleepers.remove(&(id, part)).expect("every load has a sleeper"))
+    }
+
+    /// See [`Key::commit`].
+    pub fn commit(
+        &mut self,
+        id: KeyId,
+        draft: Draft,
+        stamp: Stamp,
+        shared: impl Fn(Option<&Blob>) -> bool,
+        outbox: &mut Outbox,
+    ) {
+        let entries = self.change(id, |key| {
+            key.pins += 1;
+            key.certain_after = key.certain_after.max(stamp.certain_after);
+            key.commit(draft, stamp.at, shared, outbox)
+        });
+        self.commits.push_back((stamp.now, id, entries));
+    }
+
+    pub fn has_history(&self) -> bool {
+        !self.commits.is_empty()
+    }
+
+    /// Forgets the versions that were overwritten more than `history` ago.
+    pub fn forget(&mut self, now: Instant, history: Duration) {
+        while let Some((_, id, entries)) =
+            self.commits.pop_front_if(|(at, ..)| *at + history <= now)
+        {
+            self.change(id, |key| key.forget(entries));
+            self.unpin(id);
+        }
+    }
+
+    /// Evicts keys until the budget is met, sparing those used since the hand last passed.
+    pub fn trim(&mut self) {
+        for _ in 0..EVICTION_STEPS.min(2 * self.keys.capacity()) {
+            if self.bytes <= self.budget {
+                return;
+            }
+            self.hand = (self.hand + 1) % self.keys.capacity();
+            let Some(key) = self.keys.get_mut(self.hand) else { continue };
+            let spared = std::mem::take(&mut key.recently_used);
+            let (id, stored) = (KeyId(self.hand as u32), self.stored);
+            if !spared && self.may_evict(&self[id]) {
+                self.evict(id);
+            } else {
+                self.change(id, |key| key.shed_fields(stored));
+            }
+        }
+    }
+
+    fn may_evict(&self, key: &Key) -> bool {
+        key.pins == 0 && key.loads == 0 && key.written_in.max(key.certain_after) <= self.stored
+    }
+
+    fn evict(&mut self, id: KeyId) {
+        let key = self.keys.remove(id.0 as usize);
+        self.bytes -= key.bytes();
+        if key.space == Space::Receipts {
+            self.receipts.remove(&key.name);
+            return;
+        }
+        self.data.remove(&key.name);
+        if key.value == Value::Missing {
+            self.vanished = self.vanished.max(key.version);
+        }
+    }
+
+    /// Changes a key in a way that may change its size.
+    fn change<T>(&mut self, id: KeyId, change: impl FnOnce(&mut Key) -> T) -> T {
+        let key = &mut self.keys[id.0 as usize];
+        self.bytes -= key.bytes();
+        let result = change(key);
+        self.bytes += key.bytes();
+        result
+    }
+}
+
+impl ops::Index<KeyId> for Cache {
+    type Output = Key;
+
+    #[inline]
+    fn index(&self, id: KeyId) -> &Key {
+        &self.keys[id.0 as usize]
+    }
+}
+
+impl ops::IndexMut<KeyId> for Cache {
+    #[inline]
+    fn index_mut(&mut self, id: KeyId) -> &mut Key {
+        &mut self.keys[id.0 as usize]
+    }
+}

@@ -1,0 +1,148 @@
+//! What each step means. A draft is a key with changes laid over it: a transaction's own writes,
+//! or the undoing of commits that are newer than a snapshot.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{
+    Blob,
+    step::{Op, Output, Pairs, Reason, Test},
+};
+
+use crate::key::{Key, Undo, Value};
+
+pub struct Draft {
+    pub value: Value,
+    pub fields: BTreeMap<Blob, Option<Blob>>,
+    pub written: bool,
+}
+
+impl Draft {
+    pub fn of(key: &Key) -> Draft {
+        Draft { value: key.value.clone(), fields: BTreeMap::new(), written: false }
+    }
+
+    pub fn run(&mut self, key: &Key, op: &Op) -> Result<Output, Reason> {
+        let field = op.field();
+        let flag = |set: bool| Output::Integer(set.into());
+        let text = |value: Option<&Blob>| value.cloned().map_or(Output::Nil, Output::Text);
+        Ok(match op {
+            Op::Guard { test, .. } if self.passes(key, field, test)? => Output::Nil,
+            Op::Guard { .. } => return Err(Reason::Guard),
+            Op::Watch { since } if key.version <= *since => Output::Nil,
+            Op::Watch { .. } => return Err(Reason::Watch),
+            Op::Get { .. } => text(self.get(key, field)?),
+            Op::Peek => text(self.value.text()),
+            Op::Exists { .. } => flag(self.exists(key, field)?),
+            Op::Count => Output::Integer(self.count()? as i64),
+            Op::Fields => {
+                self.count()?;
+                Output::Fields(self.pairs(key))
+            }
+            Op::Set { value, .. } => {
+                let existed = self.exists(key, field)?;
+                self.set(key, field, Some(value.clone()));
+                flag(!existed)
+            }
+            Op::Delete { .. } => {
+                let existed = self.exists(key, field)?;
+                if existed {
+                    self.set(key, field, None);
+                }
+                flag(existed)
+            }
+            Op::Add { amount, .. } => {
+                let sum = self.integer(key, field)?.checked_add(*amount).ok_or(Reason::Overflow)?;
+                self.set(key, field, Some(sum.into()));
+                Output::Integer(sum)
+            }
+        })
+    }
+
+    pub fn undo(&mut self, key: &Key, undo: &Undo) {
+        match undo {
+            Undo::Text { was } => self.value = was.clone().map_or(Value::Missing, Value::Text),
+            Undo::Field { name, was, growth } => {
+                self.value = self.value.grown(-i64::from(*growth));
+                self.fields.insert(name.clone(), was.clone());
+            }
+            Undo::Added { field, amount } => {
+                // A field that is not loaded is one that this reader did not ask for.
+                if let Ok(Some(sum)) = self.get(key, field.as_ref()) {
+                    let sum = sum.integer().expect("only integers share adds");
+                    self.set(key, field.as_ref(), Some(sum.wrapping_sub(*amount).into()));
+                }
+            }
+        }
+    }
+
+    fn passes(&self, key: &Key, field: Option<&Blob>, test: &Test) -> Result<bool, Reason> {
+        Ok(match test {
+            Test::Exists => self.exists(key, field)?,
+            Test::Absent => !self.exists(key, field)?,
+            Test::Equal(bytes) => self.get(key, field)? == Some(bytes),
+            Test::NotEqual(bytes) => self.get(key, field)? != Some(bytes),
+            Test::Less(bound) => self.integer(key, field)? < *bound,
+            Test::AtMost(bound) => self.integer(key, field)? <= *bound,
+            Test::Greater(bound) => self.integer(key, field)? > *bound,
+            Test::AtLeast(bound) => self.integer(key, field)? >= *bound,
+        })
+    }
+
+    fn get<'a>(&'a self, key: &'a Key, field: Option<&Blob>) -> Result<Option<&'a Blob>, Reason> {
+        match (&self.value, field) {
+            (Value::Missing, _) => Ok(None),
+            (Value::Text(text), None) => Ok(Some(text)),
+            (Value::Hash { .. }, Some(name)) => {
+                Ok(self.fields.get(name).map_or_else(|| key.get(field), Option::as_ref))
+            }
+            _ => Err(Reason::WrongType),
+        }
+    }
+
+    fn exists(&self, key: &Key, field: Option<&Blob>) -> Result<bool, Reason> {
+        match field {
+            None => Ok(self.value != Value::Missing),
+            Some(_) => Ok(self.get(key, field)?.is_some()),
+        }
+    }
+
+    fn integer(&self, key: &Key, field: Option<&Blob>) -> Result<i64, Reason> {
+        self.get(key, field)?.map_or(Ok(0), |text| text.integer().ok_or(Reason::NotInteger))
+    }
+
+    fn count(&self) -> Result<u64, Reason> {
+        match self.value {
+            Value::Missing => Ok(0),
+            Value::Hash { fields } => Ok(fields),
+            Value::Text(_) => Err(Reason::WrongType),
+        }
+    }
+
+    fn pairs(&self, key: &Key) -> Pairs {
+        if self.fields.is_empty() {
+            return key.fields().map(|(name, value)| (&**name, &**value)).collect();
+        }
+        let mut merged: BTreeMap<_, _> = key.fields().collect();
+        for (name, value) in &self.fields {
+            match value {
+                Some(value) => merged.insert(name, value),
+                None => merged.remove(name),
+            };
+        }
+        merged.into_iter().map(|(name, value)| (&**name, &**value)).collect()
+    }
+
+    pub fn set(&mut self, key: &Key, field: Option<&Blob>, value: Option<Blob>) {
+        self.written = true;
+        if let Some(name) = field {
+            let existed = matches!(self.get(key, field), Ok(Some(_)));
+            self.value = self.value.grown(i64::from(value.is_some()) - i64::from(existed));
+            self.fields.insert(name.clone(), value);
+        } else {
+            if let Value::Hash { .. } = self.value {
+                self.fields = key.fields().map(|(name, _)| (name.clone(), None)).collect();
+            }
+            self.value = value.map_or(Value::Missing, Value::Text);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Shared adds: many attempts may hold one counter, so long as no order of their outcomes could
+//! break a guard or overflow.
+//!
+//! While adds are pending the counter lies in a known range. Each attempt's guards and adds boil
+//! down to the values from which it could start, so admitting one is a comparison of ranges.
+
+use tallyport_model::step::{Fault, Op, Reason, Step, Test};
+
+const MIN: i128 = i64::MIN as i128;
+const MAX: i128 = i64::MAX as i128;
+
+/// One attempt's steps on one counter.
+#[derive(Debug, Clone, Copy)]
+pub struct Escrow {
+    amount: i128,
+    /// The least and the most that the counter may hold just before these steps.
+    least: i128,
+    most: i128,
+    /// The steps that set those bounds.
+    too_low: Option<Fault>,
+    too_high: Option<Fault>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Every guard holds, however the pending adds end.
+    Granted,
+    /// This step fails, however they end.
+    Refused(Fault),
+    /// It depends on how they end.
+    Uncertain,
+}
+
+impl Escrow {
+    /// None unless all of the steps commute.
+    pub fn of<'a>(steps: impl Iterator<Item = &'a Step>) -> Option<Escrow> {
+        let mut escrow = Escrow { amount: 0, least: MIN, most: MAX, too_low: None, too_high: None };
+        for step in steps {
+            let (least, most, reason) = match step.commutes().then_some(&step.op)? {
+                Op::Add { amount, .. } => {
+                    escrow.amount += i128::from(*amount);
+                    (MIN, MAX, Reason::Overflow)
+                }
+                Op::Guard { test, .. } => match *test {
+                    Test::Less(bound) => (MIN, i128::from(bound) - 1, Reason::Guard),
+                    Test::AtMost(bound) => (MIN, bound.into(), Reason::Guard),
+                    Test::Greater(bound) => (i128::from(bound) + 1, MAX, Reason::Guard),
+                    Test::AtLeast(bound) => (bound.into(), MAX, Reason::Guard),
+                    _ => return None,
+                },
+                _ => return None,
+            };
+            let fault = Some(Fault { reason, position: step.position });
+            if least - escrow.amount > escrow.least {
+                (escrow.least, escrow.too_low) = (least - escrow.amount, fault);
+            }
+            if most - escrow.amount < escrow.most {
+                (escrow.most, escrow.too_high) = (most - escrow.amount, fault);
+            }
+        }
+        Some(escrow)
+    }
+
+    /// May this attempt join those `pending` on a counter whose settled value is `value`?
+    pub fn judge<'a>(&self, value: i64, pending: impl Iterator<Item = &'a Escrow>) -> Verdict {
+        let (mut low, mut high) = (i128::from(value), i128::from(value));
+        let (mut floor, mut ceiling) = self.limits();
+        for other in pending {
+            low += other.amount.min(0);
+            high += other.amount.max(0);
+            floor = floor.max(other.limits().0);
+            ceiling = ceiling.min(other.limits().1);
+        }
+        match (self.too_low, self.too_high) {
+            (Some(fault), _) if high < self.least => Verdict::Refused(fault),
+            (_, Some(fault)) if low > self.most => Verdict::Refused(fault),
+            _ if low + self.amount.min(0) >= floor && high + self.amount.max(0) <= ceiling => {
+                Verdict::Granted
+            }
+            _ => Verdict::Uncertain,
+        }
+    }
+
+    /// The bounds on the counter's range once this attempt's own amount is part of it.
+    fn limits(&self) -> (i128, i128) {
+        (self.least + self.amount.min(0), self.most + self.amount.max(0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn escrow(ops: &[Op]) -> Escrow {
+        let step = |(op, position): (&Op, u32)| Step {
+            key: "k".into(),
+            op: op.clone(),
+            position,
+            answered: false,
+        };
+        Escrow::of(ops.iter().zip(1..).map(step).collect::<Vec<_>>().iter()).unwrap()
+    }
+
+    fn add(amount: i64) -> Op {
+        Op::Add { field: None, amount }
+    }
+
+    fn take(amount: i64) -> Escrow {
+        escrow(&[Op::Guard { field: None, test: Test::AtLeast(amount) }, add(-amount)])
+    }
+
+    #[test]
+    fn the_last_unit_is_neither_oversold_nor_falsely_sold_out() {
+        assert_eq!(take(1).judge(2, [take(1)].iter()), Verdict::Granted);
+        assert_eq!(take(1).judge(2, [take(1), take(1)].iter()), Verdict::Uncertain);
+        let sold_out = Verdict::Refused(Fault { reason: Reason::Guard, position: 1 });
+        assert_eq!(take(3).judge(2, [take(1)].iter()), sold_out);
+    }
+
+    #[test]
+    fn an_unguarded_add_may_not_break_a_pending_guard() {
+        assert_eq!(escrow(&[add(-1)]).judge(5, [take(5)].iter()), Verdict::Uncertain);
+        assert_eq!(escrow(&[add(1)]).judge(5, [take(5)].iter()), Verdict::Granted);
+    }
+
+    #[test]
+    fn no_intermediate_sum_may_overflow() {
+        let there_and_back = escrow(&[add(10), add(-10)]);
+        let pending = [escrow(&[add(5)])];
+        assert_eq!(there_and_back.judge(i64::MAX - 15, pending.iter()), Verdict::Granted);
+        assert_eq!(there_and_back.judge(i64::MAX - 14, pending.iter()), Verdict::Uncertain);
+    }
+}

@@ -1,0 +1,245 @@
+//! The leader's state, and the doors through which the world reaches it.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tallyport_model::{
+    Address, Blob, Clock, HashMap, Instant,
+    codec::Malformed,
+    protocol::{Attempt, ToCoordinator, ToShard},
+    rows::{Query, Row},
+};
+
+use crate::{
+    Counters, Effect, Report, Tuning,
+    cache::{Cache, KeyId, Sleeper},
+    layout::{self, LedgerRow},
+    ledger::Ledger,
+    outbox::Outbox,
+    read::Reader,
+    settle::Intent,
+    write::Job,
+};
+
+pub struct Leader {
+    pub(crate) tuning: Tuning,
+    pub(crate) cache: Cache,
+    pub(crate) ledger: Ledger,
+    pub(crate) outbox: Outbox,
+    pub(crate) intents: HashMap<Attempt, Intent>,
+    /// Writes that wait for a load or for their keys.
+    pub(crate) jobs: HashMap<Attempt, Job>,
+    /// Reads that wait for a load or for news of an intent.
+    pub(crate) readers: HashMap<Attempt, Reader>,
+    /// Keys whose waiters should look again.
+    pub(crate) stirred: Vec<KeyId>,
+    /// Jobs whose grace towards younger holders ends then.
+    pub(crate) wounds_due: VecDeque<(Instant, Attempt)>,
+    /// Intents that are to be looked up then, if readers still wait for them.
+    pub(crate) lookups_due: VecDeque<(Instant, Attempt)>,
+    /// Orders readers and lookups. It starts at random, so no other leader's lookup matches ours.
+    pub(crate) serial: u64,
+    pub(crate) disk_is_full: bool,
+    pub(crate) counters: Counters,
+    next_sweep: Instant,
+    /// When the open batch is to be taken even if nobody is waiting for it.
+    batch_due: Option<Instant>,
+}
+
+impl Leader {
+    /// The rows that [`Leader::new`] needs.
+    pub fn ledger_query() -> Query {
+        Query::Prefix(Blob::new(layout::LEDGER))
+    }
+
+    /// Takes over a shard. The engine must hold everything that earlier leaders committed.
+    pub fn new(
+        rows: Vec<Row>,
+        tuning: Tuning,
+        seed: u64,
+        clock: &mut Clock,
+    ) -> Result<Leader, Malformed> {
+        let now = clock.now();
+        let (mut ledger, mut intents) = (Ledger::default(), Vec::new());
+        for row in &rows {
+            match LedgerRow::parse(&row.name)? {
+                LedgerRow::Marks => ledger.recover_marks(&row.value)?,
+                LedgerRow::Page(number) => ledger.recover_page(number, &row.value, now)?,
+                LedgerRow::Intent(attempt) => intents.push((attempt, &row.value)),
+            }
+        }
+        clock.observe(ledger.marks().start());
+        let mut leader = Leader {
+            tuning,
+            cache: Cache::new(ledger.marks().highest_commit),
+            ledger,
+            outbox: Outbox::default(),
+            intents: HashMap::default(),
+            jobs: HashMap::default(),
+            readers: HashMap::default(),
+            stirred: Vec::new(),
+            wounds_due: VecDeque::new(),
+            lookups_due: VecDeque::new(),
+            serial: seed >> 1,
+            disk_is_full: false,
+            counters: Counters::default(),
+            next_sweep: now,
+            batch_due: None,
+        };
+        for (attempt, row) in intents {
+            leader.recover_intent(attempt, row, now)?;
+        }
+        Ok(leader)
+    }
+
+    pub fn receive(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
+        match message {
+            ToShard::Prepare { contender, participant, steps, id } => {
+                self.prepare(from, contender, participant, steps, id, clock)
+            }
+            ToShard::Decide(decide) => self.decide(from, decide, clock),
+            ToShard::Seal { call, id, receipt } => self.seal(from, call, &id, receipt, clock),
+            ToShard::Read { call, at, or_later, steps } => {
+                self.read(from, call, at, or_later, steps, clock)
+            }
+            ToShard::Release { attempt } => self.abort(attempt, clock),
+            ToShard::Resolve { attempt, anchor, participant, commit } => {
+                self.resolve(attempt, anchor, participant, commit, clock);
+            }
+            ToShard::Resolved { attempt, participant } => {
+                self.ledger.acknowledge(attempt, participant, &mut self.outbox);
+            }
+            ToShard::Push { attempt, asker } => self.answer_push(attempt, asker, clock),
+            ToShard::Lookup { attempt, asker, at, serial } => {
+                self.answer_lookup(attempt, asker, at, serial, clock);
+            }
+            ToShard::Status { attempt, status } => self.learn(attempt, status, clock),
+            ToShard::Hail => {
+                let message = ToCoordinator::Leading;
+                self.outbox.send_confirmed(0, Effect::Reply { to: from, message });
+            }
+        }
+        self.wake_waiters(clock);
+    }
+
+    /// The answer to an [`Effect::Load`] of this leader's.
+    pub fn loaded(
+        &mut self,
+        load: u64,
+        rows: Vec<Row>,
+        clock: &mut Clock,
+    ) -> Result<(), Malformed> {
+        for sleeper in self.cache.loaded(load, rows)? {
+            match sleeper {
+                Sleeper::Job(attempt) => self.job_loaded(attempt, clock),
+                Sleeper::Reader(call) => self.reader_loaded(call, clock),
+                Sleeper::Intent(attempt) => self.intent_loaded(attempt, clock),
+            }
+        }
+        self.wake_waiters(clock);
+        self.cache.trim();
+        Ok(())
+    }
+
+    pub fn tick(&mut self, clock: &mut Clock) {
+        let now = clock.now();
+        while let Some((_, attempt)) = self.wounds_due.pop_front_if(|(due, _)| *due <= now) {
+            self.end_grace(attempt, now);
+        }
+        while let Some((_, attempt)) = self.lookups_due.pop_front_if(|(due, _)| *due <= now) {
+            self.look_up(attempt, clock);
+        }
+        if self.next_sweep <= now {
+            self.next_sweep = now + self.tuning.sweep;
+            self.sweep_intents(clock);
+            self.sweep_jobs(clock);
+            self.sweep_readers(now);
+            self.ledger.sweep(now, &self.tuning, &mut self.outbox);
+            self.cache.forget(now, self.tuning.history);
+            self.cache.trim();
+            self.wake_waiters(clock);
+        }
+        if self.batch_due.take_if(|due| *due <= now).is_some() {
+            self.outbox.hurry(self.outbox.open_batch());
+        }
+    }
+
+    /// When [`Leader::tick`] is next needed. An idle shard needs none.
+    pub fn deadline(&self) -> Option<Instant> {
+        let idle = self.intents.is_empty()
+            && self.jobs.is_empty()
+            && self.readers.is_empty()
+            && self.ledger.is_idle()
+            && !self.cache.has_history();
+        let due = |queue: &VecDeque<(Instant, Attempt)>| queue.front().map(|(due, _)| *due);
+        let sweep = (!idle).then_some(self.next_sweep);
+        [sweep, self.batch_due, due(&self.wounds_due), due(&self.lookups_due)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// The next log entry, if it is time for one. Changes that nobody waits for, such as
+    /// Resolves, linger in the hope of riding with others.
+    pub fn take_batch(&mut self, now: Instant) -> Option<Bytes> {
+        if self.outbox.is_urgent() {
+            self.batch_due = None;
+            self.ledger.close_page(now, &self.tuning, &mut self.outbox);
+            return Some(self.outbox.take_batch());
+        }
+        if self.unlogged_bytes() > 0 || self.outbox.is_awaited() {
+            self.batch_due.get_or_insert(now + self.tuning.linger);
+        }
+        None
+    }
+
+    /// Whether to ask a majority, now, to confirm that this leader still leads.
+    pub fn take_round(&mut self) -> bool {
+        self.outbox.take_round()
+    }
+
+    /// Every batch up to this one is on a majority's disks.
+    pub fn committed(&mut self, batch: u64) {
+        self.outbox.committed(batch);
+    }
+
+    /// Every batch up to this one can be read from the engine.
+    pub fn stored(&mut self, batch: u64) {
+        self.cache.stored = batch;
+    }
+
+    /// A majority has confirmed every round up to this one.
+    pub fn confirmed(&mut self, round: u64) {
+        self.outbox.confirmed(round);
+    }
+
+    pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
+        self.outbox.ready.drain(..)
+    }
+
+    /// How much memory cached keys and their recent versions may take.
+    pub fn set_memory(&mut self, bytes: usize) {
+        self.cache.budget = bytes;
+    }
+
+    /// While the disk is full, new writes are refused. Reads and settling go on.
+    pub fn refuse_writes(&mut self, disk_is_full: bool) {
+        self.disk_is_full = disk_is_full;
+    }
+
+    pub fn report(&self, now: Instant) -> Report {
+        let oldest = self.intents.values().map(|intent| now - intent.arrived).max();
+        Report {
+            open_intents: self.intents.len(),
+            oldest_intent: oldest.unwrap_or_default(),
+            records: self.ledger.len(),
+            waiting: self.jobs.len() + self.readers.len(),
+            cached_bytes: self.cache.bytes,
+            counters: self.counters,
+        }
+    }
+
+    pub(crate) fn unlogged_bytes(&self) -> usize {
+        self.outbox.size() + self.ledger.unlogged_bytes()
+    }
+}

@@ -1,0 +1,301 @@
+//! What a shard remembers of finished attempts, and the three marks that let it forget.
+//!
+//! - An attempt takes effect at most once: the shard remembers every attempt that it decided or
+//!   resolved at or above its **floor**, and refuses any born below.
+//! - A commit record stays until every participant has durably resolved, so a participant that
+//!   holds an intent and finds no record knows that the attempt did not commit.
+//! - A successor starts its clock above the **ceiling**, which is logged ahead of every read, and
+//!   above the **highest commit**.
+//!
+//! All that one batch adds is one row, a *page*, and is collected as one.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tallyport_model::{
+    Blob, HashMap, HashSet, Instant, Slot, Timestamp,
+    codec::{self, Malformed},
+    probe,
+    protocol::{Attempt, Commit, Done, Refusal, ToShard},
+    request::{Outcome, Receipt},
+    rows::Change,
+};
+
+use crate::{
+    Effect, Tuning,
+    layout::{self, LedgerRow},
+    outbox::Outbox,
+};
+
+/// The one place that says how an attempt ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub result: Result<Done, Refusal>,
+    /// This shard, as the attempt names it.
+    pub anchor: Slot,
+    /// The participants of a commit that are not known to have resolved it.
+    pub unresolved: SmallVec<[Slot; 8]>,
+    pub receipt: Option<OwedReceipt>,
+}
+
+/// What the participant that claimed the receipt needs, besides the outputs, to write it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OwedReceipt {
+    pub to: Slot,
+    pub fingerprint: u64,
+    pub memo: Blob,
+}
+
+impl Record {
+    pub fn refused(refusal: Refusal) -> Record {
+        Record { result: Err(refusal), anchor: Slot(0), unresolved: SmallVec::new(), receipt: None }
+    }
+
+    /// What to tell `participant`, if the attempt committed.
+    pub fn commit_for(&self, participant: Slot) -> Option<Commit> {
+        let done = self.result.as_ref().ok()?;
+        let receipt = self.receipt.as_ref().filter(|owed| owed.to == participant).map(|owed| {
+            let outcome =
+                Outcome::Committed { outputs: done.outputs.clone(), memo: owed.memo.clone() };
+            Box::new(Receipt { fingerprint: owed.fingerprint, outcome })
+        });
+        Some(Commit { at: done.at, receipt })
+    }
+
+    fn resolves(&self, attempt: Attempt) -> impl Iterator<Item = Effect> {
+        self.unresolved.iter().filter_map(move |&participant| {
+            let commit = self.commit_for(participant)?;
+            let message = ToShard::Resolve { attempt, anchor: self.anchor, participant, commit };
+            Some(Effect::Tell { to: participant, message })
+        })
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    floor: Timestamp,
+    ceiling: Timestamp,
+    pub highest_commit: Timestamp,
+}
+
+impl Marks {
+    /// Where a new leader's clock starts.
+    pub fn start(&self) -> Timestamp {
+        self.ceiling.max(self.highest_commit)
+    }
+}
+
+/// The commits that a logged row records, for tools that follow a shard's log.
+pub fn commits_in(row: &[u8], mut value: &[u8]) -> Vec<(Attempt, Timestamp)> {
+    let is_page = matches!(LedgerRow::parse(row), Ok(LedgerRow::Page(_)));
+    let lines = std::iter::from_fn(|| is_page.then(|| codec::take(&mut value).ok())?);
+    let commit = |(attempt, record): (_, Option<Record>)| Some((attempt, record?.result.ok()?.at));
+    lines.filter_map(commit).collect()
+}
+
+struct Filed {
+    record: Record,
+    page: u64,
+    batch: u64,
+}
+
+#[derive(Default)]
+struct Page {
+    decided: Vec<Attempt>,
+    resolved: Vec<Attempt>,
+    /// How many of `decided` still have unresolved participants.
+    owing: usize,
+    /// Whether it is old enough to be collected.
+    ripe: bool,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    marks: Marks,
+    logged_marks: Marks,
+    /// The ceiling before the last raise, the batch that holds it, and the batch with the raise.
+    old_ceiling: (Timestamp, u64),
+    ceiling_batch: u64,
+    records: HashMap<Attempt, Filed>,
+    resolved: HashSet<Attempt>,
+    pages: HashMap<u64, Page>,
+    open_page: u64,
+    /// The open page's row: each attempt, with its record if it was decided here.
+    lines: Vec<u8>,
+    ripening: VecDeque<(Instant, u64)>,
+    reminders: VecDeque<(Instant, u64)>,
+}
+
+impl Ledger {
+    pub fn recover_marks(&mut self, row: &[u8]) -> Result<(), Malformed> {
+        self.marks = codec::decode(row)?;
+        self.logged_marks = self.marks;
+        Ok(())
+    }
+
+    /// Pages must come in order. Acknowledgements were not logged, so every Resolve is sent again.
+    pub fn recover_page(
+        &mut self,
+        number: u64,
+        mut row: &[u8],
+        now: Instant,
+    ) -> Result<(), Malformed> {
+        self.open_page = number;
+        self.pages.insert(number, Page::default());
+        while !row.is_empty() {
+            let (attempt, record) = codec::take(&mut row)?;
+            self.file(attempt, record, 0);
+        }
+        self.ripening.push_back((now, number));
+        // The newest are the likeliest to be still blocking somebody.
+        self.reminders.push_front((now, number));
+        self.open_page = number.checked_add(1).ok_or(Malformed)?;
+        Ok(())
+    }
+
+    pub fn marks(&self) -> Marks {
+        self.marks
+    }
+
+    pub fn len(&self) -> usize {
+        self.records.len() + self.resolved.len()
+    }
+
+    pub fn is_forgotten(&self, attempt: Attempt) -> bool {
+        attempt.birth < self.marks.floor
+    }
+
+    pub fn has_resolved(&self, attempt: Attempt) -> bool {
+        self.resolved.contains(&attempt)
+    }
+
+    /// The attempt's record, and the batch that must commit before it is revealed.
+    pub fn record(&self, attempt: Attempt) -> Option<(&Record, u64)> {
+        self.records.get(&attempt).map(|filed| (&filed.record, filed.batch))
+    }
+
+    /// The commit point, once the open batch commits. The participants hear only then.
+    pub fn decide(&mut self, attempt: Attempt, record: Record, outbox: &mut Outbox) {
+        let batch = outbox.open_batch();
+        record.resolves(attempt).for_each(|resolve| outbox.send_after(batch, resolve));
+        codec::encode_into(&(attempt, Some(&record)), &mut self.lines);
+        self.file(attempt, Some(record), batch);
+    }
+
+    pub fn resolve(&mut self, attempt: Attempt) {
+        if !self.is_forgotten(attempt) && !self.has_resolved(attempt) {
+            codec::encode_into(&(attempt, None::<&Record>), &mut self.lines);
+            self.file(attempt, None, 0);
+        }
+    }
+
+    fn file(&mut self, attempt: Attempt, record: Option<Record>, batch: u64) {
+        let page = self.pages.entry(self.open_page).or_default();
+        let Some(record) = record else {
+            page.resolved.push(attempt);
+            self.resolved.insert(attempt);
+            return;
+        };
+        page.decided.push(attempt);
+        page.owing += usize::from(!record.unresolved.is_empty());
+        let earlier = self.records.insert(attempt, Filed { record, page: self.open_page, batch });
+        assert!(earlier.is_none(), "{attempt:?} was decided twice");
+    }
+
+    pub fn acknowledge(&mut self, attempt: Attempt, participant: Slot, outbox: &mut Outbox) {
+        let Some(Filed { record, page: number, .. }) = self.records.get_mut(&attempt) else {
+            return;
+        };
+        let Some(place) = record.unresolved.iter().position(|&it| it == participant) else {
+            return;
+        };
+        record.unresolved.swap_remove(place);
+        if record.unresolved.is_empty() {
+            let number = *number;
+            self.pages.get_mut(&number).expect("a record goes with its page").owing -= 1;
+            self.collect(number, outbox);
+        }
+    }
+
+    pub fn note_commit(&mut self, at: Timestamp) {
+        self.marks.highest_commit = self.marks.highest_commit.max(at);
+    }
+
+    /// Keeps the ceiling above a read at `at`. Returns the batch that the read must wait for.
+    pub fn cover(&mut self, at: Timestamp, tuning: &Tuning, outbox: &mut Outbox) -> u64 {
+        // Raising it early keeps a steady stream of reads from ever waiting for the log.
+        if at + tuning.ceiling_lead / 2 > self.marks.ceiling {
+            self.old_ceiling = (self.marks.ceiling, self.ceiling_batch);
+            self.marks.ceiling = at + tuning.ceiling_lead;
+            self.ceiling_batch = outbox.open_batch();
+        }
+        let (old_ceiling, old_batch) = self.old_ceiling;
+        if at <= old_ceiling { old_batch } else { self.ceiling_batch }
+    }
+
+    pub fn unlogged_bytes(&self) -> usize {
+        self.lines.len() + usize::from(self.marks != self.logged_marks)
+    }
+
+    /// Adds the open page and the marks to the batch that is about to be taken.
+    pub fn close_page(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
+        if !self.lines.is_empty() {
+            outbox.log(Change::Create { row: &layout::page(self.open_page), value: &self.lines });
+            self.ripening.push_back((now, self.open_page));
+            self.reminders.push_back((now + tuning.resend, self.open_page));
+            self.open_page += 1;
+            self.lines.clear();
+            self.lines.shrink_to(64 << 10);
+        }
+        if self.marks != self.logged_marks {
+            outbox.put(layout::MARKS, &self.marks);
+            self.logged_marks = self.marks;
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    /// Sends unacknowledged Resolves again, within the budget, and collects what is finished.
+    pub fn sweep(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
+        let mut sent = 0;
+        while let Some((_, number)) =
+            self.reminders.pop_front_if(|(due, _)| *due <= now && sent < tuning.cleanup_budget)
+        {
+            let Some(page) = self.pages.get(&number).filter(|page| page.owing > 0) else {
+                continue;
+            };
+            for &attempt in &page.decided {
+                let filed = &self.records[&attempt];
+                for resolve in filed.record.resolves(attempt) {
+                    probe::reached("a Resolve is sent again");
+                    outbox.send_after(filed.batch, resolve);
+                    sent += 1;
+                }
+            }
+            self.reminders.push_back((now + tuning.resend, number));
+        }
+        while let Some((_, number)) =
+            self.ripening.pop_front_if(|(closed, _)| *closed + tuning.floor_lag <= now)
+        {
+            self.pages.get_mut(&number).expect("only a ripe page is collected").ripe = true;
+            self.collect(number, outbox);
+        }
+    }
+
+    /// Drops a page if it is finished, and in the same batch raises the floor above all of it.
+    fn collect(&mut self, number: u64, outbox: &mut Outbox) {
+        if !self.pages.get(&number).is_some_and(|page| page.ripe && page.owing == 0) {
+            return;
+        }
+        let page = self.pages.remove(&number).expect("it was just found");
+        for attempt in page.decided.iter().chain(&page.resolved) {
+            self.marks.floor = self.marks.floor.max(Timestamp(attempt.birth.0.saturating_add(1)));
+        }
+        page.decided.iter().for_each(|attempt| drop(self.records.remove(attempt)));
+        page.resolved.iter().for_each(|attempt| _ = self.resolved.remove(attempt));
+        outbox.log(Change::Delete { row: &layout::page(number) });
+    }
+}

@@ -1,0 +1,137 @@
+//! The open log entry, and the messages that may not leave yet.
+//!
+//! A message that reveals logged state waits for that *batch* to commit. One that reveals the
+//! absence of something newer also waits for a *round*, begun after it was written, in which a
+//! majority confirms that this leader still leads. Both are counted from 1.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::Serialize;
+use tallyport_model::{
+    codec,
+    rows::{Change, Changes},
+};
+
+use crate::Effect;
+
+#[derive(Default)]
+pub struct Outbox {
+    changes: Changes,
+    scratch: Vec<u8>,
+    /// Whether somebody outside is waiting for the open batch.
+    urgent: bool,
+    taken: u64,
+    committed: u64,
+    /// The front waits for batch `committed + 1`.
+    awaiting_batch: VecDeque<Vec<Effect>>,
+    rounds_begun: u64,
+    awaiting_round: VecDeque<Unconfirmed>,
+    pub ready: Vec<Effect>,
+}
+
+struct Unconfirmed {
+    round: u64,
+    batch: u64,
+    effect: Effect,
+}
+
+impl Outbox {
+    /// The batch that a change made now will be in.
+    pub fn open_batch(&self) -> u64 {
+        self.taken + 1
+    }
+
+    pub fn size(&self) -> usize {
+        self.changes.size()
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.urgent
+    }
+
+    /// Whether anything at all waits for the open batch.
+    pub fn is_awaited(&self) -> bool {
+        self.urgent || self.awaiting_batch.len() as u64 > self.taken - self.committed
+    }
+
+    pub fn log(&mut self, change: Change) {
+        self.changes.push(change);
+    }
+
+    pub fn put(&mut self, row: &[u8], value: &impl Serialize) {
+        self.scratch.clear();
+        codec::encode_into(value, &mut self.scratch);
+        self.changes.push(Change::Put { row, value: &self.scratch });
+    }
+
+    /// Puts a row that does not exist, and will probably be deleted soon.
+    pub fn create(&mut self, row: &[u8], value: &impl Serialize) {
+        self.scratch.clear();
+        codec::encode_into(value, &mut self.scratch);
+        self.changes.push(Change::Create { row, value: &self.scratch });
+    }
+
+    pub fn send(&mut self, effect: Effect) {
+        self.ready.push(effect);
+    }
+
+    pub fn send_after(&mut self, batch: u64, effect: Effect) {
+        self.hurry(batch);
+        self.send_eventually(batch, effect);
+    }
+
+    /// As [`Outbox::send_after`], but worth no log entry of its own.
+    pub fn send_eventually(&mut self, batch: u64, effect: Effect) {
+        let Some(place) = batch.checked_sub(self.committed + 1) else {
+            return self.send(effect);
+        };
+        let place = place as usize;
+        if self.awaiting_batch.len() <= place {
+            self.awaiting_batch.resize_with(place + 1, Vec::new);
+        }
+        self.awaiting_batch[place].push(effect);
+    }
+
+    pub fn send_confirmed(&mut self, batch: u64, effect: Effect) {
+        self.hurry(batch);
+        self.awaiting_round.push_back(Unconfirmed { round: self.rounds_begun + 1, batch, effect });
+    }
+
+    pub fn hurry(&mut self, batch: u64) {
+        self.urgent |= batch > self.taken;
+    }
+
+    pub fn unconfirmed(&self) -> usize {
+        self.awaiting_round.len()
+    }
+
+    pub fn take_batch(&mut self) -> Bytes {
+        self.taken += 1;
+        self.urgent = false;
+        self.scratch.clear();
+        self.scratch.shrink_to(64 << 10);
+        self.changes.take()
+    }
+
+    pub fn take_round(&mut self) -> bool {
+        let wanted = self.awaiting_round.back().is_some_and(|held| held.round > self.rounds_begun);
+        self.rounds_begun += u64::from(wanted);
+        wanted
+    }
+
+    pub fn committed(&mut self, batch: u64) {
+        assert!(batch <= self.taken, "batch {batch} committed before it was taken");
+        while self.committed < batch {
+            self.committed += 1;
+            self.ready.extend(self.awaiting_batch.pop_front().into_iter().flatten());
+        }
+    }
+
+    pub fn confirmed(&mut self, round: u64) {
+        assert!(round <= self.rounds_begun, "round {round} confirmed before it began");
+        while let Some(held) = self.awaiting_round.pop_front_if(|held| held.round <= round) {
+            self.send_eventually(held.batch, held.effect);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! A request's steps, tied to the cached keys that they name.
+//!
+//! A plan pins its keys until it is handed back to [`Plan::finish`].
+
+use smallvec::SmallVec;
+use tallyport_model::{
+    Blob, Timestamp, codec,
+    request::Receipt,
+    step::{Fault, Op, Output, Reason, Step},
+};
+
+use crate::{
+    cache::{Cache, KeyId, Sleeper},
+    claim::Want,
+    draft::Draft,
+    escrow::Escrow,
+    key::Part,
+    layout::Space,
+    outbox::Outbox,
+};
+
+/// A request that names more fields of one hash than this claims the whole hash.
+const MAX_FIELD_CLAIMS: usize = 64;
+/// The most that one shard returns for one request, so that the reply fits in a message.
+const MAX_OUTPUT_BYTES: usize = 32 << 20;
+
+pub type Wants = Vec<(KeyId, Want)>;
+type Drafts = SmallVec<[Draft; 4]>;
+
+pub struct Plan {
+    pub steps: Vec<Step>,
+    /// The steps' keys, sorted and distinct.
+    keys: SmallVec<[KeyId; 4]>,
+    /// For each step, its key's place in `keys`.
+    places: SmallVec<[u32; 8]>,
+    pub receipt: Option<KeyId>,
+}
+
+/// What a plan's steps would do.
+pub struct Trial {
+    drafts: Drafts,
+    pub outputs: Vec<Output>,
+}
+
+impl Plan {
+    pub fn new(steps: Vec<Step>, id: Option<&Blob>, cache: &mut Cache) -> Plan {
+        let mut places: SmallVec<[u32; 8]> = SmallVec::new();
+        let mut keys: SmallVec<[KeyId; 4]> = SmallVec::new();
+        for run in steps.chunk_by(|a, b| a.key == b.key) {
+            let key = cache.find(Space::Data, &run[0].key);
+            keys.push(key);
+            places.extend(run.iter().map(|_| key.0));
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        for place in &mut places {
+            *place = keys.partition_point(|key| key.0 < *place) as u32;
+        }
+        let receipt = id.map(|id| cache.find(Space::Receipts, id));
+        let plan = Plan { steps, keys, places, receipt };
+        plan.keys().for_each(|key| cache.pin(key));
+        plan
+    }
+
+    pub fn finish(self, cache: &mut Cache) {
+        self.keys().for_each(|key| cache.unpin(key));
+    }
+
+    /// Every key, the receipt included.
+    pub fn keys(&self) -> impl Iterator<Item = KeyId> {
+        self.keys.iter().copied().chain(self.receipt)
+    }
+
+    pub fn steps_with_keys(&self) -> impl Iterator<Item = (&Step, KeyId)> {
+        self.steps.iter().zip(self.places.iter().map(|&place| self.keys[place as usize]))
+    }
+
+    /// The batch that must commit before anything about these keys is revealed.
+    pub fn certain_after(&self, cache: &Cache) -> u64 {
+        self.keys().map(|key| cache[key].certain_after).max().unwrap_or(0)
+    }
+
+    /// Asks for whatever the steps need that is not in memory. Returns how many times `sleeper`
+    /// will be woken; none means that the plan can run.
+    pub fn load(&self, sleeper: Sleeper, cache: &mut Cache, outbox: &mut Outbox) -> usize {
+        let heads = self.keys().filter(|&key| cache.load(key, Part::Head, sleeper, outbox)).count();
+        if heads > 0 {
+            return heads;
+        }
+        let parts = self.steps_with_keys().filter_map(|(step, key)| match &step.op {
+            Op::Fields | Op::Set { field: None, .. } | Op::Delete { field: None } => {
+                Some((key, Part::AllFields))
+            }
+            op => Some((key, Part::Field(op.field()?.clone()))),
+        });
+        parts.map(|(key, part)| usize::from(cache.load(key, part, sleeper, outbox))).sum()
+    }
+
+    /// The least that must be claimed for the steps to stay true.
+    pub fn wants(&self) -> Wants {
+        let mut steps: SmallVec<[_; 8]> = self.steps_with_keys().collect();
+        steps.sort_by(|(a, a_key), (b, b_key)| (a_key, a.op.field()).cmp(&(b_key, b.op.field())));
+        let writes = |steps: &[(&Step, KeyId)]| steps.iter().any(|(step, _)| step.op.writes());
+        let exclusive = |writes| Want { field: None, writes, escrow: None };
+
+        let mut wants = Wants::with_capacity(self.keys.len() + 1);
+        for on_key in steps.chunk_by(|(_, a), (_, b)| a == b) {
+            let (first, key) = on_key[0];
+            let by_field = on_key.chunk_by(|(a, _), (b, _)| a.op.field() == b.op.field());
+            let most = if first.op.field().is_some() { MAX_FIELD_CLAIMS } else { 1 };
+            if by_field.clone().count() > most {
+                wants.push((key, exclusive(writes(on_key))));
+                continue;
+            }
+            wants.extend(by_field.map(|steps| {
+                let escrow = Escrow::of(steps.iter().map(|(step, _)| *step));
+                (key, Want { field: steps[0].0.op.field().cloned(), writes: writes(steps), escrow })
+            }));
+        }
+        wants.extend(self.receipt.map(|key| (key, exclusive(true))));
+        wants
+    }
+
+    /// Runs the steps on the newest values, changing nothing.
+    pub fn try_out(&self, cache: &Cache) -> Result<Trial, Fault> {
+        self.run(cache, |_| true)
+    }
+
+    /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail.
+    pub fn replay(&self, cache: &Cache) -> Trial {
+        self.run(cache, |step| step.op.writes()).expect("an intent's writes stay possible")
+    }
+
+    fn run(&self, cache: &Cache, chosen: impl Fn(&Step) -> bool) -> Result<Trial, Fault> {
+        let mut drafts: Drafts = self.keys.iter().map(|&key| Draft::of(&cache[key])).collect();
+        let (mut outputs, mut size) = (Vec::new(), 0);
+        for (step, &place) in self.steps.iter().zip(&self.places).filter(|(step, _)| chosen(step)) {
+            let fault = |reason| Fault { reason, position: step.position };
+            let key = &cache[self.keys[place as usize]];
+            let output = drafts[place as usize].run(key, &step.op).map_err(fault)?;
+            if step.answered {
+                size += output.size();
+                if size > MAX_OUTPUT_BYTES / 4 {
+                    return Err(fault(Reason::TooLarge));
+                }
+                outputs.push(output);
+            }
+        }
+        Ok(Trial { drafts, outputs })
+    }
+
+    /// Runs the steps on the snapshot at `at`, unless that is too long ago.
+    pub fn read(&self, at: Timestamp, cache: &Cache) -> Option<Vec<Output>> {
+        let mut drafts: Drafts =
+            self.keys.iter().map(|&key| cache[key].rewind(at)).collect::<Option<_>>()?;
+        let mut size = 0;
+        let answered = self.steps.iter().zip(&self.places).filter(|(step, _)| step.answered);
+        let outputs = answered.map(|(step, &place)| {
+            if size > MAX_OUTPUT_BYTES {
+                return Output::Failed(Reason::TooLarge);
+            }
+            let key = &cache[self.keys[place as usize]];
+            let output = drafts[place as usize].run(key, &step.op).unwrap_or_else(Output::Failed);
+            size += output.size();
+            if size > MAX_OUTPUT_BYTES { Output::Failed(Reason::TooLarge) } else { output }
+        });
+        Some(outputs.collect())
+    }
+
+    /// The receipt already stored under this plan's ID.
+    pub fn stored_receipt(&self, cache: &Cache) -> Option<Receipt> {
+        let encoded = cache[self.receipt?].value.text()?;
+        Some(codec::decode(encoded).expect("receipts are checked as they are loaded"))
+    }
+
+    /// Makes a trial real, at timestamp `at`. Its results may be revealed after `certain_after`.
+    pub fn commit(
+        &self,
+        trial: Trial,
+        wants: &Wants,
+        stamp: Stamp,
+        cache: &mut Cache,
+        outbox: &mut Outbox,
+    ) {
+        for (&key, draft) in self.keys.iter().zip(trial.drafts).filter(|(_, draft)| draft.written) {
+            let on_key = &wants[wants[..wants.len() - usize::from(self.receipt.is_some())]
+                .partition_point(|(other, _)| *other < key)..];
+            let shared = |field: Option<&Blob>| {
+                let mut on_key = on_key.iter().take_while(|(other, _)| *other == key);
+                on_key.any(|(_, want)| want.escrow.is_some() && want.field.as_ref() == field)
+            };
+            cache.commit(key, draft, stamp, shared, outbox);
+        }
+    }
+
+    pub fn store_receipt(
+        &self,
+        receipt: &Receipt,
+        stamp: Stamp,
+        cache: &mut Cache,
+        outbox: &mut Outbox,
+    ) {
+        let key = self.receipt.expect("only a plan with an ID stores a receipt");
+        assert!(cache[key].value.text().is_none(), "a receipt never changes");
+        let mut draft = Draft::of(&cache[key]);
+        draft.set(&cache[key], None, Some(Blob::new(&codec::encode(receipt))));
+        cache.commit(key, draft, stamp, |_| false, outbox);
+    }
+}
+
+/// When a write happened.
+#[derive(Debug, Clone, Copy)]
+pub struct Stamp {
+    pub at: Timestamp,
+    pub now: tallyport_model::Instant,
+    /// The batch that makes it certain: none for a Resolve, whose anchor has already logged it.
+    pub certain_after: u64,
+}

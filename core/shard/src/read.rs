@@ -1,0 +1,164 @@
+//! Snapshot reads.
+//!
+//! A read raises the clock to its timestamp, so whatever prepares here afterwards commits later.
+//! The intents that are already here must each be *explained*: resolved, or looked up and found
+//! undecided. The reply also names the newest commit on the keys, so that a coordinator whose
+//! clock is behind reads again and misses nothing that was acknowledged.
+
+use tallyport_model::{
+    Address, Clock, HashSet, Instant, Timestamp, probe,
+    protocol::{Attempt, Reading, Refusal, ToCoordinator},
+    step::Step,
+};
+
+use crate::{Effect, Leader, cache::Sleeper, plan::Plan};
+
+pub struct Reader {
+    from: Address,
+    call: Attempt,
+    at: Timestamp,
+    or_later: bool,
+    plan: Plan,
+    arrived: Instant,
+    loads: usize,
+    /// Its place among this leader's readers and lookups, once it has met the intents.
+    serial: Option<u64>,
+    unexplained: usize,
+}
+
+impl Leader {
+    pub(crate) fn read(
+        &mut self,
+        from: Address,
+        call: Attempt,
+        at: Timestamp,
+        or_later: bool,
+        steps: Vec<Step>,
+        clock: &mut Clock,
+    ) {
+        if self.readers.contains_key(&call) {
+            return;
+        }
+        let (plan, arrived) = (Plan::new(steps, None, &mut self.cache), clock.now());
+        let reader = Reader {
+            from,
+            call,
+            at,
+            or_later,
+            plan,
+            arrived,
+            loads: 0,
+            serial: None,
+            unexplained: 0,
+        };
+        if self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked {
+            probe::reached("a shard is too busy to read");
+            return self.turn_away(reader, Refusal::Busy);
+        }
+        self.counters.reads += 1;
+        self.serve(reader, clock);
+    }
+
+    /// Takes a read as far as it can go: to its reply, or back among the parked.
+    fn serve(&mut self, mut reader: Reader, clock: &mut Clock) {
+        reader.loads =
+            reader.plan.load(Sleeper::Reader(reader.call), &mut self.cache, &mut self.outbox);
+        if reader.loads == 0 && reader.serial.is_none() {
+            clock.observe(reader.at);
+            if reader.or_later {
+                reader.at = clock.reading();
+            }
+            let met = self.intents_met(&reader.plan);
+            if met.iter().any(|&attempt| self.is_stuck(attempt, clock.now())) {
+                probe::reached("a read meets a stuck intent");
+                return self.turn_away(reader, Refusal::Blocked);
+            }
+            self.await_news(&mut reader, met, clock.now());
+        }
+        if reader.loads + reader.unexplained > 0 {
+            self.readers.insert(reader.call, reader);
+            return;
+        }
+
+        let Reader { from, call, at, plan, .. } = reader;
+        let newest = plan.keys().map(|id| self.cache[id].version).max().unwrap_or_default();
+        let reading = Reading { at, newest, outputs: plan.read(at, &self.cache) };
+        let ceiling = self.ledger.cover(at, &self.tuning, &mut self.outbox);
+        let batch = ceiling.max(plan.certain_after(&self.cache));
+        let message = ToCoordinator::Read { call, result: Ok(reading) };
+        self.outbox.send_confirmed(batch, Effect::Reply { to: from, message });
+        plan.finish(&mut self.cache);
+    }
+
+    /// Every pending write on what the plan reads, whatever its timestamp: it may already have
+    /// been committed and acknowledged.
+    fn intents_met(&self, plan: &Plan) -> Vec<Attempt> {
+        let mut met = Vec::new();
+        for (step, id) in plan.steps_with_keys() {
+            let holders = self.cache[id].claims.holders().iter();
+            let writers = holders.filter(|it| it.want.writes && it.want.overlaps(step.op.field()));
+            met.extend(writers.map(|claim| claim.attempt));
+        }
+        met.sort_unstable();
+        met.dedup();
+        met
+    }
+
+    fn await_news(&mut self, reader: &mut Reader, met: Vec<Attempt>, now: Instant) {
+        self.serial += 1;
+        (reader.serial, reader.unexplained) = (Some(self.serial), met.len());
+        for attempt in met {
+            let intent = self.intents.get_mut(&attempt).expect("a claim goes with its intent");
+            if intent.readers.is_empty() {
+                self.lookups_due.push_back((now + self.tuning.lookup_delay, attempt));
+            }
+            intent.readers.push((self.serial, reader.call));
+        }
+    }
+
+    /// One of the intents that a reader met is no longer in its way. The serial number tells it
+    /// from a later copy of the same call.
+    pub(crate) fn explain(&mut self, serial: u64, call: Attempt, clock: &mut Clock) {
+        if let Some(reader) = self.readers.get_mut(&call).filter(|it| it.serial == Some(serial)) {
+            reader.unexplained -= 1;
+            self.resume(call, clock);
+        }
+    }
+
+    pub(crate) fn reader_loaded(&mut self, call: Attempt, clock: &mut Clock) {
+        if let Some(reader) = self.readers.get_mut(&call) {
+            reader.loads = reader.loads.saturating_sub(1);
+            self.resume(call, clock);
+        }
+    }
+
+    fn resume(&mut self, call: Attempt, clock: &mut Clock) {
+        if self.readers.get(&call).is_some_and(|reader| reader.loads + reader.unexplained == 0) {
+            let reader = self.readers.remove(&call).expect("it was just found");
+            self.serve(reader, clock);
+        }
+    }
+
+    pub(crate) fn sweep_readers(&mut self, now: Instant) {
+        if self.readers.is_empty() {
+            return;
+        }
+        let patience = self.tuning.read_patience;
+        let stuck = self.intents.iter().filter(|(attempt, _)| self.is_stuck(**attempt, now));
+        let doomed: HashSet<u64> =
+            stuck.flat_map(|(_, intent)| &intent.readers).map(|(serial, _)| *serial).collect();
+        let expired = self.readers.extract_if(|_, reader| {
+            reader.arrived + patience <= now || reader.serial.is_some_and(|it| doomed.contains(&it))
+        });
+        for (_, reader) in expired.collect::<Vec<_>>() {
+            let refusal = if reader.unexplained > 0 { Refusal::Blocked } else { Refusal::Busy };
+            self.turn_away(reader, refusal);
+        }
+    }
+
+    fn turn_away(&mut self, reader: Reader, refusal: Refusal) {
+        let message = ToCoordinator::Read { call: reader.call, result: Err(refusal) };
+        self.outbox.send(Effect::Reply { to: reader.from, message });
+        reader.plan.finish(&mut self.cache);
+    }
+}

@@ -1,0 +1,337 @@
+//! How an intent ends, with or without its coordinator.
+//!
+//! Usually the anchor's Resolve arrives within a round trip. Otherwise this shard asks the anchor:
+//! with a *lookup*, which changes nothing, for a reader; with a *push*, which aborts the attempt
+//! unless it has decided, for an older writer or when the coordinator seems dead.
+
+use tallyport_model::{
+    Blob, Clock, Instant, Slot, Timestamp,
+    codec::{self, Malformed},
+    probe,
+    protocol::{Attempt, Commit, Contender, Refusal, Status, ToShard},
+    rows::Change,
+    step::Step,
+};
+
+use crate::{
+    Effect, Leader,
+    cache::Sleeper,
+    claim::Claim,
+    layout,
+    ledger::Record,
+    plan::{Plan, Stamp, Wants},
+};
+
+/// An attempt's durable claim on its keys in this shard.
+pub struct Intent {
+    anchor: Slot,
+    /// This shard, as the anchor knows it.
+    participant: Slot,
+    plan: Plan,
+    wants: Wants,
+    pub arrived: Instant,
+    /// When its coordinator is presumed dead.
+    suspect_at: Instant,
+    /// When it was first and last pushed.
+    pushed: Option<(Instant, Instant)>,
+    /// The readers that wait for news of it, each with its serial number.
+    pub readers: Vec<(u64, Attempt)>,
+    lookup: Option<Lookup>,
+    /// Its outcome, while the keys that it writes are being loaded.
+    commit: Option<Commit>,
+    loads: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Lookup {
+    serial: u64,
+    at: Timestamp,
+    sent: Instant,
+}
+
+// The participant's side.
+impl Leader {
+    pub(crate) fn log_intent(
+        &mut self,
+        contender: Contender,
+        participant: Slot,
+        plan: Plan,
+        wants: Wants,
+        now: Instant,
+    ) {
+        let id = plan.receipt.map(|id| &self.cache[id].name);
+        let row = (contender.first_birth, contender.anchor, participant, &plan.steps, id);
+        self.outbox.create(&layout::intent(contender.attempt), &row);
+        self.hold(contender, participant, plan, wants, now, now + self.tuning.suspicion);
+    }
+
+    pub(crate) fn recover_intent(
+        &mut self,
+        attempt: Attempt,
+        row: &[u8],
+        now: Instant,
+    ) -> Result<(), Malformed> {
+        probe::reached("a new leader inherits an intent");
+        let (first_birth, anchor, participant, steps, id): (_, _, _, Vec<Step>, Option<Blob>) =
+            codec::decode(row)?;
+        let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
+        let (contender, wants) = (Contender { attempt, first_birth, anchor }, plan.wants());
+        // It has already stood through an election.
+        self.hold(contender, participant, plan, wants, now, now + self.tuning.suspicion / 4);
+        Ok(())
+    }
+
+    fn hold(
+        &mut self,
+        contender: Contender,
+        participant: Slot,
+        plan: Plan,
+        wants: Wants,
+        arrived: Instant,
+        suspect_at: Instant,
+    ) {
+        let (attempt, priority) = (contender.attempt, contender.priority());
+        for (id, want) in &wants {
+            self.cache[*id].claims.hold(Claim { attempt, priority, want: want.clone() });
+        }
+        let intent = Intent {
+            anchor: contender.anchor,
+            participant,
+            plan,
+            wants,
+            arrived,
+            suspect_at,
+            pushed: None,
+            readers: Vec::new(),
+            lookup: None,
+            commit: None,
+            loads: 0,
+        };
+        self.intents.insert(attempt, intent);
+    }
+
+    pub(crate) fn resolve(
+        &mut self,
+        attempt: Attempt,
+        anchor: Slot,
+        participant: Slot,
+        commit: Commit,
+        clock: &mut Clock,
+    ) {
+        if self.intents.contains_key(&attempt) {
+            return self.finish_commit(attempt, commit, clock);
+        }
+        // A deposed leader may never have seen the intent, so only a committed batch proves that
+        // it is gone.
+        probe::reached("a Resolve finds no intent");
+        self.acknowledge(attempt, anchor, participant);
+    }
+
+    fn acknowledge(&mut self, attempt: Attempt, anchor: Slot, participant: Slot) {
+        let message = ToShard::Resolved { attempt, participant };
+        self.outbox.send_eventually(self.outbox.open_batch(), Effect::Tell { to: anchor, message });
+    }
+
+    /// The anchor has logged the commit, so its writes can be read at once.
+    fn finish_commit(&mut self, attempt: Attempt, commit: Commit, clock: &mut Clock) {
+        let Some(mut intent) = self.intents.remove(&attempt) else { return };
+        if intent.loads == 0 {
+            intent.loads =
+                intent.plan.load(Sleeper::Intent(attempt), &mut self.cache, &mut self.outbox);
+        }
+        if intent.loads > 0 {
+            intent.commit = Some(commit);
+            self.intents.insert(attempt, intent);
+            return;
+        }
+        clock.observe(commit.at);
+        self.ledger.note_commit(commit.at);
+        let (plan, stamp) =
+            (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: 0 });
+        let trial = plan.replay(&self.cache);
+        plan.commit(trial, &intent.wants, stamp, &mut self.cache, &mut self.outbox);
+        if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {
+            plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);
+        }
+        self.acknowledge(attempt, intent.anchor, intent.participant);
+        self.lift(attempt, intent, clock);
+    }
+
+    pub(crate) fn intent_loaded(&mut self, attempt: Attempt, clock: &mut Clock) {
+        let Some(intent) = self.intents.get_mut(&attempt) else { return };
+        intent.loads -= 1;
+        if let Some(commit) = intent.commit.take_if(|_| intent.loads == 0) {
+            self.finish_commit(attempt, commit, clock);
+        }
+    }
+
+    /// The attempt will never commit. Its Prepare may be parked, or yet to arrive.
+    pub(crate) fn abort(&mut self, attempt: Attempt, clock: &mut Clock) {
+        clock.observe(attempt.birth);
+        self.cancel(attempt, clock);
+        // "Too old" can follow a commit that this leader has heard of and not yet applied.
+        if self.intents.get(&attempt).is_some_and(|intent| intent.commit.is_some()) {
+            return;
+        }
+        match self.intents.remove(&attempt) {
+            Some(intent) => self.lift(attempt, intent, clock),
+            None => self.ledger.resolve(attempt),
+        }
+    }
+
+    fn lift(&mut self, attempt: Attempt, intent: Intent, clock: &mut Clock) {
+        self.outbox.log(Change::Delete { row: &layout::intent(attempt) });
+        self.ledger.resolve(attempt);
+        for (id, _) in &intent.wants {
+            let claims = &mut self.cache[*id].claims;
+            claims.release(attempt);
+            if claims.has_waiters() {
+                self.stirred.push(*id);
+            }
+        }
+        for (arrival, call) in intent.readers {
+            self.explain(arrival, call, clock);
+        }
+        intent.plan.finish(&mut self.cache);
+    }
+
+    pub(crate) fn learn(&mut self, attempt: Attempt, status: Status, clock: &mut Clock) {
+        let Some(intent) = self.intents.get_mut(&attempt) else { return };
+        match status {
+            Status::Committed(commit) => self.finish_commit(attempt, commit, clock),
+            Status::Aborted => self.abort(attempt, clock),
+            Status::TooOld => {
+                // If this leader is deposed, its successor may have resolved a commit instead.
+                // Only the log can show that the intent still stood.
+                probe::reached("an intent outlives its anchor's memory");
+                for id in intent.plan.keys() {
+                    self.cache[id].certain_after = self.outbox.open_batch();
+                }
+                self.abort(attempt, clock);
+            }
+            Status::Undecided { serial } => {
+                if intent.lookup.take_if(|lookup| lookup.serial == serial).is_none() {
+                    return;
+                }
+                // A reader that came later may have started after the commit was acknowledged.
+                let before = intent.readers.partition_point(|(arrival, _)| *arrival < serial);
+                for (arrival, call) in intent.readers.drain(..before).collect::<Vec<_>>() {
+                    probe::reached("a reader passes an undecided intent");
+                    self.explain(arrival, call, clock);
+                }
+                self.look_up(attempt, clock);
+            }
+        }
+    }
+
+    /// One lookup at a time serves all of the readers that were waiting when it was first sent.
+    pub(crate) fn look_up(&mut self, attempt: Attempt, clock: &Clock) {
+        let Some(intent) = self.intents.get_mut(&attempt) else { return };
+        let now = clock.now();
+        let in_flight = intent.lookup.is_some_and(|lookup| lookup.sent + self.tuning.resend > now);
+        if intent.readers.is_empty() || in_flight {
+            return;
+        }
+        self.serial += 1;
+        let fresh = Lookup { serial: self.serial, at: clock.reading(), sent: now };
+        let lookup = intent.lookup.get_or_insert(fresh);
+        lookup.sent = now;
+        let Lookup { serial, at, .. } = *lookup;
+        let message = ToShard::Lookup { attempt, asker: intent.participant, at, serial };
+        self.outbox.send(Effect::Tell { to: intent.anchor, message });
+        self.counters.lookups += 1;
+    }
+
+    pub(crate) fn push(&mut self, attempt: Attempt, now: Instant) {
+        let Some(intent) = self.intents.get_mut(&attempt) else { return };
+        if intent.pushed.is_some_and(|(_, last)| last + self.tuning.resend > now) {
+            return;
+        }
+        intent.pushed = Some((intent.pushed.map_or(now, |(first, _)| first), now));
+        let message = ToShard::Push { attempt, asker: intent.participant };
+        self.outbox.send(Effect::Tell { to: intent.anchor, message });
+        self.counters.pushes += 1;
+    }
+
+    /// Whether the attempt's anchor has ignored pushes for so long that waiting is pointless.
+    pub(crate) fn is_stuck(&self, attempt: Attempt, now: Instant) -> bool {
+        let pushed = self.intents.get(&attempt).and_then(|intent| intent.pushed);
+        pushed.is_some_and(|(first, _)| first + self.tuning.stuck <= now)
+    }
+
+    /// Pushes the attempts that have stood too long, whether or not anyone wants their keys.
+    pub(crate) fn sweep_intents(&mut self, clock: &Clock) {
+        let now = clock.now();
+        let (mut overdue, mut awaited) = (Vec::new(), Vec::new());
+        for (&attempt, intent) in &self.intents {
+            let last_push = intent.pushed.map(|(_, last)| last);
+            if last_push.map_or(intent.suspect_at, |last| last + self.tuning.resend) <= now {
+                let blocks =
+                    |(id, _): &_| self.cache.get(*id).is_some_and(|key| key.claims.has_waiters());
+                let harmless = intent.readers.is_empty() && !intent.wants.iter().any(blocks);
+                overdue.push((last_push, harmless, attempt));
+            }
+            if intent.lookup.is_some() {
+                awaited.push(attempt);
+            }
+        }
+        // Those never pushed go first, and among them those that are in somebody's way.
+        overdue.sort_unstable();
+        for (.., attempt) in overdue.into_iter().take(self.tuning.cleanup_budget) {
+            probe::reached("an overdue intent is pushed");
+            self.push(attempt, now);
+        }
+        for attempt in awaited {
+            self.look_up(attempt, clock);
+        }
+    }
+}
+
+// The anchor's side.
+impl Leader {
+    pub(crate) fn answer_push(&mut self, attempt: Attempt, asker: Slot, clock: &mut Clock) {
+        clock.observe(attempt.birth);
+        self.cancel(attempt, clock);
+        if self.ledger.record(attempt).is_none() && !self.ledger.is_forgotten(attempt) {
+            probe::reached("a push aborts an attempt");
+            self.ledger.decide(attempt, Record::refused(Refusal::Wounded), &mut self.outbox);
+        }
+        let (status, batch) = self.standing(attempt, asker).expect("a pushed attempt has ended");
+        self.outbox.send_after(
+            batch,
+            Effect::Tell { to: asker, message: ToShard::Status { attempt, status } },
+        );
+    }
+
+    pub(crate) fn answer_lookup(
+        &mut self,
+        attempt: Attempt,
+        asker: Slot,
+        at: Timestamp,
+        serial: u64,
+        clock: &mut Clock,
+    ) {
+        let tell =
+            |status| Effect::Tell { to: asker, message: ToShard::Status { attempt, status } };
+        if let Some((status, batch)) = self.standing(attempt, asker) {
+            return self.outbox.send_after(batch, tell(status));
+        }
+        // "Undecided" is a read at `at`: neither this leader nor the next may commit below it.
+        clock.observe(at);
+        let batch = self.ledger.cover(at, &self.tuning, &mut self.outbox);
+        self.outbox.send_confirmed(batch, tell(Status::Undecided { serial }));
+    }
+
+    /// How the attempt ended, if it has, and the batch that makes that so. A record beats the floor.
+    fn standing(&self, attempt: Attempt, asker: Slot) -> Option<(Status, u64)> {
+        match self.ledger.record(attempt) {
+            Some((record, batch)) => {
+                Some((record.commit_for(asker).map_or(Status::Aborted, Status::Committed), batch))
+            }
+            None => self
+                .ledger
+                .is_forgotten(attempt)
+                .then(|| (Status::TooOld, self.outbox.open_batch())),
+        }
+    }
+}

@@ -1,0 +1,452 @@
+//! Prepare, Decide and Seal. Each is a *job* that needs all of its keys at once.
+//!
+//! A job loads its keys, waits its turn, and runs. Waiting is by wound-wait: a job yields to older
+//! ones, and after a grace pushes any younger attempt that holds what it needs. Every lasting wait
+//! is therefore for somebody older, and there can be no deadlock.
+
+use tallyport_model::{
+    Address, Blob, Clock, Instant, Slot, probe,
+    protocol::{Attempt, Contender, Decide, Done, Refusal, ToCoordinator},
+    request::{MAX_RECEIPT_BYTES, Outcome, Receipt},
+    step::{Fault, Output, Reason, Step},
+};
+
+use crate::{
+    Effect, Leader,
+    cache::Sleeper,
+    claim::{Admission, Claim, Want},
+    ledger::{OwedReceipt, Record},
+    plan::{Plan, Stamp, Trial, Wants},
+};
+
+/// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
+const HOT_REMINDER: u16 = 8;
+
+pub struct Job {
+    from: Address,
+    attempt: Attempt,
+    priority: Attempt,
+    task: Task,
+    plan: Plan,
+    wants: Wants,
+    arrived: Instant,
+    loads: usize,
+    queued: bool,
+    /// Whether its grace towards younger holders is over.
+    wounds: bool,
+}
+
+enum Task {
+    Prepare(Contender, Slot),
+    Decide(Box<Decide>),
+    Seal(Option<Receipt>),
+}
+
+impl Job {
+    fn is_slow(&self, want: &Want) -> bool {
+        matches!(self.task, Task::Prepare(..)) && want.writes && want.escrow.is_none()
+    }
+}
+
+impl Leader {
+    pub(crate) fn prepare(
+        &mut self,
+        from: Address,
+        contender: Contender,
+        participant: Slot,
+        steps: Vec<Step>,
+        id: Option<Blob>,
+        clock: &mut Clock,
+    ) {
+        let attempt = contender.attempt;
+        // A coordinator sends a Prepare once, so a second copy needs no answer.
+        if self.intents.contains_key(&attempt) || self.ledger.has_resolved(attempt) {
+            return probe::reached("a Prepare comes again, or after its Resolve");
+        }
+        let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
+        self.begin(
+            from,
+            attempt,
+            contender.priority(),
+            Task::Prepare(contender, participant),
+            plan,
+            clock,
+        );
+    }
+
+    pub(crate) fn decide(&mut self, from: Address, mut decide: Box<Decide>, clock: &mut Clock) {
+        let (attempt, priority) = (decide.contender.attempt, decide.contender.priority());
+        if let Some((record, batch)) = self.ledger.record(attempt) {
+            probe::reached("a Decide finds a record");
+            let message = ToCoordinator::Decided { attempt, result: record.result.clone() };
+            return self.outbox.send_after(batch, Effect::Reply { to: from, message });
+        }
+        let steps = std::mem::take(&mut decide.steps);
+        let label = decide.label.as_ref().filter(|_| decide.receipt_at.is_none());
+        let plan = Plan::new(steps, label.map(|label| &label.id), &mut self.cache);
+        self.begin(from, attempt, priority, Task::Decide(decide), plan, clock);
+    }
+
+    pub(crate) fn seal(
+        &mut self,
+        from: Address,
+        call: Attempt,
+        id: &Blob,
+        receipt: Option<Receipt>,
+        clock: &mut Clock,
+    ) {
+        let plan = Plan::new(Vec::new(), Some(id), &mut self.cache);
+        self.begin(from, call, call, Task::Seal(receipt), plan, clock);
+    }
+
+    fn begin(
+        &mut self,
+        from: Address,
+        attempt: Attempt,
+        priority: Attempt,
+        task: Task,
+        plan: Plan,
+        clock: &mut Clock,
+    ) {
+        if self.jobs.contains_key(&attempt) || self.ledger.record(attempt).is_some() {
+            return plan.finish(&mut self.cache);
+        }
+        clock.observe(attempt.birth);
+        let (wants, arrived) = (plan.wants(), clock.now());
+        let job = Job {
+            from,
+            attempt,
+            priority,
+            task,
+            plan,
+            wants,
+            arrived,
+            loads: 0,
+            queued: false,
+            wounds: false,
+        };
+        self.report_heat(&job);
+        if self.jobs.len() >= self.tuning.max_parked
+            || self.unlogged_bytes() > self.tuning.max_batch_bytes
+        {
+            probe::reached("a shard is too busy to write");
+            return self.refuse(job, Refusal::Busy, clock);
+        }
+        self.advance(job, clock);
+    }
+
+    fn report_heat(&mut self, job: &Job) {
+        for (id, want) in &job.wants {
+            let key = &mut self.cache[*id];
+            if want.escrow.is_some()
+                || Some(*id) == job.plan.receipt
+                || !(want.writes || key.has_history())
+            {
+                continue;
+            }
+            let (number, heat) = key.claims.warm(job.arrived);
+            let anchored = matches!(job.task, Task::Decide(_));
+            if heat >= self.tuning.hot && (!anchored || number.is_multiple_of(HOT_REMINDER)) {
+                let message = ToCoordinator::Hot { key: key.name.clone(), heat };
+                self.outbox.send(Effect::Reply { to: job.from, message });
+            }
+        }
+    }
+
+    /// Takes a job as far as it can go: to its end, or back among the parked.
+    fn advance(&mut self, mut job: Job, clock: &mut Clock) {
+        if self.is_too_old(&job) {
+            return self.refuse(job, Refusal::TooOld, clock);
+        }
+        job.loads = job.plan.load(Sleeper::Job(job.attempt), &mut self.cache, &mut self.outbox);
+        if job.loads > 0 {
+            self.jobs.insert(job.attempt, job);
+            return;
+        }
+        if let Some(receipt) = job.plan.stored_receipt(&self.cache) {
+            return self.refuse(job, Refusal::Settled(Box::new(receipt)), clock);
+        }
+        if self.disk_is_full {
+            return self.refuse(job, Refusal::Blocked, clock);
+        }
+        let (mut waits, mut uncertain) = (false, Vec::new());
+        for (place, (id, want)) in job.wants.iter().enumerate() {
+            let key = &self.cache[*id];
+            let counter = || key.get(want.field.as_ref())?.integer();
+            match key.claims.admit(want, job.priority, counter, &self.tuning) {
+                Admission::Granted => continue,
+                Admission::Fails(fault) => return self.refuse(job, Refusal::Failed(fault), clock),
+                Admission::Uncertain => uncertain.push(place),
+                Admission::Waits => {}
+            }
+            waits = true;
+        }
+        if waits {
+            return self.wait(job, &uncertain, clock);
+        }
+        match job.plan.try_out(&self.cache) {
+            Ok(trial) => self.run(job, trial, clock),
+            Err(fault) => self.refuse(job, Refusal::Failed(fault), clock),
+        }
+    }
+
+    /// Asked again on every waking, since the floor may have risen meanwhile.
+    fn is_too_old(&self, job: &Job) -> bool {
+        !matches!(job.task, Task::Seal(_)) && self.ledger.is_forgotten(job.attempt)
+    }
+
+    fn wait(&mut self, mut job: Job, uncertain: &[usize], clock: &mut Clock) {
+        let now = clock.now();
+        if !job.queued {
+            let has_room = |(id, want): &_| {
+                let key: &crate::key::Key = &self.cache[*id];
+                key.claims.has_room(job.is_slow(want), &self.tuning)
+            };
+            if !job.wants.iter().all(has_room) {
+                probe::reached("a key's queue is full");
+                return self.refuse(job, Refusal::Busy, clock);
+            }
+            if self.holders_in_the_way(&job).any(|claim| self.is_stuck(claim.attempt, now)) {
+                probe::reached("a write meets a stuck intent");
+                return self.refuse(job, Refusal::Blocked, clock);
+            }
+            for (id, want) in &job.wants {
+                let claim =
+                    Claim { attempt: job.attempt, priority: job.priority, want: want.clone() };
+                self.cache[*id].claims.enqueue(claim, job.is_slow(want));
+            }
+            job.queued = true;
+            self.counters.conflicts += 1;
+            self.wounds_due.push_back((now + self.tuning.wound_grace, job.attempt));
+        }
+        for (id, want) in uncertain.iter().map(|&place| &job.wants[place]) {
+            probe::reached("an add waits for others to end");
+            self.cache[*id].claims.bar_the_way(job.attempt, want.field.as_ref());
+        }
+        if job.wounds {
+            self.wound(&job, now);
+        }
+        self.jobs.insert(job.attempt, job);
+    }
+
+    /// The holders that a job may be waiting for. Those that it could share with do not count,
+    /// unless that counter is what holds it up.
+    fn holders_in_the_way<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = &'a Claim> {
+        job.wants.iter().flat_map(move |(id, want)| {
+            let key = &self.cache[*id];
+            let counter = || key.get(want.field.as_ref())?.integer();
+            // As the oldest there could be, so that other waiters are left out of it.
+            let admission = key.claims.admit(want, Attempt::default(), counter, &self.tuning);
+            let holders = if admission == Admission::Granted { &[] } else { key.claims.holders() };
+            holders.iter().filter(move |claim| claim.want.meets(want))
+        })
+    }
+
+    pub(crate) fn end_grace(&mut self, attempt: Attempt, now: Instant) {
+        if let Some(mut job) = self.jobs.remove(&attempt) {
+            job.wounds = true;
+            self.wound(&job, now);
+            self.jobs.insert(attempt, job);
+        }
+    }
+
+    fn wound(&mut self, job: &Job, now: Instant) {
+        let younger = self.holders_in_the_way(job).filter(|claim| claim.priority >= job.priority);
+        for victim in younger.map(|claim| claim.attempt).collect::<Vec<_>>() {
+            probe::reached("an older waiter wounds a holder");
+            self.push(victim, now);
+        }
+    }
+
+    fn run(&mut self, job: Job, trial: Trial, clock: &mut Clock) {
+        self.leave_queues(&job);
+        let Job { from, attempt, task, plan, wants, .. } = job;
+        let message = match task {
+            Task::Prepare(contender, participant) => {
+                self.counters.prepares += 1;
+                self.log_intent(contender, participant, plan, wants, clock.now());
+                let done = Done { at: clock.reading(), outputs: trial.outputs };
+                ToCoordinator::Prepared { attempt, result: Ok(done) }
+            }
+            Task::Decide(decide) => {
+                let result = self.commit(*decide, trial, &plan, &wants, clock);
+                plan.finish(&mut self.cache);
+                ToCoordinator::Decided { attempt, result }
+            }
+            Task::Seal(Some(receipt)) => {
+                let stamp = self.stamp(clock);
+                plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
+                plan.finish(&mut self.cache);
+                ToCoordinator::Sealed { call: attempt, result: Ok(Some(receipt)) }
+            }
+            Task::Seal(None) => {
+                // "None yet" promises nothing, so it waits for nothing.
+                plan.finish(&mut self.cache);
+                let message = ToCoordinator::Sealed { call: attempt, result: Ok(None) };
+                return self.outbox.send(Effect::Reply { to: from, message });
+            }
+        };
+        self.outbox.send_after(self.outbox.open_batch(), Effect::Reply { to: from, message });
+    }
+
+    /// Writes the anchor's own keys and the status record in one batch.
+    fn commit(
+        &mut self,
+        mut decide: Decide,
+        mut trial: Trial,
+        plan: &Plan,
+        wants: &Wants,
+        clock: &mut Clock,
+    ) -> Result<Done, Refusal> {
+        let mut own = std::mem::take(&mut trial.outputs).into_iter();
+        let gaps = std::mem::take(&mut decide.outputs).into_iter();
+        let outputs: Vec<Output> = gaps.filter_map(|known| known.or_else(|| own.next())).collect();
+        if decide.label.is_some()
+            && outputs.iter().map(Output::size).sum::<usize>() > MAX_RECEIPT_BYTES
+        {
+            let refusal = Refusal::Failed(Fault { reason: Reason::TooLarge, position: 0 });
+            return Err(self.record_refusal(&decide, plan, refusal, clock));
+        }
+
+        clock.observe(decide.above);
+        let stamp = self.stamp(clock);
+        self.ledger.note_commit(stamp.at);
+        self.counters.commits += 1;
+        plan.commit(trial, wants, stamp, &mut self.cache, &mut self.outbox);
+        let receipt = match (decide.label, decide.receipt_at) {
+            (Some(label), Some(to)) => {
+                Some(OwedReceipt { to, fingerprint: label.fingerprint, memo: label.memo })
+            }
+            (Some(label), None) => {
+                let outcome = Outcome::Committed { outputs: outputs.clone(), memo: label.memo };
+                let receipt = Receipt { fingerprint: label.fingerprint, outcome };
+                plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
+                None
+            }
+            (None, _) => None,
+        };
+        let done = Done { at: stamp.at, outputs };
+        let unresolved = decide.participants.into_iter().collect();
+        let record = Record {
+            result: Ok(done.clone()),
+            anchor: decide.contender.anchor,
+            unresolved,
+            receipt,
+        };
+        self.ledger.decide(decide.contender.attempt, record, &mut self.outbox);
+        Ok(done)
+    }
+
+    fn stamp(&self, clock: &mut Clock) -> Stamp {
+        Stamp { at: clock.issue(), now: clock.now(), certain_after: self.outbox.open_batch() }
+    }
+
+    fn refuse(&mut self, job: Job, refusal: Refusal, clock: &mut Clock) {
+        self.leave_queues(&job);
+        let refusal = if self.is_too_old(&job) { Refusal::TooOld } else { refusal };
+        let (attempt, batch) = (job.attempt, job.plan.certain_after(&self.cache));
+        let reply = |message| Effect::Reply { to: job.from, message };
+        match (&job.task, refusal) {
+            (Task::Prepare(..), refusal) => {
+                // A failed guard is a read, so it must come from a leader that still leads.
+                let message = ToCoordinator::Prepared { attempt, result: Err(refusal) };
+                self.outbox.send_confirmed(batch, reply(message));
+            }
+            (Task::Decide(decide), refusal) => {
+                let refusal = self.record_refusal(decide, &job.plan, refusal, clock);
+                let message = ToCoordinator::Decided { attempt, result: Err(refusal) };
+                self.outbox.send_after(self.outbox.open_batch(), reply(message));
+            }
+            (Task::Seal(_), refusal) => {
+                let result = match refusal {
+                    Refusal::Settled(receipt) => Ok(Some(*receipt)),
+                    refusal => Err(refusal),
+                };
+                self.outbox
+                    .send_after(batch, reply(ToCoordinator::Sealed { call: attempt, result }));
+            }
+        }
+        job.plan.finish(&mut self.cache);
+    }
+
+    /// A refused Decide leaves a record, or a second copy of it could still commit.
+    fn record_refusal(
+        &mut self,
+        decide: &Decide,
+        plan: &Plan,
+        mut refusal: Refusal,
+        clock: &mut Clock,
+    ) -> Refusal {
+        if refusal == Refusal::TooOld {
+            probe::reached("a Decide is born below the floor");
+            return refusal;
+        }
+        // With the receipt here and unclaimed, a failure can be made final in the same batch.
+        let unclaimed = plan.receipt.is_some_and(|id| self.cache[id].claims.holders().is_empty());
+        if let (Refusal::Failed(fault), Some(label), true) = (&refusal, &decide.label, unclaimed) {
+            let receipt =
+                Receipt { fingerprint: label.fingerprint, outcome: Outcome::Aborted(*fault) };
+            let stamp = self.stamp(clock);
+            plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
+            refusal = Refusal::Settled(Box::new(receipt));
+        }
+        let record = Record::refused(refusal.clone());
+        self.ledger.decide(decide.contender.attempt, record, &mut self.outbox);
+        refusal
+    }
+
+    /// Ends a parked job because its attempt was pushed or released.
+    pub(crate) fn cancel(&mut self, attempt: Attempt, clock: &mut Clock) {
+        if let Some(job) = self.jobs.remove(&attempt) {
+            probe::reached("a parked job is cancelled");
+            self.refuse(job, Refusal::Wounded, clock);
+        }
+    }
+
+    fn leave_queues(&mut self, job: &Job) {
+        for (id, _) in job.wants.iter().filter(|_| job.queued) {
+            self.cache[*id].claims.dequeue(job.attempt);
+            self.stirred.push(*id);
+        }
+    }
+
+    pub(crate) fn job_loaded(&mut self, attempt: Attempt, clock: &mut Clock) {
+        let Some(mut job) = self.jobs.remove(&attempt) else { return };
+        job.loads = job.loads.saturating_sub(1);
+        if job.loads == 0 {
+            return self.advance(job, clock);
+        }
+        self.jobs.insert(attempt, job);
+    }
+
+    /// Lets the waiters of every stirred key try again, oldest first.
+    pub(crate) fn wake_waiters(&mut self, clock: &mut Clock) {
+        while !self.stirred.is_empty() {
+            let mut keys = std::mem::take(&mut self.stirred);
+            keys.sort_unstable();
+            keys.dedup();
+            for id in keys {
+                let waiters = self.cache.get(id).into_iter().flat_map(|key| key.claims.waiters());
+                let waiters: Vec<_> =
+                    waiters.map(|claim| (claim.attempt, claim.want.bars_all())).collect();
+                for (attempt, bars_all) in waiters {
+                    if self.jobs.get(&attempt).is_some_and(|job| job.loads == 0) {
+                        let job = self.jobs.remove(&attempt).expect("it was just found");
+                        self.advance(job, clock);
+                    }
+                    if bars_all && self.jobs.contains_key(&attempt) {
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    pub(crate) fn sweep_jobs(&mut self, clock: &mut Clock) {
+        let (now, patience) = (clock.now(), self.tuning.write_patience);
+        let expired = self.jobs.values().filter(|job| job.queued && job.arrived + patience <= now);
+        for attempt in expired.map(|job| job.attempt).collect::<Vec<_>>() {
+            self.cancel(attempt, clock);
+        }
+    }
+}
