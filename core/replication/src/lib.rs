@@ -1,0 +1,32 @@
+//! A Raft group that replicates rows, and knows nothing of what they mean.
+//!
+//! A [`Group`] is one replica. Messages, time and news of the disk go in, and [`Effect`]s come out.
+//! raft-rs decides elections and what is committed; the modules here do everything around that:
+//!
+//! | module | its story |
+//! |---|---|
+//! | `group` | starting a replica, and the order of work in a turn |
+//! | `log` | the log as raft-rs sees it: a short tail in memory, the rest on disk |
+//! | `write` | one synced write a turn, and the messages that wait for it |
+//! | `apply` | committed entries on their way to the engine |
+//! | `wire` | checking what peers send, and translating for raft-rs |
+//! | `elect` | when to campaign, and when to give the lead away |
+//! | `lead` | proposals, heartbeats, and proving that we still lead |
+//! | `snapshot` | copying rows to a replica that the log cannot help |
+//! | `members` | moving the group to other nodes |
+//! | `restart` | finding out whether our own disk is old |
+
+mod api;
+mod apply;
+mod elect;
+mod group;
+mod lead;
+mod log;
+mod members;
+mod restart;
+mod snapshot;
+mod wire;
+mod write;
+
+pub use api::{Effect, Identity, Report, Tuning};
+pub use group::Group;

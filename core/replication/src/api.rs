@@ -1,0 +1,142 @@
+//! What a [`Group`](crate::Group) is told at its start, and what it says.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    GroupId, NodeId, ReplicaId,
+    disk::{DiskRequest, Membership},
+    replication::{Health, Message},
+};
+
+/// Which replica this is.
+#[derive(Debug, Clone, Copy)]
+pub struct Identity {
+    pub group: GroupId,
+    pub replica: ReplicaId,
+    /// Must differ between replicas, and between one replica's starts.
+    pub seed: u64,
+}
+
+/// Something that the group's owner must do or know, in this order.
+///
+/// Proposals and rounds are each counted from 1 after every `Elected`, and a count stands for all
+/// the lower ones too.
+#[derive(Debug)]
+pub enum Effect {
+    /// For `Place::Group` on that node. It may be lost, delayed or repeated.
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    Disk(DiskRequest),
+    /// This replica leads, and every change that was ever committed is readable in its engine.
+    Elected,
+    /// Follows an `Elected`. Proposals that were not reported as committed may yet commit.
+    Deposed,
+    Committed(u64),
+    /// These proposals are readable in the engine.
+    Stored(u64),
+    /// No other replica had been elected when this round began.
+    Confirmed(u64),
+    /// This disk has forgotten something that it promised. The replica stays silent from now on;
+    /// the node must wipe its disk and come back as a new node.
+    OldDisk,
+}
+
+/// One replica's view of its group.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Report {
+    pub replica: ReplicaId,
+    pub term: u64,
+    pub leader: Option<ReplicaId>,
+    /// Between [`Effect::Elected`] and [`Effect::Deposed`].
+    pub elected: bool,
+    /// Committed, though perhaps not the latest. Empty until a new replica is offered a snapshot.
+    pub membership: Membership,
+    /// On the leader only: the members, itself among them, that answer and are not far behind.
+    pub caught_up: Vec<ReplicaId>,
+    pub health: Health,
+    /// It has restarted, and does not yet know that its disk is up to date.
+    pub silent: bool,
+    pub first_index: u64,
+    pub last_index: u64,
+    pub committed: u64,
+    pub stored: u64,
+}
+
+/// Durations are measured in whole ticks, except `confirm_patience`.
+#[derive(Debug, Clone)]
+pub struct Tuning {
+    pub tick: Duration,
+    pub heartbeat_ticks: usize,
+    /// A follower campaigns after a silence drawn from this range, which must start above
+    /// `heartbeat_ticks`. A leader steps down after the shortest.
+    pub election_ticks: std::ops::Range<usize>,
+    /// The same, for the first retries when there is known to be no leader.
+    pub retry_ticks: std::ops::Range<usize>,
+
+    /// Proposals that may be uncommitted at once. Few, so that batches grow under load.
+    pub proposals_in_flight: usize,
+    /// Likewise for confirmation rounds.
+    pub rounds_in_flight: u64,
+    /// How long a round waits for the quickest majority before it asks everyone.
+    pub confirm_patience: Duration,
+    /// Unanswered appends to one follower; the rest wait in the log.
+    pub appends_in_flight: usize,
+    /// The same for appends that are read back from the disk.
+    pub catch_up_in_flight: usize,
+    /// The size at which an append or a snapshot's chunk is cut.
+    pub message_bytes: usize,
+
+    /// Written entries kept in memory; older ones are read back when needed.
+    pub tail_bytes: usize,
+    /// Entries on their way to the log or the engine. Beyond this a replica takes no new ones.
+    pub backlog_bytes: usize,
+    pub checkpoint_interval: Duration,
+    /// A checkpoint of this size does not wait for the interval.
+    pub checkpoint_bytes: usize,
+
+    /// A log write that takes this long means that the disk has stalled.
+    pub log_stall: Duration,
+    /// Likewise for a checkpoint.
+    pub engine_stall: Duration,
+    /// How long a replica declines to lead after a stall or [`hand_over`](crate::Group::hand_over).
+    pub rest: Duration,
+    /// How long the preferred replica must have been fit before it is given the lead.
+    pub settle: Duration,
+    /// A catch-up that makes no progress for this long gives up its snapshot and its hold on the log.
+    pub catch_up_patience: Duration,
+
+    /// How long a restarted replica waits for one that does not answer.
+    pub restart_patience: Duration,
+    /// Wait for ever instead, as when the files look restored.
+    pub strict_recovery: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            tick: Duration::from_millis(50),
+            heartbeat_ticks: 3,
+            election_ticks: 14..24,
+            retry_ticks: 2..8,
+            proposals_in_flight: 2,
+            rounds_in_flight: 2,
+            confirm_patience: Duration::from_millis(10),
+            appends_in_flight: 64,
+            catch_up_in_flight: 4,
+            message_bytes: 256 << 10,
+            tail_bytes: 2 << 20,
+            backlog_bytes: 16 << 20,
+            checkpoint_interval: Duration::from_millis(200),
+            checkpoint_bytes: 2 << 20,
+            log_stall: Duration::from_secs(1),
+            engine_stall: Duration::from_secs(4),
+            rest: Duration::from_secs(5),
+            settle: Duration::from_secs(1),
+            catch_up_patience: Duration::from_secs(10),
+            restart_patience: Duration::from_millis(500),
+            strict_recovery: false,
+        }
+    }
+}

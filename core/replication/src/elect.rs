@@ -1,0 +1,181 @@
+//! When to campaign, and when to give the lead away.
+//!
+//! The election timer is ours, because that of raft-rs cannot be seeded. The lead is given only to
+//! a replica that is caught up and says that it is fit.
+
+use std::time::Duration;
+
+use raft::{StateRole, eraftpb::MessageType};
+use tallyport_model::{Instant, ReplicaId, probe, replication::Health};
+
+use crate::{Group, Tuning, lead::Peer, wire};
+
+/// Quick campaigns before settling to the usual pace, which a slow disk or network may need.
+const QUICK_RETRIES: u8 = 2;
+/// More for a new group, whose other replicas may be a moment late.
+const FOUNDING_RETRIES: u8 = 8;
+/// The wait between attempts to give the lead to the preferred replica doubles this many times.
+const MAX_DOUBLINGS: u32 = 6;
+
+pub(crate) struct Elector {
+    /// Ticks of silence before the next campaign, and the same for a quick retry.
+    timeout: usize,
+    retry_timeout: usize,
+    quick_retries: u8,
+    at_once: bool,
+    /// This replica declines to lead until then.
+    rests_until: Instant,
+
+    pub preferred: Option<ReplicaId>,
+    /// Recent attempts to give it the lead.
+    offers: u32,
+    /// The last attempt to give the lead to anyone.
+    last_offer: Option<(ReplicaId, Instant)>,
+}
+
+impl Elector {
+    pub fn new(tuning: &Tuning, rng: &mut fastrand::Rng) -> Elector {
+        Elector {
+            timeout: rng.usize(tuning.election_ticks.clone()),
+            retry_timeout: rng.usize(tuning.retry_ticks.clone()),
+            quick_retries: 0,
+            at_once: false,
+            rests_until: Instant(0),
+            preferred: None,
+            offers: 0,
+            last_offer: None,
+        }
+    }
+
+    pub fn campaign_at_once(&mut self) {
+        (self.at_once, self.quick_retries) = (true, FOUNDING_RETRIES);
+    }
+
+    pub fn campaign_soon(&mut self) {
+        self.quick_retries = QUICK_RETRIES;
+    }
+
+    pub fn prefer(&mut self, preferred: Option<ReplicaId>) {
+        if preferred != self.preferred {
+            (self.preferred, self.offers) = (preferred, 0);
+        }
+    }
+}
+
+impl Group {
+    /// Gives the lead away if a fit replica can take it, and declines it for a while.
+    pub fn hand_over(&mut self) {
+        self.elector.rests_until = self.age + self.tuning.rest;
+        self.wants_turn = true;
+        self.hand_over_if_due();
+    }
+
+    pub(crate) fn is_resting(&self) -> bool {
+        self.age < self.elector.rests_until
+    }
+
+    /// A replica without rows could not serve, however good its log.
+    pub(crate) fn is_electable(&self) -> bool {
+        self.raft.promotable() && self.applier.applied.is_some()
+    }
+
+    pub(crate) fn may_campaign(&self) -> bool {
+        self.is_electable() && self.is_all_written() && self.may_support(self.last())
+    }
+
+    pub(crate) fn tick_election(&mut self) {
+        if self.writer.longest_wait(self.age) >= self.tuning.log_stall
+            || self.applier.longest_wait(self.age) >= self.tuning.engine_stall
+        {
+            probe::reached("replication: disk stalled");
+            self.elector.rests_until = self.age + self.tuning.rest;
+        }
+        if self.leader().is_some() {
+            (self.elector.at_once, self.elector.quick_retries) = (false, QUICK_RETRIES);
+        }
+        match self.raft.state {
+            StateRole::Leader => {
+                // Steps down if no majority has answered for a whole timeout.
+                self.raft.tick();
+                self.observe_raft();
+            }
+            // Its requests for votes have not even left yet.
+            StateRole::Candidate if !self.is_all_written() => {}
+            _ => self.raft.election_elapsed += 1,
+        }
+    }
+
+    pub(crate) fn campaign_if_due(&mut self) {
+        let is_quick = self.leader().is_none() && self.elector.quick_retries > 0;
+        let timeout = if is_quick { self.elector.retry_timeout } else { self.elector.timeout };
+        let is_due = self.elector.at_once || self.raft.election_elapsed >= timeout;
+        if !is_due || self.lead.is_some() || !self.may_campaign() {
+            return;
+        }
+        let elector = &mut self.elector;
+        elector.at_once = false;
+        elector.quick_retries -= u8::from(is_quick);
+        elector.timeout = self.rng.usize(self.tuning.election_ticks.clone());
+        elector.retry_timeout = self.rng.usize(self.tuning.retry_ticks.clone());
+        self.raft.election_elapsed = 0;
+        self.step(wire::addressed(MessageType::MsgHup, self.replica, 0));
+    }
+
+    pub(crate) fn hand_over_if_due(&mut self) {
+        if self.lead.is_none() {
+            return;
+        }
+        let since_offer = self.elector.last_offer.map_or(Duration::MAX, |(_, at)| self.age - at);
+        let beat = self.tuning.tick * self.tuning.heartbeat_ticks as u32;
+        if self.raft.lead_transferee.is_some() && since_offer > 2 * beat {
+            // Proposals wait during a hand-over, so one that is not working must not go on.
+            probe::reached("replication: hand-over given up");
+            self.raft.abort_leader_transfer();
+        }
+        // Half the time or more goes to serving, whatever the heirs do.
+        if since_offer <= 5 * beat || self.raft.has_pending_conf() && !self.is_resting() {
+            return;
+        }
+        let is_leaving = !self.membership.voters.contains(&self.replica);
+        let heir = if is_leaving || self.disk_full || self.is_resting() {
+            self.any_heir()
+        } else {
+            self.preferred_heir(since_offer)
+        };
+        if let Some(heir) = heir {
+            probe::reached("replication: lead handed over");
+            self.elector.last_offer = Some((heir, self.age));
+            self.step(wire::addressed(MessageType::MsgTransferLeader, heir, 0));
+        }
+    }
+
+    fn heirs(&self) -> impl Iterator<Item = &Peer> {
+        self.peers().map(|(peer, _)| peer).filter(|peer| {
+            peer.caught_up
+                && peer.health == Health::Fit
+                && self.membership.voters.contains(&peer.id)
+        })
+    }
+
+    /// The best heir, but not the one that was tried last if there is another.
+    fn any_heir(&self) -> Option<ReplicaId> {
+        let tried = self.elector.last_offer.map(|(heir, _)| heir);
+        let heirs = self.heirs().map(|peer| Some(peer.id));
+        heirs.max_by_key(|&heir| (heir != tried, heir == self.elector.preferred))?
+    }
+
+    /// The preferred replica, asked ever more rarely if the lead keeps coming back from it.
+    fn preferred_heir(&mut self, since_offer: Duration) -> Option<ReplicaId> {
+        let settle = self.tuning.settle;
+        let heir = self.heirs().find(|peer| Some(peer.id) == self.elector.preferred)?;
+        let (heir, fit_for) = (heir.id, self.age - heir.unfit_at);
+        if since_offer > settle * (2 << MAX_DOUBLINGS) {
+            self.elector.offers = 0;
+        }
+        if fit_for < settle || since_offer < settle * (1 << self.elector.offers) {
+            return None;
+        }
+        self.elector.offers = (self.elector.offers + 1).min(MAX_DOUBLINGS);
+        Some(heir)
+    }
+}

@@ -1,0 +1,352 @@
+//! One replica: how it starts, what it is told, and the order of work in a turn.
+
+use std::vec::Drain;
+
+use raft::{Raft, RaftState, eraftpb::HardState};
+use tallyport_model::{
+    GroupId, Instant, ReplicaId,
+    disk::{
+        Discard, DiskRequest, Done, Membership, Position, RecoveredReplica, ReplicaRecord, Work,
+    },
+    replication::{Body, Health, Message},
+};
+
+use crate::{
+    Effect, Identity, Report, Tuning, apply::Applier, elect::Elector, lead::Leadership, log::Log,
+    members, restart::Vetting, snapshot::Incoming, write::Writer,
+};
+
+/// Where a new group's log starts. It is past a blank replica's, so those always take a snapshot.
+const ORIGIN: Position = Position { term: 1, index: 1 };
+
+/// One replica of a Raft group. Give it its inputs, then a [`turn`](Group::turn), then take its
+/// [`effects`](Group::effects).
+pub struct Group {
+    pub(crate) group: GroupId,
+    pub(crate) replica: ReplicaId,
+    pub(crate) tuning: Tuning,
+    pub(crate) rng: fastrand::Rng,
+    pub(crate) effects: Vec<Effect>,
+
+    /// Time as counted in ticks, so that a pause of this process times nothing out.
+    pub(crate) age: Instant,
+    next_tick: Instant,
+    pub(crate) last_beat: u64,
+    pub(crate) wants_turn: bool,
+
+    pub(crate) raft: Raft<Log>,
+    /// As of the last applied entry.
+    pub(crate) membership: Membership,
+    /// The voters that placement wants.
+    pub(crate) target: Vec<ReplicaId>,
+    pub(crate) writer: Writer,
+    pub(crate) applier: Applier,
+    pub(crate) elector: Elector,
+    pub(crate) lead: Option<Leadership>,
+    pub(crate) incoming: Option<Incoming>,
+    pub(crate) vetting: Vetting,
+    pub(crate) disk_full: bool,
+}
+
+impl Group {
+    /// One of a new group's first voters. All are given the same list, whose first campaigns at
+    /// once. A replica that has ever had a record must not be founded again.
+    pub fn found(
+        identity: Identity,
+        founders: &[ReplicaId],
+        tuning: Tuning,
+        now: Instant,
+    ) -> Group {
+        assert!(founders.contains(&identity.replica));
+        let voters = members::sorted(founders.iter().copied());
+        let mut group = Group::create(identity, ORIGIN, voters, tuning, now);
+        if founders[0] == identity.replica {
+            group.elector.campaign_at_once();
+        }
+        group
+    }
+
+    /// A blank replica, which waits to be added as a learner and sent a snapshot.
+    pub fn join(identity: Identity, tuning: Tuning, now: Instant) -> Group {
+        Group::create(identity, Position::default(), Vec::new(), tuning, now)
+    }
+
+    /// A replica found on disk. It is silent until the others have vouched for that disk.
+    pub fn recover(
+        found: RecoveredReplica,
+        suspect: bool,
+        seed: u64,
+        tuning: Tuning,
+        now: Instant,
+    ) -> Group {
+        let mut group = Group::open(found, seed, tuning, now);
+        group.begin_vetting(suspect);
+        group
+    }
+
+    fn create(
+        Identity { group, replica, seed }: Identity,
+        start: Position,
+        founders: Vec<ReplicaId>,
+        tuning: Tuning,
+        now: Instant,
+    ) -> Group {
+        let Position { term, index: commit } = start;
+        let record =
+            ReplicaRecord { replica, term, vote: None, commit, terms: vec![start], founders };
+        let found = RecoveredReplica { group, record, last_index: None, applied: None };
+        let mut group = Group::open(found, seed, tuning, now);
+        group.write(Discard::Everything);
+        group
+    }
+
+    fn open(found: RecoveredReplica, seed: u64, tuning: Tuning, now: Instant) -> Group {
+        let RecoveredReplica { group, record, last_index, applied } = found;
+        let replica = record.replica;
+        let writer = Writer::new(&record);
+        let mut log = Log::new(record.terms, last_index);
+        let (applied, membership) = match applied {
+            Some(applied) if applied.replica == replica => (applied.position, applied.membership),
+            None if !record.founders.is_empty() => {
+                (ORIGIN, Membership { voters: record.founders, ..Membership::default() })
+            }
+            _ => Default::default(),
+        };
+        // The rows are of use only if the log carries on from them.
+        let applied = Some(applied).filter(|rows| rows.index >= log.start().index.max(1));
+        // A crash can come between installing a snapshot and discarding the log that it replaces.
+        let replaced = applied.filter(|&rows| log.position(rows.index) != Some(rows));
+        if let Some(rows) = replaced {
+            log = Log::starting_after(rows);
+        }
+        let mut hard_state = HardState { commit: record.commit, ..HardState::default() };
+        hard_state.term = record.term.max(applied.map_or(0, |rows| rows.term));
+        if hard_state.term == record.term {
+            hard_state.vote = record.vote.map_or(raft::INVALID_ID, |vote| vote.0);
+        }
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut group = Group {
+            group,
+            replica,
+            effects: Vec::new(),
+            age: Instant(0),
+            next_tick: tick_after(now, &tuning),
+            last_beat: 0,
+            wants_turn: true,
+            raft: start_raft(replica, log, hard_state, &membership, applied, &tuning),
+            membership,
+            target: Vec::new(),
+            writer,
+            applier: Applier::new(applied),
+            elector: Elector::new(&tuning, &mut rng),
+            lead: None,
+            incoming: None,
+            vetting: Vetting::Cleared,
+            disk_full: false,
+            tuning,
+            rng,
+        };
+        if replaced.is_some() {
+            tallyport_model::probe::reached("replication: crashed while replacing its log");
+            group.write(Discard::Everything);
+        }
+        group
+    }
+
+    /// Ends this replica for good. It must never be created again under the same ID.
+    pub fn destroy(self) -> DiskRequest {
+        DiskRequest::Replica { group: self.group, replica: self.replica, work: Work::Drop }
+    }
+
+    pub fn disk_done(&mut self, replica: ReplicaId, done: Done) {
+        if replica != self.replica {
+            return;
+        }
+        self.wants_turn = true;
+        match done {
+            Done::Appended { write, .. } => self.appended(write),
+            Done::Fetched { fetch, entries } => self.fetched(fetch, entries),
+            Done::Stored { index } => self.stored(index),
+            Done::Flushed { index } => self.applier.flushed = self.applier.flushed.max(index),
+            Done::Trim { through } => self.writer.trim_wanted = through,
+            Done::SnapshotOpened { snapshot, applied } => self.snapshot_opened(snapshot, applied),
+            Done::SnapshotRead { snapshot, rows, last } => self.snapshot_read(snapshot, rows, last),
+            Done::Ingested { chunk } => self.ingested(chunk),
+            Done::Installed { index } => self.installed(index),
+            Done::Loaded { .. } => {}
+        }
+    }
+
+    pub fn set_disk_full(&mut self, full: bool) {
+        self.disk_full = full;
+    }
+
+    /// Does all that the inputs since the last turn call for, and whatever has fallen due.
+    pub fn turn(&mut self, now: Instant) {
+        if now < self.deadline() || matches!(self.vetting, Vetting::Old) {
+            return;
+        }
+        if now >= self.next_tick {
+            self.next_tick = tick_after(now, &self.tuning);
+            self.tick(now);
+        }
+        self.campaign_if_due();
+        self.widen_round_if_due(now);
+        self.apply();
+        self.checkpoint_if_due();
+        self.flush();
+        self.shorten_tail();
+        self.fetch_if_needed();
+        self.wants_turn = false;
+    }
+
+    /// When the next turn is due. It is already past while inputs await one.
+    pub fn deadline(&self) -> Instant {
+        match &self.lead {
+            _ if matches!(self.vetting, Vetting::Old) => Instant(u64::MAX),
+            _ if self.wants_turn => Instant(0),
+            Some(Leadership { widen_round_at: Some(due), .. }) => self.next_tick.min(*due),
+            _ => self.next_tick,
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        self.age = self.age + self.tuning.tick;
+        self.tick_vetting();
+        self.tick_election();
+        self.pull();
+        self.tick_leadership(now);
+        self.trim();
+    }
+
+    pub fn effects(&mut self) -> Drain<'_, Effect> {
+        self.effects.drain(..)
+    }
+
+    pub fn replica(&self) -> ReplicaId {
+        self.replica
+    }
+
+    pub fn leader(&self) -> Option<ReplicaId> {
+        (self.raft.leader_id != raft::INVALID_ID).then_some(ReplicaId(self.raft.leader_id))
+    }
+
+    /// Whether the entries on their way to this replica's disk are within their bound.
+    pub fn is_keeping_up(&self) -> bool {
+        let unwritten = self.raft.raft_log.unstable.entries_size + self.writer.unwritten_bytes;
+        unwritten + self.applier.unstored_bytes < self.tuning.backlog_bytes
+    }
+
+    /// Whether new writes should be refused for want of space, here or on too many followers.
+    pub fn is_full(&self) -> bool {
+        self.disk_full
+            || self.lead.as_ref().is_some_and(|lead| {
+                let full = |id| lead.peer(id).is_some_and(|peer| peer.health == Health::Full);
+                !members::is_quorum(&self.membership, |id| !full(id))
+            })
+    }
+
+    pub(crate) fn health(&self) -> Health {
+        let Some(applied) = self.applier.applied else { return Health::Empty };
+        let replaying = applied.index < self.committed().min(self.log().tail_start() - 1);
+        if self.is_full() {
+            Health::Full
+        } else if replaying || !self.is_keeping_up() || self.is_silent() || self.is_resting() {
+            Health::Busy
+        } else {
+            Health::Fit
+        }
+    }
+
+    pub fn report(&self) -> Report {
+        let caught_up = self.lead.iter().flat_map(|lead| {
+            let peers = lead.peers.iter().filter(|peer| peer.caught_up);
+            peers.map(|peer| peer.id).chain([self.replica])
+        });
+        let mut caught_up: Vec<_> = caught_up.collect();
+        caught_up.sort();
+        Report {
+            replica: self.replica,
+            term: self.raft.term,
+            leader: self.leader(),
+            elected: self.lead.as_ref().is_some_and(|lead| lead.elected),
+            membership: self.membership.clone(),
+            caught_up,
+            health: self.health(),
+            silent: self.is_silent(),
+            first_index: self.log().start().index + 1,
+            last_index: self.raft.raft_log.last_index(),
+            committed: self.committed(),
+            stored: self.applier.stored,
+        }
+    }
+
+    pub(crate) fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    pub(crate) fn committed(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    /// The position of an entry, written or not. Its term is zero if the log does not know it.
+    pub(crate) fn position(&self, index: u64) -> Position {
+        Position { term: self.raft.raft_log.term(index).unwrap_or(0), index }
+    }
+
+    pub(crate) fn last(&self) -> Position {
+        self.position(self.raft.raft_log.last_index())
+    }
+
+    /// Sends something that promises nothing about our disk, and so need not wait for it.
+    pub(crate) fn send(&mut self, to: ReplicaId, body: Body) {
+        let message = self.message(to, self.raft.term, body);
+        self.post(message);
+    }
+
+    pub(crate) fn message(&self, to: ReplicaId, term: u64, body: Body) -> Message {
+        Message { from: self.replica, to, term, health: self.health(), body }
+    }
+
+    pub(crate) fn post(&mut self, message: Message) {
+        self.effects.push(Effect::Send { to: message.to.node(), message });
+    }
+
+    pub(crate) fn ask_disk(&mut self, work: Work) {
+        let request = DiskRequest::Replica { group: self.group, replica: self.replica, work };
+        self.effects.push(Effect::Disk(request));
+    }
+}
+
+/// Ticks fall on multiples of their length, so that a thread's groups share one wake-up.
+fn tick_after(now: Instant, tuning: &Tuning) -> Instant {
+    Instant(now.0 - now.0 % tuning.tick.as_nanos() as u64) + tuning.tick
+}
+
+pub(crate) fn start_raft(
+    replica: ReplicaId,
+    mut log: Log,
+    mut hard_state: HardState,
+    membership: &Membership,
+    applied: Option<Position>,
+    tuning: &Tuning,
+) -> Raft<Log> {
+    let applied = applied.unwrap_or(log.start()).index;
+    hard_state.commit = hard_state.commit.clamp(applied, log.last_index);
+    log.initial = RaftState::new(hard_state, members::to_raft(membership));
+    let config = raft::Config {
+        id: replica.0,
+        applied,
+        heartbeat_tick: tuning.election_ticks.start - 1,
+        election_tick: tuning.election_ticks.start,
+        max_size_per_msg: tuning.message_bytes as u64,
+        max_inflight_msgs: tuning.appends_in_flight,
+        check_quorum: true,
+        pre_vote: true,
+        // Followers serve nothing, so they can learn of a commit from whatever is sent next.
+        skip_bcast_commit: true,
+        ..raft::Config::default()
+    };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    Raft::new(&config, log, &logger).expect("the tuning and the membership are valid")
+}

@@ -1,0 +1,277 @@
+//! Copying a group's rows to a replica that the log cannot help.
+//!
+//! The leader freezes a view and offers it; the follower pulls it a chunk at a time, no faster than
+//! its engine takes them, so neither holds more than a few chunks. A lost message is asked for
+//! again. A crash leaves the follower marked as empty, and it starts over.
+//!
+//! Meanwhile the follower keeps its old log, and so can still vote on what it once accepted.
+
+use std::mem;
+
+use raft::ProgressState;
+use tallyport_model::{
+    Blob, Instant, ReplicaId,
+    disk::{Applied, Discard, Position, Work},
+    probe,
+    replication::{Body, Health},
+    rows::Row,
+};
+
+use crate::{Group, apply::Applier, group::start_raft, log::Log};
+
+/// Chunks that may wait for the engine before the next is pulled.
+const MAX_INGESTING: u64 = 2;
+
+/// The leader's side.
+pub(crate) struct Outgoing {
+    number: u64,
+    /// The index of the view. The log after it is kept for the follower.
+    index: u64,
+    /// What the view holds, once it is open.
+    applied: Option<Applied>,
+    /// The `after` of the chunk that is being read.
+    reading: Option<Option<Blob>>,
+}
+
+/// The follower's side.
+pub(crate) struct Incoming {
+    source: ReplicaId,
+    applied: Applied,
+    /// The last row received.
+    after: Option<Blob>,
+    /// How many chunks the engine has been given, and has taken.
+    chunks: u64,
+    ingested: u64,
+    pulled_at: Option<Instant>,
+    installing: bool,
+}
+
+impl Group {
+    /// Opens, offers and closes views, as the followers' needs change.
+    pub(crate) fn tend_snapshots(&mut self) {
+        let log_start = self.log().start();
+        let needs = self.peers().map(|(peer, progress)| {
+            let is_needy = peer.health == Health::Empty || progress.next_idx <= log_start.index;
+            (peer.id, is_needy, peer.answers)
+        });
+        for (id, is_needy, answers) in needs.collect::<Vec<_>>() {
+            let (age, patience) = (self.age, self.tuning.catch_up_patience);
+            let Some(peer) = self.peer_mut(id) else { continue };
+            match &peer.snapshot {
+                None if is_needy && answers => self.open_snapshot(id),
+                None => {}
+                Some(view)
+                    if !is_needy
+                        || view.index < log_start.index
+                        || age - peer.progressed_at > patience =>
+                {
+                    let view = peer.snapshot.take();
+                    self.close_snapshot(view);
+                    let progress = self.raft.mut_prs().get_mut(id.0);
+                    if let Some(paused) = progress.filter(|it| it.state == ProgressState::Snapshot)
+                    {
+                        paused.become_probe();
+                    }
+                }
+                Some(_) => self.offer(id),
+            }
+        }
+    }
+
+    fn open_snapshot(&mut self, follower: ReplicaId) {
+        // Rows from our own term are newer than those of any earlier leader's offer.
+        let Some(applied) = self.applier.applied.filter(|at| at.term == self.raft.term) else {
+            return;
+        };
+        let (number, age) = (self.rng.u64(..), self.age);
+        let Some(peer) = self.peer_mut(follower) else { return };
+        peer.snapshot =
+            Some(Outgoing { number, index: applied.index, applied: None, reading: None });
+        peer.progressed_at = age;
+        if let Some(progress) = self.raft.mut_prs().get_mut(follower.0) {
+            progress.become_snapshot(0);
+        }
+        self.checkpoint();
+        self.ask_disk(Work::OpenSnapshot { snapshot: number });
+    }
+
+    pub(crate) fn close_snapshot(&mut self, view: Option<Outgoing>) {
+        if let Some(view) = view {
+            self.ask_disk(Work::CloseSnapshot { snapshot: view.number });
+        }
+    }
+
+    fn view(&mut self, number: u64) -> Option<(ReplicaId, &mut Outgoing)> {
+        let peers = self.lead.as_mut()?.peers.iter_mut();
+        let mut views = peers.filter_map(|peer| Some((peer.id, peer.snapshot.as_mut()?)));
+        views.find(|(_, view)| view.number == number)
+    }
+
+    pub(crate) fn snapshot_opened(&mut self, number: u64, applied: Option<Applied>) {
+        let Some((follower, view)) = self.view(number) else { return };
+        assert_eq!(applied.as_ref().map(|applied| applied.position.index), Some(view.index));
+        view.applied = applied;
+        self.offer(follower);
+    }
+
+    fn offer(&mut self, follower: ReplicaId) {
+        let view = self.peer_mut(follower).and_then(|peer| peer.snapshot.as_ref());
+        if let Some(applied) = view.and_then(|view| view.applied.clone()) {
+            let log_start = self.log().start();
+            self.send(follower, Body::Offer { applied: Box::new(applied), log_start });
+        }
+    }
+
+    pub(crate) fn pulled(&mut self, follower: ReplicaId, index: u64, after: Option<Blob>) {
+        let age = self.age;
+        let Some(peer) = self.peer_mut(follower) else { return };
+        let Some(view) = peer.snapshot.as_mut().filter(|view| view.index == index) else { return };
+        peer.progressed_at = age;
+        if view.applied.is_some() && view.reading.is_none() {
+            view.reading = Some(after.clone());
+            let (snapshot, max_bytes) = (view.number, self.tuning.message_bytes);
+            self.ask_disk(Work::ReadSnapshot { snapshot, after, max_bytes });
+        }
+    }
+
+    pub(crate) fn snapshot_read(&mut self, number: u64, rows: Vec<Row>, last: bool) {
+        let Some((follower, view)) = self.view(number) else { return };
+        if let Some(after) = view.reading.take() {
+            let index = view.index;
+            self.send(follower, Body::Chunk { index, after, rows, last });
+        }
+    }
+
+    /// The log after this index is needed by a follower that is making progress.
+    pub(crate) fn needed_for_catch_up(&self) -> u64 {
+        let start = self.log().start().index;
+        let live = self.peers().filter(|(peer, _)| {
+            peer.answers && self.age - peer.progressed_at <= self.tuning.catch_up_patience
+        });
+        let needs = live.map(|(peer, progress)| match &peer.snapshot {
+            Some(view) => view.index,
+            None => progress.matched,
+        });
+        needs.filter(|&index| index >= start).min().unwrap_or(u64::MAX)
+    }
+
+    pub(crate) fn offered(
+        &mut self,
+        leader: ReplicaId,
+        term: u64,
+        applied: Applied,
+        log_start: Position,
+    ) {
+        let can_follow =
+            self.committed() >= log_start.index || self.position(log_start.index) == log_start;
+        if can_follow && self.applier.applied.is_some() {
+            // It draws the acceptance that tells the leader so.
+            return self.step_append(leader, term, log_start, Vec::new(), 0);
+        }
+        self.step_heartbeat(leader, term, 0);
+        let at = applied.position;
+        let is_news = self.incoming.as_ref().is_none_or(|incoming| {
+            !incoming.installing && at.index > incoming.applied.position.index
+        });
+        // Nothing committed may be lost: our log either carries on from the rows or ends before them.
+        let fits = at.index > self.committed() || self.position(at.index) == at;
+        if self.leader() != Some(leader) || term != self.raft.term || !is_news || !fits {
+            return;
+        }
+        if self.disk_full {
+            return probe::reached("replication: no room for a snapshot");
+        }
+        probe::reached("replication: snapshot begun");
+        let applied = Applied { replica: self.replica, ..applied };
+        self.applier = Applier::new(None);
+        self.ask_disk(Work::Wipe {
+            applied: Applied { position: Position::default(), ..applied.clone() },
+        });
+        let (chunks, ingested) =
+            self.incoming.take().map_or((0, 0), |abandoned| (abandoned.chunks, abandoned.ingested));
+        self.incoming = Some(Incoming {
+            source: leader,
+            applied,
+            after: None,
+            chunks,
+            ingested,
+            pulled_at: None,
+            installing: false,
+        });
+        self.pull();
+    }
+
+    /// Asks for the next chunk, if there is room for it and it has not lately been asked for.
+    pub(crate) fn pull(&mut self) {
+        let Some(incoming) = &mut self.incoming else { return };
+        let patience = self.tuning.tick * self.tuning.election_ticks.start as u32;
+        let has_room = incoming.chunks < incoming.ingested + MAX_INGESTING && !self.disk_full;
+        let is_due = incoming.pulled_at.is_none_or(|at| self.age - at >= patience);
+        if has_room && is_due && !incoming.installing {
+            incoming.pulled_at = Some(self.age);
+            let (source, index) = (incoming.source, incoming.applied.position.index);
+            let after = incoming.after.clone();
+            self.send(source, Body::Pull { index, after });
+        }
+    }
+
+    pub(crate) fn chunk(
+        &mut self,
+        source: ReplicaId,
+        index: u64,
+        after: Option<Blob>,
+        rows: Vec<Row>,
+        last: bool,
+    ) {
+        let Some(incoming) = &mut self.incoming else { return };
+        let is_next = (source, index, &after)
+            == (incoming.source, incoming.applied.position.index, &incoming.after);
+        if !is_next || incoming.pulled_at.take().is_none() {
+            return;
+        }
+        incoming.after = rows.last().map(|row| row.name.clone()).or(after);
+        incoming.chunks += 1;
+        let chunk = incoming.chunks;
+        incoming.installing = last;
+        let install = last.then(|| Work::Install { applied: incoming.applied.clone() });
+        self.ask_disk(Work::Ingest { chunk, rows });
+        match install {
+            Some(install) => self.ask_disk(install),
+            None => self.pull(),
+        }
+    }
+
+    pub(crate) fn ingested(&mut self, chunk: u64) {
+        if let Some(incoming) = &mut self.incoming {
+            incoming.ingested = chunk;
+        }
+        self.pull();
+    }
+
+    /// The rows are durable, so the log that they replace can go. raft-rs starts afresh on them.
+    pub(crate) fn installed(&mut self, index: u64) {
+        let Some(incoming) = self.incoming.take_if(|it| it.applied.position.index == index) else {
+            return;
+        };
+        probe::reached("replication: snapshot installed");
+        self.flush();
+        let Applied { position, membership, .. } = incoming.applied;
+        let (leader, hard_state) = (self.leader(), self.raft.hard_state());
+        let keeps_log = self.position(index) == position;
+        let (log, written) = match keeps_log {
+            true => (mem::take(self.raft.mut_store()), self.raft.raft_log.persisted.max(index)),
+            false => (Log::starting_after(position), index),
+        };
+        let applied = Some(position);
+        self.raft = start_raft(self.replica, log, hard_state, &membership, applied, &self.tuning);
+        self.raft.raft_log.persisted = written;
+        self.membership = membership;
+        self.applier = Applier::new(applied);
+        if !keeps_log {
+            self.write(Discard::Everything);
+        }
+        if let Some(leader) = leader {
+            self.step_append(leader, self.raft.term, position, Vec::new(), 0);
+        }
+    }
+}
