@@ -1,0 +1,78 @@
+//! Whole clusters of the real core, run on one thread from one seed.
+//!
+//! A seed draws a cluster, its tunings, its clients and its faults, and always gives the same run.
+//! Everything from `init` to Raft and checkpoints is the code that a server runs; only the network,
+//! the disks and the clocks are made up. Start with `run.rs` for the course of a run, and
+//! [`Promise`] for what is checked.
+
+mod check;
+mod cluster;
+mod dice;
+mod disk;
+mod drills;
+mod faults;
+mod history;
+mod machine;
+mod network;
+mod promise;
+mod run;
+mod setup;
+mod trace;
+mod workload;
+
+use std::{
+    collections::BTreeMap,
+    panic::{self, AssertUnwindSafe},
+    time::Duration,
+};
+
+pub use promise::{Promise, Verdict, Violation};
+use tallyport_model::{
+    probe,
+    request::{Answer, Outcome},
+};
+pub use trace::Narrator;
+
+use crate::{history::Call, run::Run, trace::Trace};
+
+/// How one seed went.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Report {
+    pub verdict: Verdict,
+    /// A hash of every message and answer, and of when it came.
+    pub digest: u64,
+    pub simulated: Duration,
+    /// How many calls got each kind of answer.
+    pub answers: BTreeMap<&'static str, u64>,
+    /// How often each rare path was taken.
+    pub probes: BTreeMap<&'static str, u64>,
+}
+
+/// Runs one seed, and tells the narrator all that happens.
+pub fn simulate(seed: u64, narrator: Option<Narrator>) -> Report {
+    let mut run = Run::new(seed, Trace::new(narrator));
+    let verdict = panic::catch_unwind(AssertUnwindSafe(|| run.play())).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+        Err(Promise::NoPanic.broken(text.into()))
+    });
+    let mut answers = BTreeMap::new();
+    for call in &run.cluster.history.calls {
+        *answers.entry(kind_of_answer(call)).or_default() += 1;
+    }
+    let (digest, simulated) = (run.cluster.trace.digest, Duration::from_nanos(run.cluster.now.0));
+    Report { verdict, digest, simulated, answers, probes: probe::take() }
+}
+
+fn kind_of_answer(call: &Call) -> &'static str {
+    match call.answer() {
+        Some(Answer::Snapshot { .. }) => "snapshot",
+        Some(Answer::Final(Outcome::Committed { .. })) => "committed",
+        Some(Answer::Final(Outcome::Aborted(_))) => "aborted",
+        Some(Answer::IdReused) => "ID reused",
+        Some(Answer::Unavailable) => "unavailable",
+        Some(Answer::Overloaded) => "overloaded",
+        Some(Answer::Unknown) => "unknown",
+        None => "node died",
+    }
+}

@@ -1,0 +1,136 @@
+//! Runs a range of seeds, or replays one in words.
+
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    io::{self, Write},
+    panic,
+    path::Path,
+    process::{self, ExitCode},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use clap::Parser;
+use tallyport_simulator::{Report, simulate};
+
+/// Runs whole Tallyport clusters under faults, each from one seed, and checks every promise.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds, and prints the failures and the rare paths that were reached.
+    Run {
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// How many to run at once [default: one for each core].
+        #[arg(long)]
+        jobs: Option<usize>,
+    },
+    /// Prints all that happens in one seed. Lines with `==` outline the run.
+    Replay { seed: u64 },
+}
+
+thread_local! {
+    static SEED: Cell<u64> = const { Cell::new(0) };
+}
+
+#[derive(Default)]
+struct Totals {
+    failed: u64,
+    simulated: Duration,
+    answers: BTreeMap<&'static str, u64>,
+    /// In how many seeds each probe was reached.
+    probes: BTreeMap<&'static str, u64>,
+}
+
+impl Totals {
+    fn add(&mut self, seed: u64, report: Report) {
+        if let Err(violation) = report.verdict {
+            println!("seed {seed} FAILED at {:.3?}: {violation}", report.simulated);
+            self.failed += 1;
+        }
+        self.simulated += report.simulated;
+        for (kind, count) in report.answers {
+            *self.answers.entry(kind).or_default() += count;
+        }
+        report.probes.into_keys().for_each(|probe| *self.probes.entry(probe).or_default() += 1);
+    }
+}
+
+fn main() -> ExitCode {
+    // A build that aborts on panic never gets to its report, so name the seed at once.
+    let usual = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        eprint!("seed {}:", SEED.get());
+        usual(panic);
+    }));
+    let passed = match Command::parse() {
+        Command::Run { seeds, from, jobs } => {
+            let cores = thread::available_parallelism().map_or(1, usize::from);
+            run(from, seeds, jobs.unwrap_or(cores))
+        }
+        Command::Replay { seed } => replay(seed),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run(from: u64, seeds: u64, jobs: usize) -> bool {
+    let (next, totals) = (AtomicU64::new(from), Mutex::new(Totals::default()));
+    let work = || {
+        let claim = || Some(next.fetch_add(1, Ordering::Relaxed));
+        for seed in std::iter::from_fn(claim).take_while(|&seed| seed < from + seeds) {
+            SEED.set(seed);
+            let report = simulate(seed, None);
+            totals.lock().expect("adding does not panic").add(seed, report);
+        }
+    };
+    thread::scope(|scope| (0..jobs).for_each(|_| drop(scope.spawn(work))));
+
+    let Totals { failed, simulated, answers, probes } = totals.into_inner().expect("all are done");
+    println!("seeds that reached each rare path:");
+    let mut marked: BTreeSet<_> = probes.keys().map(|probe| probe.to_string()).collect();
+    // Away from the sources, paths that no seed reached cannot be listed.
+    let _ = find_probes(&Path::new(env!("CARGO_MANIFEST_DIR")).join(".."), &mut marked);
+    for probe in marked {
+        println!("{:>9}  {probe}", probes.get(probe.as_str()).unwrap_or(&0));
+    }
+    println!("answers: {answers:?}");
+    println!("{failed} of {seeds} seeds failed, in {} s of simulated time", simulated.as_secs());
+    failed == 0
+}
+
+fn replay(seed: u64) -> bool {
+    SEED.set(seed);
+    let report = simulate(
+        seed,
+        Some(|line| {
+            if writeln!(io::stdout(), "{line}").is_err() {
+                process::exit(1);
+            }
+        }),
+    );
+    match &report.verdict {
+        Ok(()) => println!("== seed {seed} passed with digest {:016x}", report.digest),
+        Err(violation) => println!("== seed {seed} FAILED: {violation}"),
+    }
+    report.verdict.is_ok()
+}
+
+fn find_probes(path: &Path, found: &mut BTreeSet<String>) -> io::Result<()> {
+    if path.is_dir() {
+        return fs::read_dir(path)?.try_for_each(|entry| find_probes(&entry?.path(), found));
+    }
+    if path.extension().is_some_and(|extension| extension == "rs") {
+        let source = fs::read_to_string(path)?;
+        let names = source.split("reached(\"").skip(1).filter_map(|rest| rest.split_once('"'));
+        found.extend(names.map(|(name, _)| name.to_string()));
+    }
+    Ok(())
+}

@@ -1,0 +1,282 @@
+//! Judges a finished history: one serial order of the commits must explain every answer.
+//!
+//! The commits are replayed one at a time, in timestamp order, on a [sequential] model. Then each
+//! output, snapshot and reason for aborting is compared with the replay. Promises about time are
+//! checked while the cluster runs, in the drills.
+
+mod sequential;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+use tallyport_model::{
+    Blob, HashMap, Timestamp,
+    request::{Answer, Outcome, Request},
+    step::{Fault, Op, Output, Reason, Step},
+};
+
+use self::timeline::{Timeline, Version};
+use crate::{
+    dice::Time,
+    history::{Call, Commit, History, call_at, memo_of},
+    promise::{Promise, Verdict, ensure},
+};
+
+pub fn check(history: &History) -> Verdict {
+    let mut replay = Replay::new(history);
+    for commit in history.commits() {
+        replay.commit(commit)?;
+    }
+    for (number, call) in history.calls.iter().enumerate() {
+        replay.judge(number, call)?;
+    }
+    Ok(())
+}
+
+struct Replay<'a> {
+    calls: &'a [Call],
+    keys: HashMap<&'a Blob, Timeline>,
+    /// The timestamp and outputs of each call that committed.
+    committed: HashMap<usize, (Timestamp, Vec<Output>)>,
+    committed_ids: HashMap<&'a Blob, usize>,
+    /// The first final answer that anyone heard for each ID, and when.
+    outcomes: HashMap<&'a Blob, (Time, &'a Outcome)>,
+}
+
+impl<'a> Replay<'a> {
+    fn new(history: &'a History) -> Replay<'a> {
+        let (mut keys, mut outcomes) = (HashMap::default(), HashMap::default());
+        for call in &history.calls {
+            keys.extend(call.steps().iter().map(|step| (&step.key, Timeline::default())));
+            if let (Some(id), Some((heard, Answer::Final(outcome)))) = (call.id(), &call.heard) {
+                let first = outcomes.entry(id).or_insert((*heard, outcome));
+                if *heard < first.0 {
+                    *first = (*heard, outcome);
+                }
+            }
+        }
+        let (committed, committed_ids) = Default::default();
+        Replay { calls: &history.calls, keys, committed, committed_ids, outcomes }
+    }
+
+    fn commit(&mut self, commit: Commit) -> Verdict {
+        let Commit { at, attempt, call: number, stored } = commit;
+        let call = &self.calls[number];
+        let twin = call.id().and_then(|id| self.committed_ids.insert(id, number));
+        ensure!(twin.is_none(), OneOutcome, "calls {twin:?} and {number} committed under one ID");
+
+        let acknowledged = match call.id() {
+            Some(id) => self.outcomes.get(id).map(|(heard, _)| *heard),
+            None => match call.heard {
+                Some((heard, Answer::Final(_))) => Some(heard),
+                _ => None,
+            },
+        };
+        let known = stored.min(acknowledged.unwrap_or(Time::NEVER));
+        let mut outputs = Vec::new();
+        let mut versions: HashMap<&Blob, Version> = HashMap::default();
+        for step in call.steps() {
+            let timeline = &self.keys[&step.key];
+            if let Op::Watch { since } = step.op {
+                let change = timeline.later_than(since).first();
+                ensure!(
+                    change.is_none(),
+                    Serializable,
+                    "call {number} watched and missed {change:?}"
+                );
+            }
+            let version = versions.entry(&step.key).or_insert_with(|| {
+                let value = timeline.latest().clone();
+                Version { at, call: number, sent: call.sent, known, writes: Vec::new(), value }
+            });
+            let output = version.value.apply(&step.op).map_err(|reason| {
+                Promise::Serializable.broken(format!(
+                    "call {number} committed at {at:?} as {attempt:?}, where {step:?} fails with \
+                     {reason:?} on {:?}",
+                    version.value
+                ))
+            })?;
+            let idle = matches!(step.op, Op::Delete { .. }) && output == Output::Integer(0);
+            if step.op.writes() && !idle {
+                version.writes.push(step.op.clone());
+            }
+            outputs.extend(step.answered.then_some(output));
+        }
+        for (key, version) in versions.into_iter().filter(|(_, new)| !new.writes.is_empty()) {
+            self.keys.get_mut(key).expect("every key has a timeline").push(version);
+        }
+        let earlier = self.committed.insert(number, (at, outputs));
+        ensure!(earlier.is_none(), OneOutcome, "call {number} committed twice");
+        Ok(())
+    }
+
+    fn judge(&self, number: usize, call: &Call) -> Verdict {
+        let commit = self.committed.get(&number);
+        if let Some((at, _)) = commit {
+            let ordered = call.steps().iter().filter(|step| !may_share(step));
+            self.check_recency(number, ordered, *at)?;
+        }
+        let Some((heard, answer)) = &call.heard else { return Ok(()) };
+        match (answer, &call.request) {
+            (Answer::Snapshot { at, outputs }, Request::Read(steps)) => {
+                self.check_snapshot(number, steps, *at, outputs)?;
+                self.check_recency(number, steps.iter(), *at)
+            }
+            (Answer::Unavailable | Answer::Overloaded, _) => {
+                ensure!(
+                    commit.is_none(),
+                    NoEffect,
+                    "call {number} heard {answer:?}, and committed"
+                );
+                Ok(())
+            }
+            (Answer::Snapshot { .. }, _) | (_, Request::Read(_)) => {
+                Err(Promise::Answered.broken(format!("{answer:?} is no answer to call {number}")))
+            }
+            (Answer::Unknown, _) => Ok(()),
+            (Answer::IdReused, _) => self.check_reuse(number, call),
+            (Answer::Final(outcome), _) => self.check_final(number, call, *heard, outcome),
+        }
+    }
+
+    fn check_snapshot(
+        &self,
+        number: usize,
+        steps: &[Step],
+        at: Timestamp,
+        outputs: &[Output],
+    ) -> Verdict {
+        let run = |step: &Step| {
+            let mut value = self.keys[&step.key].value_at(at).clone();
+            value.apply(&step.op).unwrap_or_else(Output::Failed)
+        };
+        let expected: Vec<_> = steps.iter().filter(|step| step.answered).map(run).collect();
+        ensure!(expected.len() == outputs.len(), WholeReads, "call {number} read {outputs:?}");
+        let answered = steps.iter().filter(|step| step.answered);
+        for ((step, expected), output) in answered.zip(&expected).zip(outputs) {
+            ensure!(
+                output == expected,
+                WholeReads,
+                "call {number} at {at:?} got {output:?} for {step:?}, and not {expected:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Whatever was committed before the call was sent must come before it.
+    fn check_recency<'s>(
+        &self,
+        number: usize,
+        steps: impl Iterator<Item = &'s Step>,
+        at: Timestamp,
+    ) -> Verdict {
+        for step in steps {
+            let missed = self.keys[&step.key].missed(step.op.field(), at, self.calls[number].sent);
+            let missed = missed.map(|version| (version.call, version.at));
+            ensure!(missed.is_none(), FreshReads, "call {number} at {at:?} missed call {missed:?}");
+        }
+        Ok(())
+    }
+
+    fn check_reuse(&self, number: usize, call: &Call) -> Verdict {
+        let owner = call.id().and_then(|id| self.owner(number, self.outcomes.get(id)?.1));
+        let reused = owner.is_some_and(|owner| !same_body(&self.calls[owner], call));
+        ensure!(reused, OneOutcome, "call {number} heard IdReused, and the ID is call {owner:?}'s");
+        Ok(())
+    }
+
+    fn check_final(&self, number: usize, call: &Call, heard: Time, outcome: &Outcome) -> Verdict {
+        if let Some(id) = call.id() {
+            let (_, first) = self.outcomes[id];
+            ensure!(first == outcome, OneOutcome, "{id:?} was {first:?} and then {outcome:?}");
+        }
+        let committed = match call.id() {
+            Some(id) => self.committed_ids.get(id).copied(),
+            None => self.committed.contains_key(&number).then_some(number),
+        };
+        let owner = self.owner(number, outcome);
+        if let Some(owner) = owner.map(|owner| &self.calls[owner]) {
+            let same =
+                owner.id() == call.id() && (call.label().is_none() || same_body(owner, call));
+            ensure!(same, OneOutcome, "call {number} heard another request's {outcome:?}");
+        }
+        match outcome {
+            Outcome::Committed { outputs, .. } => {
+                let Some(owner) = owner.filter(|_| owner == committed) else {
+                    let detail = format!("call {number} heard {outcome:?}, which no log holds");
+                    return Err(Promise::Durable.broken(detail));
+                };
+                let (at, expected) = &self.committed[&owner];
+                ensure!(
+                    outputs == expected,
+                    Serializable,
+                    "call {owner} at {at:?} returned {outputs:?}, and not {expected:?}"
+                );
+            }
+            Outcome::Aborted(fault) => {
+                ensure!(
+                    committed.is_none(),
+                    OneOutcome,
+                    "call {number} heard {fault:?}, and committed"
+                );
+                let truthful = match owner {
+                    Some(owner) => self.could_fail(&self.calls[owner], *fault, heard),
+                    None => self.calls.iter().any(|other| {
+                        let fences = matches!(other.request, Request::Outcome { .. });
+                        fences && other.id() == call.id() && other.sent <= heard
+                    }),
+                };
+                ensure!(truthful, TrueReasons, "call {number} heard {fault:?}, which never held");
+            }
+        }
+        Ok(())
+    }
+
+    /// The call whose doing this outcome is, if it is not a fence.
+    fn owner(&self, hearer: usize, outcome: &Outcome) -> Option<usize> {
+        match outcome {
+            Outcome::Committed { memo, .. } if memo.is_empty() => Some(hearer),
+            Outcome::Committed { memo, .. } => {
+                memo.integer().map(|call| call as usize).filter(|&call| memo_of(call) == *memo)
+            }
+            Outcome::Aborted(Fault { reason: Reason::Fenced, .. }) => None,
+            Outcome::Aborted(fault) => Some(call_at(fault.position)),
+        }
+    }
+
+    /// Whether the blamed step fails in that way on some value that the call could have met.
+    fn could_fail(&self, call: &Call, fault: Fault, heard: Time) -> bool {
+        if let Request::Abort { fault: asked, .. } = call.request {
+            return fault == asked;
+        }
+        let Some(blamed) = call.steps().iter().find(|step| step.position == fault.position) else {
+            return false;
+        };
+        let timeline = &self.keys[&blamed.key];
+        if let Op::Watch { since } = blamed.op {
+            let changed = timeline.later_than(since).iter().any(|version| version.sent <= heard);
+            return fault.reason == Reason::Watch && changed;
+        }
+        let earlier = |step: &&Step| step.key == blamed.key && step.position < blamed.position;
+        timeline.seen_between(blamed.op.field(), call.sent, heard).any(|value| {
+            let mut value = value.clone();
+            // Any step at fault may be blamed, so an earlier one may have failed too.
+            call.steps().iter().filter(earlier).for_each(|step| drop(value.apply(&step.op)));
+            value.apply(&blamed.op) == Err(fault.reason)
+        })
+    }
+}
+
+fn same_body(one: &Call, other: &Call) -> bool {
+    one.label().map(|label| label.fingerprint) == other.label().map(|label| label.fingerprint)
+}
+
+/// Adds and the guards that go with them commute, so their timestamps need not follow real time.
+fn may_share(step: &Step) -> bool {
+    use tallyport_model::step::Test::{AtLeast, AtMost, Greater, Less};
+    match &step.op {
+        Op::Add { .. } => !step.answered,
+        Op::Guard { test, .. } => matches!(test, Less(_) | AtMost(_) | Greater(_) | AtLeast(_)),
+        _ => false,
+    }
+}

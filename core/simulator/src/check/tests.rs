@@ -1,0 +1,138 @@
+//! The checker must be able to fail: each test hands it a short history with one flaw.
+
+use tallyport_model::{
+    Slot,
+    protocol::{Attempt, Contender, Decide},
+    request::Label,
+    step::Test,
+};
+
+use super::*;
+use crate::workload::{answered, step};
+
+/// Calls that follow one another, on a stock of one.
+struct Story {
+    history: History,
+    now: u64,
+}
+
+impl Story {
+    fn new() -> Story {
+        let mut story = Story { history: History::default(), now: 0 };
+        story.tell(change(vec![add(1)], None), Some(10), committed(None));
+        story
+    }
+
+    fn tell(&mut self, request: Request, commit: Option<u64>, answer: Answer) -> &mut Story {
+        self.now += 2;
+        let call = self.history.send(request, Time(self.now - 1));
+        if let Some(at) = commit.map(Timestamp) {
+            let sent = &self.history.calls[call];
+            let attempt = Attempt { birth: at, incarnation: call as u64 };
+            let decide = Decide {
+                contender: Contender { attempt, first_birth: at, anchor: Slot(0) },
+                steps: sent.steps().to_vec(),
+                outputs: Vec::new(),
+                label: sent.label().cloned(),
+                receipt_at: None,
+                participants: Vec::new(),
+                above: at,
+            };
+            self.history.saw_decide(&decide);
+            self.history.saw_commit(attempt, at, Time(self.now));
+        }
+        self.history.hear(call, answer, Time(self.now));
+        self
+    }
+
+    fn breaks(&self) -> Option<Promise> {
+        check(&self.history).err().map(|violation| violation.promise)
+    }
+}
+
+fn add(amount: i64) -> Op {
+    Op::Add { field: None, amount }
+}
+
+fn change(ops: Vec<Op>, id: Option<&str>) -> Request {
+    let label = id.map(|id| Label { id: id.into(), fingerprint: 7, memo: Blob::default() });
+    Request::Write { steps: ops.into_iter().map(|op| step(&"stock".into(), op)).collect(), label }
+}
+
+fn buy(id: Option<&str>) -> Request {
+    change(vec![Op::Guard { field: None, test: Test::AtLeast(1) }, add(-1)], id)
+}
+
+fn look() -> Request {
+    Request::Read(vec![answered(&"stock".into(), Op::Get { field: None })])
+}
+
+fn committed(labelled_call: Option<usize>) -> Answer {
+    let memo = labelled_call.map(memo_of).unwrap_or_default();
+    Answer::Final(Outcome::Committed { outputs: Vec::new(), memo })
+}
+
+fn aborted(reason: Reason, position: u32) -> Answer {
+    Answer::Final(Outcome::Aborted(Fault { reason, position }))
+}
+
+fn saw(at: u64, stock: i64) -> Answer {
+    Answer::Snapshot { at: Timestamp(at), outputs: vec![Output::Text(stock.into())] }
+}
+
+#[test]
+fn a_true_story_passes() {
+    let mut story = Story::new();
+    story.tell(buy(Some("a")), Some(20), Answer::Unknown);
+    story.tell(buy(Some("a")), None, committed(Some(1)));
+    story.tell(buy(None), None, aborted(Reason::Guard, 3001));
+    assert_eq!(story.tell(look(), None, saw(20, 0)).breaks(), None);
+}
+
+#[test]
+fn a_lost_commit() {
+    let broken = Story::new().tell(buy(None), None, committed(None)).breaks();
+    assert_eq!(broken, Some(Promise::Durable));
+}
+
+#[test]
+fn a_wrong_read_and_a_stale_one() {
+    assert_eq!(Story::new().tell(look(), None, saw(10, 2)).breaks(), Some(Promise::WholeReads));
+    let mut story = Story::new();
+    story.tell(buy(None), Some(20), committed(None));
+    assert_eq!(story.tell(look(), None, saw(15, 1)).breaks(), Some(Promise::FreshReads));
+}
+
+#[test]
+fn overselling() {
+    let mut story = Story::new();
+    story.tell(buy(None), Some(20), committed(None)).tell(buy(None), Some(30), committed(None));
+    assert_eq!(story.breaks(), Some(Promise::Serializable));
+}
+
+#[test]
+fn sold_out_by_an_old_count() {
+    let broken = Story::new().tell(buy(None), None, aborted(Reason::Guard, 1001)).breaks();
+    assert_eq!(broken, Some(Promise::TrueReasons));
+}
+
+#[test]
+fn a_watch_that_misses_a_change() {
+    let watch = change(vec![Op::Watch { since: Timestamp(5) }, add(1)], None);
+    let broken = Story::new().tell(watch, Some(20), committed(None)).breaks();
+    assert_eq!(broken, Some(Promise::Serializable));
+}
+
+#[test]
+fn a_commit_after_its_fence() {
+    let mut story = Story::new();
+    story.tell(Request::Outcome { id: "a".into() }, None, aborted(Reason::Fenced, 0));
+    story.tell(buy(Some("a")), Some(20), Answer::Unknown);
+    assert_eq!(story.breaks(), Some(Promise::OneOutcome));
+}
+
+#[test]
+fn a_refusal_that_took_effect() {
+    let broken = Story::new().tell(buy(None), Some(20), Answer::Unavailable).breaks();
+    assert_eq!(broken, Some(Promise::NoEffect));
+}

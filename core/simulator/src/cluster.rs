@@ -1,0 +1,427 @@
+//! The shell, simulated: it gives workers their inputs and carries out their effects.
+//!
+//! Nothing here chooses a fault or a request. Time passes only in [`Cluster::step`].
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyport_model::{
+    Envelope, GroupId, Message, NodeId, Timestamp, codec,
+    disk::{DiskEvent, DiskRequest, Work},
+    placement::{AdminAnswer, AdminRequest, Leading, ShardMap},
+    protocol::ToShard,
+    request::{Request, Ticket},
+    rows::{Change, Changes},
+};
+use tallyport_node::{Config, Effect, Input, Stop, Worker};
+use tallyport_placement::Identity;
+
+use crate::{
+    dice::{Dice, Time},
+    disk::{Contents, Disk, Habits},
+    history::History,
+    machine::{LocalClock, Machine, Process, Thread},
+    network::{Kind, Network},
+    promise::{Verdict, ensure},
+    setup::Setup,
+    trace::{Trace, say},
+};
+
+/// What a turn costs, so that time passes even for a worker that is never idle.
+const TURN: Duration = Duration::from_micros(5);
+/// A worker that asks for this many turns in a row with no input would spin a real core.
+const MAX_RESTLESS_TURNS: u32 = 2000;
+const WALL_TIME: u64 = 1_800_000_000_000_000_000;
+
+/// Something that whoever directs the run may want to react to.
+pub enum Notice {
+    /// The call was answered, or its node died.
+    Ended(usize),
+    Admin(Ticket, AdminAnswer),
+    /// A message of the awaited kind has just left the first machine for the second.
+    Ambush(usize, usize),
+    /// The node ended by itself.
+    Exited(usize, Stop),
+}
+
+struct Packet {
+    from: usize,
+    to: usize,
+    /// Without one, it is for whichever node has the address.
+    node: Option<NodeId>,
+    bytes: Vec<u8>,
+}
+
+pub struct Cluster {
+    pub now: Time,
+    pub setup: Setup,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub history: History,
+    pub trace: Trace,
+    pub notices: VecDeque<Notice>,
+    pub ambush: Option<Kind>,
+    /// The newest that any node has.
+    pub map: Option<Arc<ShardMap>>,
+    dice: Dice,
+    packets: BTreeMap<(Time, u64), Packet>,
+    serial: u64,
+    /// Where each node that there ever was lives or lived.
+    homes: BTreeMap<NodeId, usize>,
+}
+
+impl Cluster {
+    pub fn new(mut dice: Dice, setup: Setup, trace: Trace) -> Cluster {
+        let blank = |index| {
+            let habits = Habits::draw(&mut dice);
+            trace.say(Time::default(), format_args!("m{index} has a disk with {habits:?}"));
+            Machine {
+                node: NodeId::from_random(dice.bits()),
+                disk: Disk::new(dice.fork(), habits),
+                process: None,
+                in_service: index < setup.nodes,
+                disk_spoiled: false,
+            }
+        };
+        let machines: Vec<_> = (0..setup.nodes + Setup::SPARES).map(blank).collect();
+        Cluster {
+            now: Time::default(),
+            network: Network::new(dice.fork(), machines.len()),
+            history: History::default(),
+            notices: VecDeque::new(),
+            ambush: None,
+            map: None,
+            packets: BTreeMap::new(),
+            serial: 0,
+            homes: BTreeMap::new(),
+            setup,
+            machines,
+            trace,
+            dice,
+        }
+    }
+
+    pub fn in_service(&self) -> Vec<usize> {
+        (0..self.machines.len()).filter(|&index| self.machines[index].in_service).collect()
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        (0..self.machines.len()).filter(|&index| self.machines[index].process.is_some()).collect()
+    }
+
+    pub fn home(&self, node: NodeId) -> usize {
+        self.homes[&node]
+    }
+
+    /// For each group that has one, the machine that leads in the highest term and what it says.
+    pub fn leaders(&self) -> BTreeMap<GroupId, (usize, Leading)> {
+        let mut claims = Vec::new();
+        for (index, machine) in self.machines.iter().enumerate() {
+            let threads = machine.process.iter().flat_map(|process| &process.threads);
+            for replica in threads.flat_map(|thread| thread.worker.report().replicas) {
+                claims.extend(replica.leading.map(|leading| (replica.group, (index, leading))));
+            }
+        }
+        claims.sort_by_key(|(_, (_, leading))| leading.term);
+        let mut leaders = BTreeMap::new();
+        leaders.extend(claims);
+        leaders
+    }
+
+    /// Starts the machine's node, unless it runs already or is a spare.
+    pub fn start(&mut self, index: usize) {
+        if self.machines[index].process.is_some() || !self.machines[index].in_service {
+            return;
+        }
+        let others: Vec<_> =
+            self.in_service().into_iter().filter(|&other| other != index).collect();
+        let join = [others.first().copied().unwrap_or(index), index];
+        let identity = Identity {
+            client: client_address(index),
+            peer: peer_address(index),
+            zone: self.setup.zone(index),
+            join: join.map(peer_address).to_vec(),
+        };
+        let (dice, setup, machine) = (&mut self.dice, &self.setup, &mut self.machines[index]);
+        let rate = (1000 + dice.between(-setup.drift, setup.drift)) as u64;
+        let clock = LocalClock { origin: dice.bits() >> 20, rate };
+        let wall = Timestamp(WALL_TIME + self.now.0) + dice.up_to(setup.skew);
+        let workers = dice.pick(&setup.workers);
+        let recovered = machine.disk.recover();
+        let thread = |worker| {
+            let config = Config {
+                node: machine.node,
+                identity: identity.clone(),
+                index: worker,
+                workers,
+                seed: dice.bits(),
+                wall,
+                memory: setup.memory,
+                echo_local: true,
+                tuning: setup.tuning.clone(),
+            };
+            let worker = Worker::new(config, &recovered, clock.read(self.now));
+            let worker = worker.expect("a node can read what it wrote");
+            Thread { worker, inbox: Vec::new(), next_turn: self.now, restless_turns: 0 }
+        };
+        machine.process = Some(Process {
+            threads: (0..workers).map(thread).collect(),
+            clock,
+            paused_until: self.now,
+            map: None,
+            callers: Default::default(),
+            calls: BTreeMap::new(),
+        });
+        self.homes.insert(machine.node, index);
+        say!(self, "m{index} starts as {:?}: {workers} workers, {wall:?}", machine.node);
+    }
+
+    /// Cuts the power.
+    pub fn crash(&mut self, index: usize) {
+        let Some(process) = self.machines[index].process.take() else { return };
+        say!(self, "m{index} stops");
+        self.machines[index].disk.crash();
+        self.notices.extend(process.calls.into_keys().map(Notice::Ended));
+    }
+
+    /// Stops the machine and gives it an empty disk, which makes it a new node.
+    pub fn erase(&mut self, index: usize) {
+        self.crash(index);
+        say!(self, "m{index} gets an empty disk");
+        let machine = &mut self.machines[index];
+        machine.disk.contents = Contents::default();
+        machine.node = NodeId::from_random(self.dice.bits());
+        machine.disk_spoiled = false;
+    }
+
+    /// Sends a client's request to a running node, and returns the call's number.
+    pub fn request(&mut self, index: usize, request: Request) -> usize {
+        let call = self.history.send(request, self.now);
+        let request = self.history.calls[call].request.clone();
+        say!(self, "m{index} call {call} {request:?}");
+        let turn = self.soon();
+        let process = self.machines[index].process.as_mut().expect("clients call running nodes");
+        process.calls.insert(call, self.now.max(process.paused_until));
+        let worker = self.dice.below(process.threads.len()) as u16;
+        process.post(worker, Input::Request(Ticket(call as u64), request), turn);
+        call
+    }
+
+    pub fn admin(&mut self, index: usize, request: AdminRequest) -> Ticket {
+        say!(self, "m{index} admin {request:?}");
+        self.serial += 1;
+        let ticket = Ticket(u64::MAX - self.serial);
+        self.post(index, 0, Input::Admin(ticket, request));
+        ticket
+    }
+
+    pub fn post(&mut self, index: usize, worker: u16, input: Input) {
+        let turn = self.soon();
+        if let Some(process) = &mut self.machines[index].process {
+            process.post(worker, input, turn);
+        }
+    }
+
+    pub fn post_disk_event(&mut self, index: usize, event: DiskEvent) {
+        say!(self, "m{index} disk says {event:?}");
+        let turn = self.soon();
+        if let Some(process) = &mut self.machines[index].process {
+            process.post_disk_event(event, turn);
+        }
+    }
+
+    /// Lets time pass until `limit`, or until there is a notice.
+    pub fn step(&mut self, limit: Time) -> Verdict {
+        while self.notices.is_empty() {
+            let arrival = self.packets.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at);
+            let deadlines = self.machines.iter().map(Machine::deadline).zip(0..);
+            let (due, index) = deadlines.min().expect("there are machines");
+            self.now = self.now.max(limit.min(arrival).min(due));
+            if arrival <= self.now {
+                self.deliver();
+            } else if due <= self.now {
+                self.work(index)?;
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn soon(&mut self) -> Time {
+        self.now + TURN + self.dice.up_to(self.setup.wake_up)
+    }
+
+    fn deliver(&mut self) {
+        let (_, Packet { from, to, node, bytes }) = self.packets.pop_first().expect("one is due");
+        let turn = self.soon();
+        let machine = &mut self.machines[to];
+        let Some(process) = &mut machine.process else { return };
+        if node.is_some_and(|node| node != machine.node) {
+            return;
+        }
+        self.trace.absorb((self.now, from, to, &bytes));
+        let envelope: Envelope = codec::decode(&bytes).expect("what was encoded decodes");
+        let (source, target) = (envelope.from.place, envelope.to.place);
+        say!(self, "m{to} {target:?} <- m{from} {source:?} {:?}", envelope.message);
+        process.callers.insert(envelope.from.node);
+        process.post(process.owner(target), Input::Envelope(envelope), turn);
+    }
+
+    fn work(&mut self, index: usize) -> Verdict {
+        if self.machines[index].disk.deadline() <= self.now {
+            for event in self.machines[index].disk.advance(self.now) {
+                self.post_disk_event(index, event);
+            }
+            return Ok(());
+        }
+        let Machine { process: Some(process), disk, .. } = &mut self.machines[index] else {
+            unreachable!("a machine that is off has no deadline");
+        };
+        let overdue = process.overdue(self.now);
+        ensure!(overdue.is_none(), Answered, "m{index} has left call {overdue:?} unanswered");
+        let thread = process.threads.iter_mut().min_by_key(|thread| thread.next_turn);
+        let Thread { worker, inbox, next_turn, restless_turns } = thread.expect("there is one");
+        let (now, had_input) = (process.clock.read(self.now), !inbox.is_empty());
+        inbox.drain(..).for_each(|input| worker.handle(now, input));
+        worker.turn(now, &mut |group, query| disk.try_load(group, query));
+        let effects: Vec<_> = worker.effects().collect();
+        let deadline = worker.deadline().map_or(Time::NEVER, |due| process.clock.when(due));
+        *restless_turns = if had_input || deadline > self.now { 0 } else { *restless_turns + 1 };
+        ensure!(*restless_turns < MAX_RESTLESS_TURNS, Recovers, "a worker on m{index} spins");
+        *next_turn = deadline.max(self.now + TURN);
+        for effect in effects {
+            if self.machines[index].process.is_some() {
+                self.carry_out(index, effect)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn carry_out(&mut self, index: usize, effect: Effect) -> Verdict {
+        let machine = &mut self.machines[index];
+        let process = machine.process.as_mut().expect("effects come from running nodes");
+        match effect {
+            Effect::Answer(Ticket(call), answer) => {
+                say!(self, "m{index} answers {call} {answer:?}");
+                self.trace.absorb((self.now, call));
+                process.calls.remove(&(call as usize));
+                self.history.hear(call as usize, answer, self.now);
+                self.notices.push_back(Notice::Ended(call as usize));
+            }
+            Effect::Admin(ticket, answer) => {
+                say!(self, "m{index} admin answer {answer:?}");
+                self.notices.push_back(Notice::Admin(ticket, answer));
+            }
+            Effect::Send(envelope) if envelope.to.node == machine.node => {
+                let worker = process.owner(envelope.to.place);
+                self.observe_within(index, &envelope);
+                self.post(index, worker, Input::Envelope(envelope));
+            }
+            Effect::Send(envelope) => {
+                if process.knows(envelope.to.node) {
+                    self.send(
+                        index,
+                        self.home(envelope.to.node),
+                        Some(envelope.to.node),
+                        &envelope,
+                    );
+                }
+            }
+            Effect::SendToAddress(address, envelope) => {
+                let to = (0..self.machines.len()).find(|&to| peer_address(to) == address);
+                self.send(index, to.expect("nodes invent no addresses"), None, &envelope);
+            }
+            Effect::Delivered(envelope) => self.observe_within(index, &envelope),
+            Effect::Disk(request) => {
+                say!(self, "m{index} disk asked {request:?}");
+                note_commits(&request, &mut self.history, self.now);
+                machine.disk.submit(request, self.now);
+            }
+            Effect::Note(worker, note) => self.post(index, worker, Input::Note(note)),
+            Effect::Map(map) => {
+                process.map = Some(map.clone());
+                return self.compare_map(index, map);
+            }
+            Effect::Cleared => machine.disk.contents.suspect = false,
+            Effect::Stop(stop) => {
+                say!(self, "m{index} exits: {stop:?}");
+                let gives_up = matches!(stop, Stop::Wipe(_) | Stop::Failed(_));
+                ensure!(
+                    !gives_up || machine.disk_spoiled,
+                    Durable,
+                    "m{index}, with a good disk: {stop:?}"
+                );
+                self.crash(index);
+                self.notices.push_back(Notice::Exited(index, stop));
+            }
+        }
+        Ok(())
+    }
+
+    fn compare_map(&mut self, index: usize, map: Arc<ShardMap>) -> Verdict {
+        say!(self, "m{index} has map {}", map.version);
+        if let Some(newest) = &self.map {
+            let agrees =
+                map.cluster == newest.cluster && (map.version != newest.version || map == *newest);
+            ensure!(agrees, Recovers, "there are two maps: {map:?} and {newest:?}");
+        }
+        if self.map.as_ref().is_none_or(|newest| newest.version < map.version) {
+            say!(self, "{map:?}");
+            self.map = Some(map);
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, from: usize, to: usize, node: Option<NodeId>, envelope: &Envelope) {
+        let kind = self.observe(from, to, envelope);
+        for arrival in self.network.carry(from, to, kind, self.now).into_iter().flatten() {
+            self.serial += 1;
+            let packet = Packet { from, to, node, bytes: codec::encode(envelope) };
+            self.packets.insert((arrival, self.serial), packet);
+        }
+    }
+
+    fn observe_within(&mut self, index: usize, envelope: &Envelope) {
+        let (source, target) = (envelope.from.place, envelope.to.place);
+        say!(self, "m{index} {target:?} <- m{index} {source:?} {:?}", envelope.message);
+        self.observe(index, index, envelope);
+    }
+
+    fn observe(&mut self, from: usize, to: usize, envelope: &Envelope) -> Kind {
+        if let Message::Shard(ToShard::Decide(decide)) = &envelope.message {
+            self.history.saw_decide(decide);
+        }
+        let kind = Kind::of(&envelope.message);
+        if self.ambush.take_if(|awaited| *awaited == kind).is_some() {
+            self.notices.push_back(Notice::Ambush(from, to));
+        }
+        kind
+    }
+}
+
+/// A checkpoint holds committed entries only, so the status records in it are facts.
+fn note_commits(request: &DiskRequest, history: &mut History, now: Time) {
+    if let DiskRequest::Replica { group, work: Work::Checkpoint { bodies, .. }, .. } = request
+        && *group != GroupId::MAP
+    {
+        for change in bodies.iter().flat_map(|body| Changes::decode(body)) {
+            if let Ok(Change::Put { row, value } | Change::Create { row, value }) = change {
+                for (attempt, at) in tallyport_shard::commits_in(row, value) {
+                    history.saw_commit(attempt, at, now);
+                }
+            }
+        }
+    }
+}
+
+pub fn client_address(index: usize) -> String {
+    format!("m{index}:6379")
+}
+
+fn peer_address(index: usize) -> String {
+    format!("m{index}:7379")
+}

@@ -1,0 +1,174 @@
+//! Single faults in otherwise fair weather, where the promises about time can be held to the letter.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Blob, GroupId, Slot,
+    placement::Leading,
+    request::{Answer, Outcome, Request},
+    step::Op,
+};
+
+use crate::{
+    dice::{millis, seconds},
+    network::Kind,
+    promise::{Verdict, ensure},
+    run::Run,
+    trace::say,
+    workload::{answered, set},
+};
+
+const SETTLE_WITHIN: Duration = seconds(5);
+/// Longer than any drill; the calm that follows repairs the fault.
+const THROUGHOUT: Duration = seconds(600);
+
+impl Run {
+    pub fn drill(&mut self) -> Verdict {
+        if self.cluster.in_service().len() < 3 {
+            return Ok(());
+        }
+        // The storm's pauses and slow disks may not have run out.
+        let machines = self.cluster.machines.iter().map(|machine| machine.hindered_until());
+        self.pass(machines.max().unwrap_or_default() - self.cluster.now)?;
+        self.commit_on_every_shard()?;
+        match self.dice.below(3) {
+            0 => self.kill_a_coordinator(),
+            1 => self.split_the_cluster(),
+            _ => self.roll_back_unnoticed(),
+        }
+    }
+
+    pub fn commit_on_every_shard(&mut self) -> Verdict {
+        let shards = (0..self.cluster.setup.shards).map(GroupId);
+        let keys: Vec<_> = shards.map(|shard| self.unused_key(shard)).collect();
+        self.insist(write(&keys))
+    }
+
+    /// Promise 5. The coordinator dies with intents out, perhaps taking the anchor's leader along,
+    /// and nobody asks after its transactions.
+    fn kill_a_coordinator(&mut self) -> Verdict {
+        say!(self.cluster, "== drill: a dead coordinator");
+        self.let_clients_play(millis(400));
+        self.pass(millis(200))?;
+        let victim = self.dice.pick(&self.cluster.running());
+        let shards = (0..self.cluster.setup.shards).map(GroupId);
+        let keys: Vec<_> = shards.map(|shard| self.unused_key(shard)).collect();
+        self.cluster.request(victim, write(&keys));
+        self.cluster.ambush = Some(self.dice.pick(&[Kind::Prepared, Kind::Decide, Kind::Decided]));
+        self.pass_until(millis(200), |run| run.cluster.ambush.is_none())?;
+        self.play_until = self.cluster.now;
+        self.power_off(victim, THROUGHOUT);
+        self.pass(SETTLE_WITHIN)?;
+        // A shard may be between two leaders at just this moment, so look at each new one too.
+        let mut unseen: Vec<_> = (0..self.cluster.setup.shards).map(GroupId).collect();
+        for _ in 0..50 {
+            for (shard, (_, Leading { open_intents, .. })) in self.cluster.leaders() {
+                ensure!(open_intents == 0, SettledInTime, "{shard:?} has {open_intents} intents");
+                unseen.retain(|&other| other != shard);
+            }
+            if unseen.is_empty() {
+                return Ok(());
+            }
+            self.pass(millis(10))?;
+        }
+        ensure!(unseen.is_empty(), MajorityServes, "{unseen:?} have no leader");
+        Ok(())
+    }
+
+    /// Promise 4. On each side of a partition, just the shards with a majority there serve.
+    fn split_the_cluster(&mut self) -> Verdict {
+        say!(self.cluster, "== drill: a lost majority");
+        self.let_clients_play(millis(600));
+        self.pass(millis(300))?;
+        let (leaders, map) =
+            (self.cluster.leaders(), self.cluster.map.clone().expect("it is formed"));
+        let mut near = self.cluster.running();
+        self.dice.shuffle(&mut near);
+        let far = near.split_off(1 + self.dice.below(near.len() - 1));
+        say!(self.cluster, "== {near:?} lose {far:?}");
+        if self.dice.chance(0.5) {
+            far.iter().for_each(|&machine| self.power_off(machine, THROUGHOUT));
+        } else {
+            self.cut(THROUGHOUT, |from, to| far.contains(&from) != far.contains(&to));
+        }
+        self.pass(SETTLE_WITHIN)?;
+
+        let (mut serving, mut refusing) = (Vec::new(), Vec::new());
+        for (&shard, (_, Leading { membership, .. })) in leaders.range(..GroupId::MAP) {
+            // A shard in the middle of a move has no one majority.
+            if map.groups[&shard].is_met_by(membership) {
+                let homes = membership.voters.iter().map(|voter| self.cluster.home(voter.node()));
+                let majority =
+                    2 * homes.filter(|home| near.contains(home)).count() > membership.voters.len();
+                if majority { &mut serving } else { &mut refusing }.push(shard);
+            }
+        }
+        let mut doomed = Vec::new();
+        for &shard in &refusing {
+            let key = self.unused_key(shard);
+            doomed.push(self.cluster.request(self.dice.pick(&near), read(&key)));
+            doomed.push(self.cluster.request(self.dice.pick(&near), write(&[key])));
+        }
+        for shard in serving {
+            let key = self.unused_key(shard);
+            // A transaction that needs a dead shard must not lock up its other keys.
+            if let Some(&dead) = refusing.first() {
+                let keys = [key.clone(), self.unused_key(dead)];
+                doomed.push(self.cluster.request(self.dice.pick(&near), write(&keys)));
+                self.pass(millis(20))?;
+            }
+            for request in [write(std::slice::from_ref(&key)), read(&key)] {
+                let machine = self.dice.pick(&near);
+                let answer = self.call(machine, request)?;
+                let served = matches!(
+                    answer,
+                    Some(Answer::Final(Outcome::Committed { .. }) | Answer::Snapshot { .. })
+                );
+                ensure!(served, MajorityServes, "{shard:?} answers {answer:?} for {key:?}");
+            }
+        }
+        for call in doomed {
+            let answer = self.await_answer(call)?;
+            ensure!(
+                answer == Some(Answer::Unavailable),
+                MinorityRefuses,
+                "call {call}: {answer:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// A rollback that leaves no sign on the disk is caught only if its witnesses can be reached,
+    /// so storms never try one.
+    fn roll_back_unnoticed(&mut self) -> Verdict {
+        say!(self.cluster, "== drill: an old disk that looks fine");
+        let victim = self.dice.pick(&self.cluster.running());
+        self.let_clients_play(millis(1500));
+        self.copy_disk(victim);
+        let age = self.dice.up_to(millis(1000));
+        self.pass(age)?;
+        let outage = self.dice.up_to(millis(300));
+        self.roll_back(victim, false, outage);
+        self.pass(millis(1500))
+    }
+
+    fn unused_key(&mut self, shard: GroupId) -> Blob {
+        loop {
+            let key = Blob::from(format!("drill:{:x}", self.dice.bits()).as_str());
+            if Slot::of(&key).shard(self.cluster.setup.shards) == shard {
+                return key;
+            }
+        }
+    }
+}
+
+fn write(keys: &[Blob]) -> Request {
+    Request::Write {
+        steps: keys.iter().map(|key| set(key, None, "x".into())).collect(),
+        label: None,
+    }
+}
+
+fn read(key: &Blob) -> Request {
+    Request::Read(vec![answered(key, Op::Get { field: None })])
+}

@@ -1,0 +1,235 @@
+//! What goes wrong in a storm. None of it is more than the promises allow: any number of nodes may
+//! stop or be cut off, but one disk at most is lost before the cluster is whole again.
+
+use std::time::Duration;
+
+use tallyport_model::{GroupId, disk::DiskEvent, placement::AdminRequest};
+use tallyport_node::Input;
+
+use crate::{
+    cluster::client_address,
+    dice::{millis, seconds},
+    disk::Lane,
+    network::Kind,
+    run::{Action, Run},
+    trace::say,
+};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fault {
+    Crash,
+    /// Every machine at once.
+    Blackout,
+    /// A polite stop and a restart.
+    Drain,
+    Pause,
+    Isolate,
+    /// It hears the others but cannot be heard, or the reverse.
+    OneWay,
+    /// The machines fall into two sides.
+    Split,
+    /// Some links fail, each in one direction or both.
+    Fray,
+    SlowDisk,
+    FullDisk,
+    EmptyDisk,
+    /// An earlier copy of its files is put back.
+    OldDisk,
+    Damage,
+    Join,
+    Decommission,
+}
+
+impl Fault {
+    pub const ALL: [Fault; 18] = {
+        use Fault::*;
+        [
+            Crash,
+            Crash,
+            Pause,
+            Isolate,
+            Crash,
+            Blackout,
+            Drain,
+            Pause,
+            OneWay,
+            Split,
+            Fray,
+            SlowDisk,
+            FullDisk,
+            EmptyDisk,
+            OldDisk,
+            Damage,
+            Join,
+            Decommission,
+        ]
+    };
+}
+
+/// The end of a fault.
+pub enum Repair {
+    Start(usize),
+    Reconnect(Vec<(usize, usize)>),
+    FreeSpace(usize),
+}
+
+const AMBUSHES: [Kind; 11] = {
+    use Kind::*;
+    [Prepare, Prepared, Decide, Decided, Resolve, Resolved, Push, Lookup, Status, Sealed, Reading]
+};
+
+impl Run {
+    /// Strikes a machine, a leader, or whoever next sends or is sent a chosen message.
+    pub fn strike_somewhere(&mut self) {
+        let fault = self.dice.pick(&self.faults);
+        let anyone = self.dice.pick(&self.cluster.in_service());
+        if self.dice.chance(0.3) {
+            self.copy_disk(anyone);
+        }
+        match self.dice.below(3) {
+            0 => self.strike(fault, anyone),
+            1 => {
+                let leaders = self.cluster.leaders().into_values().map(|(machine, _)| machine);
+                let victim = self.dice.pick(&leaders.chain([anyone]).collect::<Vec<_>>());
+                self.strike(fault, victim);
+            }
+            _ => {
+                (self.ambush, self.cluster.ambush) = (Some(fault), Some(self.dice.pick(&AMBUSHES)))
+            }
+        }
+    }
+
+    pub fn strike(&mut self, fault: Fault, victim: usize) {
+        if !self.cluster.machines[victim].in_service {
+            return;
+        }
+        let longest = millis(self.dice.pick(&[20, 300, 1500, 4000]));
+        let length = self.dice.up_to(longest);
+        say!(self.cluster, "== {fault:?} strikes m{victim} for {length:?}");
+        let everyone = 0..self.cluster.machines.len();
+        match fault {
+            Fault::Crash => self.power_off(victim, length),
+            Fault::Blackout => everyone.for_each(|machine| {
+                let length = self.dice.up_to(length);
+                self.power_off(machine, length);
+            }),
+            Fault::Drain => self.cluster.post(victim, 0, Input::Drain),
+            Fault::Pause => {
+                let process = &mut self.cluster.machines[victim].process;
+                process.iter_mut().for_each(|process| process.pause(self.cluster.now + length));
+            }
+            Fault::Isolate => self.cut(length, |from, to| (from == victim) != (to == victim)),
+            Fault::OneWay if self.dice.chance(0.5) => self.cut(length, |from, _| from == victim),
+            Fault::OneWay => self.cut(length, |_, to| to == victim),
+            Fault::Split => {
+                let sides = self.dice.bits();
+                self.cut(length, |from, to| (sides >> from ^ sides >> to) & 1 == 1);
+            }
+            Fault::Fray => {
+                let mut dice = self.dice.fork();
+                self.cut(length, |_, _| dice.chance(0.25));
+            }
+            Fault::SlowDisk => {
+                let lane = self.dice.pick(&[Lane::Log, Lane::Engine, Lane::Reads]);
+                let by = self.dice.pick(&[millis(50), seconds(10)]);
+                self.cluster.machines[victim].disk.slow_down(
+                    lane,
+                    by,
+                    self.cluster.now + length * 2,
+                );
+            }
+            Fault::FullDisk => {
+                self.cluster.post_disk_event(victim, DiskEvent::Space { full: true });
+                self.schedule(length, Action::Repair(Repair::FreeSpace(victim)));
+            }
+            Fault::EmptyDisk | Fault::OldDisk | Fault::Damage => {
+                self.spoil_disk(fault, victim, length)
+            }
+            Fault::Join => {
+                let spare = self.cluster.machines.iter().position(|machine| !machine.in_service);
+                if let Some(spare) = spare {
+                    self.cluster.machines[spare].in_service = true;
+                    self.cluster.start(spare);
+                }
+            }
+            Fault::Decommission => self.decommission(victim),
+        }
+    }
+
+    pub fn repair(&mut self, repair: Repair) {
+        match repair {
+            Repair::Start(machine) => self.cluster.start(machine),
+            Repair::Reconnect(links) => {
+                say!(self.cluster, "== links mend: {links:?}");
+                self.cluster.network.cuts.retain(|link| !links.contains(link));
+            }
+            Repair::FreeSpace(machine) => {
+                self.cluster.post_disk_event(machine, DiskEvent::Space { full: false });
+            }
+        }
+    }
+
+    pub fn power_off(&mut self, machine: usize, length: Duration) {
+        self.cluster.crash(machine);
+        self.schedule(length, Action::Repair(Repair::Start(machine)));
+    }
+
+    pub fn cut(&mut self, length: Duration, mut is_cut: impl FnMut(usize, usize) -> bool) {
+        let count = self.cluster.machines.len();
+        let links = (0..count).flat_map(|from| (0..count).map(move |to| (from, to)));
+        let links: Vec<_> = links.filter(|&(from, to)| from != to && is_cut(from, to)).collect();
+        self.cluster.network.cuts.extend(&links);
+        self.schedule(length, Action::Repair(Repair::Reconnect(links)));
+    }
+
+    pub fn copy_disk(&mut self, index: usize) {
+        let machine = &self.cluster.machines[index];
+        say!(self.cluster, "== m{index}'s disk is copied");
+        self.images.insert(index, (machine.node, machine.disk.contents.clone()));
+    }
+
+    /// Puts back the last copy. Restored files look `suspect`, and a block-level rollback does not.
+    pub fn roll_back(&mut self, index: usize, suspect: bool, length: Duration) {
+        let Some((node, contents)) = self.images.remove(&index) else { return };
+        self.power_off(index, length);
+        say!(self.cluster, "== m{index}'s disk is rolled back; suspect: {suspect}");
+        let machine = &mut self.cluster.machines[index];
+        (machine.node, machine.disk.contents, machine.disk_spoiled) = (node, contents, true);
+        machine.disk.contents.suspect = suspect;
+    }
+
+    fn spoil_disk(&mut self, fault: Fault, victim: usize, length: Duration) {
+        if fault == Fault::OldDisk && self.images.is_empty() {
+            return self.copy_disk(victim);
+        }
+        if !std::mem::take(&mut self.may_lose_disk) {
+            return;
+        }
+        match fault {
+            Fault::OldDisk => {
+                let copied = self.dice.pick(&self.images.keys().copied().collect::<Vec<_>>());
+                self.roll_back(copied, true, length);
+            }
+            Fault::Damage => {
+                let shard = GroupId(self.dice.below(self.cluster.setup.shards.into()) as u16);
+                let group = self.dice.pick(&[Some(shard), Some(shard), Some(GroupId::MAP), None]);
+                self.cluster.machines[victim].disk_spoiled = true;
+                let event = DiskEvent::Damaged { group, detail: "a bad checksum".into() };
+                self.cluster.post_disk_event(victim, event);
+            }
+            _ => {
+                self.power_off(victim, length);
+                self.cluster.erase(victim);
+            }
+        }
+    }
+
+    fn decommission(&mut self, victim: usize) {
+        let running = self.cluster.running();
+        if self.leaving.is_none() && self.cluster.in_service().len() > 3 && !running.is_empty() {
+            self.leaving = Some(victim);
+            let request = AdminRequest::Decommission { node: client_address(victim) };
+            self.cluster.admin(self.dice.pick(&running), request);
+        }
+    }
+}

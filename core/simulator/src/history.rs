@@ -1,0 +1,128 @@
+//! What clients sent and heard, and the order in which the cluster says that it committed.
+//!
+//! The order is only a witness. The checker believes none of it until replaying it explains every
+//! answer.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{
+    Blob, HashMap, Timestamp,
+    protocol::{Attempt, Decide},
+    request::{Answer, Label, Request},
+    step::Step,
+};
+
+use crate::dice::Time;
+
+/// Step positions count on from call to call, so that a position names its call too.
+const POSITIONS_PER_CALL: u32 = 1000;
+
+/// One request, sent once to one node. A resend is another call.
+#[derive(Debug)]
+pub struct Call {
+    pub request: Request,
+    pub sent: Time,
+    pub heard: Option<(Time, Answer)>,
+}
+
+impl Call {
+    pub fn steps(&self) -> &[Step] {
+        match &self.request {
+            Request::Read(steps) | Request::Write { steps, .. } => steps,
+            Request::Abort { .. } | Request::Outcome { .. } => &[],
+        }
+    }
+
+    pub fn label(&self) -> Option<&Label> {
+        match &self.request {
+            Request::Write { label, .. } => label.as_ref(),
+            Request::Abort { label, .. } => Some(label),
+            Request::Read(_) | Request::Outcome { .. } => None,
+        }
+    }
+
+    pub fn id(&self) -> Option<&Blob> {
+        match &self.request {
+            Request::Outcome { id } => Some(id),
+            _ => self.label().map(|label| &label.id),
+        }
+    }
+
+    pub fn answer(&self) -> Option<&Answer> {
+        self.heard.as_ref().map(|(_, answer)| answer)
+    }
+}
+
+/// A status record that some replica found in its committed log.
+#[derive(Debug, Clone, Copy)]
+pub struct Commit {
+    pub at: Timestamp,
+    pub attempt: Attempt,
+    pub call: usize,
+    /// When the first replica stored it.
+    pub stored: Time,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub calls: Vec<Call>,
+    attempts: HashMap<Attempt, usize>,
+    commits: BTreeMap<(Timestamp, Attempt), Time>,
+}
+
+impl History {
+    /// Records a call, and marks its request so that whatever comes of it can be traced back.
+    pub fn send(&mut self, mut request: Request, now: Time) -> usize {
+        let call = self.calls.len();
+        let first = call as u32 * POSITIONS_PER_CALL + 1;
+        let number = |steps: &mut [Step]| {
+            assert!(steps.len() < POSITIONS_PER_CALL as usize);
+            steps.iter_mut().zip(first..).for_each(|(step, position)| step.position = position);
+        };
+        match &mut request {
+            Request::Read(steps) => number(steps),
+            Request::Write { steps, label } => {
+                number(steps);
+                label.iter_mut().for_each(|label| label.memo = memo_of(call));
+            }
+            Request::Abort { fault, .. } => fault.position = first,
+            Request::Outcome { .. } => {}
+        }
+        self.calls.push(Call { request, sent: now, heard: None });
+        call
+    }
+
+    pub fn hear(&mut self, call: usize, answer: Answer, now: Time) {
+        let earlier = self.calls[call].heard.replace((now, answer));
+        assert!(earlier.is_none(), "call {call} was answered twice");
+    }
+
+    /// Learns which call an attempt serves.
+    pub fn saw_decide(&mut self, decide: &Decide) {
+        let call = match &decide.label {
+            Some(label) => label.memo.integer().expect("a memo is a call's number") as usize,
+            None => call_at(decide.steps[0].position),
+        };
+        self.attempts.insert(decide.contender.attempt, call);
+    }
+
+    pub fn saw_commit(&mut self, attempt: Attempt, at: Timestamp, now: Time) {
+        self.commits.entry((at, attempt)).or_insert(now);
+    }
+
+    /// In timestamp order.
+    pub fn commits(&self) -> impl Iterator<Item = Commit> {
+        self.commits.iter().map(|(&(at, attempt), &stored)| {
+            let call = *self.attempts.get(&attempt).expect("only a Decide commits");
+            Commit { at, attempt, call, stored }
+        })
+    }
+}
+
+pub fn memo_of(call: usize) -> Blob {
+    Blob::from(call as i64)
+}
+
+pub fn call_at(position: u32) -> usize {
+    (position / POSITIONS_PER_CALL) as usize
+}

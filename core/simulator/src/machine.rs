@@ -1,0 +1,128 @@
+//! One computer: a disk, a clock of its own, and perhaps a running node.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyport_model::{GroupId, Instant, NodeId, Place, disk::DiskEvent, placement::ShardMap};
+use tallyport_node::{Input, Worker};
+
+use crate::{
+    dice::{Time, seconds},
+    disk::Disk,
+};
+
+const ANSWER_WITHIN: Duration = seconds(3);
+
+pub struct Machine {
+    pub node: NodeId,
+    pub disk: Disk,
+    pub process: Option<Process>,
+    /// Meant to be running as a member of the cluster, and not a spare.
+    pub in_service: bool,
+    /// The disk was rolled back or damaged, so the node may rightly give it up.
+    pub disk_spoiled: bool,
+}
+
+pub struct Process {
+    pub threads: Vec<Thread>,
+    pub clock: LocalClock,
+    pub paused_until: Time,
+    pub map: Option<Arc<ShardMap>>,
+    /// Nodes whose addresses are known because they have been heard from.
+    pub callers: BTreeSet<NodeId>,
+    /// Unanswered calls, and since when the node has had them and been running.
+    pub calls: BTreeMap<usize, Time>,
+}
+
+pub struct Thread {
+    pub worker: Worker,
+    pub inbox: Vec<Input>,
+    pub next_turn: Time,
+    /// Turns in a row after which the worker wanted another at once.
+    pub restless_turns: u32,
+}
+
+impl Machine {
+    /// When its last pause or spell of slowness ends.
+    pub fn hindered_until(&self) -> Time {
+        let paused = self.process.as_ref().map(|process| process.paused_until);
+        self.disk.slow_until().max(paused.unwrap_or_default())
+    }
+
+    pub fn deadline(&self) -> Time {
+        let Some(process) = &self.process else { return Time::NEVER };
+        let turns = process.threads.iter().map(|thread| thread.next_turn.max(process.paused_until));
+        turns.fold(self.disk.deadline(), Time::min)
+    }
+}
+
+impl Process {
+    /// Queues an input for a worker, which takes it at `turn` or sooner.
+    pub fn post(&mut self, worker: u16, input: Input, turn: Time) {
+        let thread = &mut self.threads[usize::from(worker)];
+        thread.inbox.push(input);
+        thread.next_turn = thread.next_turn.min(turn);
+    }
+
+    pub fn post_disk_event(&mut self, event: DiskEvent, turn: Time) {
+        let group = match event {
+            DiskEvent::Replica { group, .. } => Some(group),
+            DiskEvent::NodeSaved { .. } => Some(GroupId::MAP),
+            DiskEvent::Space { .. } => None,
+            DiskEvent::Damaged { group, .. } => group,
+        };
+        match group {
+            Some(group) => self.post(self.owner(Place::Group(group)), Input::Disk(event), turn),
+            None => {
+                (0..self.workers()).for_each(|w| self.post(w, Input::Disk(event.clone()), turn))
+            }
+        }
+    }
+
+    pub fn workers(&self) -> u16 {
+        self.threads.len() as u16
+    }
+
+    pub fn owner(&self, place: Place) -> u16 {
+        place.worker(self.workers())
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.callers.contains(&node)
+            || self.map.as_ref().is_some_and(|map| map.members.contains_key(&node))
+    }
+
+    pub fn pause(&mut self, until: Time) {
+        self.paused_until = self.paused_until.max(until);
+        self.calls.values_mut().for_each(|since| *since = self.paused_until);
+    }
+
+    /// The oldest call, if by the node's own clock it should have been answered.
+    pub fn overdue(&self, now: Time) -> Option<usize> {
+        let (&call, &since) = self.calls.first_key_value()?;
+        (self.clock.read(now) - self.clock.read(since) > ANSWER_WITHIN).then_some(call)
+    }
+}
+
+/// A monotonic clock that starts anywhere and runs at its own rate.
+#[derive(Debug, Clone, Copy)]
+pub struct LocalClock {
+    pub origin: u64,
+    /// Its nanoseconds in a true microsecond.
+    pub rate: u64,
+}
+
+impl LocalClock {
+    pub fn read(self, now: Time) -> Instant {
+        Instant(self.origin + now.0 * self.rate / 1000)
+    }
+
+    /// The first moment at which the clock reads at least `instant`.
+    pub fn when(self, instant: Instant) -> Time {
+        let scaled = instant.0.saturating_sub(self.origin).checked_mul(1000);
+        scaled.map_or(Time::NEVER, |scaled| Time(scaled.div_ceil(self.rate)))
+    }
+}

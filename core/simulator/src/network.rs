@@ -1,0 +1,128 @@
+//! The network between machines. In a storm it loses, delays, repeats and reorders messages.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tallyport_model::{
+    Message,
+    protocol::{ToCoordinator, ToShard},
+};
+
+use crate::dice::{Dice, Time, millis};
+
+/// What a message is about. A storm can single a kind out, and a fault can lie in wait for one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Prepare,
+    Prepared,
+    Decide,
+    Decided,
+    Release,
+    Resolve,
+    Resolved,
+    Push,
+    Lookup,
+    Status,
+    Seal,
+    Sealed,
+    Read,
+    Reading,
+    Routing,
+    Replication,
+    Placement,
+}
+
+impl Kind {
+    const COUNT: usize = Kind::Placement as usize + 1;
+
+    pub fn of(message: &Message) -> Kind {
+        match message {
+            Message::Shard(ToShard::Prepare { .. }) => Kind::Prepare,
+            Message::Shard(ToShard::Decide(_)) => Kind::Decide,
+            Message::Shard(ToShard::Release { .. }) => Kind::Release,
+            Message::Shard(ToShard::Resolve { .. }) => Kind::Resolve,
+            Message::Shard(ToShard::Resolved { .. }) => Kind::Resolved,
+            Message::Shard(ToShard::Push { .. }) => Kind::Push,
+            Message::Shard(ToShard::Lookup { .. }) => Kind::Lookup,
+            Message::Shard(ToShard::Status { .. }) => Kind::Status,
+            Message::Shard(ToShard::Seal { .. }) => Kind::Seal,
+            Message::Shard(ToShard::Read { .. }) => Kind::Read,
+            Message::Coordinator(ToCoordinator::Prepared { .. }) => Kind::Prepared,
+            Message::Coordinator(ToCoordinator::Decided { .. }) => Kind::Decided,
+            Message::Coordinator(ToCoordinator::Sealed { .. }) => Kind::Sealed,
+            Message::Coordinator(ToCoordinator::Read { .. }) => Kind::Reading,
+            Message::Shard(_) | Message::Coordinator(_) => Kind::Routing,
+            Message::Replication(_) => Kind::Replication,
+            Message::Placement(_) => Kind::Placement,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Storm {
+    loss: f64,
+    repeat: f64,
+    /// For each kind, the share of messages that are held up, by as much as `lateness`.
+    late: [f64; Kind::COUNT],
+    lateness: Duration,
+}
+
+impl Storm {
+    pub fn draw(dice: &mut Dice) -> Storm {
+        let mut late = [0.0; Kind::COUNT].map(|_| dice.pick(&[0.0, 0.0, 0.1, 0.7]));
+        // Slow Raft too much, and nothing else gets tested.
+        late[Kind::Replication as usize] = dice.pick(&[0.0, 0.0, 0.02, 0.1]);
+        Storm {
+            loss: dice.pick(&[0.0, 0.0, 0.005, 0.03, 0.15]),
+            repeat: dice.pick(&[0.0, 0.02, 0.3]),
+            late,
+            lateness: millis(dice.pick(&[0, 5, 50, 500, 3000])),
+        }
+    }
+}
+
+pub struct Network {
+    dice: Dice,
+    latency: Duration,
+    pub storm: Option<Storm>,
+    /// Pairs of machines, from and to, between which nothing passes.
+    pub cuts: BTreeSet<(usize, usize)>,
+    /// When the last orderly message on each link arrives.
+    busy_until: Vec<Vec<Time>>,
+    /// When the last straggler arrives.
+    pub quiet_from: Time,
+}
+
+impl Network {
+    pub fn new(mut dice: Dice, machines: usize) -> Network {
+        Network {
+            latency: Duration::from_micros(dice.pick(&[50, 500, 3000])),
+            dice,
+            storm: None,
+            cuts: BTreeSet::new(),
+            busy_until: vec![vec![Time::default(); machines]; machines],
+            quiet_from: Time::default(),
+        }
+    }
+
+    /// When the copies of a message arrive: usually one, in order, as over TCP.
+    pub fn carry(&mut self, from: usize, to: usize, kind: Kind, now: Time) -> [Option<Time>; 2] {
+        if self.cuts.contains(&(from, to)) {
+            return [None; 2];
+        }
+        let link = &mut self.busy_until[from][to];
+        // What is sent in one turn travels in one packet.
+        if *link < now + self.latency / 4 {
+            *link = now + self.dice.around(self.latency);
+        }
+        let (prompt, dice) = (*link, &mut self.dice);
+        let Some(storm) = &self.storm else { return [Some(prompt), None] };
+        let late = dice.chance(storm.late[kind as usize]);
+        let first = if late { prompt + dice.up_to(storm.lateness) } else { prompt };
+        let echo = dice.chance(storm.repeat).then(|| {
+            let delay = dice.pick(&[self.latency, storm.lateness, storm.lateness * 2]);
+            prompt + dice.up_to(delay)
+        });
+        self.quiet_from = self.quiet_from.max(first).max(echo.unwrap_or_default());
+        [(!dice.chance(storm.loss)).then_some(first), echo]
+    }
+}

@@ -1,0 +1,63 @@
+//! What a run can find to be untrue.
+
+use std::fmt;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// Promise 1: an acknowledged commit survives.
+    Durable,
+    /// Promise 2: a read sees exactly the commits at or below its timestamp.
+    WholeReads,
+    /// Promise 2: a request comes after every commit that was acknowledged before it was sent.
+    FreshReads,
+    /// Promise 3: a transaction takes effect at most once, and its ID has one outcome for ever.
+    OneOutcome,
+    /// Promise 4: a shard without a majority refuses work.
+    MinorityRefuses,
+    /// Promise 4: every other shard keeps serving.
+    MajorityServes,
+    /// Promise 5: a dead coordinator's transactions are settled within 5 seconds.
+    SettledInTime,
+    /// Each commit's guards hold and its outputs are right, at its place in one serial order.
+    Serializable,
+    /// The reason given for an abort was true while the request ran: no false "sold out".
+    TrueReasons,
+    /// `UNAVAILABLE` and `OVERLOADED` mean that nothing happened.
+    NoEffect,
+    /// A running node answers every request within 3 seconds.
+    Answered,
+    /// Once faults stop, the cluster becomes healthy, tidies up and its replicas agree.
+    Recovers,
+    /// No assertion fails.
+    NoPanic,
+}
+
+impl Promise {
+    pub(crate) fn broken(self, detail: String) -> Violation {
+        Violation { promise: self, detail }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:?}: {}", self.promise, self.detail)
+    }
+}
+
+pub type Verdict = Result<(), Violation>;
+
+/// Returns a violation of the named promise unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $promise:ident, $($detail:tt)+) => {
+        if !$condition {
+            return Err($crate::promise::Promise::$promise.broken(format!($($detail)+)));
+        }
+    };
+}
+pub(crate) use ensure;

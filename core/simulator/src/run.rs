@@ -1,0 +1,362 @@
+//! One run from start to finish: form a cluster, put it through storms and a drill, let it calm
+//! down, audit it, and judge all that clients heard.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyport_model::{
+    GroupId, NodeId,
+    placement::{AdminAnswer, AdminRequest, Role},
+    request::{Answer, Request, Ticket},
+};
+use tallyport_node::Stop;
+
+use crate::{
+    check,
+    cluster::{Cluster, Notice, client_address},
+    dice::{Dice, Time, millis, seconds},
+    disk::Contents,
+    faults::{Fault, Repair},
+    network::Storm,
+    promise::{Promise, Verdict, Violation, ensure},
+    setup::Setup,
+    trace::{Trace, say},
+    workload::Workload,
+};
+
+/// How long a cluster that is left in peace may take to recover from anything.
+const RECOVERY_LIMIT: Duration = seconds(60);
+const POLL_EVERY: Duration = millis(250);
+
+pub enum Action {
+    /// A few clients turn up together.
+    Crowd,
+    Request(Request),
+    /// A fault from the storm's mix.
+    Strike,
+    Repair(Repair),
+}
+
+pub struct Run {
+    pub cluster: Cluster,
+    pub dice: Dice,
+    pub workload: Workload,
+    agenda: BTreeMap<(Time, u64), Action>,
+    serial: u64,
+    admin_answers: BTreeMap<Ticket, AdminAnswer>,
+    /// Until when clients play, and until when faults from `faults` strike.
+    pub play_until: Time,
+    pub storm_until: Time,
+    pub faults: Vec<Fault>,
+    /// What befalls one end of the message that the cluster's ambush waits for.
+    pub ambush: Option<Fault>,
+    /// A second lost disk, before the first is made good, could rightly lose data.
+    pub may_lose_disk: bool,
+    /// Copies of disks as they once were.
+    pub images: BTreeMap<usize, (NodeId, Contents)>,
+    /// The machine that an operator has asked to decommission.
+    pub leaving: Option<usize>,
+}
+
+impl Run {
+    pub fn new(seed: u64, trace: Trace) -> Run {
+        let mut dice = Dice::new(seed);
+        let setup = Setup::draw(&mut dice.fork());
+        trace.say(Time::default(), format_args!("seed {seed}: {setup:?}"));
+        Run {
+            cluster: Cluster::new(dice.fork(), setup, trace),
+            workload: Workload::new(dice.fork()),
+            dice,
+            agenda: BTreeMap::new(),
+            serial: 0,
+            admin_answers: BTreeMap::new(),
+            play_until: Time::default(),
+            storm_until: Time::default(),
+            faults: Vec::new(),
+            ambush: None,
+            may_lose_disk: false,
+            images: BTreeMap::new(),
+            leaving: None,
+        }
+    }
+
+    pub fn play(&mut self) -> Verdict {
+        self.form()?;
+        self.recover()?;
+        let opening = self.workload.opening();
+        self.insist(opening)?;
+        for _ in 0..self.dice.pick(&[1, 1, 2]) {
+            self.storm()?;
+            self.recover()?;
+        }
+        self.drill()?;
+        self.recover()?;
+        self.audit()?;
+        self.await_tidiness()?;
+        check::check(&self.cluster.history)
+    }
+
+    /// Runs `init`, perhaps on two nodes at once and in bad weather.
+    fn form(&mut self) -> Verdict {
+        self.cluster.network.storm = self.dice.chance(0.2).then(|| Storm::draw(&mut self.dice));
+        let machines = self.cluster.in_service();
+        machines.iter().for_each(|&machine| self.cluster.start(machine));
+        let Setup { nodes, shards, .. } = self.cluster.setup;
+        let init = AdminRequest::Init { nodes: nodes as u16, shards: Some(shards) };
+        if self.dice.chance(0.2) {
+            self.cluster.admin(self.dice.pick(&machines), init.clone());
+        }
+        let founder = self.dice.pick(&machines);
+        self.eventually(|run| {
+            let answer = run.ask(founder, init.clone())?;
+            run.cluster.network.storm = None;
+            Ok(run.cluster.map.is_none().then(|| format!("init says {answer:?}")))
+        })
+    }
+
+    fn storm(&mut self) -> Verdict {
+        let length = millis(self.dice.pick(&[1000, 3000, 7000]));
+        self.faults = self.dice.mix(&Fault::ALL);
+        self.cluster.network.storm = self.dice.chance(0.7).then(|| Storm::draw(&mut self.dice));
+        say!(self.cluster, "== storm of {:?} in {:?}", self.faults, self.cluster.network.storm);
+        self.may_lose_disk = self.cluster.in_service().len() >= 3;
+        self.storm_until = self.cluster.now + length;
+        self.schedule(millis(100), Action::Strike);
+        self.let_clients_play(length);
+        self.pass(length)
+    }
+
+    /// Ends every fault, and waits until the cluster is whole and says so.
+    fn recover(&mut self) -> Verdict {
+        say!(self.cluster, "== calm");
+        (self.cluster.network.storm, self.cluster.ambush, self.ambush) = (None, None, None);
+        for action in std::mem::take(&mut self.agenda).into_values() {
+            if let Action::Repair(repair) = action {
+                self.repair(repair);
+            }
+        }
+        self.pass(self.cluster.network.quiet_from - self.cluster.now)?;
+        self.eventually(Run::ailment)
+    }
+
+    fn ailment(&mut self) -> Result<Option<String>, Violation> {
+        if let Some(leaving) = self.leaving {
+            let mut others = self.cluster.running();
+            others.retain(|&other| other != leaving);
+            let request = AdminRequest::Decommission { node: client_address(leaving) };
+            let asked = self.dice.pick(&others);
+            match self.ask(asked, request)? {
+                Some(AdminAnswer::Decommissioned) => self.retire(leaving),
+                answer => return Ok(Some(format!("decommissioning m{leaving}: {answer:?}"))),
+            }
+        }
+        let asked = self.dice.pick(&self.cluster.running());
+        let Some(AdminAnswer::Status(status)) = self.ask(asked, AdminRequest::Status)? else {
+            return Ok(Some("status is not answered".into()));
+        };
+        let map = self.cluster.map.as_ref().expect("the cluster was formed");
+        let has_joined = |machine: &usize| {
+            let machine = &self.cluster.machines[*machine];
+            map.members.get(&machine.node).is_some_and(|member| member.role == Role::Active)
+                && machine.process.as_ref().is_some_and(|process| process.map.is_some())
+        };
+        let whole = self.cluster.in_service().iter().all(has_joined);
+        let well = whole && status.healthy && status.shards.moving == 0;
+        Ok((!well).then(|| format!("{status:?}")))
+    }
+
+    /// Reads every key, asks after some IDs, and commits something new.
+    fn audit(&mut self) -> Verdict {
+        say!(self.cluster, "== audit");
+        self.eventually(|run| {
+            let processes =
+                run.cluster.machines.iter().filter_map(|machine| machine.process.as_ref());
+            let open = processes.flat_map(|process| process.calls.keys()).next();
+            Ok(open.map(|call| format!("call {call} is open")))
+        })?;
+        let calls = &self.cluster.history.calls;
+        let mut ids: Vec<_> = calls.iter().filter_map(|call| call.id().cloned()).collect();
+        self.dice.shuffle(&mut ids);
+        let outcomes = ids.into_iter().take(20).map(|id| Request::Outcome { id });
+        let requests: Vec<_> = self.workload.audit().into_iter().chain(outcomes).collect();
+        requests.into_iter().try_for_each(|request| self.insist(request))?;
+        self.commit_on_every_shard()
+    }
+
+    /// No intents, no status records, and the same rows on every replica.
+    fn await_tidiness(&mut self) -> Verdict {
+        self.eventually(|run| {
+            let (cluster, leaders) = (&run.cluster, run.cluster.leaders());
+            let processes = cluster.machines.iter().filter_map(|machine| machine.process.as_ref());
+            let threads = processes.flat_map(|process| &process.threads);
+            for replica in threads.flat_map(|thread| thread.worker.report().replicas) {
+                let left = |shard: &tallyport_shard::Report| {
+                    shard.open_intents > 0 || shard.records > 0 || shard.waiting > 0
+                };
+                if replica.shard.as_ref().is_some_and(left) {
+                    return Ok(Some(format!("left over: {replica:?}")));
+                }
+            }
+            Ok((0..cluster.setup.shards).map(GroupId).find_map(|group| {
+                let Some((leader, leading)) = leaders.get(&group) else {
+                    return Some(format!("{group:?} has no leader"));
+                };
+                let rows = |machine: usize| Some(&cluster.machines[machine].disk.rows(group)?.rows);
+                let mut voters = leading.membership.voters.iter();
+                let odd = voters.find(|voter| rows(cluster.home(voter.node())) != rows(*leader))?;
+                Some(format!("in {group:?}, the rows of {odd:?} are not its leader's"))
+            }))
+        })
+    }
+
+    /// Polls until there is nothing to complain of.
+    fn eventually(
+        &mut self,
+        mut complaint: impl FnMut(&mut Run) -> Result<Option<String>, Violation>,
+    ) -> Verdict {
+        let limit = self.cluster.now + RECOVERY_LIMIT;
+        while let Some(complaint) = complaint(self)? {
+            ensure!(self.cluster.now < limit, Recovers, "after {RECOVERY_LIMIT:?}, {complaint}");
+            self.pass(POLL_EVERY)?;
+        }
+        Ok(())
+    }
+
+    /// Sends a request until it is served.
+    pub fn insist(&mut self, request: Request) -> Verdict {
+        self.eventually(|run| {
+            let machine = run.dice.pick(&run.cluster.running());
+            let answer = run.call(machine, request.clone())?;
+            let served = matches!(answer, Some(Answer::Final(_) | Answer::Snapshot { .. }));
+            Ok((!served).then(|| format!("{request:?} gets {answer:?}")))
+        })
+    }
+
+    /// Sends a request and waits for its answer, which is missing if the node exits.
+    pub fn call(&mut self, machine: usize, request: Request) -> Result<Option<Answer>, Violation> {
+        let call = self.cluster.request(machine, request);
+        self.await_answer(call)
+    }
+
+    pub fn await_answer(&mut self, call: usize) -> Result<Option<Answer>, Violation> {
+        let answer = |run: &Run| run.cluster.history.calls[call].answer().cloned();
+        self.pass_until(seconds(4), |run| answer(run).is_some())?;
+        Ok(answer(self))
+    }
+
+    fn ask(
+        &mut self,
+        machine: usize,
+        request: AdminRequest,
+    ) -> Result<Option<AdminAnswer>, Violation> {
+        let ticket = self.cluster.admin(machine, request);
+        self.pass_until(seconds(4), |run| run.admin_answers.contains_key(&ticket))?;
+        Ok(self.admin_answers.remove(&ticket))
+    }
+
+    pub fn let_clients_play(&mut self, length: Duration) {
+        self.play_until = self.cluster.now + length;
+        self.schedule(Duration::ZERO, Action::Crowd);
+    }
+
+    pub fn schedule(&mut self, delay: Duration, action: Action) {
+        self.serial += 1;
+        self.agenda.insert((self.cluster.now + delay, self.serial), action);
+    }
+
+    pub fn pass(&mut self, duration: Duration) -> Verdict {
+        self.pass_until(duration, |_| false)
+    }
+
+    pub fn pass_until(&mut self, at_most: Duration, done: impl Fn(&Run) -> bool) -> Verdict {
+        let end = self.cluster.now + at_most;
+        while self.cluster.now < end && !done(self) {
+            let next = self.agenda.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at);
+            self.cluster.step(next.min(end))?;
+            while let Some(notice) = self.cluster.notices.pop_front() {
+                self.react(notice)?;
+            }
+            if let Some(due) =
+                self.agenda.first_entry().filter(|due| due.key().0 <= self.cluster.now)
+            {
+                let action = due.remove();
+                self.act(action);
+            }
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, action: Action) {
+        let Setup { crowd, crowd_every, fault_every, .. } = self.cluster.setup;
+        let playing = self.cluster.now < self.play_until;
+        match action {
+            Action::Crowd if playing => {
+                let spread = millis(self.dice.pick(&[1, 10, 50]));
+                for _ in 0..=self.dice.below(crowd) {
+                    let mut delay = self.dice.up_to(spread);
+                    for request in self.workload.next() {
+                        self.schedule(delay, Action::Request(request));
+                        let gap = millis(self.dice.pick(&[0, 3, 300]));
+                        delay += self.dice.up_to(gap);
+                    }
+                }
+                let delay = self.dice.around(crowd_every);
+                self.schedule(delay, Action::Crowd);
+            }
+            Action::Request(request) if playing => {
+                let running = self.cluster.running();
+                if !running.is_empty() {
+                    self.cluster.request(self.dice.pick(&running), request);
+                }
+            }
+            Action::Strike if self.cluster.now < self.storm_until => {
+                self.strike_somewhere();
+                let delay = self.dice.around(fault_every);
+                self.schedule(delay, Action::Strike);
+            }
+            Action::Repair(repair) => self.repair(repair),
+            Action::Crowd | Action::Request(_) | Action::Strike => {}
+        }
+    }
+
+    fn react(&mut self, notice: Notice) -> Verdict {
+        match notice {
+            Notice::Ended(call) => {
+                if self.cluster.now < self.play_until
+                    && let Some(request) =
+                        self.workload.follow_up(&self.cluster.history.calls[call])
+                {
+                    let delay = millis(self.dice.pick(&[0, 0, 5, 200]));
+                    self.schedule(delay, Action::Request(request));
+                }
+            }
+            Notice::Admin(ticket, answer) => drop(self.admin_answers.insert(ticket, answer)),
+            Notice::Ambush(from, to) => {
+                if let Some(fault) = self.ambush.take() {
+                    let victim = self.dice.pick(&[from, from, to]);
+                    self.strike(fault, victim);
+                }
+            }
+            Notice::Exited(machine, Stop::Removed) => {
+                if self.leaving != Some(machine) {
+                    return Err(Promise::Recovers.broken(format!("m{machine} left unasked")));
+                }
+                self.retire(machine);
+            }
+            Notice::Exited(machine, stop) => {
+                if stop != Stop::Drained {
+                    self.cluster.erase(machine);
+                }
+                self.cluster.start(machine);
+            }
+        }
+        Ok(())
+    }
+
+    /// Turns a decommissioned machine into a spare.
+    fn retire(&mut self, machine: usize) {
+        self.cluster.erase(machine);
+        self.cluster.machines[machine].in_service = false;
+        self.images.remove(&machine);
+        self.leaving = None;
+    }
+}

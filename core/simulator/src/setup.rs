@@ -1,0 +1,126 @@
+//! The cluster that a seed runs on: its size, its clocks, and tunings shrunk until rare paths are
+//! common.
+//!
+//! Each tuning keeps its default half the time. No timeout grows beyond its default, so that the
+//! promises about time hold for every seed.
+
+use std::time::Duration;
+
+use tallyport_node::Tuning;
+
+use crate::dice::{Dice, millis, seconds};
+
+#[derive(Debug, Clone)]
+pub struct Setup {
+    pub nodes: usize,
+    pub shards: u16,
+    /// Each start of a node takes one of these as its number of workers.
+    pub workers: [u16; 2],
+    zones: usize,
+    /// How far apart wall clocks may be.
+    pub skew: Duration,
+    /// How many thousandths fast or slow a clock may run.
+    pub drift: i64,
+    /// How long a thread may take to notice an input.
+    pub wake_up: Duration,
+    /// The most clients that turn up together, and how often some do.
+    pub crowd: usize,
+    pub crowd_every: Duration,
+    pub fault_every: Duration,
+    pub memory: usize,
+    pub tuning: Tuning,
+}
+
+impl Setup {
+    /// Machines that may join later.
+    pub const SPARES: usize = 2;
+
+    pub fn draw(dice: &mut Dice) -> Setup {
+        let (crowd, crowd_every) = dice.pick(&[(2, 30), (8, 70), (30, 250)]);
+        Setup {
+            nodes: dice.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 7]),
+            shards: dice.pick(&[1, 2, 2, 3, 3, 4, 5, 8]),
+            workers: [dice.pick(&[1, 2]), dice.pick(&[1, 2, 3])],
+            zones: dice.pick(&[0, 0, 2, 3]),
+            skew: dice.pick(&[millis(0), millis(20), seconds(2), seconds(5 * 3600)]),
+            drift: dice.pick(&[0, 1, 80]),
+            wake_up: Duration::from_micros(dice.pick(&[0, 100, 1000])),
+            crowd,
+            crowd_every: millis(crowd_every),
+            fault_every: millis(dice.pick(&[150, 500, 1500])),
+            memory: dice.pick(&[0, 4 << 10, 16 << 20]),
+            tuning: shrunken_tuning(dice),
+        }
+    }
+
+    pub fn zone(&self, machine: usize) -> String {
+        machine.checked_rem(self.zones).map(|zone| format!("zone-{zone}")).unwrap_or_default()
+    }
+}
+
+fn shrunken_tuning(dice: &mut Dice) -> Tuning {
+    let mut all = Tuning::default();
+    // Queues so short that they refuse a lot are for some seeds only, or little would commit.
+    let cramped = dice.chance(0.3);
+    macro_rules! vary {
+        ($($knob:expr => $choices:expr;)+) => {
+            $(if dice.chance(0.5) { $knob = dice.pick(&$choices); })+
+        };
+    }
+    let Tuning { shard, coordinator, replication, placement, .. } = &mut all;
+    vary! {
+        shard.wound_grace => [millis(0), millis(2)];
+        shard.lookup_delay => [millis(0)];
+        shard.suspicion => [millis(200), millis(500)];
+        shard.resend => [millis(20), millis(100)];
+        shard.stuck => [millis(500)];
+        shard.write_patience => [millis(50)];
+        shard.read_patience => [millis(500)];
+        shard.history => [millis(20), millis(200)];
+        shard.floor_lag => [millis(10), millis(100), millis(500)];
+        shard.ceiling_lead => [millis(0), millis(5)];
+        shard.linger => [millis(0), millis(2)];
+        shard.hot => [1, 10];
+        shard.cleanup_budget => [8, 32];
+
+        coordinator.resend => [millis(100)];
+        coordinator.outcome_grace => [millis(0), millis(5)];
+        coordinator.heat => [millis(100)];
+        coordinator.ramp => [2];
+
+        replication.proposals_in_flight => [1, 8];
+        replication.rounds_in_flight => [1, 8];
+        replication.appends_in_flight => [1, 4];
+        replication.catch_up_in_flight => [1];
+        replication.message_bytes => [100, 2000];
+        replication.tail_bytes => [0, 1000];
+        replication.checkpoint_interval => [millis(10), millis(50)];
+        replication.checkpoint_bytes => [500, 5000];
+        replication.log_stall => [millis(300)];
+        replication.engine_stall => [millis(800)];
+        replication.rest => [millis(500)];
+        replication.settle => [millis(200)];
+        replication.catch_up_patience => [seconds(2)];
+
+        placement.save_within => [millis(500)];
+        placement.dead_after => [seconds(2), seconds(3)];
+        placement.settle_for => [millis(500)];
+        placement.remember_marks_every => [millis(500)];
+        placement.repairs_per_node => [1];
+        placement.busy_rate => [20];
+    }
+    if cramped {
+        vary! {
+            shard.max_batch_bytes => [1000];
+            shard.max_parked => [4, 16];
+            shard.max_queue => [2, 8];
+            shard.max_exclusive_queue => [1];
+            shard.max_sharers => [2];
+            coordinator.max_requests => [32];
+            coordinator.max_held => [2];
+            replication.backlog_bytes => [5000];
+            all.max_held => [0, 2];
+        }
+    }
+    all
+}
