@@ -25,14 +25,26 @@ pub struct Identity {
 #[derive(Debug, Clone)]
 pub enum Effect {
     /// To that node's agent: a node in the map, or one that has just been heard from. Never this.
-    Send { to: NodeId, message: Message },
+    Send {
+        to: NodeId,
+        message: Message,
+    },
     /// To the agent of whichever node is at this peer address.
-    SendToAddress { address: String, message: Message },
+    SendToAddress {
+        address: String,
+        message: Message,
+    },
     /// Replace the node's record, and then call [`Agent::saved`](crate::Agent::saved).
-    Save { save: u64, record: Bytes },
+    Save {
+        save: u64,
+        record: Bytes,
+    },
     /// Route by this from now on, and run exactly the replicas that it asks for.
     Publish(View),
-    Answer { ticket: Ticket, answer: AdminAnswer },
+    Answer {
+        ticket: Ticket,
+        answer: AdminAnswer,
+    },
     Stop(Stop),
 }
 

@@ -1,5 +1,24 @@
 //! Who is in the cluster, and which replicas each node holds.
+//!
+//! Every node has an [`Agent`]. It finds the other nodes, keeps a durable copy of the shard map,
+//! and reports to the planner, which runs inside the agent of whichever node leads the map's own
+//! Raft group. The planner only writes down where each group should be; the groups' leaders take
+//! them there. None of this is on the data path: without a planner nothing moves, and all serves.
+//!
+//! An idle node sends one report and gets one answer each interval, however large the cluster is.
 
+mod agent;
 mod api;
+mod greeter;
+mod init;
+mod keeper;
+mod layout;
+mod outbox;
+mod planner;
+mod reporter;
+mod roll_call;
+mod status;
 
+pub use agent::Agent;
 pub use api::{Duty, Effect, Identity, Stop, Tuning, View};
+pub use planner::ledger_query;

@@ -9,10 +9,15 @@ use super::Role;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
     /// Forms a cluster of every node that can be found, once there are at least `nodes`.
-    Init { nodes: u16, shards: Option<u16> },
+    Init {
+        nodes: u16,
+        shards: Option<u16>,
+    },
     Status,
     /// Empties the node with this client address. Asking again does no harm and shows progress.
-    Decommission { node: String },
+    Decommission {
+        node: String,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -71,9 +71,11 @@ impl Assignment {
     /// Whether the group has moved on since this was written, so that a leader must not act on it.
     pub fn is_behind(&self, membership: &Membership) -> bool {
         let Membership { voters, outgoing, learners } = membership;
-        voters.iter().chain(outgoing).chain(learners).any(|replica| {
-            replica.generation() > self.generation
-        })
+        voters
+            .iter()
+            .chain(outgoing)
+            .chain(learners)
+            .any(|replica| replica.generation() > self.generation)
     }
 
     /// Whether `membership` is exactly the target.

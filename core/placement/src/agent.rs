@@ -1,0 +1,434 @@
+//! One node's part in placement. It decides which maps to believe, and passes the rest of the work
+//! to its parts.
+
+use std::{sync::Arc, time::Duration, vec::Drain};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use tallyport_model::{
+    ClusterId, GroupId, Instant, NodeId, ReplicaId, Slot,
+    codec::Malformed,
+    disk::Recovered,
+    placement::{
+        AdminAnswer, AdminRequest, Candidate, Claim, Delta, Message, Profile, ReplicaReport, Role,
+        ShardMap, Standing,
+    },
+    probe,
+    request::Ticket,
+    rows::Row,
+};
+
+use crate::{
+    Effect, Identity, Stop, Tuning,
+    greeter::Greeter,
+    init::{self, Init, Outcome},
+    keeper::{self, Keeper},
+    layout,
+    outbox::Outbox,
+    planner::Planner,
+    reporter::Reporter,
+    roll_call::RollCalls,
+    status,
+};
+
+/// How many founders each one passes the first map on to.
+const FAN_OUT: usize = 8;
+/// How long a decommissioned node stays, so that an operator who is asking it hears the end.
+const FAREWELL: Duration = Duration::from_millis(1500);
+
+pub struct Agent {
+    tuning: Tuning,
+    rng: Rng,
+    out: Outbox,
+    keeper: Keeper,
+    greeter: Greeter,
+    reporter: Reporter,
+    roll_calls: RollCalls,
+    init: Option<Init>,
+    /// An `init` that is answered once its map is durable.
+    founded_for: Option<Ticket>,
+    /// While this node leads the map's group.
+    planner: Option<Planner>,
+    exit_at: Option<Instant>,
+    stopped: bool,
+}
+
+impl Agent {
+    /// `seed` must differ for each start of the process.
+    pub fn new(
+        node: NodeId,
+        workers: u16,
+        identity: Identity,
+        disk: &Recovered,
+        seed: u64,
+        tuning: Tuning,
+        now: Instant,
+    ) -> Result<Agent, Malformed> {
+        let Identity { client, peer, zone, join } = identity;
+        let mut rng = Rng::with_seed(seed);
+        let mut out = Outbox::new(Profile { id: node, client, peer, zone, workers });
+        Ok(Agent {
+            keeper: Keeper::new(disk.node.as_deref(), tuning.save_within, &mut out)?,
+            greeter: Greeter::new(join, tuning.greet_every, now),
+            reporter: Reporter::new(rng.u64(..), workers, disk.mark, tuning.report_every, now),
+            roll_calls: RollCalls::new(tuning.roll_call, rng.u64(..), now),
+            init: None,
+            founded_for: None,
+            planner: None,
+            exit_at: None,
+            stopped: false,
+            tuning,
+            rng,
+            out,
+        })
+    }
+
+    pub fn effects(&mut self) -> Drain<'_, Effect> {
+        self.out.effects.drain(..)
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: Message, now: Instant) {
+        self.dispatch(from, message, now);
+        self.tick(now);
+    }
+
+    pub fn admin(&mut self, ticket: Ticket, request: AdminRequest, now: Instant) {
+        match request {
+            AdminRequest::Init { nodes, shards } => self.start_init(ticket, (nodes, shards), now),
+            AdminRequest::Status if self.keeper.published().is_some() => {
+                self.roll_calls.request(ticket, &mut self.out);
+            }
+            AdminRequest::Status => {
+                self.out.answer(ticket, AdminAnswer::Status(Box::new(status::unformed())))
+            }
+            AdminRequest::Decommission { node } => {
+                let answer = self.decommission(&node);
+                self.out.answer(ticket, answer);
+            }
+        }
+        self.tick(now);
+    }
+
+    /// An [`Effect::Save`] is durable.
+    pub fn saved(&mut self, save: u64, now: Instant) {
+        let had_map = self.keeper.published().is_some();
+        self.keeper.saved(save, now, &mut self.out);
+        match self.keeper.published().cloned() {
+            Some(map) if !had_map => self.announce(&map),
+            Some(_) => {}
+            None => self.grant_claim(),
+        }
+        self.tick(now);
+    }
+
+    /// The disk has reported this sync mark.
+    pub fn synced(&mut self, mark: u64) {
+        self.reporter.mark = self.reporter.mark.max(mark);
+    }
+
+    /// These are all the replicas that `worker` runs.
+    pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
+        self.reporter.observe(worker, replicas);
+        self.tick(now);
+    }
+
+    /// A replica is damaged and has been stopped. It leaves the view, and the planner replaces it.
+    pub fn lose(&mut self, group: GroupId, replica: ReplicaId, now: Instant) {
+        self.keeper.lose(group, replica, now, &mut self.out);
+        self.reporter.hurry();
+    }
+
+    /// The process is about to exit, so other nodes should be preferred as leaders.
+    pub fn drain(&mut self, now: Instant) {
+        self.reporter.draining = true;
+        self.reporter.hurry();
+        self.tick(now);
+    }
+
+    /// This node leads the map's group, whose rows answer [`ledger_query`](crate::ledger_query).
+    pub fn elected(&mut self, rows: Vec<Row>, now: Instant) -> Result<(), Malformed> {
+        let cached = self.keeper.published().expect("only a view can have started the replica");
+        self.planner = Some(Planner::new(rows, cached, self.tuning.clone(), now)?);
+        Ok(())
+    }
+
+    pub fn deposed(&mut self) {
+        self.planner = None;
+    }
+
+    /// The next entry to propose to the map's group. Entries count from 1 in each leadership.
+    pub fn take_batch(&mut self) -> Option<Bytes> {
+        self.planner.as_mut()?.take_batch()
+    }
+
+    pub fn committed(&mut self, batch: u64, now: Instant) {
+        if let Some(planner) = &mut self.planner {
+            planner.committed(batch, now, &mut self.out);
+        }
+        self.tick(now);
+    }
+
+    /// Does what is due. It is cheap when nothing is.
+    pub fn tick(&mut self, now: Instant) {
+        loop {
+            self.tick_parts(now);
+            let Some(message) = self.out.to_self.pop_front() else { return };
+            self.dispatch(self.out.me.id, message, now);
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        let reports = self.keeper.record().map.is_some();
+        let deadlines = [
+            self.keeper.deadline(),
+            self.needs_greeting().then(|| self.greeter.deadline()),
+            reports.then(|| self.reporter.deadline()),
+            self.roll_calls.deadline(),
+            self.init.as_ref().map(Init::deadline),
+            self.planner.as_ref().map(Planner::deadline),
+            self.exit_at.filter(|_| !self.stopped),
+        ];
+        deadlines.into_iter().flatten().min().expect("a node either greets or reports")
+    }
+
+    fn needs_greeting(&self) -> bool {
+        self.keeper.record().map.is_none() || self.reporter.has_lost_planner()
+    }
+
+    fn tick_parts(&mut self, now: Instant) {
+        let outcome = self.init.as_mut().and_then(|init| init.tick(now, &mut self.out));
+        self.conclude_init(outcome, now);
+        self.keeper.tick(now, &mut self.out);
+        self.reporter.tick(self.keeper.record(), now, &mut self.out);
+        if self.needs_greeting() {
+            self.greeter.tick(self.keeper.record(), now, &mut self.out);
+        }
+        if let Some(planner) = &mut self.planner {
+            planner.tick(now, &mut self.out);
+        }
+        if let Some(map) = self.keeper.published() {
+            self.roll_calls.tick(map, now, &mut self.out);
+            if keeper::has_left(map, self.out.me.id)
+                && now >= *self.exit_at.get_or_insert(now + FAREWELL)
+            {
+                self.stop(Stop::Removed);
+            }
+        }
+    }
+
+    fn stop(&mut self, why: Stop) {
+        if !self.stopped {
+            self.stopped = true;
+            self.out.effects.push(Effect::Stop(why));
+        }
+    }
+
+    fn dispatch(&mut self, from: NodeId, message: Message, now: Instant) {
+        match message {
+            Message::Hello { profile, holds } => self.greeted(profile, holds, now),
+            Message::Invite => self.greeter.invited_by(from),
+            Message::Canvass { attempt, address } => self.canvass(from, attempt, address),
+            Message::Canvassed { attempt, address, node, peers } => {
+                let init = self.init.as_mut().filter(|init| init.attempt() == attempt);
+                let outcome =
+                    init.and_then(|it| it.canvassed(address, node, peers, now, &mut self.out));
+                self.conclude_init(outcome, now);
+            }
+            Message::Claim { claim, replacing } => self.claim(from, claim, replacing, now),
+            Message::Claimed { attempt, granted } => {
+                if let Some(init) = self.init.as_mut().filter(|init| init.attempt() == attempt) {
+                    init.claimed(from, granted, now, &self.out);
+                }
+            }
+            Message::Founded(map) | Message::Map(map) => self.offered(map, now),
+            Message::Changes { cluster, deltas } => self.changed(from, cluster, &deltas, now),
+            Message::OldDisk { incarnation } if incarnation == self.reporter.incarnation => {
+                probe::reached("placement: the planner knows that this disk is old");
+                self.stop(Stop::Wipe);
+            }
+            Message::OldDisk { .. } => {}
+            Message::RollCall { call } => {
+                if let Some(report) = self.reporter.report(self.keeper.record(), &self.out.me) {
+                    self.out.send(from, Message::Present { call, report });
+                }
+            }
+            Message::Present { call, report } => self.roll_calls.present(call, report, now),
+            Message::Report(_) | Message::Sponsor { .. } | Message::Decommission { .. } => {
+                if let Some(planner) = &mut self.planner {
+                    planner.receive(message, now, &mut self.out);
+                }
+            }
+        }
+    }
+
+    fn greeted(&mut self, profile: Profile, holds: Option<(ClusterId, u64)>, now: Instant) {
+        let Some(map) = self.keeper.published() else {
+            return self.greeter.greeted_by(profile.peer, now);
+        };
+        match holds {
+            Some((cluster, version)) if cluster != map.cluster || version >= map.version => {}
+            None if !map.members.contains_key(&profile.id) => {
+                let sponsor = Message::Sponsor { cluster: map.cluster, profile };
+                self.reporter.tell_planner(map, sponsor, &mut self.out);
+            }
+            _ => self.out.offer_map(profile.id, map, now),
+        }
+    }
+
+    fn offered(&mut self, map: Arc<ShardMap>, now: Instant) {
+        let (me, record) = (self.out.me.id, self.keeper.record());
+        match &record.map {
+            Some(held) if held.cluster != map.cluster || held.version >= map.version => {}
+            Some(_) => self.adopt(map, now),
+            None if !map.members.contains_key(&me) => {}
+            None if record.claimed_by() == Some(map.cluster) => self.adopt(map, now),
+            // Its founder may have lost its disk, and another `init` have taken over since.
+            None if map.version == ShardMap::FIRST_VERSION => {}
+            None if map.replicas_on(me).any(|(_, replica)| replica.generation() == 0) => {
+                probe::reached("placement: a founder has forgotten its claim");
+                self.stop(Stop::Wipe);
+            }
+            None => self.adopt(map, now),
+        }
+    }
+
+    fn changed(&mut self, from: NodeId, cluster: ClusterId, deltas: &[Arc<Delta>], now: Instant) {
+        let held = self.keeper.record().map.as_ref();
+        let Some(held) = held.filter(|map| map.cluster == cluster) else { return };
+        self.reporter.answered_by(from);
+        let mut map = held.clone();
+        for delta in deltas {
+            if delta.version == map.version + 1 {
+                Arc::make_mut(&mut map).apply(delta);
+            }
+        }
+        self.offered(map, now);
+    }
+
+    fn adopt(&mut self, map: Arc<ShardMap>, now: Instant) {
+        self.conclude_init(Some(Outcome::Refused(init::ALREADY_FORMED.into())), now);
+        if map.members.contains_key(&self.out.me.id) {
+            self.keeper.adopt(map, now, &mut self.out);
+        } else {
+            probe::reached("placement: a forgotten node returns");
+            self.stop(Stop::Wipe);
+        }
+    }
+
+    fn start_init(&mut self, ticket: Ticket, wanted: (u16, Option<u16>), now: Instant) {
+        let refusal = if self.keeper.record().map.is_some() {
+            init::ALREADY_FORMED.into()
+        } else if self.init.as_ref().is_some_and(|init| init.ticket().is_some()) {
+            init::RIVAL.into()
+        } else if wanted.0 == 0 || wanted.1.is_some_and(|it| !(1..=Slot::COUNT).contains(&it)) {
+            format!("ask for at least one node, and between 1 and {} shards", Slot::COUNT)
+        } else {
+            self.init.take_if(|init| init.wanted() != wanted);
+            let fresh = || Init::new(wanted, self.rng.fork(), self.tuning.clone(), now, &self.out);
+            return self.init.get_or_insert_with(fresh).serve(ticket, now);
+        };
+        self.out.answer(ticket, AdminAnswer::Refused(refusal));
+    }
+
+    fn conclude_init(&mut self, outcome: Option<Outcome>, now: Instant) {
+        let Some(outcome) = outcome else { return };
+        let Some(ticket) = self.init.take().and_then(|init| init.ticket()) else { return };
+        match outcome {
+            Outcome::Refused(why) => self.out.answer(ticket, AdminAnswer::Refused(why)),
+            Outcome::Found(map) => {
+                self.founded_for = Some(ticket);
+                self.keeper.adopt(Arc::new(map), now, &mut self.out);
+            }
+        }
+    }
+
+    fn canvass(&mut self, from: NodeId, attempt: ClusterId, address: String) {
+        let record = self.keeper.record();
+        let standing = if record.map.is_some() {
+            Standing::Member
+        } else if self.init.is_some() && from != self.out.me.id {
+            Standing::Founding
+        } else {
+            Standing::Unformed { claimed_by: record.claimed_by() }
+        };
+        let node = Candidate { profile: self.out.me.clone(), standing };
+        let peers = self.greeter.peers(record);
+        self.out.send(from, Message::Canvassed { attempt, address, node, peers });
+    }
+
+    fn claim(&mut self, from: NodeId, claim: Claim, replacing: Option<ClusterId>, now: Instant) {
+        let record = self.keeper.record();
+        if record.claimed_by() == Some(claim.cluster) {
+            return self.grant_claim();
+        }
+        let rival = self.init.as_ref().filter(|init| init.attempt() != claim.cluster);
+        if record.map.is_some()
+            || record.claimed_by() != replacing
+            || rival.is_some_and(Init::is_claiming)
+        {
+            return self
+                .out
+                .send(from, Message::Claimed { attempt: claim.cluster, granted: false });
+        }
+        if rival.is_some() {
+            self.conclude_init(Some(Outcome::Refused(init::RIVAL.into())), now);
+        }
+        self.keeper.claim(claim, now, &mut self.out);
+    }
+
+    fn grant_claim(&mut self) {
+        if let Some(Claim { cluster, founder }) = &self.keeper.record().claim
+            && self.keeper.durable_claim() == Some(*cluster)
+        {
+            self.out
+                .send_to_address(founder, Message::Claimed { attempt: *cluster, granted: true });
+        }
+    }
+
+    /// This node's first map is durable. A new cluster's spreads down a tree, so that no node has
+    /// to send it a thousand times. Whoever the tree misses gets it by greeting.
+    fn announce(&mut self, map: &Arc<ShardMap>) {
+        if map.version != ShardMap::FIRST_VERSION {
+            return;
+        }
+        let mut children = Vec::new();
+        if let Some(ticket) = self.founded_for.take() {
+            self.out.answer(ticket, AdminAnswer::Formed(layout::describe(map)));
+            children.extend(map.members.keys().take(FAN_OUT));
+        }
+        let rank = map.members.range(..self.out.me.id).count();
+        children.extend(map.members.keys().skip((rank + 1) * FAN_OUT).take(FAN_OUT));
+        for &child in children {
+            self.out.send(child, Message::Founded(map.clone()));
+        }
+    }
+
+    fn decommission(&mut self, name: &str) -> AdminAnswer {
+        let Some(map) = self.keeper.published() else {
+            return AdminAnswer::Refused(status::unformed().verdict);
+        };
+        let named = map.members.values().filter(|member| member.profile.client == name);
+        let Some(member) = named.min_by_key(|member| member.role != Role::Active) else {
+            return AdminAnswer::Refused(format!(
+                "no node is called {name}; see `tallyport status`"
+            ));
+        };
+        let node = member.profile.id;
+        match member.role {
+            Role::Left => AdminAnswer::Decommissioned,
+            Role::Leaving | Role::Replaced => AdminAnswer::Waiting(format!(
+                "{} replicas left to move",
+                map.replicas_on(node).count()
+            )),
+            Role::Active if !layout::can_spare(map, node) => AdminAnswer::Refused(format!(
+                "each shard needs {} nodes; add one before taking {name} away",
+                layout::replicas_per_shard(map)
+            )),
+            Role::Active => {
+                let request = Message::Decommission { cluster: map.cluster, node };
+                self.reporter.tell_planner(map, request, &mut self.out);
+                AdminAnswer::Waiting("waiting for the shard map's group to agree".into())
+            }
+        }
+    }
+}

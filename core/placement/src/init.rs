@@ -1,0 +1,268 @@
+//! `init`: forms one cluster, and never a second from nodes that know of each other.
+//!
+//! 1. **Canvass** every address that any node knows of, until all have answered and enough nodes
+//!    are found. A member or a rival `init` ends the attempt.
+//! 2. **Claim** them all. Each records the claim durably, provided that it has not changed.
+//! 3. The founder saves the first map. That is the commit point.
+//!
+//! An attempt lives in its founder's memory only, so one whose founder is no longer trying can
+//! never commit, and nothing has to be released after a crash. A claim is taken over when its
+//! founder, asked *after* the claim was seen, is neither founding nor a member.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use fastrand::Rng;
+use tallyport_model::{
+    ClusterId, Instant, NodeId,
+    placement::{AdminAnswer, Candidate, Claim, Message, ShardMap, Standing},
+    probe,
+    request::Ticket,
+};
+
+use crate::{Tuning, layout, outbox::Outbox};
+
+/// Further addresses make `init` refuse, since it could not ask them all.
+const MAX_ADDRESSES: usize = 16_384;
+/// An attempt starts afresh after this many times its patience, to forget nodes that have gone.
+const ATTEMPT_PATIENCES: u32 = 6;
+
+pub(crate) const ALREADY_FORMED: &str =
+    "a cluster already exists; to add a node, just start it with --join";
+pub(crate) const RIVAL: &str =
+    "another init is under way; wait for it, then run `tallyport status`";
+
+pub(crate) enum Outcome {
+    Refused(String),
+    /// Every node is claimed: save this map.
+    Found(ShardMap),
+}
+
+pub(crate) struct Init {
+    wanted: (u16, Option<u16>),
+    /// The request being served. Between requests the attempt goes on, but does not commit.
+    ticket: Option<Ticket>,
+    /// When to answer `ticket`, or if there is none, when to give up.
+    patience_ends: Instant,
+    tuning: Tuning,
+    rng: Rng,
+    /// Claims that were seen before this attempt began.
+    earlier_claims: Vec<ClusterId>,
+    attempt: Attempt,
+}
+
+struct Attempt {
+    id: ClusterId,
+    began: Instant,
+    ask_at: Instant,
+    /// Who answered at each known address.
+    addresses: BTreeMap<String, Option<Candidate>>,
+    /// Once the canvass is over, the nodes that have yet to grant their claims.
+    unclaimed: Option<BTreeSet<NodeId>>,
+}
+
+impl Attempt {
+    fn new(rng: &mut Rng, own_address: &str, now: Instant) -> Attempt {
+        let addresses = BTreeMap::from([(own_address.to_owned(), None)]);
+        Attempt { id: ClusterId(rng.u64(..)), began: now, ask_at: now, addresses, unclaimed: None }
+    }
+
+    /// One node may answer at several addresses.
+    fn found(&self) -> BTreeMap<NodeId, &Candidate> {
+        self.addresses.values().flatten().map(|node| (node.profile.id, node)).collect()
+    }
+
+    fn silent(&self) -> impl Iterator<Item = &String> {
+        self.addresses.iter().filter(|(_, node)| node.is_none()).map(|(address, _)| address)
+    }
+}
+
+impl Init {
+    pub fn new(
+        wanted: (u16, Option<u16>),
+        mut rng: Rng,
+        tuning: Tuning,
+        now: Instant,
+        out: &Outbox,
+    ) -> Init {
+        let attempt = Attempt::new(&mut rng, &out.me.peer, now);
+        Init {
+            wanted,
+            ticket: None,
+            patience_ends: now,
+            tuning,
+            rng,
+            earlier_claims: Vec::new(),
+            attempt,
+        }
+    }
+
+    pub fn wanted(&self) -> (u16, Option<u16>) {
+        self.wanted
+    }
+
+    pub fn ticket(&self) -> Option<Ticket> {
+        self.ticket
+    }
+
+    pub fn is_claiming(&self) -> bool {
+        self.attempt.unclaimed.is_some()
+    }
+
+    pub fn attempt(&self) -> ClusterId {
+        self.attempt.id
+    }
+
+    pub fn serve(&mut self, ticket: Ticket, now: Instant) {
+        self.ticket = Some(ticket);
+        self.patience_ends = now + self.tuning.init_patience;
+    }
+
+    fn restart(&mut self, ask_after: Duration, now: Instant, out: &Outbox) {
+        self.attempt = Attempt::new(&mut self.rng, &out.me.peer, now + ask_after);
+    }
+
+    pub fn canvassed(
+        &mut self,
+        address: String,
+        node: Candidate,
+        peers: Vec<String>,
+        now: Instant,
+        out: &mut Outbox,
+    ) -> Option<Outcome> {
+        if self.is_claiming() {
+            return None;
+        }
+        match node.standing {
+            Standing::Member => return Some(Outcome::Refused(ALREADY_FORMED.into())),
+            // Of two that meet, one gives way, and the other waits for it to.
+            Standing::Founding if node.profile.id < out.me.id => {
+                probe::reached("placement: init gives way to a rival");
+                return Some(Outcome::Refused(RIVAL.into()));
+            }
+            Standing::Founding => return None,
+            Standing::Unformed { .. } => {}
+        }
+        let attempt = &mut self.attempt;
+        *attempt.addresses.get_mut(&address)? = Some(node);
+        for peer in peers {
+            if !attempt.addresses.contains_key(&peer) {
+                let canvass = Message::Canvass { attempt: attempt.id, address: peer.clone() };
+                out.send_to_address(&peer, canvass);
+                attempt.addresses.insert(peer, None);
+            }
+        }
+        if attempt.addresses.len() > MAX_ADDRESSES {
+            return Some(Outcome::Refused(format!(
+                "more than {MAX_ADDRESSES} peers; check --join"
+            )));
+        }
+        let enough = usize::from(self.wanted.0);
+        if attempt.addresses.len() >= enough
+            && attempt.silent().next().is_none()
+            && attempt.found().len() >= enough
+        {
+            self.finish_canvass(now, out);
+        }
+        None
+    }
+
+    fn finish_canvass(&mut self, now: Instant, out: &mut Outbox) {
+        let known = self.earlier_claims.len();
+        for claim in self.attempt.found().into_values().filter_map(claimed_by) {
+            if !self.earlier_claims.contains(&claim) {
+                self.earlier_claims.push(claim);
+            }
+        }
+        if self.earlier_claims.len() > known {
+            // Its founder may have answered before it began, so ask everyone again.
+            probe::reached("placement: init finds an earlier claim");
+            self.restart(Duration::ZERO, now, out);
+        } else {
+            self.attempt.unclaimed = Some(self.attempt.found().into_keys().collect());
+        }
+        self.ask(now, out);
+    }
+
+    pub fn claimed(&mut self, node: NodeId, granted: bool, now: Instant, out: &Outbox) {
+        let Some(unclaimed) = &mut self.attempt.unclaimed else { return };
+        if granted {
+            unclaimed.remove(&node);
+        } else if unclaimed.contains(&node) {
+            probe::reached("placement: a claim is denied");
+            self.restart(self.tuning.greet_every, now, out);
+        }
+    }
+
+    /// Sends the current step's question to all who may still have something new to say.
+    fn ask(&mut self, now: Instant, out: &mut Outbox) {
+        let attempt = &mut self.attempt;
+        attempt.ask_at = now + self.tuning.greet_every;
+        let Some(unclaimed) = &attempt.unclaimed else {
+            for address in attempt.addresses.keys() {
+                let canvass = Message::Canvass { attempt: attempt.id, address: address.clone() };
+                out.send_to_address(address, canvass);
+            }
+            return;
+        };
+        let claim = Claim { cluster: attempt.id, founder: out.me.peer.clone() };
+        for (id, node) in attempt.found() {
+            if unclaimed.contains(&id) {
+                let message = Message::Claim { claim: claim.clone(), replacing: claimed_by(node) };
+                out.send_to_address(&node.profile.peer, message);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant, out: &mut Outbox) -> Option<Outcome> {
+        if self.ticket.is_some() && self.attempt.unclaimed.as_ref().is_some_and(BTreeSet::is_empty)
+        {
+            let nodes = self.attempt.found().into_values().map(|node| node.profile.clone());
+            let map = layout::found(self.attempt.id, nodes.collect(), self.wanted.1, &self.tuning);
+            return Some(Outcome::Found(map));
+        }
+        if now >= self.patience_ends {
+            let Some(ticket) = self.ticket.take() else {
+                return Some(Outcome::Refused("nobody is waiting for this init".into()));
+            };
+            out.answer(ticket, AdminAnswer::Waiting(self.obstacle()));
+            self.patience_ends = now + self.tuning.init_patience;
+        }
+        if now - self.attempt.began >= self.tuning.init_patience * ATTEMPT_PATIENCES {
+            self.restart(Duration::ZERO, now, out);
+        }
+        if now >= self.attempt.ask_at {
+            self.ask(now, out);
+        }
+        None
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.attempt.ask_at.min(self.patience_ends)
+    }
+
+    fn obstacle(&self) -> String {
+        let (found, wanted) = (self.attempt.found(), self.wanted.0);
+        let unclaimed = self.attempt.unclaimed.iter().flatten().map(|id| &found[id].profile.peer);
+        let silent: Vec<&str> =
+            self.attempt.silent().chain(unclaimed).map(String::as_str).collect();
+        let advice = match silent[..] {
+            [] => "start the others with --join".to_owned(),
+            [peer] => format!("peer {peer} is silent: start it, or take it out of --join"),
+            [peer, ..] => format!(
+                "{} peers are silent, such as {peer}: start them, or take them out of --join",
+                silent.len()
+            ),
+        };
+        format!("found {} of {wanted} nodes; {advice}", found.len())
+    }
+}
+
+fn claimed_by(node: &Candidate) -> Option<ClusterId> {
+    match node.standing {
+        Standing::Unformed { claimed_by } => claimed_by,
+        Standing::Founding | Standing::Member => None,
+    }
+}

@@ -1,0 +1,167 @@
+//! The node's durable record: its claim, its copy of the map, and the replicas that it has lost.
+//!
+//! A change to this node's own duties is published only once it is durable. So after any crash the
+//! record never asks for a replica that was dropped, which would vote with no memory, and never
+//! disowns one that has run. Other changes are published at once and saved at leisure.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    ClusterId, GroupId, Instant, NodeId, ReplicaId,
+    codec::{self, Malformed},
+    placement::{Claim, Role, ShardMap},
+};
+
+use crate::{Duty, Effect, View, outbox::Outbox};
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub claim: Option<Claim>,
+    pub map: Option<Arc<ShardMap>>,
+    pub lost: Vec<(GroupId, ReplicaId)>,
+}
+
+impl Record {
+    pub fn claimed_by(&self) -> Option<ClusterId> {
+        self.claim.as_ref().map(|claim| claim.cluster)
+    }
+
+    fn view(&self, node: NodeId) -> Option<View> {
+        let map = self.map.clone()?;
+        let duty = |(group, replica)| {
+            let founders = &map.groups[&group].founders;
+            let founders = if founders.contains(&replica) { founders.clone() } else { Vec::new() };
+            Duty { group, replica, founders }
+        };
+        let held = map.replicas_on(node).filter(|replica| !self.lost.contains(replica));
+        Some(View { duties: held.map(duty).collect(), map })
+    }
+}
+
+pub(crate) struct Keeper {
+    node: NodeId,
+    /// The newest, durable or not.
+    record: Record,
+    /// One save at a time: changes made meanwhile go into the next.
+    saving: Option<Record>,
+    saves: u64,
+    save_at: Option<Instant>,
+    save_within: Duration,
+    durable_claim: Option<ClusterId>,
+    published: Option<View>,
+}
+
+impl Keeper {
+    pub fn new(
+        saved: Option<&[u8]>,
+        save_within: Duration,
+        out: &mut Outbox,
+    ) -> Result<Keeper, Malformed> {
+        let record: Record = saved.map(codec::decode).transpose()?.unwrap_or_default();
+        let node = out.me.id;
+        let published = record.view(node);
+        out.effects.extend(published.clone().map(Effect::Publish));
+        let durable_claim = record.claimed_by();
+        Ok(Keeper {
+            node,
+            record,
+            saving: None,
+            saves: 0,
+            save_at: None,
+            save_within,
+            durable_claim,
+            published,
+        })
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    /// The map that may be shown to others.
+    pub fn published(&self) -> Option<&Arc<ShardMap>> {
+        self.published.as_ref().map(|view| &view.map)
+    }
+
+    /// The claim that would survive a crash now.
+    pub fn durable_claim(&self) -> Option<ClusterId> {
+        self.durable_claim
+    }
+
+    pub fn claim(&mut self, claim: Claim, now: Instant, out: &mut Outbox) {
+        self.record.claim = Some(claim);
+        self.changed(now, out);
+    }
+
+    pub fn adopt(&mut self, map: Arc<ShardMap>, now: Instant, out: &mut Outbox) {
+        self.record.lost.retain(|(group, replica)| {
+            map.groups.get(group).and_then(|group| group.replica_on(self.node)) == Some(*replica)
+        });
+        self.record.map = Some(map);
+        self.changed(now, out);
+    }
+
+    pub fn lose(&mut self, group: GroupId, replica: ReplicaId, now: Instant, out: &mut Outbox) {
+        if !self.record.lost.contains(&(group, replica)) {
+            self.record.lost.push((group, replica));
+            self.changed(now, out);
+        }
+    }
+
+    fn changed(&mut self, now: Instant, out: &mut Outbox) {
+        let due = if self.publish_if_harmless(out) { now + self.save_within } else { now };
+        self.save_at = Some(self.save_at.map_or(due, |at| at.min(due)));
+        self.tick(now, out);
+    }
+
+    /// Publishes the newest map, unless it changes this node's part.
+    fn publish_if_harmless(&mut self, out: &mut Outbox) -> bool {
+        let (Some(old), Some(new)) = (&self.published, self.record.view(self.node)) else {
+            return false;
+        };
+        let harmless = old.duties == new.duties && !has_left(&new.map, self.node);
+        if harmless && new.map.version > old.map.version {
+            self.publish(new, out);
+        }
+        harmless
+    }
+
+    fn publish(&mut self, view: View, out: &mut Outbox) {
+        self.published = Some(view.clone());
+        out.effects.push(Effect::Publish(view));
+    }
+
+    pub fn saved(&mut self, save: u64, now: Instant, out: &mut Outbox) {
+        let Some(saved) = self.saving.take_if(|_| save == self.saves) else { return };
+        self.durable_claim = saved.claimed_by();
+        if let Some(new) = saved.view(self.node) {
+            let is_news = self.published.as_ref().is_none_or(|old| {
+                new.map.version > old.map.version
+                    || (new.map.version == old.map.version && new.duties != old.duties)
+            });
+            if is_news {
+                self.publish(new, out);
+            }
+        }
+        self.tick(now, out);
+    }
+
+    pub fn tick(&mut self, now: Instant, out: &mut Outbox) {
+        if self.deadline().is_some_and(|at| at <= now) {
+            self.save_at = None;
+            self.saves += 1;
+            self.saving = Some(self.record.clone());
+            let record = codec::encode(&self.record).into();
+            out.effects.push(Effect::Save { save: self.saves, record });
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.save_at.filter(|_| self.saving.is_none())
+    }
+}
+
+pub(crate) fn has_left(map: &ShardMap, node: NodeId) -> bool {
+    map.members.get(&node).is_some_and(|member| member.role == Role::Left)
+}

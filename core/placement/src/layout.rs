@@ -1,0 +1,212 @@
+//! The first map.
+//!
+//! Nodes form crews of three that hold the same shards, so a node replicates to two peers (four in
+//! the last crew, if the nodes do not divide by three) and its packets coalesce. A crew shares no
+//! machine, and then no zone, where that can be helped. Leaders are even over worker threads.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tallyport_model::{
+    ClusterId, GroupId, HashMap, NodeId, Place, ReplicaId,
+    placement::{Assignment, Formed, Member, Profile, Role, ShardMap},
+};
+
+use crate::Tuning;
+
+pub(crate) const REPLICAS: usize = 3;
+/// From this many nodes on, two are down at once often enough for the map to want five replicas.
+const BIG_CLUSTER: usize = 16;
+/// Beyond this, shards would differ by more than a quarter in their numbers of slots.
+const MAX_DEFAULT_SHARDS: usize = 4096;
+
+pub(crate) fn replicas_wanted(group: GroupId, nodes: usize) -> usize {
+    nodes.min(if group == GroupId::MAP && nodes >= BIG_CLUSTER { 5 } else { REPLICAS })
+}
+
+/// What a node may fail together with.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Site {
+    address: usize,
+    machine: usize,
+    zone: usize,
+}
+
+impl Site {
+    pub fn of_each<'a>(nodes: impl Iterator<Item = &'a Profile>) -> Vec<Site> {
+        let mut names = HashMap::default();
+        let mut number = |name: &'a str| {
+            let next = names.len();
+            *names.entry(name).or_insert(next)
+        };
+        nodes
+            .map(|node| Site {
+                address: number(&node.peer),
+                machine: number(node.machine()),
+                zone: number(&node.zone),
+            })
+            .collect()
+    }
+
+    pub fn is_at(self, other: Site) -> bool {
+        self.address == other.address
+    }
+
+    /// How many of `others` share its machine, and its zone. Less is better.
+    pub fn clashes(self, others: &[Site]) -> (usize, usize) {
+        let machines = others.iter().filter(|other| other.machine == self.machine).count();
+        (machines, others.iter().filter(|other| other.zone == self.zone).count())
+    }
+}
+
+pub(crate) fn found(
+    cluster: ClusterId,
+    nodes: Vec<Profile>,
+    shards: Option<u16>,
+    tuning: &Tuning,
+) -> ShardMap {
+    let nodes = interleave(nodes);
+    let sites = Site::of_each(nodes.iter());
+    let shards = shards.unwrap_or_else(|| default_shards(&nodes, tuning));
+    let assign = |crew: &[usize]| {
+        let target: Vec<_> = crew.iter().map(|&node| ReplicaId::new(nodes[node].id, 0)).collect();
+        Arc::new(Assignment {
+            founders: target.clone(),
+            target,
+            leaving: Vec::new(),
+            generation: 0,
+        })
+    };
+
+    let mut follows = vec![0; nodes.len()];
+    let size = replicas_wanted(GroupId(0), nodes.len());
+    let led_by: Vec<_> =
+        (0..nodes.len()).map(|leader| assign(&crew(leader, size, &sites, &mut follows))).collect();
+    let leaders = leaders(&nodes, shards).map(|(group, leader)| (group, led_by[leader].clone()));
+    let mut groups: BTreeMap<_, _> = leaders.collect();
+    // The last node is the likeliest to lead one shard fewer.
+    let size = replicas_wanted(GroupId::MAP, nodes.len());
+    groups.insert(GroupId::MAP, assign(&crew(nodes.len() - 1, size, &sites, &mut follows)));
+
+    let member = |profile: Profile| (profile.id, Arc::new(Member { profile, role: Role::Active }));
+    let members = nodes.into_iter().map(member).collect();
+    ShardMap { cluster, version: ShardMap::FIRST_VERSION, shards, members, groups }
+}
+
+/// The same number for every worker thread.
+fn default_shards(nodes: &[Profile], tuning: &Tuning) -> u16 {
+    let workers: usize = nodes.iter().map(|node| usize::from(node.workers)).sum();
+    let each = tuning.shards_per_worker.max(tuning.min_shards.div_ceil(workers));
+    (workers * each).clamp(1, MAX_DEFAULT_SHARDS) as u16
+}
+
+/// Orders nodes so that neighbours are in different zones and on different machines.
+fn interleave(mut nodes: Vec<Profile>) -> Vec<Profile> {
+    fn deal(nodes: Vec<Profile>, pile: fn(&Profile) -> &str) -> Vec<Profile> {
+        let mut dealt: HashMap<String, usize> = HashMap::default();
+        let mut ranked = Vec::new();
+        for node in nodes {
+            let rank = dealt.entry(pile(&node).to_owned()).or_default();
+            *rank += 1;
+            ranked.push((*rank, node));
+        }
+        ranked.sort_by(|(a, first), (b, second)| (a, pile(first)).cmp(&(b, pile(second))));
+        ranked.into_iter().map(|(_, node)| node).collect()
+    }
+    nodes.sort_by(|a, b| a.peer.cmp(&b.peer));
+    deal(deal(nodes, Profile::machine), |node| &node.zone)
+}
+
+/// `leader` and its followers. `follows` counts how many leaders each node already follows.
+fn crew(leader: usize, size: usize, sites: &[Site], follows: &mut [usize]) -> Vec<usize> {
+    let count = sites.len();
+    let last_start = (count / REPLICAS).saturating_sub(1) * REPLICAS;
+    let start = (leader - leader % REPLICAS).min(last_start);
+    let block = start..if start == last_start { count } else { start + REPLICAS };
+    let distance = |node: usize| match block.contains(&node) {
+        true => (node + block.len() - leader) % block.len(),
+        false => count + (node + count - leader) % count,
+    };
+
+    let (mut crew, mut taken) = (vec![leader], vec![sites[leader]]);
+    while crew.len() < size {
+        let follower = (0..count)
+            .filter(|node| !crew.contains(node))
+            .min_by_key(|&node| {
+                let beyond_share = (follows[node] + 1).saturating_sub(REPLICAS - 1);
+                (sites[node].clashes(&taken), beyond_share, distance(node))
+            })
+            .expect("a crew is no larger than the cluster");
+        follows[follower] += 1;
+        crew.push(follower);
+        taken.push(sites[follower]);
+    }
+    crew
+}
+
+/// Gives each shard to the node where the worker that would run it leads least.
+fn leaders(nodes: &[Profile], shards: u16) -> impl Iterator<Item = (GroupId, usize)> {
+    let mut led: Vec<_> = nodes.iter().map(|node| Tally::new(node.workers)).collect();
+    (0..shards).map(GroupId).map(move |group| {
+        let leader = (0..led.len()).min_by_key(|&node| led[node].with(group, 1));
+        let leader = leader.expect("a cluster has a node");
+        led[leader].add(group, 1);
+        (group, leader)
+    })
+}
+
+/// Something that shards put on a node, added up for each of its workers.
+#[derive(Debug, Clone)]
+pub(crate) struct Tally {
+    workers: Vec<u32>,
+    total: u32,
+}
+
+/// The load on one worker, and then on the node's average worker, in thousandths.
+pub(crate) type Level = (u32, u32);
+
+impl Tally {
+    pub fn new(workers: u16) -> Tally {
+        Tally { workers: vec![0; usize::from(workers.max(1))], total: 0 }
+    }
+
+    fn worker(&self, group: GroupId) -> usize {
+        usize::from(Place::Group(group).worker(self.workers.len() as u16))
+    }
+
+    /// Where `group` would run, how high the level would be with `weight` more. Moving a shard only
+    /// to where it makes a lower level than it leaves evens things out, and can never go in circles.
+    pub fn with(&self, group: GroupId, weight: u32) -> Level {
+        let average = (self.total + weight) * 1000 / self.workers.len() as u32;
+        (self.workers[self.worker(group)] + weight, average)
+    }
+
+    pub fn add(&mut self, group: GroupId, weight: u32) {
+        let worker = self.worker(group);
+        self.workers[worker] += weight;
+        self.total += weight;
+    }
+
+    pub fn remove(&mut self, group: GroupId, weight: u32) {
+        let worker = self.worker(group);
+        self.workers[worker] -= weight;
+        self.total -= weight;
+    }
+}
+
+pub(crate) fn describe(map: &ShardMap) -> Formed {
+    let nodes = map.members.len();
+    let workers: usize = map.members.values().map(|node| usize::from(node.profile.workers)).sum();
+    let room_for_nodes = usize::from(map.shards) * nodes / workers;
+    Formed { nodes, shards: map.shards, replicas: replicas_per_shard(map), room_for_nodes }
+}
+
+pub(crate) fn replicas_per_shard(map: &ShardMap) -> usize {
+    map.groups.range(..GroupId::MAP).map(|(_, group)| group.target.len()).max().unwrap_or(0)
+}
+
+/// Whether every shard would still have enough nodes without this one.
+pub(crate) fn can_spare(map: &ShardMap, node: NodeId) -> bool {
+    let others =
+        map.members.iter().filter(|(id, other)| **id != node && other.role == Role::Active);
+    others.count() >= replicas_per_shard(map)
+}

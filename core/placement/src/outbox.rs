@@ -1,0 +1,61 @@
+//! Collects effects, and keeps at home the messages that a node sends to itself.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use tallyport_model::{
+    Instant, NodeId,
+    placement::{AdminAnswer, Message, Profile, ShardMap},
+    request::Ticket,
+};
+
+use crate::Effect;
+
+/// A whole map is large, so a node sends only so many in a window. The others ask again.
+const MAPS_PER_WINDOW: usize = 16;
+const MAP_WINDOW: Duration = Duration::from_millis(100);
+
+pub(crate) struct Outbox {
+    pub me: Profile,
+    pub effects: Vec<Effect>,
+    /// Emptied before each call into the agent returns.
+    pub to_self: VecDeque<Message>,
+    window_ends: Instant,
+    maps_sent: usize,
+}
+
+impl Outbox {
+    pub fn new(me: Profile) -> Outbox {
+        let (effects, to_self) = Default::default();
+        Outbox { me, effects, to_self, window_ends: Instant::default(), maps_sent: 0 }
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.me.id {
+            self.to_self.push_back(message);
+        } else {
+            self.effects.push(Effect::Send { to, message });
+        }
+    }
+
+    pub fn send_to_address(&mut self, address: &str, message: Message) {
+        if address == self.me.peer {
+            self.to_self.push_back(message);
+        } else {
+            self.effects.push(Effect::SendToAddress { address: address.to_owned(), message });
+        }
+    }
+
+    pub fn offer_map(&mut self, to: NodeId, map: &Arc<ShardMap>, now: Instant) {
+        if now >= self.window_ends {
+            (self.window_ends, self.maps_sent) = (now + MAP_WINDOW, 0);
+        }
+        if self.maps_sent < MAPS_PER_WINDOW {
+            self.maps_sent += 1;
+            self.send(to, Message::Map(map.clone()));
+        }
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, answer: AdminAnswer) {
+        self.effects.push(Effect::Answer { ticket, answer });
+    }
+}

@@ -1,0 +1,262 @@
+//! The state machine of the map's group, which runs on its leader only.
+//!
+//! It hears reports, and edits the map: who is a member, where each group should be, and which
+//! replicas may go. Nodes see an edit only once it has committed. What it knows of who is alive is
+//! not replicated, so a new planner gives every node a fresh grace.
+
+mod fleet;
+mod leaders;
+mod ledger;
+mod moves;
+mod survey;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fleet::{Fleet, Hearing};
+use ledger::Ledger;
+pub use ledger::ledger_query;
+use survey::Survey;
+use tallyport_model::{
+    GroupId, HashMap, HashSet, Instant, NodeId,
+    codec::Malformed,
+    placement::{Member, Message, Profile, Report, Role, ShardMap},
+    probe,
+    rows::Row,
+};
+
+use crate::{Tuning, layout, outbox::Outbox};
+
+/// Further nodes are not admitted.
+const MAX_MEMBERS: usize = 16_384;
+/// Beyond this, a decommissioned node is forgotten, and would join afresh if it were started.
+const MAX_LEFT: usize = 256;
+
+pub(crate) struct Planner {
+    tuning: Tuning,
+    ledger: Ledger,
+    fleet: Fleet,
+    planned: Instant,
+    plan_at: Instant,
+    invite_at: Instant,
+    remember_at: Instant,
+    /// Where the search for better places goes on.
+    cursor: GroupId,
+}
+
+impl Planner {
+    pub fn new(
+        rows: Vec<Row>,
+        cached: &ShardMap,
+        tuning: Tuning,
+        now: Instant,
+    ) -> Result<Planner, Malformed> {
+        let (ledger, marks) = Ledger::load(rows, cached)?;
+        Ok(Planner {
+            fleet: Fleet::new(ledger.draft(), marks, tuning.clone(), now),
+            ledger,
+            planned: now,
+            plan_at: now + tuning.plan_every,
+            invite_at: now,
+            remember_at: now,
+            cursor: GroupId(0),
+            tuning,
+        })
+    }
+
+    pub fn receive(&mut self, message: Message, now: Instant, out: &mut Outbox) {
+        let map = self.ledger.draft();
+        match message {
+            Message::Report(report) if report.cluster == map.cluster => self.hear(report, now, out),
+            Message::Sponsor { cluster, profile }
+                if cluster == map.cluster
+                    && map.members.len() < MAX_MEMBERS
+                    && !map.members.contains_key(&profile.id) =>
+            {
+                self.fleet.expect(profile.id, now);
+                self.ledger.set_member(Member { profile, role: Role::Active });
+            }
+            Message::Decommission { cluster, node }
+                if cluster == map.cluster
+                    && map.members.get(&node).is_some_and(|member| member.role == Role::Active)
+                    && layout::can_spare(map, node) =>
+            {
+                self.ledger.set_role(node, Role::Leaving);
+                self.hurry();
+            }
+            _ => {}
+        }
+    }
+
+    fn hear(&mut self, report: Report, now: Instant, out: &mut Outbox) {
+        let node = report.profile.id;
+        if report.version > self.ledger.committed_map().version {
+            return probe::reached("placement: a planner has been superseded");
+        }
+        match self.fleet.hear(&report, now) {
+            Hearing::OldDisk => {
+                return out.send(node, Message::OldDisk { incarnation: report.incarnation });
+            }
+            Hearing::Ignored => {}
+            Hearing::Heard { urgent } => {
+                if urgent {
+                    self.hurry();
+                }
+                self.update_profile(&report.profile);
+                self.finish_moves(&report);
+            }
+        }
+        self.bring_up_to_date(node, report.version, now, out);
+    }
+
+    fn update_profile(&mut self, profile: &Profile) {
+        let member = &self.ledger.draft().members[&profile.id];
+        if member.profile != *profile {
+            self.ledger.set_member(Member { profile: profile.clone(), role: member.role });
+        }
+    }
+
+    /// Lets leaving replicas go once their group has committed its target. A report may be late,
+    /// but a replica that left a target never returns to one, so it cannot be needed again.
+    fn finish_moves(&mut self, report: &Report) {
+        for replica in &report.replicas {
+            if let Some(leading) = &replica.leading
+                && let Some(assignment) = self.ledger.draft().groups.get(&replica.group)
+                && !assignment.leaving.is_empty()
+                && assignment.is_met_by(&leading.membership)
+            {
+                self.ledger.edit_group(replica.group, |assignment| assignment.leaving.clear());
+                self.hurry();
+            }
+        }
+    }
+
+    fn bring_up_to_date(&self, node: NodeId, version: u64, now: Instant, out: &mut Outbox) {
+        let map = self.ledger.committed_map();
+        let deltas = self.ledger.deltas_after(version).unwrap_or_else(|| {
+            probe::reached("placement: a node is too far behind for deltas");
+            out.offer_map(node, map, now);
+            Vec::new()
+        });
+        out.send(node, Message::Changes { cluster: map.cluster, deltas });
+    }
+
+    pub fn take_batch(&mut self) -> Option<Bytes> {
+        self.ledger.take_batch()
+    }
+
+    /// Tells the nodes that a change concerns. The others hear of it when they next report.
+    pub fn committed(&mut self, batch: u64, now: Instant, out: &mut Outbox) {
+        let before = Arc::clone(self.ledger.committed_map());
+        let deltas = self.ledger.committed(batch);
+        let mut concerned = Vec::new();
+        for delta in &deltas {
+            concerned.extend(delta.members.keys().copied());
+            for (&group, assignment) in &delta.groups {
+                concerned.extend(assignment.replicas().map(|replica| replica.node()));
+                concerned.extend(before.nodes_of(group));
+            }
+        }
+        concerned.sort_unstable();
+        concerned.dedup();
+        for node in concerned {
+            if let Some(version) = self.fleet.version_on(node, now) {
+                self.bring_up_to_date(node, version, now, out);
+            }
+        }
+    }
+
+    fn hurry(&mut self) {
+        self.plan_at = self.plan_at.min(self.planned + self.tuning.plan_every / 5);
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.plan_at
+    }
+
+    pub fn tick(&mut self, now: Instant, out: &mut Outbox) {
+        if now < self.plan_at {
+            return;
+        }
+        if now - self.plan_at >= self.tuning.down_after {
+            // The silence was this node's own.
+            probe::reached("placement: a planner wakes from a pause");
+            self.fleet.forgive(now);
+        }
+        (self.planned, self.plan_at) = (now, now + self.tuning.plan_every);
+
+        self.settle_addresses(now);
+        self.retire_empty_nodes();
+        self.fleet.weigh();
+        let mut survey = Survey::new(self.ledger.draft(), &self.fleet, now);
+        moves::repair(&mut survey, &mut self.ledger, &self.tuning);
+        self.cursor = moves::balance(&mut survey, &mut self.ledger, self.cursor, &self.tuning);
+        for group in leaders::choose(&mut survey, &mut self.ledger) {
+            self.fleet.disturb(group, now);
+        }
+
+        if now >= self.invite_at {
+            self.invite_at = now + self.tuning.report_every * 2;
+            self.invite(now, out);
+        }
+        if now >= self.remember_at {
+            self.remember_at = now + self.tuning.remember_marks_every;
+            self.ledger.remember(self.fleet.take_new_marks());
+        }
+    }
+
+    /// An address belongs to whoever speaks from it. A silent node whose address another has taken
+    /// has lost its disk, so there is no point in waiting for it.
+    fn settle_addresses(&mut self, now: Instant) {
+        let members = &self.ledger.draft().members;
+        let speaking = members.iter().filter(|(node, _)| self.fleet.is_speaking(**node, now));
+        let speakers: HashMap<&str, NodeId> =
+            speaking.map(|(&node, member)| (member.profile.peer.as_str(), node)).collect();
+        let mut changes = Vec::new();
+        for (&node, member) in members {
+            let Some(&speaker) = speakers.get(member.profile.peer.as_str()) else { continue };
+            if member.role != Role::Replaced && self.fleet.has_fallen_silent(node, now) {
+                probe::reached("placement: a new disk takes over an address");
+                changes.push((node, Role::Replaced));
+            } else if member.role == Role::Replaced && speaker == node {
+                changes.push((node, Role::Active));
+            }
+        }
+        changes.into_iter().for_each(|(node, role)| self.ledger.set_role(node, role));
+    }
+
+    fn retire_empty_nodes(&mut self) {
+        let map = self.ledger.draft();
+        let with_role = |role| -> Vec<NodeId> {
+            map.members
+                .iter()
+                .filter(|(_, member)| member.role == role)
+                .map(|(&id, _)| id)
+                .collect()
+        };
+        let (mut replaced, mut leaving) = (with_role(Role::Replaced), with_role(Role::Leaving));
+        if replaced.is_empty() && leaving.is_empty() {
+            return;
+        }
+        let replicas = map.groups.values().flat_map(|group| group.replicas());
+        let holders: HashSet<NodeId> = replicas.map(|replica| replica.node()).collect();
+        replaced.retain(|node| !holders.contains(node));
+        leaving.retain(|node| !holders.contains(node));
+        let excess = with_role(Role::Left).into_iter().skip(MAX_LEFT);
+        for node in replaced.into_iter().chain(excess) {
+            self.ledger.forget(node);
+            self.fleet.forget(node);
+        }
+        leaving.into_iter().for_each(|node| self.ledger.set_role(node, Role::Left));
+    }
+
+    /// A node that lost its disk may have only itself in `--join`, so it has to be found.
+    fn invite(&self, now: Instant, out: &mut Outbox) {
+        for (&node, member) in &self.ledger.draft().members {
+            let is_missed = matches!(member.role, Role::Active | Role::Leaving);
+            if is_missed && self.fleet.has_fallen_silent(node, now) {
+                out.send_to_address(&member.profile.peer, Message::Invite);
+            }
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! What the planner has heard: which nodes are alive, how far their disks have got, and what each
+//! group's leader says. Only the marks outlive this planner.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    GroupId, HashMap, Instant, NodeId, ReplicaId,
+    placement::{Leading, Report, ShardMap},
+};
+
+use crate::Tuning;
+
+/// However hot a shard is, one thread is all that it can have.
+const MAX_WEIGHT: u32 = 16;
+
+/// The furthest that a node's disk is known to have synced, and which process said so.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Mark {
+    incarnation: u64,
+    synced: u64,
+}
+
+pub(super) enum Hearing {
+    /// `urgent` if the node needs something done.
+    Heard {
+        urgent: bool,
+    },
+    /// From a stranger, or overtaken by a later report.
+    Ignored,
+    OldDisk,
+}
+
+#[derive(Default)]
+pub(super) struct Node {
+    /// When it last reported, or its grace began.
+    heard: Instant,
+    /// Since when it has been up without a break. `None` until it reports.
+    up_since: Option<Instant>,
+    incarnation: u64,
+    sequence: u64,
+    version: u64,
+    mark: Mark,
+    mark_is_new: bool,
+    pub draining: bool,
+    pub lost: Vec<(GroupId, ReplicaId)>,
+}
+
+pub(super) struct Group {
+    pub leader: NodeId,
+    pub leading: Leading,
+    heard: Instant,
+    /// The count of requests when `rate` was last updated.
+    sample: (Instant, u64),
+    /// Requests a second, smoothed.
+    rate: u64,
+    /// How many ordinary shards it counts as.
+    weight: u32,
+    /// When its leader or its voters last changed.
+    disturbed: Instant,
+}
+
+pub(super) struct Fleet {
+    pub tuning: Tuning,
+    nodes: BTreeMap<NodeId, Node>,
+    groups: HashMap<GroupId, Group>,
+}
+
+impl Fleet {
+    pub fn new(map: &ShardMap, marks: Vec<(NodeId, Mark)>, tuning: Tuning, now: Instant) -> Fleet {
+        let mut fleet = Fleet { tuning, nodes: BTreeMap::new(), groups: HashMap::default() };
+        map.members.keys().for_each(|&node| fleet.expect(node, now));
+        for (node, mark) in marks {
+            fleet.nodes.entry(node).and_modify(|node| node.mark = mark);
+        }
+        fleet
+    }
+
+    pub fn expect(&mut self, node: NodeId, now: Instant) {
+        self.nodes.insert(node, Node { heard: now, ..Node::default() });
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.nodes.remove(&node);
+    }
+
+    /// Gives every node a fresh grace.
+    pub fn forgive(&mut self, now: Instant) {
+        self.nodes.values_mut().for_each(|node| (node.heard, node.up_since) = (now, None));
+    }
+
+    pub fn hear(&mut self, report: &Report, now: Instant) -> Hearing {
+        let Some(node) = self.nodes.get_mut(&report.profile.id) else { return Hearing::Ignored };
+        if report.incarnation != node.mark.incarnation && report.boot_mark < node.mark.synced {
+            // Or this is a late report from an earlier process, which is not there to be told.
+            return Hearing::OldDisk;
+        }
+        let restarted = report.incarnation != node.incarnation;
+        if !restarted && report.sequence <= node.sequence {
+            return Hearing::Ignored;
+        }
+        if report.mark > node.mark.synced {
+            node.mark = Mark { incarnation: report.incarnation, synced: report.mark };
+            node.mark_is_new = true;
+        }
+        if restarted || node.up_since.is_none() || now - node.heard >= self.tuning.down_after {
+            node.up_since = Some(now);
+        }
+        let urgent = node.draining != report.draining || node.lost != report.lost;
+        (node.heard, node.incarnation, node.sequence) = (now, report.incarnation, report.sequence);
+        (node.version, node.draining) = (report.version, report.draining);
+        node.lost.clone_from(&report.lost);
+        for replica in &report.replicas {
+            if let Some(leading) = &replica.leading {
+                self.hear_leader(replica.group, report.profile.id, leading, now);
+            }
+        }
+        Hearing::Heard { urgent }
+    }
+
+    fn hear_leader(&mut self, group: GroupId, leader: NodeId, leading: &Leading, now: Instant) {
+        let sample = (now, leading.requests);
+        let group = self.groups.entry(group).or_insert_with(|| Group {
+            leader,
+            leading: leading.clone(),
+            heard: now,
+            sample,
+            rate: 0,
+            weight: 1,
+            disturbed: now,
+        });
+        if leading.term < group.leading.term {
+            return;
+        }
+        if leading.term > group.leading.term || leading.membership != group.leading.membership {
+            (group.sample, group.disturbed) = (sample, now);
+        }
+        let elapsed = now - group.sample.0;
+        if elapsed >= self.tuning.report_every {
+            let requests = leading.requests.saturating_sub(group.sample.1);
+            let rate = requests.saturating_mul(1000) / (elapsed.as_millis() as u64).max(1);
+            // Over about eight reports, so that a burst moves nothing.
+            group.rate = group.rate - group.rate / 8 + rate.min(u32::MAX.into()) / 8;
+            group.sample = sample;
+        }
+        (group.leader, group.heard) = (leader, now);
+        group.leading.clone_from(leading);
+    }
+
+    /// A weight is a shard's rate as a multiple of the mean. It changes only when it is wrong by a
+    /// whole unit, so noise moves no leaders, and an even load is balanced by count.
+    pub fn weigh(&mut self) {
+        let total: u64 = self.groups.values().map(|group| group.rate).sum();
+        let unit = (total / self.groups.len().max(1) as u64).max(self.tuning.busy_rate).max(1);
+        for group in self.groups.values_mut() {
+            if group.rate.abs_diff(u64::from(group.weight) * unit) >= unit * 7 / 8 {
+                group.weight = ((group.rate + unit / 2) / unit).clamp(1, MAX_WEIGHT.into()) as u32;
+            }
+        }
+    }
+
+    pub fn weight(&self, group: GroupId) -> u32 {
+        self.groups.get(&group).map_or(1, |group| group.weight)
+    }
+
+    pub fn disturb(&mut self, group: GroupId, now: Instant) {
+        self.groups.entry(group).and_modify(|group| group.disturbed = now);
+    }
+
+    /// `None` unless its leader has reported lately.
+    pub fn group(&self, group: GroupId, now: Instant) -> Option<&Group> {
+        self.groups.get(&group).filter(|group| now - group.heard < self.tuning.down_after)
+    }
+
+    pub fn node(&self, node: NodeId) -> &Node {
+        &self.nodes[&node]
+    }
+
+    /// The version of the map on a node that is up.
+    pub fn version_on(&self, node: NodeId, now: Instant) -> Option<u64> {
+        let node = self.nodes.get(&node)?;
+        node.uptime(now, &self.tuning).map(|_| node.version)
+    }
+
+    /// It has missed a report, which is too little to act on by itself.
+    pub fn has_fallen_silent(&self, node: NodeId, now: Instant) -> bool {
+        self.node(node).silence(now) >= self.tuning.report_every * 2
+    }
+
+    pub fn is_speaking(&self, node: NodeId, now: Instant) -> bool {
+        self.node(node).up_since.is_some() && !self.has_fallen_silent(node, now)
+    }
+
+    pub fn take_new_marks(&mut self) -> impl Iterator<Item = (NodeId, Mark)> + '_ {
+        let nodes = self.nodes.iter_mut();
+        nodes.filter_map(|(&id, node)| mem::take(&mut node.mark_is_new).then_some((id, node.mark)))
+    }
+}
+
+impl Node {
+    pub fn silence(&self, now: Instant) -> Duration {
+        now - self.heard
+    }
+
+    /// `None` unless it is known to be up.
+    pub fn uptime(&self, now: Instant, tuning: &Tuning) -> Option<Duration> {
+        self.up_since.filter(|_| self.silence(now) < tuning.down_after).map(|since| now - since)
+    }
+}
+
+impl Group {
+    pub fn undisturbed_for(&self, now: Instant) -> Duration {
+        now - self.disturbed
+    }
+}

@@ -1,0 +1,191 @@
+//! Which replicas to rebuild or move, and where to.
+//!
+//! A place is better if it shares fewer machines with the group's other replicas, then fewer zones,
+//! and then if its worker and its node hold less. Repairs come first. A group is touched only while
+//! it has a leader, and no node takes part in more than a few copies at once.
+
+use std::sync::Arc;
+
+use tallyport_model::{
+    GroupId, NodeId, ReplicaId,
+    placement::{Assignment, Role},
+    probe,
+};
+
+use super::{
+    fleet::Group,
+    ledger::Ledger,
+    survey::{Seat, Survey},
+};
+use crate::{
+    Tuning,
+    layout::{self, Site},
+};
+
+/// Finding a place means looking at every node, so one round does it for only so many groups.
+const REPAIRS_PER_ROUND: usize = 128;
+const BALANCED_PER_ROUND: usize = 32;
+/// A newcomer whose node is down for this many times `down_after` is given up on.
+const STALLED_AFTER: u32 = 5;
+
+/// Replaces replicas that are gone or have to go, and adds those that a group is short of.
+pub(super) fn repair(survey: &mut Survey, ledger: &mut Ledger, tuning: &Tuning) {
+    let active = survey.seats.iter().filter(|seat| seat.role == Role::Active).count();
+    let mut needs = Vec::new();
+    for (&group, assignment) in &ledger.draft().groups {
+        let Some(state) = survey.state(group) else { continue };
+        let is_doomed = |replica: &ReplicaId| is_doomed(survey, group, state, *replica, tuning);
+        needs.extend(
+            assignment
+                .target
+                .iter()
+                .copied()
+                .filter(is_doomed)
+                .map(|it| (group, state.leader, Some(it))),
+        );
+        if assignment.target.len() < layout::replicas_wanted(group, active) {
+            needs.push((group, state.leader, None));
+        }
+    }
+    // The map's own group first, since every other repair depends on it.
+    needs.sort_by_key(|&(group, ..)| group != GroupId::MAP);
+
+    let mut started = 0;
+    for (group, leader, doomed) in needs {
+        let is_busy = |seat: &Seat| seat.copies >= tuning.repairs_per_node;
+        if started == REPAIRS_PER_ROUND || is_busy(survey.seat(leader)) {
+            continue;
+        }
+        let assignment = &ledger.draft().groups[&group];
+        let others = sites_without(survey, assignment, doomed);
+        // A new disk at the old address restores the layout as it was.
+        let vacated = doomed.map(|replica| survey.seat(replica.node()).site);
+        let is_heir = |seat: &Seat| vacated.is_some_and(|site| site.is_at(seat.site));
+        let best = vacancies(survey, group, assignment).min_by_key(|seat| {
+            (
+                seat.site.clashes(&others),
+                !is_heir(seat),
+                is_busy(seat),
+                seat.replicas.with(group, 1),
+            )
+        });
+        match (best, doomed) {
+            (Some(seat), _) if !is_busy(seat) => {
+                probe::reached("placement: a replica is rebuilt");
+                started += 1;
+                let to = seat.node;
+                start(survey, ledger, group, leader, doomed, to);
+            }
+            (None, Some(doomed)) if assignment.target.len() > layout::REPLICAS.max(active) => {
+                probe::reached("placement: the map's group shrinks");
+                survey.edit(ledger, group, |assignment| dismiss(assignment, doomed));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn is_doomed(
+    survey: &Survey,
+    group: GroupId,
+    state: &Group,
+    replica: ReplicaId,
+    tuning: &Tuning,
+) -> bool {
+    let seat = survey.seat(replica.node());
+    let is_newcomer = !state.leading.membership.voters.contains(&replica);
+    seat.role != Role::Active
+        || seat.silence >= tuning.dead_after
+        || (is_newcomer && seat.silence >= tuning.down_after * STALLED_AFTER)
+        || survey.is_lost(group, replica)
+}
+
+/// Moves replicas to better places, looking at the groups from `cursor` on. Returns where to go on.
+pub(super) fn balance(
+    survey: &mut Survey,
+    ledger: &mut Ledger,
+    cursor: GroupId,
+    tuning: &Tuning,
+) -> GroupId {
+    let groups = ledger.draft().groups.range(cursor..).take(BALANCED_PER_ROUND);
+    let groups: Vec<_> =
+        groups.map(|(&group, assignment)| (group, Arc::clone(assignment))).collect();
+    for (group, assignment) in &groups {
+        if let Some(state) = survey.state(*group)
+            && survey.is_at_rest(*group, assignment)
+            && assignment.target.iter().all(|replica| survey.seat(replica.node()).steady)
+            && survey.seat(state.leader).copies < tuning.moves_per_node
+            && let Some((from, to)) = best_move(survey, *group, assignment, tuning)
+        {
+            probe::reached("placement: a replica moves for balance");
+            start(survey, ledger, *group, state.leader, Some(from), to);
+        }
+    }
+    // The map's group is the last, and wraps round to the first.
+    groups.last().map_or(GroupId(0), |(group, _)| GroupId(group.0.wrapping_add(1)))
+}
+
+fn best_move(
+    survey: &Survey,
+    group: GroupId,
+    assignment: &Assignment,
+    tuning: &Tuning,
+) -> Option<(ReplicaId, NodeId)> {
+    let improvements = assignment.target.iter().filter_map(|&replica| {
+        let others = sites_without(survey, assignment, Some(replica));
+        let merit = |seat: &Seat, added| {
+            let level = (group != GroupId::MAP).then(|| seat.replicas.with(group, added));
+            (seat.site.clashes(&others), level)
+        };
+        let here = merit(survey.seat(replica.node()), 0);
+        let is_busy = |seat: &Seat| seat.copies >= tuning.moves_per_node;
+        let steady = vacancies(survey, group, assignment).filter(|seat| seat.steady);
+        // Waiting for the best place costs less than moving twice.
+        let best = steady.min_by_key(|seat| (merit(seat, 1), is_busy(seat)))?;
+        (merit(best, 1) < here && !is_busy(best)).then_some((here, replica, best.node))
+    });
+    improvements.max_by_key(|&(here, ..)| here).map(|(_, replica, node)| (replica, node))
+}
+
+/// The nodes that could take a new replica of this group.
+fn vacancies<'a>(
+    survey: &'a Survey,
+    group: GroupId,
+    assignment: &'a Assignment,
+) -> impl Iterator<Item = &'a Seat> {
+    survey.seats.iter().filter(move |seat| {
+        seat.open
+            && assignment.generation < u16::MAX
+            && assignment.replica_on(seat.node).is_none_or(|held| survey.is_lost(group, held))
+    })
+}
+
+fn sites_without(
+    survey: &Survey,
+    assignment: &Assignment,
+    replica: Option<ReplicaId>,
+) -> Vec<Site> {
+    let others = assignment.target.iter().filter(|&&other| Some(other) != replica);
+    others.map(|other| survey.seat(other.node()).site).collect()
+}
+
+fn start(
+    survey: &mut Survey,
+    ledger: &mut Ledger,
+    group: GroupId,
+    leader: NodeId,
+    from: Option<ReplicaId>,
+    to: NodeId,
+) {
+    survey.count_copy(leader, to);
+    survey.edit(ledger, group, |assignment| {
+        from.into_iter().for_each(|replica| dismiss(assignment, replica));
+        assignment.generation += 1;
+        assignment.target.push(ReplicaId::new(to, assignment.generation));
+    });
+}
+
+fn dismiss(assignment: &mut Assignment, replica: ReplicaId) {
+    assignment.target.retain(|&other| other != replica);
+    assignment.leaving.push(replica);
+}

@@ -1,0 +1,136 @@
+//! The cluster as one round of planning sees it. It counts replicas and leaders where the map wants
+//! them, not where they are yet, so that moves under way are not planned twice.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    GroupId, HashMap, Instant, NodeId, ReplicaId,
+    placement::{Assignment, Role, ShardMap},
+};
+
+use super::fleet::{Fleet, Group};
+use crate::layout::{Site, Tally};
+
+pub(super) struct Seat {
+    pub node: NodeId,
+    pub site: Site,
+    pub role: Role,
+    pub silence: Duration,
+    /// Up, and staying: it may be given replicas and leaders.
+    pub open: bool,
+    /// Open for long enough to be given them merely for balance.
+    pub steady: bool,
+    /// Known to be down or going, so that its leaders need other homes.
+    pub unfit: bool,
+    pub replicas: Tally,
+    /// By weight.
+    pub leaders: Tally,
+    /// How many replicas it is sending or receiving.
+    pub copies: usize,
+}
+
+pub(super) struct Survey<'a> {
+    pub fleet: &'a Fleet,
+    pub now: Instant,
+    pub seats: Vec<Seat>,
+    index: HashMap<NodeId, usize>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(map: &ShardMap, fleet: &'a Fleet, now: Instant) -> Survey<'a> {
+        let tuning = &fleet.tuning;
+        let sites = Site::of_each(map.members.values().map(|member| &member.profile));
+        let seats = map.members.iter().zip(sites).map(|((&id, member), site)| {
+            let node = fleet.node(id);
+            let staying = member.role == Role::Active && !node.draining;
+            let uptime = node.uptime(now, tuning).filter(|_| staying);
+            Seat {
+                node: id,
+                site,
+                role: member.role,
+                silence: node.silence(now),
+                open: uptime.is_some(),
+                steady: uptime.is_some_and(|uptime| uptime >= tuning.settle_for),
+                unfit: !staying || node.silence(now) >= tuning.down_after,
+                replicas: Tally::new(member.profile.workers),
+                leaders: Tally::new(member.profile.workers),
+                copies: 0,
+            }
+        });
+        let index = map.members.keys().enumerate().map(|(index, &node)| (node, index)).collect();
+        let mut survey = Survey { fleet, now, seats: seats.collect(), index };
+        for (&group, assignment) in &map.groups {
+            survey.count(group, assignment);
+            if let Some(state) = survey.state(group) {
+                let voters = &state.leading.membership.voters;
+                for newcomer in assignment.target.iter().filter(|it| !voters.contains(it)) {
+                    survey.count_copy(state.leader, newcomer.node());
+                }
+            }
+        }
+        survey
+    }
+
+    pub fn seat(&self, node: NodeId) -> &Seat {
+        &self.seats[self.index[&node]]
+    }
+
+    fn seat_mut(&mut self, node: NodeId) -> &mut Seat {
+        &mut self.seats[self.index[&node]]
+    }
+
+    /// `None` if the group has no leader that is known, and so cannot change.
+    pub fn state(&self, group: GroupId) -> Option<&'a Group> {
+        self.fleet.group(group, self.now).filter(|state| self.index.contains_key(&state.leader))
+    }
+
+    /// Whether the group is where the map wants it, whole, and has been left alone for a while.
+    pub fn is_at_rest(&self, group: GroupId, assignment: &Assignment) -> bool {
+        self.state(group).is_some_and(|state| {
+            assignment.leaving.is_empty()
+                && assignment.is_met_by(&state.leading.membership)
+                && state.undisturbed_for(self.now) >= self.fleet.tuning.settle_for
+        })
+    }
+
+    pub fn is_lost(&self, group: GroupId, replica: ReplicaId) -> bool {
+        self.fleet.node(replica.node()).lost.contains(&(group, replica))
+    }
+
+    pub fn count_copy(&mut self, from: NodeId, to: NodeId) {
+        self.seat_mut(from).copies += 1;
+        self.seat_mut(to).copies += 1;
+    }
+
+    /// The map's own group is too light to count.
+    fn tally(
+        &mut self,
+        group: GroupId,
+        assignment: &Assignment,
+        change: fn(&mut Tally, GroupId, u32),
+    ) {
+        if group != GroupId::MAP {
+            for replica in &assignment.target {
+                change(&mut self.seat_mut(replica.node()).replicas, group, 1);
+            }
+            let weight = self.fleet.weight(group);
+            change(&mut self.seat_mut(assignment.target[0].node()).leaders, group, weight);
+        }
+    }
+
+    fn count(&mut self, group: GroupId, assignment: &Assignment) {
+        self.tally(group, assignment, Tally::add);
+    }
+
+    /// Changes an assignment, and keeps the counts true.
+    pub fn edit(
+        &mut self,
+        ledger: &mut super::Ledger,
+        group: GroupId,
+        edit: impl FnOnce(&mut Assignment),
+    ) {
+        self.tally(group, &ledger.draft().groups[&group], Tally::remove);
+        ledger.edit_group(group, edit);
+        self.count(group, &ledger.draft().groups[&group]);
+    }
+}

@@ -1,0 +1,121 @@
+//! What a node tells the planner, and how it finds it.
+//!
+//! A report goes to the node that answered the last one. After an unanswered report, it goes to
+//! every replica of the map's group, and only the leader answers.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    GroupId, Instant, NodeId,
+    placement::{Message, Profile, ReplicaReport, Report, ShardMap},
+};
+
+use crate::{keeper::Record, outbox::Outbox};
+
+/// After this many unanswered reports, the map's group may have moved away altogether.
+const LOST_AFTER_REPORTS: u32 = 6;
+
+pub(crate) struct Reporter {
+    pub incarnation: u64,
+    pub mark: u64,
+    pub draining: bool,
+    boot_mark: u64,
+    sequence: u64,
+    /// Each worker's replicas.
+    replicas: Vec<Vec<ReplicaReport>>,
+    every: Duration,
+    last: Instant,
+    next: Instant,
+    planner: Option<NodeId>,
+    unanswered: u32,
+}
+
+impl Reporter {
+    pub fn new(
+        incarnation: u64,
+        workers: u16,
+        mark: u64,
+        every: Duration,
+        now: Instant,
+    ) -> Reporter {
+        Reporter {
+            incarnation,
+            mark,
+            draining: false,
+            boot_mark: mark,
+            sequence: 0,
+            replicas: vec![Vec::new(); usize::from(workers)],
+            every,
+            last: now,
+            next: now,
+            planner: None,
+            unanswered: 0,
+        }
+    }
+
+    pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>) {
+        // The planner acts on who leads and who votes, so it should hear of those soon.
+        let led = |replicas: &[ReplicaReport]| -> Vec<_> {
+            let leaders = replicas.iter().filter_map(|it| Some((it.group, it.leading.as_ref()?)));
+            leaders.map(|(group, leading)| (group, leading.membership.clone())).collect()
+        };
+        let worker = usize::from(worker);
+        if led(&self.replicas[worker]) != led(&replicas) {
+            self.hurry();
+        }
+        self.replicas[worker] = replicas;
+    }
+
+    pub fn hurry(&mut self) {
+        self.next = self.next.min(self.last + self.every / 10);
+    }
+
+    pub fn report(&mut self, record: &Record, me: &Profile) -> Option<Report> {
+        let map = record.map.as_ref()?;
+        self.sequence += 1;
+        Some(Report {
+            cluster: map.cluster,
+            profile: me.clone(),
+            version: map.version,
+            incarnation: self.incarnation,
+            sequence: self.sequence,
+            boot_mark: self.boot_mark,
+            mark: self.mark,
+            draining: self.draining,
+            replicas: self.replicas.concat(),
+            lost: record.lost.clone(),
+        })
+    }
+
+    pub fn tell_planner(&self, map: &ShardMap, message: Message, out: &mut Outbox) {
+        match self.planner {
+            Some(planner) if self.unanswered == 0 => out.send(planner, message),
+            _ => {
+                map.nodes_of(GroupId::MAP).into_iter().for_each(|to| out.send(to, message.clone()))
+            }
+        }
+    }
+
+    pub fn answered_by(&mut self, planner: NodeId) {
+        (self.planner, self.unanswered) = (Some(planner), 0);
+    }
+
+    pub fn has_lost_planner(&self) -> bool {
+        self.unanswered > LOST_AFTER_REPORTS
+    }
+
+    pub fn tick(&mut self, record: &Record, now: Instant, out: &mut Outbox) {
+        if now >= self.next
+            && let Some(map) = &record.map
+            && let Some(report) = self.report(record, &out.me)
+        {
+            self.tell_planner(map, Message::Report(report), out);
+            self.unanswered = self.unanswered.saturating_add(1);
+            (self.last, self.next) = (now, now + self.every);
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.next
+    }
+}

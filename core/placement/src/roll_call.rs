@@ -1,0 +1,111 @@
+//! How `status` gets its facts: the node that was asked asks every other.
+//!
+//! So an answer rests only on what nodes said after the question arrived, it needs no planner, and
+//! it costs nothing while nobody asks.
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use tallyport_model::{
+    Instant, NodeId,
+    placement::{AdminAnswer, Message, Report, Role, ShardMap},
+    request::Ticket,
+};
+
+use crate::{outbox::Outbox, status};
+
+/// Further requests are refused.
+const MAX_WAITING: usize = 1024;
+/// Requests that come faster share a call, which also bounds the number of calls under way.
+const CALL_SPACING: Duration = Duration::from_millis(100);
+/// How often a silent node is asked, in case a message was lost.
+const ASKS: u32 = 3;
+/// A cluster of this size or more gets twice the time, since connections have to be opened.
+const LARGE_CLUSTER: u32 = 1000;
+
+pub(crate) struct RollCalls {
+    patience: Duration,
+    waiting: Vec<Ticket>,
+    calls: BTreeMap<u64, Call>,
+    last_call: u64,
+    next_call_at: Instant,
+}
+
+struct Call {
+    tickets: Vec<Ticket>,
+    map: Arc<ShardMap>,
+    /// `None` for a node that has not answered.
+    reports: BTreeMap<NodeId, Option<Report>>,
+    silent: usize,
+    asks: u32,
+    ask_at: Instant,
+}
+
+impl RollCalls {
+    /// Calls are numbered on from `last_call`, which is random so that no earlier process's match.
+    pub fn new(patience: Duration, last_call: u64, now: Instant) -> RollCalls {
+        RollCalls {
+            patience,
+            waiting: Vec::new(),
+            calls: BTreeMap::new(),
+            last_call,
+            next_call_at: now,
+        }
+    }
+
+    pub fn request(&mut self, ticket: Ticket, out: &mut Outbox) {
+        if self.waiting.len() < MAX_WAITING {
+            self.waiting.push(ticket);
+        } else {
+            out.answer(ticket, AdminAnswer::Refused("too many status requests; try again".into()));
+        }
+    }
+
+    pub fn present(&mut self, number: u64, report: Report, now: Instant) {
+        if let Some(call) = self.calls.get_mut(&number)
+            && report.cluster == call.map.cluster
+            && let Some(slot @ None) = call.reports.get_mut(&report.profile.id)
+        {
+            *slot = Some(report);
+            call.silent -= 1;
+            if call.silent == 0 {
+                (call.asks, call.ask_at) = (ASKS, now);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, map: &Arc<ShardMap>, now: Instant, out: &mut Outbox) {
+        if !self.waiting.is_empty() && now >= self.next_call_at {
+            self.next_call_at = now + CALL_SPACING;
+            self.last_call = self.last_call.wrapping_add(1);
+            let members = map.members.iter().filter(|(_, member)| member.role != Role::Left);
+            let reports: BTreeMap<_, _> = members.map(|(&node, _)| (node, None)).collect();
+            let (tickets, silent) = (mem::take(&mut self.waiting), reports.len());
+            let call = Call { tickets, map: map.clone(), reports, silent, asks: 0, ask_at: now };
+            self.calls.insert(self.last_call, call);
+        }
+        self.calls.retain(|&number, call| {
+            if now < call.ask_at {
+                return true;
+            }
+            if call.asks == ASKS {
+                let status = Box::new(status::judge(&call.map, &call.reports));
+                for &ticket in &call.tickets {
+                    out.answer(ticket, AdminAnswer::Status(status.clone()));
+                }
+                return false;
+            }
+            let size = (call.reports.len() as u32).min(LARGE_CLUSTER);
+            call.asks += 1;
+            call.ask_at = now + (self.patience + self.patience * size / LARGE_CLUSTER) / ASKS;
+            for (&node, _) in call.reports.iter().filter(|(_, report)| report.is_none()) {
+                out.send(node, Message::RollCall { call: number });
+            }
+            true
+        });
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let next_call = (!self.waiting.is_empty()).then_some(self.next_call_at);
+        self.calls.values().map(|call| call.ask_at).chain(next_call).min()
+    }
+}
