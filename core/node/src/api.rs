@@ -142,16 +142,10 @@ pub struct ReplicaState {
 }
 
 /// Totals since the worker started.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default)]
 pub struct Counters {
     pub turns: u64,
-    /// Answers, by kind.
-    pub reads: u64,
-    pub committed: u64,
-    pub aborted: u64,
-    pub unavailable: u64,
-    pub overloaded: u64,
-    pub unknown: u64,
+    pub answers: coordinator::Counters,
     /// Envelopes that left this worker, that stayed in it, and that made no sense.
     pub sent: u64,
     pub delivered: u64,

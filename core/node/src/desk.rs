@@ -8,7 +8,7 @@ use tallyport_model::{
     Address, GroupId, Instant, Message, NodeId, Place, Slot,
     placement::ShardMap,
     protocol::{ToCoordinator, ToShard},
-    request::{Answer, Outcome, Request, Ticket},
+    request::{Answer, Request, Ticket},
 };
 
 use crate::{Config, Effect, Location, post::Post};
@@ -17,7 +17,6 @@ pub(crate) struct Desk {
     coordinator: Coordinator,
     place: Place,
     map: Option<Arc<ShardMap>>,
-    unanswered: usize,
     closed: bool,
 }
 
@@ -39,7 +38,6 @@ impl Desk {
             coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone()),
             place: Place::Coordinator(config.index),
             map: None,
-            unanswered: 0,
             closed: false,
         }
     }
@@ -59,14 +57,13 @@ impl Desk {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.closed && self.unanswered == 0
+        self.closed && self.coordinator.in_flight() == 0
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Request, post: &mut Post) {
         if self.closed {
-            return answer(ticket, Answer::Unavailable, post);
+            return post.emit(Effect::Answer(ticket, Answer::Unavailable));
         }
-        self.unanswered += 1;
         self.coordinator.submit(ticket, request, &mut post.clock);
     }
 
@@ -99,12 +96,15 @@ impl Desk {
                 coordinator::Effect::Send { to, message } => {
                     post.send(self.place, to, Message::Shard(message));
                 }
-                coordinator::Effect::Answer { ticket, answer: reply } => {
-                    self.unanswered -= 1;
-                    answer(ticket, reply, post);
+                coordinator::Effect::Answer { ticket, answer } => {
+                    post.emit(Effect::Answer(ticket, answer));
                 }
             }
         }
+    }
+
+    pub fn counters(&self) -> coordinator::Counters {
+        self.coordinator.counters()
     }
 
     pub fn shard_of(&self, key: &[u8]) -> Option<GroupId> {
@@ -121,17 +121,4 @@ impl Desk {
         let replicas = map.nodes_of(shard).into_iter().filter_map(name).collect();
         Some(Location { shard, leader: leader.and_then(name), replicas })
     }
-}
-
-fn answer(ticket: Ticket, answer: Answer, post: &mut Post) {
-    let counters = &mut post.counters;
-    *match answer {
-        Answer::Snapshot { .. } => &mut counters.reads,
-        Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,
-        Answer::Final(Outcome::Aborted(_)) | Answer::IdReused => &mut counters.aborted,
-        Answer::Unavailable => &mut counters.unavailable,
-        Answer::Overloaded => &mut counters.overloaded,
-        Answer::Unknown => &mut counters.unknown,
-    } += 1;
-    post.emit(Effect::Answer(ticket, answer));
 }

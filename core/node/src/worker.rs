@@ -11,7 +11,7 @@ use tallyport_model::{
 use tallyport_placement::Agent;
 
 use crate::{
-    Config, Effect, Input, Location, Note, QuickLoad, Report, Stop, Tuning,
+    Config, Counters, Effect, Input, Location, Note, QuickLoad, Report, Stop, Tuning,
     desk::Desk,
     note::{Memo, Order},
     post::Post,
@@ -132,9 +132,9 @@ impl Worker {
     }
 
     pub fn report(&self) -> Report {
-        let post = &self.around.post;
+        let Surroundings { post, desk, .. } = &self.around;
         Report {
-            counters: post.counters,
+            counters: Counters { answers: desk.counters(), ..post.counters },
             disk_full: self.roster.is_disk_full(),
             replicas: self.roster.iter().map(|replica| replica.state(post.now())).collect(),
         }
