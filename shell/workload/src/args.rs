@@ -1,0 +1,178 @@
+//! The command line. Every verb takes every option, so that one line can load, run and check.
+
+use std::{fmt, path::PathBuf, str::FromStr};
+
+use clap::{Subcommand, ValueEnum, value_parser};
+use serde::{Deserialize, Serialize};
+
+/// Load, run and check the benchmark workloads
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    #[command(subcommand)]
+    pub(crate) verb: Verb,
+}
+
+#[derive(Subcommand, Debug)]
+pub enum Verb {
+    /// Create a workload's players. Safe to repeat: it finishes what was left undone
+    Load(Options),
+    /// Offer traffic, check the answers, and report rates and latency
+    Run(Options),
+    /// Find every coin, item and acknowledged ID. Nothing may be running the workload meanwhile
+    Check(Options),
+    /// Count a small economy's coins in one snapshot, which is exact even under load
+    Coins(Options),
+    /// Combine the --json results of generators that shared a run
+    Merge {
+        #[arg(required = true)]
+        results: Vec<PathBuf>,
+        /// Print the result as JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Name {
+    /// Trades, listings and payouts, with five reads for each (open loop)
+    Peak,
+    /// Everyone buys from 200 stock counters at once (open loop)
+    Drop,
+    /// Trades that rewrite two 2 KB inventories, with five reads for each (closed loop)
+    Swap,
+}
+
+#[derive(clap::Args, Debug)]
+#[command(args_override_self = true)]
+pub struct Options {
+    pub workload: Name,
+    /// Client addresses of the nodes to use, separated by commas
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', default_value = "127.0.0.1:6379")]
+    pub host: Vec<String>,
+    /// Decides the data that is loaded, or the traffic that is offered [default: a fresh one]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
+    /// Where acknowledged IDs are recorded [default: tallyport-workload in the temporary directory]
+    #[arg(long, value_name = "DIR")]
+    pub record: Option<PathBuf>,
+
+    /// [default: 100000 for peak, 200000 for the others; after the load, what was loaded]
+    #[arg(long, help_heading = "Data", value_parser = value_parser!(u32).range(8..=100_000_000))]
+    pub players: Option<u32>,
+    /// peak: further keys of 2 KB for each player
+    #[arg(long, help_heading = "Data", default_value_t = 1, value_parser = value_parser!(u32).range(..=900))]
+    pub filler: u32,
+    /// drop: units of each product. Load few to see them run out [default: 1000000000]
+    #[arg(long, help_heading = "Data")]
+    pub stock: Option<u32>,
+
+    /// peak and drop: transactions that this generator offers each second
+    #[arg(long, help_heading = "Traffic", default_value_t = 1000, value_parser = value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// Seconds to measure
+    #[arg(long, help_heading = "Traffic", default_value = "60", value_parser = seconds)]
+    pub duration: u32,
+    /// Seconds of traffic before measuring starts
+    #[arg(long, help_heading = "Traffic", default_value = "0", value_parser = seconds)]
+    pub warmup: u32,
+    /// Seconds after which a request is no longer resent
+    #[arg(long, help_heading = "Traffic", default_value = "10", value_parser = seconds)]
+    pub give_up: u32,
+    /// drop: choose products evenly, not by Zipf 1.0
+    #[arg(long, help_heading = "Traffic")]
+    pub even: bool,
+    /// drop: read back a serial number
+    #[arg(long, help_heading = "Traffic")]
+    pub numbered: bool,
+    /// drop: every purchase also pays one shared account
+    #[arg(long, help_heading = "Traffic")]
+    pub fee: bool,
+    /// drop: buy two products at once
+    #[arg(long, help_heading = "Traffic")]
+    pub bundle: bool,
+
+    /// Connections for transactions, one at a time on each; also swap's workers [default: 512; swap: 128]
+    #[arg(long, help_heading = "Connections", value_parser = value_parser!(u32).range(1..))]
+    pub connections: Option<u32>,
+    /// The most reads sent together on one connection; 1 turns pipelining off
+    #[arg(long, help_heading = "Connections", default_value_t = 64, value_parser = value_parser!(u32).range(1..))]
+    pub pipeline: u32,
+    /// Connections for reads [default: 4 x connections / pipeline, up to --connections]
+    #[arg(long, help_heading = "Connections", value_parser = value_parser!(u32).range(1..))]
+    pub read_connections: Option<u32>,
+    /// Use random IDs without a hash tag, so that a receipt may involve one more shard
+    #[arg(long, help_heading = "Connections")]
+    pub plain_ids: bool,
+    /// Send each request to the node that leads its first player, if that node is in --host
+    #[arg(long, help_heading = "Connections")]
+    pub to_leaders: bool,
+    /// Threads that generate load [default: as the rate needs, up to the cores available]
+    #[arg(long, help_heading = "Connections", value_parser = value_parser!(u32).range(1..))]
+    pub threads: Option<u32>,
+
+    /// Which generator this is, counted from 0, when several share a load or a run
+    #[arg(long, help_heading = "Measuring", value_name = "I/N", default_value = "0/1")]
+    pub share: Share,
+    /// The Unix time at which to start, so that generators start together
+    #[arg(long, help_heading = "Measuring", value_name = "SECONDS")]
+    pub start_at: Option<u64>,
+    /// The budget for transactions' p99
+    #[arg(long, help_heading = "Measuring", value_name = "MS", default_value_t = 25.0)]
+    pub budget: f64,
+    /// The budget for reads' p99
+    #[arg(long, help_heading = "Measuring", value_name = "MS", default_value_t = 5.0)]
+    pub read_budget: f64,
+    /// Server processes on this machine whose CPU, memory and disk writes to report (Linux)
+    #[arg(long, help_heading = "Measuring", value_name = "PID", value_delimiter = ',')]
+    pub server_pids: Vec<u32>,
+}
+
+fn seconds(text: &str) -> Result<u32, std::num::ParseIntError> {
+    text.strip_suffix('s').unwrap_or(text).parse()
+}
+
+/// One generator's part of the work: the numbers that leave `index` when divided by `of`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Share {
+    pub index: u32,
+    pub of: u32,
+}
+
+impl Share {
+    pub fn has(self, number: u32) -> bool {
+        number % self.of == self.index
+    }
+
+    pub fn is_apart_from(self, other: Share) -> bool {
+        self.of == other.of && self.index != other.index
+    }
+}
+
+impl FromStr for Share {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Share, Self::Err> {
+        text.split_once('/')
+            .and_then(|(index, of)| {
+                Some(Share { index: index.parse().ok()?, of: of.parse().ok()? })
+            })
+            .filter(|share| share.index < share.of)
+            .ok_or("expected I/N with I below N, such as 0/4")
+    }
+}
+
+impl fmt::Display for Share {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}/{}", self.index, self.of)
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.to_possible_value().expect("no name is skipped").get_name())
+    }
+}

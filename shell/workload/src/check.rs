@@ -1,0 +1,171 @@
+//! Holds a cluster at rest to everything that it acknowledged, and to the economy's laws.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::HumanCount;
+use serde::Serialize;
+use serde_json::json;
+use tallyport_client::redis::cmd;
+
+use crate::{
+    args::Options,
+    dataset::Dataset,
+    economy::{Economy, Purse, sum_coins},
+    record::{self, Entry, Record, Serials},
+    wire::{Cluster, Command, Ending, Kind, Reply, Word},
+};
+
+/// What the cluster told buyers during the runs, which its present state must bear out.
+#[derive(Default)]
+pub struct Promises {
+    /// Products and their serial numbers.
+    pub serials: Vec<(u32, u32)>,
+    pub sold_out: BTreeSet<u32>,
+}
+
+pub struct Findings {
+    list: Vec<Finding>,
+    quiet: bool,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    subject: &'static str,
+    ok: bool,
+    detail: String,
+}
+
+impl Findings {
+    pub fn add(&mut self, subject: &'static str, verdict: Result<String>) {
+        let (ok, detail) = (verdict.is_ok(), verdict.unwrap_or_else(|error| format!("{error:#}")));
+        if !self.quiet {
+            println!("{:6} {subject}: {detail}", if ok { "ok" } else { "FAILED" });
+        }
+        self.list.push(Finding { subject, ok, detail });
+    }
+}
+
+pub fn check<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -> Result<()> {
+    let economy = E::new(dataset, options);
+    let mut findings = Findings { list: Vec::new(), quiet: options.json };
+    let mut promises = Promises::default();
+    let acknowledged = AtomicU64::new(0);
+    // IDs come first, since asking settles those in doubt: nothing can land while the rest is read.
+    findings.add("IDs", ask_outcomes(cluster, &dataset, options, &mut promises, &acknowledged));
+    findings.add("coins", sum_coins(&economy, cluster).and_then(conserved));
+    economy.audit(cluster, promises, &mut findings);
+
+    let failure = findings.list.iter().find(|finding| !finding.ok);
+    if options.json {
+        let result = json!({
+            "workload": dataset.workload,
+            "ok": failure.is_none(),
+            "acknowledged": acknowledged.into_inner(),
+            "findings": findings.list,
+        });
+        println!("{result}");
+    }
+    match failure {
+        Some(Finding { subject, detail, .. }) => bail!("the check failed on {subject}: {detail}"),
+        None => Ok(()),
+    }
+}
+
+/// Counts every coin with a single `MGET`.
+pub fn count_coins<E: Economy>(
+    cluster: &Cluster,
+    dataset: Dataset,
+    options: &Options,
+) -> Result<()> {
+    const PLAYERS_MAX: u32 = 10_000;
+    ensure!(dataset.players <= PLAYERS_MAX, "too many players for one read; use `workload check`");
+    let purses: Vec<Purse> = E::new(dataset, options).purses().collect();
+    let keys: Vec<&[u8]> = purses.iter().map(|purse| purse.key.as_slice()).collect();
+    let values: Vec<i64> = cluster.client().insist(cmd("MGET").arg(keys))?;
+    let found = purses.iter().zip(values).map(|(purse, units)| units * purse.coins_per_unit).sum();
+    let loaded = purses.iter().map(|purse| purse.loaded * purse.coins_per_unit).sum();
+    if options.json {
+        println!("{}", json!({ "coins": found, "loaded": loaded }));
+    }
+    let verdict = conserved((found, loaded))?;
+    if !options.json {
+        println!("{verdict}");
+    }
+    Ok(())
+}
+
+fn conserved((found, loaded): (i64, i64)) -> Result<String> {
+    ensure!(
+        found == loaded,
+        "found {found} coins, but {loaded} were loaded ({:+})",
+        found - loaded
+    );
+    Ok(format!("{} coins, exactly as loaded", HumanCount(found as u64)))
+}
+
+fn ask_outcomes(
+    cluster: &Cluster,
+    dataset: &Dataset,
+    options: &Options,
+    promises: &mut Promises,
+    acknowledged: &AtomicU64,
+) -> Result<String> {
+    let directory = record::directory(dataset, options);
+    let records = Record::all_in(&directory)?;
+    let recorded: BTreeSet<u64> = records.iter().map(Record::run).collect();
+    let entries = Record::all_in(&directory)?.into_iter().flatten().count();
+
+    let (serials, sold_out) = (Mutex::new(&mut promises.serials), &mut promises.sold_out);
+    let questions = records
+        .into_iter()
+        .flat_map(|record| std::iter::repeat(record.series).zip(record))
+        .take(entries)
+        .filter_map(|(series, entry)| match entry {
+            Entry::Committed(id, serials) => Some((series.spell(id), Some(serials))),
+            Entry::InDoubt(id) => Some((series.spell(id), None)),
+            Entry::SoldOut { product } => {
+                sold_out.insert(product);
+                None
+            }
+        });
+    let ask = |(id, _): &(Word, Option<Serials>)| Command::new(&[b"OUTCOME", id]);
+    cluster.sweep(
+        "asking for outcomes",
+        Kind::Write,
+        questions,
+        ask,
+        |(id, promised), mut reply| {
+            let Some(promised) = promised else { return reply.array().map(drop) };
+            confirm(&promised, reply)
+                .with_context(|| format!("{} was acknowledged", id.escape_ascii()))?;
+            acknowledged.fetch_add(1, Relaxed);
+            serials.lock().expect("no holder panics").extend(promised);
+            Ok(())
+        },
+    )?;
+
+    let mut verdict = format!("all {} acknowledged are committed", acknowledged.load(Relaxed));
+    let elsewhere =
+        dataset.runs(cluster)?.iter().filter(|(run, _)| !recorded.contains(run)).count();
+    if elsewhere > 0 {
+        let directory = directory.display();
+        verdict += &format!("; NOT CHECKED: {elsewhere} runs whose records are not in {directory}");
+    }
+    Ok(verdict)
+}
+
+fn confirm(promised: &Serials, mut reply: Reply) -> Result<()> {
+    let same_shape = reply.ending()? == Ending::Committed { values: promised.len() };
+    ensure!(same_shape, "its outcome has changed");
+    for &(_, serial) in promised {
+        ensure!(reply.integer::<u32>()? == serial, "its serial number has changed");
+    }
+    Ok(())
+}

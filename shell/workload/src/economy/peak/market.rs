@@ -1,0 +1,69 @@
+//! Where a generator's items are, so that its trades ask for what the seller really has.
+//!
+//! An item is taken out while a transaction moves it, and put back when the outcome is known. One whose
+//! outcome is never learned stays out for the rest of the run.
+
+use std::{
+    collections::VecDeque,
+    sync::{Mutex, MutexGuard},
+};
+
+use rand::{Rng, rngs::SmallRng};
+
+use crate::economy::Tag;
+
+#[derive(Clone, Copy)]
+pub enum Place {
+    Held(Tag),
+    /// For sale by this player.
+    Listed(Tag),
+}
+
+impl Place {
+    pub fn player(self) -> Tag {
+        let (Place::Held(player) | Place::Listed(player)) = self;
+        player
+    }
+}
+
+pub struct Market {
+    inventories: Vec<Mutex<Vec<u32>>>,
+    listings: Mutex<VecDeque<(u32, Tag)>>,
+}
+
+impl Market {
+    pub fn new(players: u32) -> Market {
+        let inventories = (0..players).map(|_| Mutex::default()).collect();
+        Market { inventories, listings: Mutex::default() }
+    }
+
+    pub fn put(&self, item: u32, place: Place) {
+        match place {
+            Place::Held(player) => self.inventory(player).push(item),
+            Place::Listed(seller) => lock(&self.listings).push_back((item, seller)),
+        }
+    }
+
+    pub fn held_by(&self, player: Tag) -> usize {
+        self.inventory(player).len()
+    }
+
+    pub fn take_from(&self, player: Tag, rng: &mut SmallRng) -> Option<u32> {
+        let mut items = self.inventory(player);
+        let count = items.len();
+        (count > 0).then(|| items.swap_remove(rng.random_range(0..count)))
+    }
+
+    /// The oldest listing, and its seller.
+    pub fn take_listing(&self) -> Option<(u32, Tag)> {
+        lock(&self.listings).pop_front()
+    }
+
+    fn inventory(&self, player: Tag) -> MutexGuard<'_, Vec<u32>> {
+        lock(&self.inventories[player.number as usize])
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}

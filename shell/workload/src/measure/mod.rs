@@ -1,0 +1,9 @@
+//! What a run saw, second by second, and the report that is drawn from it.
+
+mod report;
+mod second;
+mod usage;
+
+pub use report::{Budget, Run, merge};
+pub use second::Second;
+pub use usage::Usage;

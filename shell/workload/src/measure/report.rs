@@ -1,0 +1,364 @@
+//! A run's figures and its verdict. The JSON carries the whole run, so that several can be merged.
+
+use std::{fmt, path::PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::HumanBytes;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Second, Usage,
+    second::{Counts, Latencies, Moments},
+};
+use crate::args::Name;
+
+const FAILED_SHARE_MAX: f64 = 0.001;
+/// Beyond either of these, it was the generator that set the pace, and the run is void.
+const LATE_SHARE_MAX: f64 = 0.01;
+const BUSY_SHARE_MAX: f32 = 0.9;
+const WINDOW_SECONDS: usize = 10;
+
+#[derive(Serialize, Deserialize)]
+pub struct Run {
+    pub workload: Name,
+    /// How each generator spread its requests.
+    pub setups: Vec<String>,
+    /// The Unix time of the first measured second.
+    pub started_at: u64,
+    pub offered_per_second: Option<u32>,
+    pub workers: Option<usize>,
+    pub budget: Budget,
+    /// Requests are tallied in the second in which they ended.
+    pub seconds: Vec<Second>,
+    /// Those that ended after the last second count towards latency and failures, but not the rate.
+    pub stragglers: Second,
+    pub servers: Option<Usage>,
+    pub generators: Option<Usage>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Budget {
+    pub transaction_p99_ms: f64,
+    pub read_p99_ms: f64,
+}
+
+#[derive(Serialize)]
+struct Report<'a> {
+    workload: Name,
+    within_budget: bool,
+    void: bool,
+    verdict: String,
+    committed_per_second: f64,
+    reads_per_second: f64,
+    transaction_ms: Spread,
+    read_ms: Spread,
+    #[serde(flatten)]
+    counts: Counts,
+    first_error: Option<String>,
+    worst_window: Window,
+    longest_gap_ms: u64,
+    longest_hot_key_gap_ms: u64,
+    servers: Option<Cost>,
+    generator_cores: Option<f64>,
+    run: &'a Run,
+}
+
+#[derive(Serialize)]
+struct Spread {
+    p50: f64,
+    p99: f64,
+    max: f64,
+}
+
+/// The worst of each figure over any 10 consecutive seconds.
+#[derive(Serialize)]
+struct Window {
+    committed_per_second: f64,
+    transaction_p99_ms: f64,
+    read_p99_ms: f64,
+}
+
+#[derive(Serialize)]
+struct Cost {
+    cores: f64,
+    cpu_us_per_commit: f64,
+    resident_bytes: u64,
+    written_bytes_per_commit: f64,
+}
+
+/// Lines up the seconds of several generators' results, and adds them.
+pub fn merge(paths: &[PathBuf]) -> Result<Run> {
+    #[derive(Deserialize)]
+    struct Saved {
+        run: Run,
+    }
+    let read = |path: &PathBuf| -> Result<Run> {
+        Ok(serde_json::from_slice::<Saved>(&std::fs::read(path)?)?.run)
+    };
+    let runs = paths.iter().map(|path| {
+        read(path).with_context(|| format!("{} is not from `workload run --json`", path.display()))
+    });
+    let mut runs = runs.collect::<Result<Vec<Run>>>()?;
+    runs.sort_by_key(|run| run.started_at);
+    let mut runs = runs.into_iter();
+    let first = runs.next().context("name the results to merge")?;
+    runs.try_fold(first, Run::join)
+}
+
+impl Run {
+    /// Prints the report, and fails if any answer was wrong.
+    pub fn publish(&self, json: bool) -> Result<()> {
+        let report = self.report();
+        if json {
+            println!("{}", serde_json::to_string(&report)?);
+        } else {
+            println!("{report}");
+        }
+        if report.counts.wrong_answers > 0 {
+            bail!("{}", report.verdict);
+        }
+        Ok(())
+    }
+
+    fn join(mut self, later: Run) -> Result<Run> {
+        let offset = (later.started_at - self.started_at) as usize;
+        ensure!(self.workload == later.workload, "these results are of different workloads");
+        ensure!(
+            offset < self.seconds.len(),
+            "these runs did not overlap; give them one --start-at"
+        );
+        self.seconds
+            .resize_with(self.seconds.len().max(offset + later.seconds.len()), Second::default);
+        for (ours, theirs) in self.seconds[offset..].iter_mut().zip(&later.seconds) {
+            ours.absorb(theirs);
+        }
+        self.stragglers.absorb(&later.stragglers);
+        self.setups.extend(later.setups);
+        self.offered_per_second =
+            self.offered_per_second.zip(later.offered_per_second).map(|(a, b)| a + b);
+        self.workers = self.workers.zip(later.workers).map(|(a, b)| a + b);
+        self.generators = self.generators.zip(later.generators).map(|(a, b)| a.plus(b));
+        // Generators can only watch servers on their own machine, so these would be the same ones.
+        self.servers = self.servers.or(later.servers);
+        Ok(self)
+    }
+
+    fn report(&self) -> Report<'_> {
+        let duration = self.seconds.len() as f64;
+        let mut all = Second::sum(&self.seconds);
+        let (commits, reads) = (all.counts.committed as f64, all.counts.reads as f64);
+        all.absorb(&self.stragglers);
+        let (void, excess) = (self.reason_to_void(&all), self.excess(&all));
+        Report {
+            workload: self.workload,
+            within_budget: void.is_none() && excess.is_none(),
+            void: void.is_some(),
+            verdict: match (void, excess) {
+                (Some(reason), _) => format!("VOID: {reason}"),
+                (None, Some(excess)) => format!("over budget: {excess}"),
+                (None, None) => "within budget".into(),
+            },
+            committed_per_second: commits / duration,
+            reads_per_second: reads / duration,
+            transaction_ms: Spread::of(&all.transactions),
+            read_ms: Spread::of(&all.reads),
+            counts: all.counts,
+            first_error: all.first_error,
+            worst_window: self.worst_window(),
+            longest_gap_ms: Moments::longest_gap_ms(
+                self.seconds.iter().map(|second| &second.commits),
+            ),
+            longest_hot_key_gap_ms: Moments::longest_gap_ms(
+                self.seconds.iter().map(|second| &second.hot_commits),
+            ),
+            servers: self.servers.map(|usage| Cost {
+                cores: usage.cpu_seconds / duration,
+                cpu_us_per_commit: usage.cpu_seconds * 1e6 / commits,
+                resident_bytes: usage.resident_bytes,
+                written_bytes_per_commit: usage.written_bytes as f64 / commits,
+            }),
+            generator_cores: self.generators.map(|usage| usage.cpu_seconds / duration),
+            run: self,
+        }
+    }
+
+    fn reason_to_void(&self, all: &Second) -> Option<String> {
+        if let Some(first) = &all.first_wrong_answer {
+            return Some(format!("{} wrong answers, such as: {first}", all.counts.wrong_answers));
+        }
+        let late = share(all.counts.late, all.counts.requests);
+        let busy = self.seconds.iter().map(|second| second.busiest).sum::<f32>()
+            / self.seconds.len() as f32;
+        (late > LATE_SHARE_MAX || busy > BUSY_SHARE_MAX).then(|| {
+            let (late, busy) = (late * 100.0, busy * 100.0);
+            format!("the generator fell behind ({late:.1}% late, {busy:.0}% busy); give it more cores or --threads")
+        })
+    }
+
+    fn excess(&self, all: &Second) -> Option<String> {
+        let limits = [
+            ("transaction p99", all.transactions.ms(0.99), self.budget.transaction_p99_ms, " ms"),
+            ("read p99", all.reads.ms(0.99), self.budget.read_p99_ms, " ms"),
+            (
+                "failures",
+                100.0 * share(all.counts.failures(), all.counts.requests),
+                100.0 * FAILED_SHARE_MAX,
+                "%",
+            ),
+        ];
+        let excesses: Vec<String> = (limits.iter().filter(|(_, figure, limit, _)| figure > limit))
+            .map(|(what, figure, limit, unit)| format!("{what} {figure:.1}{unit} > {limit}{unit}"))
+            .collect();
+        (!excesses.is_empty()).then(|| excesses.join(", "))
+    }
+
+    fn worst_window(&self) -> Window {
+        let length = WINDOW_SECONDS.min(self.seconds.len());
+        let mut worst =
+            Window { committed_per_second: f64::MAX, transaction_p99_ms: 0.0, read_p99_ms: 0.0 };
+        for window in self.seconds.windows(length).map(Second::sum) {
+            let rate = window.counts.committed as f64 / length as f64;
+            worst.committed_per_second = worst.committed_per_second.min(rate);
+            worst.transaction_p99_ms = worst.transaction_p99_ms.max(window.transactions.ms(0.99));
+            worst.read_p99_ms = worst.read_p99_ms.max(window.reads.ms(0.99));
+        }
+        worst
+    }
+}
+
+fn share(part: u64, whole: u64) -> f64 {
+    part as f64 / whole.max(1) as f64
+}
+
+impl Spread {
+    fn of(latencies: &Latencies) -> Spread {
+        Spread { p50: latencies.ms(0.5), p99: latencies.ms(0.99), max: latencies.ms(1.0) }
+    }
+}
+
+impl fmt::Display for Spread {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "p50 {:.1}, p99 {:.1}, max {:.0} ms", self.p50, self.p99, self.max)
+    }
+}
+
+impl fmt::Display for Report<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Report { run, counts, worst_window: worst, .. } = self;
+        let pace = match run.offered_per_second {
+            Some(rate) => format!("{rate} a second offered"),
+            None => format!("{} workers in a closed loop", run.workers.unwrap_or(0)),
+        };
+        writeln!(f, "\n{} for {} s, {pace}", run.workload, run.seconds.len())?;
+        for setup in &run.setups {
+            writeln!(f, "generator     {setup}")?;
+        }
+        writeln!(
+            f,
+            "transactions  {} committed, {} aborted by a guard; {}",
+            counts.committed, counts.aborted, self.transaction_ms
+        )?;
+        if counts.reads > 0 {
+            writeln!(f, "reads         {:.0} a second; {}", self.reads_per_second, self.read_ms)?;
+        }
+        let Counts { errors, gave_up, slow, resends, conflicts, .. } = counts;
+        writeln!(f, "failures      {errors} errors, {gave_up} given up, {slow} over 2 s")?;
+        if let Some(error) = &self.first_error {
+            writeln!(f, "first error   {error}")?;
+        }
+        writeln!(f, "repeats       {resends} resends, {conflicts} conflicts")?;
+        let Window { committed_per_second: rate, transaction_p99_ms: p99, read_p99_ms } = worst;
+        writeln!(
+            f,
+            "worst 10 s    {rate:.0} committed/s, p99 {p99:.1} ms, read p99 {read_p99_ms:.1} ms"
+        )?;
+        let (gap, hot_gap) = (self.longest_gap_ms, self.longest_hot_key_gap_ms);
+        writeln!(f, "longest gap   {gap} ms between commits, {hot_gap} ms on the hottest key")?;
+        if let Some(Cost {
+            cores,
+            cpu_us_per_commit: cpu,
+            resident_bytes,
+            written_bytes_per_commit: written,
+        }) = self.servers
+        {
+            let resident = HumanBytes(resident_bytes);
+            writeln!(
+                f,
+                "servers       {cores:.1} cores, {resident} resident; {cpu:.0} µs and {written:.0} bytes written a commit"
+            )?;
+        }
+        if let Some(cores) = self.generator_cores {
+            writeln!(f, "generator     {cores:.1} cores")?;
+        }
+        write!(f, "{:.0} committed/s, {}", self.committed_per_second, self.verdict)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::wire::Kind;
+
+    /// A run in which each second has 100 commits of the given latency, all at the given millisecond.
+    fn run(started_at: u64, latencies_ms: &[u64], commit_at_ms: u64) -> Run {
+        let second = |&latency| {
+            let mut second = Second::default();
+            for _ in 0..100 {
+                second.counts.requests += 1;
+                second.note_commit(Duration::from_millis(commit_at_ms), false);
+                second.note_latency(Kind::Write, Duration::from_millis(latency), true);
+            }
+            second
+        };
+        Run {
+            workload: Name::Peak,
+            setups: Vec::new(),
+            started_at,
+            offered_per_second: Some(100),
+            workers: None,
+            budget: Budget { transaction_p99_ms: 25.0, read_p99_ms: 5.0 },
+            seconds: latencies_ms.iter().map(second).collect(),
+            stragglers: Second::default(),
+            servers: None,
+            generators: None,
+        }
+    }
+
+    #[test]
+    fn merged_runs_pool_their_histograms_and_fill_each_others_gaps() {
+        let (quick, slow) = (run(50, &[2, 2], 0), run(50, &[2, 80], 500));
+        assert!(quick.report().within_budget);
+        assert_eq!(quick.report().longest_gap_ms, 999);
+
+        let slow = serde_json::from_str(&serde_json::to_string(&slow).unwrap()).unwrap();
+        let both = quick.join(slow).unwrap();
+        let report = both.report();
+        assert_eq!((report.committed_per_second, report.longest_gap_ms), (200.0, 499));
+        assert!((2.0..2.1).contains(&report.transaction_ms.p50));
+        assert!((80.0..81.0).contains(&report.transaction_ms.p99));
+        assert!(!report.within_budget);
+        assert!(both.join(run(52, &[2], 0)).is_err(), "these did not overlap");
+    }
+
+    #[test]
+    fn one_bad_second_shows_in_the_worst_window_when_the_whole_run_hides_it() {
+        let mut latencies = [2; 200];
+        latencies[70] = 300;
+        let run = run(0, &latencies, 0);
+        assert!(run.report().within_budget);
+        assert!(run.report().worst_window.transaction_p99_ms >= 300.0);
+    }
+
+    #[test]
+    fn a_late_generator_or_a_wrong_answer_voids_the_run() {
+        let mut late = run(0, &[2], 0);
+        late.seconds[0].counts.late = 2;
+        assert!(late.report().void && !late.report().within_budget);
+
+        let mut wrong = run(0, &[2], 0);
+        wrong.stragglers.note_wrong_answer("half a trade".into());
+        assert!(wrong.report().void && wrong.publish(true).is_err());
+    }
+}

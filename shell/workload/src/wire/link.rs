@@ -1,0 +1,134 @@
+//! One non-blocking connection. It takes no request until its node has answered a greeting, because
+//! the kernel goes on accepting connections for a process that is paused.
+
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind, Read, Write},
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
+
+use mio::{Interest, Registry, Token, net::TcpStream};
+
+use super::{Command, Kind, Reply, Request};
+
+/// A node that is running answers within 3 seconds.
+const SILENCE_MAX: Duration = Duration::from_secs(4);
+const REDIAL_AFTER: Duration = Duration::from_millis(250);
+
+pub struct Link<T> {
+    pub host: usize,
+    pub kind: Kind,
+    stream: Option<TcpStream>,
+    greeted: bool,
+    /// When it last connected, closed, sent a batch or heard a reply.
+    stirred: Instant,
+    awaiting: VecDeque<Request<T>>,
+    input: Vec<u8>,
+    output: Vec<u8>,
+}
+
+impl<T> Link<T> {
+    pub fn new(host: usize, kind: Kind, now: Instant) -> Link<T> {
+        Link {
+            host,
+            kind,
+            stream: None,
+            greeted: false,
+            stirred: now - REDIAL_AFTER,
+            awaiting: VecDeque::new(),
+            input: Vec::new(),
+            output: Vec::new(),
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.greeted && self.awaiting.is_empty()
+    }
+
+    /// Dials if it is time to, and fails if the node has been silent for too long.
+    pub fn tend(
+        &mut self,
+        address: SocketAddr,
+        (registry, token): (&Registry, Token),
+        now: Instant,
+    ) -> io::Result<()> {
+        let quiet = now - self.stirred;
+        if self.stream.is_none() && quiet >= REDIAL_AFTER {
+            let mut stream = TcpStream::connect(address)?;
+            stream.set_nodelay(true)?;
+            registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+            Command::new(&[b"PING"]).write_to(&mut self.output);
+            (self.stream, self.stirred) = (Some(stream), now);
+        } else if !self.is_idle() && quiet > SILENCE_MAX {
+            return Err(ErrorKind::TimedOut.into());
+        }
+        Ok(())
+    }
+
+    pub fn send(
+        &mut self,
+        batch: impl Iterator<Item = Request<T>>,
+        now: Instant,
+    ) -> io::Result<()> {
+        self.stirred = now;
+        for request in batch {
+            request.command.write_to(&mut self.output);
+            self.awaiting.push_back(request);
+        }
+        self.flush()
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        while let Some(stream) = self.stream.as_mut().filter(|_| !self.output.is_empty()) {
+            match stream.write(&self.output) {
+                Ok(written) => drop(self.output.drain(..written)),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads what has arrived, and hands over each request that now has its reply.
+    pub fn receive(
+        &mut self,
+        scratch: &mut [u8],
+        now: Instant,
+        mut answered: impl FnMut(Request<T>, Reply),
+    ) -> io::Result<()> {
+        while let Some(stream) = &mut self.stream {
+            match stream.read(scratch) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(count) => {
+                    self.input.extend_from_slice(&scratch[..count]);
+                    // A short read has emptied the socket, which spares a system call to learn so.
+                    if count < scratch.len() {
+                        break;
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        let mut unread = self.input.as_slice();
+        while let Some(reply) = Reply::split(&mut unread) {
+            self.stirred = now;
+            match self.awaiting.pop_front() {
+                Some(request) => answered(request, reply),
+                None if !self.greeted && reply.error().is_none() => self.greeted = true,
+                None => return Err(ErrorKind::InvalidData.into()),
+            }
+        }
+        self.input.drain(..self.input.len() - unread.len());
+        Ok(())
+    }
+
+    /// Hangs up, and gives back the requests whose replies will now never come.
+    pub fn close(&mut self, now: Instant) -> VecDeque<Request<T>> {
+        (self.stream, self.greeted, self.stirred) = (None, false, now);
+        self.input.clear();
+        self.output.clear();
+        std::mem::take(&mut self.awaiting)
+    }
+}

@@ -1,0 +1,82 @@
+//! Carries requests to the cluster until their answers are final.
+
+mod leaders;
+mod link;
+mod pool;
+mod resp;
+mod sweep;
+
+use std::net::{SocketAddr, ToSocketAddrs};
+
+use anyhow::{Context, Result};
+use tallyport_client::Client;
+
+use crate::args::{Name, Options};
+pub use leaders::Leaders;
+pub use pool::{Pool, Request};
+pub use resp::{Command, Ending, Reply, Word, number, parse};
+pub use sweep::progress_bar;
+
+/// A node runs one connection's writes one at a time, but serves its pipelined reads together.
+/// So each kind has its own connections, and a read never waits behind a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Write,
+    Read,
+}
+
+/// The nodes to talk to, and over how many connections.
+pub struct Cluster {
+    names: Vec<String>,
+    addresses: Vec<SocketAddr>,
+    pub write_connections: usize,
+    pub read_connections: usize,
+    pub pipeline: usize,
+    threads: Option<usize>,
+}
+
+impl Cluster {
+    pub fn new(options: &Options) -> Result<Cluster> {
+        let usual = if options.workload == Name::Swap { 128 } else { 512 };
+        let writes = options.connections.unwrap_or(usual);
+        let reads = options.read_connections.unwrap_or(writes.min(4 * writes / options.pipeline));
+        Ok(Cluster {
+            addresses: options.host.iter().map(|host| resolve(host)).collect::<Result<_>>()?,
+            names: options.host.clone(),
+            write_connections: writes as usize,
+            read_connections: reads as usize,
+            pipeline: options.pipeline as usize,
+            threads: options.threads.map(|threads| threads as usize),
+        })
+    }
+
+    /// A client for the few requests that are not worth a [`Pool`].
+    pub fn client(&self) -> Client {
+        Client::new(&self.names)
+    }
+
+    /// How many threads to use for work that could keep `wanted` of them busy.
+    pub fn threads(&self, wanted: usize) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.unwrap_or(wanted.clamp(1, cores)).min(self.write_connections)
+    }
+
+    /// One thread's part of the connections of a kind. Each thread has one to every host at least.
+    pub fn connections_per_host(&self, kind: Kind, threads: usize) -> usize {
+        let total = match kind {
+            Kind::Write => self.write_connections,
+            Kind::Read => self.read_connections,
+        };
+        total.div_ceil(threads * self.hosts()).max(1)
+    }
+
+    pub fn hosts(&self) -> usize {
+        self.addresses.len()
+    }
+}
+
+fn resolve(host: &str) -> Result<SocketAddr> {
+    // Nodes listen on IPv4 unless told otherwise, while "localhost" often names ::1 first.
+    let best = host.to_socket_addrs().ok().and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
+    best.with_context(|| format!("cannot resolve {host}; give --host as HOST:PORT"))
+}
