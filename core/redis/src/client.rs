@@ -101,7 +101,7 @@ impl Client {
     }
 }
 
-/// Replies to commands outside any block. Only a single one can fail as a whole.
+/// Replies to commands outside any block. Only reads come several at once, and those never abort.
 fn reply_to_commands(shapes: &[Shape], answer: Answer, replies: &mut Replies) -> Result {
     match settled(answer)? {
         Outcome::Committed { outputs, .. } => {

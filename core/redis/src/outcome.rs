@@ -31,7 +31,7 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
         }
         Answer::IdReused => "IDREUSED this ID belongs to a different transaction",
         Answer::Unavailable => {
-            "UNAVAILABLE a shard has no majority; this request had no effect, so send it again later"
+            "UNAVAILABLE a shard cannot serve; this request had no effect, so send it again later"
         }
         Answer::Overloaded => "OVERLOADED this request had no effect; back off and send it again",
         Answer::Unknown => {
@@ -98,9 +98,9 @@ pub fn reply_to_exec(shapes: &[Shape], outcome: &Outcome, replies: &mut Replies)
         return Ok(());
     }
     let shape = command.and_then(|number| shapes.get(number as usize - 1)).unwrap_or(&Shape::Ok);
-    let culprit = command.map(|number| format!(" command {number}")).unwrap_or_default();
+    let culprit = command.map(|number| format!(" because of command {number}")).unwrap_or_default();
     let error = shape.error(reason).0;
-    Err(format!("EXECABORT Transaction discarded because of{culprit}: {error}").into())
+    Err(format!("EXECABORT Transaction discarded{culprit}: {error}").into())
 }
 
 /// Which command of a block is at fault, counted from 1.

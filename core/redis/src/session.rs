@@ -6,6 +6,7 @@
 use tallyport_model::{
     probe,
     request::{Answer, Request},
+    step::{Output, Reason},
 };
 
 use crate::{
@@ -83,14 +84,13 @@ impl Session {
     /// Answers the call that [`Session::poll`] last returned.
     pub fn respond(&mut self, response: Response) {
         let awaited = self.client.awaited.take().expect("a response follows a call");
-        let served = matches!(response, Response::Answer(Answer::Snapshot { .. }));
-        if self.client.reads.len() > 1 && !served {
-            // Perhaps only one of them needs the shard at fault, and the others must not suffer.
-            probe::reached("merged reads retried singly");
-            self.solitary_reads = self.client.reads.len();
+        let commands = self.client.reads.len().max(1);
+        if commands > 1 && may_succeed_singly(&response) {
+            probe::reached("merged reads are retried singly");
+            self.solitary_reads = commands;
             self.parser.rewind();
         } else if let Err(error) = self.client.resume(awaited, response) {
-            self.client.replies.error(error);
+            (0..commands).for_each(|_| self.client.replies.error(error.clone()));
         }
         self.client.reads.clear();
         self.parser.unmark();
@@ -155,6 +155,17 @@ impl Session {
         self.solitary_reads = self.solitary_reads.saturating_sub(1);
         self.client.awaited = Some(Awaited::Reads);
         Call::Request(Request::Read(plan.steps))
+    }
+}
+
+/// Whether some of the reads in a merged request may have failed only for the company they kept.
+/// An overloaded one is not tried again: it may have used up the time that its reply is due in.
+fn may_succeed_singly(response: &Response) -> bool {
+    match response {
+        Response::Answer(Answer::Snapshot { outputs, .. }) => {
+            outputs.contains(&Output::Failed(Reason::TooLarge))
+        }
+        other => *other == Response::Answer(Answer::Unavailable),
     }
 }
 

@@ -103,7 +103,11 @@ impl Shape {
             Reason::Overflow => "ERR increment or decrement would overflow".into(),
             Reason::TooLarge => {
                 let most = MAX_RECEIPT_BYTES >> 10;
-                format!("ERR reply too large: with an ID, the limit is {most} KiB").into()
+                format!(
+                    "ERR reply too large: the limit is {most} KiB for a transaction with an ID, \
+                     and from each shard 8 MiB for any other or 32 MiB for a read"
+                )
+                .into()
             }
             Reason::Fenced => "ERR the ID was fenced by OUTCOME".into(),
             Reason::Guard | Reason::Watch | Reason::Error => "ERR a condition did not hold".into(),

@@ -11,15 +11,19 @@ mod syntax;
 mod transactions;
 mod txn;
 
+use std::sync::LazyLock;
+
+use tallyport_model::HashMap;
+
 use crate::{
     client::Client,
     error::{Error, Result},
     plan::Plan,
-    resp::{Arguments, is},
+    resp::Arguments,
     shape::Shape,
 };
 
-/// Each under the name of its group in Redis's documents. Searched in order, so busiest first.
+/// Each under the name of its group in Redis's documents.
 const FAMILIES: &[(&str, &[Command])] = &[
     ("transactions", transactions::COMMANDS),
     ("string", strings::COMMANDS),
@@ -86,7 +90,17 @@ fn all() -> impl Iterator<Item = (&'static str, &'static Command)> {
 }
 
 fn find(name: &[u8]) -> Option<(&'static str, &'static Command)> {
-    all().find(|(_, command)| is(name, command.name))
+    static INDEX: LazyLock<HashMap<u128, (&str, &Command)>> = LazyLock::new(|| {
+        let packed = |command: &Command| pack(command.name.as_bytes()).expect("names are short");
+        all().map(|(group, command)| (packed(command), (group, command))).collect()
+    });
+    INDEX.get(&pack(name)?).copied()
+}
+
+/// A name of up to 15 letters, in lower case, as one number. The leading 1 marks where it starts.
+fn pack(name: &[u8]) -> Option<u128> {
+    let mut letters = name.iter().map(|letter| u128::from(letter.to_ascii_lowercase()));
+    letters.try_fold(1u128, |packed, letter| (packed >> 120 == 0).then_some(packed << 8 | letter))
 }
 
 /// The command that these words name, if there are the right number of them.
