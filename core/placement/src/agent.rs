@@ -279,6 +279,7 @@ impl Agent {
         let (me, record) = (self.out.me.id, self.keeper.record());
         match &record.map {
             Some(held) if held.cluster != map.cluster || held.version >= map.version => {}
+            _ if !map.is_sound() => {}
             Some(_) => self.adopt(map, now),
             None if !map.members.contains_key(&me) => {}
             None if record.claimed_by() == Some(map.cluster) => self.adopt(map, now),
@@ -298,7 +299,7 @@ impl Agent {
         self.reporter.answered_by(from);
         let mut map = held.clone();
         for delta in deltas {
-            if delta.version == map.version + 1 {
+            if delta.version.checked_sub(1) == Some(map.version) {
                 Arc::make_mut(&mut map).apply(delta);
             }
         }
@@ -369,9 +370,6 @@ impl Agent {
             return self
                 .out
                 .send(from, Message::Claimed { attempt: claim.cluster, granted: false });
-        }
-        if rival.is_some() {
-            self.conclude_init(Some(Outcome::Refused(init::RIVAL.into())), now);
         }
         self.keeper.claim(claim, now, &mut self.out);
     }

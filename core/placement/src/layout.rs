@@ -4,7 +4,7 @@
 //! the last crew, if the nodes do not divide by three) and its packets coalesce. A crew shares no
 //! machine, and then no zone, where that can be helped. Leaders are even over worker threads.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use tallyport_model::{
     ClusterId, GroupId, HashMap, NodeId, Place, ReplicaId,
@@ -147,7 +147,11 @@ fn crew(leader: usize, size: usize, sites: &[Site], follows: &mut [usize]) -> Ve
 fn leaders(nodes: &[Profile], shards: u16) -> impl Iterator<Item = (GroupId, usize)> {
     let mut led: Vec<_> = nodes.iter().map(|node| Tally::new(node.workers)).collect();
     (0..shards).map(GroupId).map(move |group| {
-        let leader = (0..led.len()).min_by_key(|&node| led[node].with(group, 1));
+        let leader = (0..led.len()).min_by_key(|&node| {
+            let (worker, average) = led[node].with(group, 1);
+            // Of many workers, each is offered fewer shards, so it gets first pick.
+            (worker, Reverse(led[node].workers()), average)
+        });
         let leader = leader.expect("a cluster has a node");
         led[leader].add(group, 1);
         (group, leader)
@@ -169,7 +173,11 @@ impl Tally {
         Tally { workers: vec![0; usize::from(workers.max(1))], total: 0 }
     }
 
-    fn worker(&self, group: GroupId) -> usize {
+    pub fn workers(&self) -> usize {
+        self.workers.len()
+    }
+
+    pub fn worker(&self, group: GroupId) -> usize {
         usize::from(Place::Group(group).worker(self.workers.len() as u16))
     }
 

@@ -117,7 +117,7 @@ impl Planner {
     }
 
     /// Lets leaving replicas go once their group has committed its target. A report may be late,
-    /// but a replica that left a target never returns to one, so it cannot be needed again.
+    /// but every move brings in a new generation, so it cannot describe the target by accident.
     fn finish_moves(&mut self, report: &Report) {
         for replica in &report.replicas {
             if let Some(leading) = &replica.leading

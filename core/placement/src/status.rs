@@ -78,7 +78,7 @@ pub(crate) fn judge(map: &ShardMap, reports: &BTreeMap<NodeId, Option<Report>>) 
         status.shards.under_replicated += usize::from(sound < assignment.target.len());
         let moving = !assignment.leaving.is_empty() || !assignment.is_met_by(&leading.membership);
         status.shards.moving += usize::from(moving);
-        status.intents.open += leading.open_intents;
+        status.intents.open = status.intents.open.saturating_add(leading.open_intents);
         status.intents.oldest_ms =
             status.intents.oldest_ms.max(leading.oldest_intent.as_millis() as u64);
     }

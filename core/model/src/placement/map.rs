@@ -44,7 +44,7 @@ pub enum Role {
     Left,
 }
 
-/// Where one group should be. A replica only ever goes from `target` to `leaving` to gone.
+/// Where one group should be. A replica that is in neither list is gone for good.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
     /// The voters that the group's leader should bring about, the preferred leader first.
@@ -130,6 +130,18 @@ impl ShardMap {
     /// The replicas that `node` should run.
     pub fn replicas_on(&self, node: NodeId) -> impl Iterator<Item = (GroupId, ReplicaId)> + '_ {
         self.groups.iter().filter_map(move |(&id, group)| Some((id, group.replica_on(node)?)))
+    }
+
+    /// Whether it has every group, each on nodes that it knows. No other map is ever adopted.
+    pub fn is_sound(&self) -> bool {
+        let expected = (0..self.shards).map(GroupId).chain([GroupId::MAP]);
+        let is_placed = |group: &Arc<Assignment>| {
+            !group.target.is_empty()
+                && group.replicas().all(|replica| self.members.contains_key(&replica.node()))
+        };
+        self.shards > 0
+            && self.groups.keys().copied().eq(expected)
+            && self.groups.values().all(is_placed)
     }
 
     pub fn apply(&mut self, delta: &Delta) {

@@ -147,11 +147,13 @@ impl Fleet {
         group.leading.clone_from(leading);
     }
 
-    /// A weight is a shard's rate as a multiple of the mean. It changes only when it is wrong by a
-    /// whole unit, so noise moves no leaders, and an even load is balanced by count.
+    /// A weight is a shard's rate as a multiple of the median. It changes only when it is wrong by
+    /// nearly one, so noise moves no leaders, and an even load is balanced by count.
     pub fn weigh(&mut self) {
-        let total: u64 = self.groups.values().map(|group| group.rate).sum();
-        let unit = (total / self.groups.len().max(1) as u64).max(self.tuning.busy_rate).max(1);
+        let mut rates: Vec<u64> = self.groups.values().map(|group| group.rate).collect();
+        rates.sort_unstable();
+        let median = rates.get(rates.len() / 2).copied().unwrap_or(0);
+        let unit = median.max(self.tuning.busy_rate).max(1);
         for group in self.groups.values_mut() {
             if group.rate.abs_diff(u64::from(group.weight) * unit) >= unit * 7 / 8 {
                 group.weight = ((group.rate + unit / 2) / unit).clamp(1, MAX_WEIGHT.into()) as u32;

@@ -3,45 +3,69 @@
 //! A preference leaves a node that is down or going at once. Otherwise it moves only if that evens
 //! out the worker threads, by the shards' weights, and then one at a time for each node.
 
-use tallyport_model::{GroupId, HashSet, ReplicaId, placement::Assignment, probe};
+use std::{collections::VecDeque, iter};
+
+use tallyport_model::{GroupId, HashMap, HashSet, NodeId, ReplicaId, placement::ShardMap, probe};
 
 use super::{ledger::Ledger, survey::Survey};
+
+/// How many workers a search for a chain of handovers may visit.
+const CHAIN_SEARCH: usize = 16;
+
+type Handover = (GroupId, ReplicaId);
+/// The shards that each worker of each node is meant to lead.
+type Led = HashMap<(NodeId, usize), Vec<GroupId>>;
 
 /// Returns the groups whose preference it changed.
 pub(super) fn choose(survey: &mut Survey, ledger: &mut Ledger) -> Vec<GroupId> {
     let groups: Vec<GroupId> = ledger.draft().groups.keys().copied().collect();
-    let mut involved = HashSet::default();
-    let mut changed = Vec::new();
+    let mut led = Led::default();
+    for &group in groups.iter().filter(|&&group| group != GroupId::MAP) {
+        let worker = worker(survey, group, preferred(ledger.draft(), group));
+        led.entry(worker).or_default().push(group);
+    }
+    let open = survey.seats.iter().filter(|seat| seat.open);
+    let workers: usize = open.map(|seat| seat.leaders.workers()).sum();
+    let weight: u32 = led.values().flatten().map(|&group| survey.fleet.weight(group)).sum();
+    let fair_share = weight.div_ceil(workers.max(1) as u32);
+
+    let (mut involved, mut changed) = (HashSet::default(), Vec::new());
     for group in groups {
-        let assignment = &ledger.draft().groups[&group];
-        let preferred = assignment.target[0];
-        let choice = if survey.seat(preferred.node()).unfit || survey.is_lost(group, preferred) {
-            successor(survey, group, assignment)
-        } else if involved.contains(&preferred.node()) {
-            None
+        let map = ledger.draft();
+        let from = preferred(map, group);
+        let handovers = if survey.seat(from.node()).unfit || survey.is_lost(group, from) {
+            Vec::from_iter(successor(survey, map, group))
+        } else if group == GroupId::MAP || involved.contains(&from.node()) {
+            continue;
+        } else if let Some(handover) = improvement(survey, map, group, &involved) {
+            vec![handover]
+        } else if survey.seat(from.node()).leaders.with(group, 0).0 > fair_share {
+            chain(survey, map, group, &led, &involved)
         } else {
-            improvement(survey, group, assignment).filter(|it| !involved.contains(&it.node()))
+            continue;
         };
-        if let Some(choice) = choice {
+        for (group, to) in handovers {
             probe::reached("placement: a leader moves");
-            involved.extend([preferred.node(), choice.node()]);
+            involved.extend([preferred(ledger.draft(), group).node(), to.node()]);
             changed.push(group);
-            survey.edit(ledger, group, |assignment| {
-                assignment.target.sort_by_key(|&it| it != choice)
-            });
+            survey.edit(ledger, group, |assignment| assignment.target.sort_by_key(|&it| it != to));
         }
     }
     changed
 }
 
+fn preferred(map: &ShardMap, group: GroupId) -> ReplicaId {
+    map.groups[&group].target[0]
+}
+
+fn worker(survey: &Survey, group: GroupId, replica: ReplicaId) -> (NodeId, usize) {
+    (replica.node(), survey.seat(replica.node()).leaders.worker(group))
+}
+
 /// The replicas that could take over now.
-fn able<'a>(
-    survey: &'a Survey,
-    group: GroupId,
-    assignment: &'a Assignment,
-) -> impl Iterator<Item = ReplicaId> + 'a {
+fn able(survey: &Survey, map: &ShardMap, group: GroupId) -> impl Iterator<Item = ReplicaId> {
     let leading = survey.state(group).map(|state| &state.leading);
-    assignment.target[1..].iter().copied().filter(move |replica| {
+    map.groups[&group].target[1..].iter().copied().filter(move |replica| {
         survey.seat(replica.node()).open
             && leading.is_some_and(|it| {
                 it.membership.voters.contains(replica) && it.caught_up.contains(replica)
@@ -49,22 +73,70 @@ fn able<'a>(
     })
 }
 
-/// Whoever has taken over already is left to it: a failure is no time for a second election.
-fn successor(survey: &Survey, group: GroupId, assignment: &Assignment) -> Option<ReplicaId> {
-    let (leader, weight) = (survey.state(group)?.leader, survey.fleet.weight(group));
-    able(survey, group, assignment).min_by_key(|replica| {
-        (replica.node() != leader, survey.seat(replica.node()).leaders.with(group, weight))
+/// Those of them that may be asked to merely for balance.
+fn willing(
+    survey: &Survey,
+    map: &ShardMap,
+    group: GroupId,
+    involved: &HashSet<NodeId>,
+) -> impl Iterator<Item = ReplicaId> {
+    let at_rest = survey.is_at_rest(group, &map.groups[&group]);
+    able(survey, map, group).filter(move |replica| {
+        at_rest && survey.seat(replica.node()).steady && !involved.contains(&replica.node())
     })
 }
 
-fn improvement(survey: &Survey, group: GroupId, assignment: &Assignment) -> Option<ReplicaId> {
-    if group == GroupId::MAP || !survey.is_at_rest(group, assignment) {
-        return None;
-    }
-    let here = survey.seat(assignment.target[0].node()).leaders.with(group, 0);
+/// Whoever has taken over already is left to it: a failure is no time for a second election.
+fn successor(survey: &Survey, map: &ShardMap, group: GroupId) -> Option<Handover> {
+    let (leader, weight) = (survey.state(group)?.leader, survey.fleet.weight(group));
+    let best = able(survey, map, group).min_by_key(|replica| {
+        (replica.node() != leader, survey.seat(replica.node()).leaders.with(group, weight))
+    });
+    Some((group, best?))
+}
+
+fn improvement(
+    survey: &Survey,
+    map: &ShardMap,
+    group: GroupId,
+    involved: &HashSet<NodeId>,
+) -> Option<Handover> {
+    let level = |replica: ReplicaId, added| survey.seat(replica.node()).leaders.with(group, added);
     let weight = survey.fleet.weight(group);
-    let steady =
-        able(survey, group, assignment).filter(|replica| survey.seat(replica.node()).steady);
-    let levels = steady.map(|it| (survey.seat(it.node()).leaders.with(group, weight), it));
-    levels.min().filter(|&(there, _)| there < here).map(|(_, replica)| replica)
+    let best = willing(survey, map, group, involved).min_by_key(|&it| level(it, weight))?;
+    (level(best, weight) < level(preferred(map, group), 0)).then_some((group, best))
+}
+
+/// A worker with too much may share no shard with one that has too little. Then it hands a shard to
+/// a third, which hands on another of the same weight, and so on. Empty if no such chain is near.
+fn chain(
+    survey: &Survey,
+    map: &ShardMap,
+    first: GroupId,
+    led: &Led,
+    involved: &HashSet<NodeId>,
+) -> Vec<Handover> {
+    let (start, weight) = (preferred(map, first), survey.fleet.weight(first));
+    let (here, _) = survey.seat(start.node()).leaders.with(first, 0);
+    let mut visited = vec![worker(survey, first, start)];
+    // The handovers so far, and a shard that the last receiver could hand on.
+    let mut queue = VecDeque::from([(Vec::new(), first)]);
+    while let Some((handovers, group)) = queue.pop_front() {
+        for to in willing(survey, map, group, involved) {
+            let receiver = worker(survey, group, to);
+            if visited.contains(&receiver) || visited.len() == CHAIN_SEARCH {
+                continue;
+            }
+            visited.push(receiver);
+            let handovers: Vec<_> =
+                handovers.iter().copied().chain(iter::once((group, to))).collect();
+            if survey.seat(to.node()).leaders.with(group, weight).0 < here {
+                return handovers;
+            }
+            let onward = led.get(&receiver).into_iter().flatten();
+            let onward = onward.filter(|&&next| survey.fleet.weight(next) == weight);
+            queue.extend(onward.map(|&next| (handovers.clone(), next)));
+        }
+    }
+    Vec::new()
 }

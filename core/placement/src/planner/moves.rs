@@ -80,9 +80,38 @@ pub(super) fn repair(survey: &mut Survey, ledger: &mut Ledger, tuning: &Tuning) 
                 probe::reached("placement: the map's group shrinks");
                 survey.edit(ledger, group, |assignment| dismiss(assignment, doomed));
             }
+            (None, Some(doomed)) => {
+                if let Some(veteran) = veteran(survey, group, assignment, doomed) {
+                    probe::reached("placement: a move is called off");
+                    survey.edit(ledger, group, |assignment| {
+                        dismiss(assignment, doomed);
+                        assignment.leaving.retain(|&other| other != veteran);
+                        assignment.target.push(veteran);
+                    });
+                }
+            }
             _ => {}
         }
     }
+}
+
+/// A leaving voter that could stay after all, because the newcomer meant to replace it is doomed
+/// and there is nowhere else to go. At worst a late report then drops that newcomer early.
+fn veteran(
+    survey: &Survey,
+    group: GroupId,
+    assignment: &Assignment,
+    doomed: ReplicaId,
+) -> Option<ReplicaId> {
+    let membership = &survey.state(group)?.leading.membership;
+    let never_voted = !membership.voters.contains(&doomed) && membership.outgoing.is_empty();
+    assignment.leaving.iter().copied().find(|&replica| {
+        never_voted
+            && membership.voters.contains(&replica)
+            && survey.seat(replica.node()).open
+            && assignment.replica_on(replica.node()) == Some(replica)
+            && !survey.is_lost(group, replica)
+    })
 }
 
 fn is_doomed(

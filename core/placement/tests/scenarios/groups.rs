@@ -1,0 +1,88 @@
+//! A sketch of Raft: groups elect leaders while they have a majority, and follow their targets.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyport_model::{
+    Instant, ReplicaId,
+    disk::Membership,
+    placement::{Assignment, Leading},
+};
+
+const ELECTION: Duration = Duration::from_millis(800);
+const COPY: Duration = Duration::from_millis(600);
+
+#[derive(Default)]
+pub struct Group {
+    pub voters: Vec<ReplicaId>,
+    /// Each with the time at which its copy will be complete.
+    pub learners: BTreeMap<ReplicaId, Instant>,
+    pub leader: Option<ReplicaId>,
+    pub term: u64,
+    /// Requests a second.
+    pub rate: u64,
+    pub open_intents: u64,
+    requests: u64,
+    last_led: Instant,
+}
+
+impl Group {
+    fn membership(&self) -> Membership {
+        let learners = self.learners.keys().copied().collect();
+        Membership { voters: self.voters.clone(), outgoing: Vec::new(), learners }
+    }
+
+    pub fn elect(&mut self, runs: impl Fn(ReplicaId) -> bool, now: Instant) {
+        let running: Vec<_> = self.voters.iter().copied().filter(|&voter| runs(voter)).collect();
+        let has_majority = running.len() > self.voters.len() / 2;
+        self.leader = self.leader.filter(|leader| has_majority && running.contains(leader));
+        if self.leader.is_none() && has_majority && now - self.last_led >= ELECTION {
+            self.crown(running[0]);
+        }
+        if self.leader.is_some() {
+            self.requests += self.rate * (now - self.last_led).as_millis() as u64 / 1000;
+            self.last_led = now;
+        }
+    }
+
+    fn crown(&mut self, leader: ReplicaId) {
+        (self.leader, self.term) = (Some(leader), self.term + 1);
+    }
+
+    /// `assignment` is from the leader's own copy of the map.
+    pub fn follow(
+        &mut self,
+        assignment: &Assignment,
+        runs: impl Fn(ReplicaId) -> bool,
+        now: Instant,
+    ) {
+        if assignment.is_behind(&self.membership()) {
+            return;
+        }
+        let target = &assignment.target;
+        self.learners.retain(|learner, _| target.contains(learner));
+        for &newcomer in target.iter().filter(|replica| !self.voters.contains(replica)) {
+            let done = self.learners.entry(newcomer).or_insert(now + COPY);
+            if !runs(newcomer) {
+                *done = now + COPY;
+            }
+        }
+        if self.learners.values().all(|&done| done <= now) {
+            self.learners.clear();
+            self.voters.clone_from(target);
+        }
+        if self.leader != Some(target[0]) && self.voters.contains(&target[0]) && runs(target[0]) {
+            self.crown(target[0]);
+        }
+    }
+
+    pub fn leading(&self, runs: impl Fn(ReplicaId) -> bool) -> Leading {
+        Leading {
+            term: self.term,
+            membership: self.membership(),
+            caught_up: self.voters.iter().copied().filter(|&voter| runs(voter)).collect(),
+            requests: self.requests,
+            open_intents: self.open_intents,
+            oldest_intent: Duration::from_millis(self.open_intents),
+        }
+    }
+}

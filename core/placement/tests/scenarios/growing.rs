@@ -1,0 +1,138 @@
+//! Nodes come and go, and replicas and leaders follow.
+
+use std::collections::BTreeSet;
+
+use tallyport_model::{GroupId, placement::AdminAnswer};
+use tallyport_placement::Stop;
+
+use crate::rig::{Rig, seconds, spread};
+
+#[test]
+fn three_nodes_grow_to_nine_and_shrink_back_and_are_healthy_throughout() {
+    let mut rig = Rig::formed(3);
+    (0..6).for_each(|_| rig.add());
+    for _ in 0..100 {
+        rig.run(seconds(1) / 4);
+        assert!(rig.status().healthy);
+        for node in 0..9 {
+            let copies = rig.groups.values().flat_map(|group| group.learners.keys());
+            assert!(copies.filter(|copy| copy.node() == rig.nodes[node].disk.id).count() <= 2);
+        }
+    }
+    let status = rig.await_rest(seconds(60));
+    assert_eq!(spread(status.nodes.iter().map(|node| node.replicas)), (4, 4));
+    assert_eq!(spread(status.nodes.iter().map(|node| node.leaders)), (1, 2));
+    assert_eq!(spread(rig.leaders_by_worker()), (0, 1));
+
+    // The founders go, and the map's group with them. Each is asked about itself.
+    for node in 0..6 {
+        assert_eq!(rig.decommission(node, node), AdminAnswer::Decommissioned);
+        assert!(rig.status_at(8).healthy);
+    }
+    assert_eq!(rig.await_rest(seconds(30)).nodes.len(), 3);
+    assert_eq!(rig.leaders_by_worker(), [2; 6]);
+    assert!(rig.nodes[..6].iter().all(|node| node.stops == [Stop::Removed]));
+    assert!(matches!(rig.decommission(8, 7), AdminAnswer::Refused(_)));
+}
+
+#[test]
+fn a_single_node_gains_replicas_as_others_join() {
+    let mut rig = Rig::formed(1);
+    assert_eq!(rig.status().tolerates, 0);
+    rig.add();
+    rig.add();
+    assert_eq!(rig.await_rest(seconds(60)).tolerates, 1);
+    assert_eq!(rig.voters_of(GroupId::MAP).len(), 3);
+}
+
+#[test]
+fn the_maps_group_has_five_replicas_only_while_there_are_nodes_for_them() {
+    let mut rig = Rig::formed(16);
+    assert_eq!(rig.voters_of(GroupId::MAP).len(), 5);
+    for node in 3..16 {
+        assert_eq!(rig.decommission(0, node), AdminAnswer::Decommissioned);
+    }
+    assert_eq!(rig.voters_of(GroupId::MAP).len(), 3);
+}
+
+#[test]
+fn a_node_decommissioned_while_dead_does_not_come_back() {
+    let mut rig = Rig::formed(4);
+    rig.kill(2);
+    assert_eq!(rig.decommission(0, 2), AdminAnswer::Decommissioned);
+    rig.start(2);
+    rig.run(seconds(5));
+    assert_eq!(rig.nodes[2].stops, [Stop::Removed]);
+}
+
+#[test]
+fn moves_to_a_node_that_dies_are_called_off() {
+    let mut rig = Rig::formed(3);
+    rig.add();
+    rig.await_status(seconds(10), |status| status.shards.moving > 0);
+    rig.kill(3);
+    assert_eq!(rig.await_rest(seconds(60)).nodes[3].replicas, 0);
+}
+
+#[test]
+fn replicas_leave_a_shared_machine_as_soon_as_there_is_a_choice() {
+    let mut rig = Rig::new(1);
+    (0..3).for_each(|_| rig.add_on(0, "", 2));
+    rig.form();
+    rig.add_on(1, "", 2);
+    rig.add_on(2, "", 2);
+    rig.await_rest(seconds(120));
+    for &group in rig.groups.keys() {
+        let machines: BTreeSet<_> =
+            rig.voters_of(group).iter().map(|node| node.max(&2) - 2).collect();
+        assert_eq!(machines.len(), 3);
+    }
+}
+
+#[test]
+fn a_node_with_more_threads_leads_more() {
+    let mut rig = Rig::new(1);
+    [2, 2, 8].into_iter().enumerate().for_each(|(at, workers)| rig.add_on(at, "", workers));
+    rig.form();
+    assert_eq!(rig.leaders_by_worker(), [2; 12]);
+}
+
+#[test]
+fn a_draining_node_gives_up_its_leaders_at_once_and_gets_them_back_after_its_restart() {
+    let mut rig = Rig::formed(3);
+    let planner = rig.leader_of(GroupId::MAP).unwrap();
+    rig.with_agent(planner, |agent, now| agent.drain(now));
+    rig.run(seconds(1) / 2);
+    assert!(rig.groups.keys().all(|&group| rig.leader_of(group).is_some_and(|it| it != planner)));
+
+    rig.restart_with(planner, rig.nodes[planner].disk.clone());
+    rig.await_rest(seconds(30));
+    assert_eq!(rig.leaders_by_worker(), [2; 6]);
+}
+
+#[test]
+fn hot_shards_get_threads_of_their_own_and_noise_moves_nothing() {
+    let mut rig = Rig::formed(3);
+    let hot = [GroupId(0), GroupId(2), GroupId(4), GroupId(6)];
+    let hot: Vec<_> =
+        hot.into_iter().filter(|&group| rig.leader_of(group) == rig.leader_of(hot[0])).collect();
+    assert_eq!(hot.len(), 2, "these two share a thread");
+    let at_rest = rig.map().version;
+
+    for _ in 0..30 {
+        rig.groups.values_mut().for_each(|group| group.rate = rig.rng.u64(6_000..14_000));
+        rig.run(seconds(1));
+    }
+    assert_eq!(rig.map().version, at_rest);
+
+    hot.iter().for_each(|group| rig.groups.get_mut(group).unwrap().rate = 80_000);
+    rig.run(seconds(5));
+    rig.await_rest(seconds(60));
+    for group in hot {
+        let same_worker = rig.groups.keys().filter(|other| other.0 % 2 == group.0 % 2);
+        assert_eq!(
+            same_worker.filter(|&&other| rig.leader_of(other) == rig.leader_of(group)).count(),
+            1
+        );
+    }
+}

@@ -1,0 +1,9 @@
+//! Stories of whole clusters, told to real agents over a pretend network and a pretend Raft.
+
+mod forming;
+mod groups;
+mod growing;
+mod healing;
+mod large;
+mod rig;
+mod status;
