@@ -161,7 +161,7 @@ impl Replica {
         {
             around.post.counters.entries += 1;
             around.post.counters.entry_bytes += batch.len() as u64;
-            self.raft.propose(batch, now);
+            self.raft.propose(batch);
         }
         if self.raft.can_confirm()
             && self.office.leader_mut().is_some_and(|leader| leader.take_round())
