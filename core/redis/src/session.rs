@@ -14,7 +14,10 @@ use crate::{
     client::{Awaited, Client},
     commands::{self, Run},
     error::{Error, Result},
-    limits::{MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_STALLED_INPUT_BYTES, MAX_UNSENT_BYTES},
+    limits::{
+        FIRST_MERGE_WIDTH, MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_STALLED_INPUT_BYTES,
+        MAX_UNSENT_BYTES,
+    },
     plan::Plan,
     resp::{Arguments, Frame, Parser, is},
 };
@@ -38,13 +41,20 @@ pub struct Session {
     client: Client,
     /// How many reads must go alone, because they were refused together.
     solitary_reads: usize,
+    /// How many reads may go together: as many as would fill the output, judging by the last.
+    merge_width: usize,
 }
 
 impl Session {
     /// `id` is what `CLIENT ID` answers.
     pub fn new(id: u64) -> Session {
         let client = Client { id, ..Client::default() };
-        Session { parser: Parser::default(), client, solitary_reads: 0 }
+        Session {
+            parser: Parser::default(),
+            client,
+            solitary_reads: 0,
+            merge_width: FIRST_MERGE_WIDTH,
+        }
     }
 
     /// Takes bytes from the client. Nothing runs until [`Session::poll`].
@@ -85,12 +95,19 @@ impl Session {
     pub fn respond(&mut self, response: Response) {
         let awaited = self.client.awaited.take().expect("a response follows a call");
         let commands = self.client.reads.len().max(1);
+        let (was_read, unsent) = (!self.client.reads.is_empty(), self.output().len());
         if commands > 1 && may_succeed_singly(&response) {
             probe::reached("merged reads are retried singly");
             self.solitary_reads = commands;
             self.parser.rewind();
         } else if let Err(error) = self.client.resume(awaited, response) {
             (0..commands).for_each(|_| self.client.replies.error(error.clone()));
+        }
+        if was_read
+            && let Some(fit) =
+                (MAX_UNSENT_BYTES * commands).checked_div(self.output().len() - unsent)
+        {
+            self.merge_width = fit;
         }
         self.client.reads.clear();
         self.parser.unmark();
@@ -139,6 +156,7 @@ impl Session {
         self.parser.mark();
         self.parser.consume();
         while self.solitary_reads == 0
+            && self.client.reads.len() < self.merge_width
             && plan.steps.len() < MAX_MERGED_STEPS
             && let Some(Frame::Command(words)) = self.parser.peek()
             && let Ok(Run::Read(compile)) = commands::resolve(words).map(|command| command.run)

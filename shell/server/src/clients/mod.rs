@@ -76,6 +76,7 @@ pub struct Clients {
     /// Connections that may have a call to make.
     to_poll: Vec<usize>,
     calls: u64,
+    evicted: u64,
     buffered: usize,
     /// The value of `buffered` that `load` includes.
     reported: usize,
@@ -93,6 +94,7 @@ impl Clients {
             listed: Vec::new(),
             to_poll: Vec::new(),
             calls: 0,
+            evicted: 0,
             buffered: 0,
             reported: 0,
             closing: false,
@@ -235,7 +237,11 @@ impl Clients {
             let Some((bytes, key)) = holdings.max().filter(|&(bytes, _)| bytes > share) else {
                 return;
             };
-            tracing::warn!(bytes, "closed a client: client buffers are full; raise --memory");
+            self.evicted += 1;
+            if self.evicted.is_power_of_two() {
+                let so_far = self.evicted;
+                tracing::warn!(bytes, so_far, "closed a client: buffers are full; raise --memory");
+            }
             self.close(key);
         }
     }
