@@ -1,0 +1,23 @@
+# RocksDB takes half an hour of CPU to compile, once for each Cargo profile, so everything here uses
+# the release profile.
+
+export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
+
+.PHONY: build demo test setup
+
+# The binary: target/release/tallyport.
+build: setup
+	cargo build --release --locked
+
+# A local cluster under trade load, whose nodes you can kill while the coin total holds.
+demo: build
+	@scripts/demo
+
+# Every check. CI runs exactly this.
+test: setup
+	cargo fmt --all --check
+	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+	cargo test --release --locked --workspace
+
+setup:
+	@scripts/setup
