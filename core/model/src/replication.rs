@@ -54,6 +54,8 @@ pub enum Body {
 
     /// The leader has a snapshot for a replica that cannot follow its log from `log_start`.
     Offer { applied: Box<Applied>, log_start: Position },
+    /// The snapshot on offer is older than the log that the sender has committed, through `commit`.
+    Outdated { commit: Position },
     /// Asks for the rows that follow `after` in the snapshot taken at `index`.
     Pull { index: u64, after: Option<Blob> },
     Chunk { index: u64, after: Option<Blob>, rows: Vec<Row>, last: bool },

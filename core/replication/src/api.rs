@@ -58,6 +58,9 @@ pub struct Report {
     pub health: Health,
     /// It has restarted, and does not yet know that its disk is up to date.
     pub silent: bool,
+    /// It has made up for anything that its disk may have forgotten. Until then, files that looked
+    /// restored must still be called suspect at the next start.
+    pub vetted: bool,
     pub first_index: u64,
     pub last_index: u64,
     pub committed: u64,

@@ -11,6 +11,7 @@ use tallyport_model::{
     Instant, ReplicaId,
     disk::{Applied, Entry, EntryKind, Position, Work},
     probe,
+    replication::Health,
 };
 
 use crate::Group;
@@ -135,7 +136,8 @@ impl Group {
         self.peers().filter_map(move |(peer, progress)| {
             let has_room = progress.state == ProgressState::Probe
                 || progress.ins.count() < self.tuning.catch_up_in_flight;
-            let is_ready = peer.answers && has_room && !progress.is_paused();
+            let is_ready =
+                peer.answers && peer.health != Health::Empty && has_room && !progress.is_paused();
             (is_ready && on_disk.contains(&progress.next_idx))
                 .then_some((peer.id, progress.next_idx))
         })

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Where a new group's log starts. It is past a blank replica's, so those always take a snapshot.
-const ORIGIN: Position = Position { term: 1, index: 1 };
+pub(crate) const ORIGIN: Position = Position { term: 1, index: 1 };
 
 /// One replica of a Raft group. Give it its inputs, then a [`turn`](Group::turn), then take its
 /// [`effects`](Group::effects).
@@ -274,6 +274,7 @@ impl Group {
             caught_up,
             health: self.health(),
             silent: self.is_silent(),
+            vetted: matches!(self.vetting, Vetting::Cleared),
             first_index: self.log().start().index + 1,
             last_index: self.raft.raft_log.last_index(),
             committed: self.committed(),

@@ -4,11 +4,11 @@
 //! its engine takes them, so neither holds more than a few chunks. A lost message is asked for
 //! again. A crash leaves the follower marked as empty, and it starts over.
 //!
-//! Meanwhile the follower keeps its old log, and so can still vote on what it once accepted.
+//! Meanwhile the follower keeps its old log, so it can still vote. It takes no new entries: it
+//! cannot lead, so its log must never become the best that a majority has.
 
 use std::mem;
 
-use raft::ProgressState;
 use tallyport_model::{
     Blob, Instant, ReplicaId,
     disk::{Applied, Discard, Position, Work},
@@ -17,7 +17,12 @@ use tallyport_model::{
     rows::Row,
 };
 
-use crate::{Group, apply::Applier, group::start_raft, log::Log};
+use crate::{
+    Group,
+    apply::Applier,
+    group::{ORIGIN, start_raft},
+    log::Log,
+};
 
 /// Chunks that may wait for the engine before the next is pulled.
 const MAX_INGESTING: u64 = 2;
@@ -36,6 +41,8 @@ pub(crate) struct Outgoing {
 /// The follower's side.
 pub(crate) struct Incoming {
     source: ReplicaId,
+    /// The term of the offer.
+    term: u64,
     applied: Applied,
     /// The last row received.
     after: Option<Blob>,
@@ -67,11 +74,6 @@ impl Group {
                 {
                     let view = peer.snapshot.take();
                     self.close_snapshot(view);
-                    let progress = self.raft.mut_prs().get_mut(id.0);
-                    if let Some(paused) = progress.filter(|it| it.state == ProgressState::Snapshot)
-                    {
-                        paused.become_probe();
-                    }
                 }
                 Some(_) => self.offer(id),
             }
@@ -79,8 +81,8 @@ impl Group {
     }
 
     fn open_snapshot(&mut self, follower: ReplicaId) {
-        // Rows from our own term are newer than those of any earlier leader's offer.
-        let Some(applied) = self.applier.applied.filter(|at| at.term == self.raft.term) else {
+        // At the origin the engine has nothing to show, and the whole log is still there to follow.
+        let Some(applied) = self.applier.applied.filter(|&at| at > ORIGIN) else {
             return;
         };
         let (number, age) = (self.rng.u64(..), self.age);
@@ -88,9 +90,6 @@ impl Group {
         peer.snapshot =
             Some(Outgoing { number, index: applied.index, applied: None, reading: None });
         peer.progressed_at = age;
-        if let Some(progress) = self.raft.mut_prs().get_mut(follower.0) {
-            progress.become_snapshot(0);
-        }
         self.checkpoint();
         self.ask_disk(Work::OpenSnapshot { snapshot: number });
     }
@@ -120,6 +119,17 @@ impl Group {
             let log_start = self.log().start();
             self.send(follower, Body::Offer { applied: Box::new(applied), log_start });
         }
+    }
+
+    /// A new leader may need this very follower to commit anything, and so to have newer rows to
+    /// offer. What the follower knows to be committed breaks the circle.
+    pub(crate) fn offer_outdated(&mut self, follower: ReplicaId, commit: Position) {
+        let Some(peer) = self.peer_mut(follower) else { return };
+        let view = peer.snapshot.take_if(|view| view.index < commit.index);
+        probe::reached("replication: snapshot outdated");
+        self.close_snapshot(view);
+        self.raft.raft_log.maybe_commit(commit.index, commit.term);
+        self.observe_raft();
     }
 
     pub(crate) fn pulled(&mut self, follower: ReplicaId, index: u64, after: Option<Blob>) {
@@ -171,12 +181,14 @@ impl Group {
         self.step_heartbeat(leader, term, 0);
         let at = applied.position;
         let is_news = self.incoming.as_ref().is_none_or(|incoming| {
-            !incoming.installing && at.index > incoming.applied.position.index
+            !incoming.installing && (term, at) > (incoming.term, incoming.applied.position)
         });
-        // Nothing committed may be lost: our log either carries on from the rows or ends before them.
-        let fits = at.index > self.committed() || self.position(at.index) == at;
-        if self.leader() != Some(leader) || term != self.raft.term || !is_news || !fits {
+        if self.leader() != Some(leader) || term != self.raft.term || !is_news {
             return;
+        }
+        // Nothing committed may be lost: our log must carry on from the rows, or end before them.
+        if at.index <= self.committed() && self.position(at.index) != at {
+            return self.send(leader, Body::Outdated { commit: self.position(self.committed()) });
         }
         if self.disk_full {
             return probe::reached("replication: no room for a snapshot");
@@ -191,6 +203,7 @@ impl Group {
             self.incoming.take().map_or((0, 0), |abandoned| (abandoned.chunks, abandoned.ingested));
         self.incoming = Some(Incoming {
             source: leader,
+            term,
             applied,
             after: None,
             chunks,

@@ -35,6 +35,7 @@ fn is_well_formed(message: &Message) -> bool {
             };
             is_entry(*previous) && entries.iter().try_fold(*previous, follow).is_some()
         }
+        Body::Outdated { commit } => is_entry(*commit),
         Body::Rejected { index, hint } => hint.index <= *index,
         Body::Offer { applied, log_start } => {
             is_entry(applied.position)
@@ -112,6 +113,7 @@ impl Group {
             Body::Confirmed { round } => self.round_answered(from, term, round),
 
             Body::Offer { applied, log_start } => self.offered(from, term, *applied, log_start),
+            Body::Outdated { commit } => self.offer_outdated(from, commit),
             Body::Pull { index, after } => self.pulled(from, index, after),
             Body::Chunk { index, after, rows, last } => self.chunk(from, index, after, rows, last),
         }

@@ -1,0 +1,6 @@
+//! A group of replicas in memory, put through one story at a time and then through random ones.
+
+mod chaos;
+mod disk;
+mod rig;
+mod scenarios;

@@ -1,0 +1,286 @@
+//! One group on five nodes in memory, the first three of them its founders.
+//!
+//! Whatever the scenario, the rig checks that a term has one leader, that a new leader has every
+//! committed row, and that no leader is confirmed after another has been elected.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tallyport_model::{
+    Blob, GroupId, Instant, NodeId, ReplicaId,
+    disk::DiskRequest,
+    replication::Message,
+    rows::{Change, Changes},
+};
+use tallyport_replication::{Effect, Group, Identity, Report, Tuning};
+
+use crate::disk::Disk;
+
+pub const NODES: usize = 5;
+const STEP_MS: u64 = 2;
+
+pub fn replica(node: usize) -> ReplicaId {
+    ReplicaId::new(NodeId(node as u64 + 1), 1)
+}
+
+#[derive(Default)]
+pub struct Node {
+    pub group: Option<Group>,
+    pub disk: Disk,
+    pub paused: bool,
+    pub found_old: bool,
+    /// The term in which it was elected, while it believes that it leads.
+    pub leads: Option<u64>,
+    proposals: Vec<Blob>,
+    committed: usize,
+    /// For each round, the latest term in which anyone had been elected when it began.
+    rounds: Vec<u64>,
+    pub confirmed: u64,
+}
+
+pub struct Rig {
+    pub nodes: [Node; NODES],
+    /// Messages from the first to the second are lost.
+    pub cuts: BTreeSet<(usize, usize)>,
+    /// The chance, in percent, that a message is lost, and again that it is repeated much later.
+    pub mischief: u8,
+    pub checks_promises: bool,
+    pub committed: BTreeSet<Blob>,
+    pub messages_sent: u64,
+    pub rng: fastrand::Rng,
+    now: Instant,
+    tuning: Tuning,
+    network: Vec<(Instant, Message)>,
+    elected_terms: BTreeSet<u64>,
+    rows_proposed: i64,
+    target: Vec<usize>,
+    preferred: Option<usize>,
+}
+
+impl Rig {
+    /// Returns once node 0 leads.
+    pub fn new() -> Rig {
+        Rig::seeded(1)
+    }
+
+    pub fn seeded(seed: u64) -> Rig {
+        let mut rig = Rig {
+            nodes: Default::default(),
+            cuts: BTreeSet::new(),
+            mischief: 0,
+            checks_promises: true,
+            committed: BTreeSet::new(),
+            messages_sent: 0,
+            rng: fastrand::Rng::with_seed(seed),
+            now: Instant(0),
+            tuning: Tuning { tail_bytes: 512, backlog_bytes: 2048, ..Tuning::default() },
+            network: Vec::new(),
+            elected_terms: BTreeSet::new(),
+            rows_proposed: 0,
+            target: vec![0, 1, 2],
+            preferred: None,
+        };
+        (0..NODES).for_each(|node| rig.restart(node));
+        rig.within(50, |rig| rig.leader() == Some(0));
+        rig
+    }
+
+    pub fn group(&mut self, node: usize) -> &mut Group {
+        self.nodes[node].group.as_mut().expect("the node is up")
+    }
+
+    pub fn report(&self, node: usize) -> Report {
+        self.nodes[node].group.as_ref().expect("the node is up").report()
+    }
+
+    /// The node that was elected last, if it still leads.
+    pub fn leader(&self) -> Option<usize> {
+        let latest = *self.elected_terms.last()?;
+        self.nodes.iter().position(|node| node.leads == Some(latest))
+    }
+
+    pub fn kill(&mut self, node: usize) {
+        let disk = std::mem::take(&mut self.nodes[node].disk);
+        self.nodes[node] = Node { disk, ..Node::default() };
+    }
+
+    pub fn restart(&mut self, node: usize) {
+        self.boot(node, false);
+    }
+
+    /// Restarts on an earlier copy of the disk, which may or may not look restored.
+    pub fn restore(&mut self, node: usize, copy: Disk, suspect: bool) {
+        self.nodes[node].disk = copy;
+        self.boot(node, suspect);
+    }
+
+    fn boot(&mut self, node: usize, suspect: bool) {
+        self.kill(node);
+        let (seed, tuning) = (self.rng.u64(..), self.tuning.clone());
+        let identity = Identity { group: GroupId(0), replica: replica(node), seed };
+        self.nodes[node].group = Some(match self.nodes[node].disk.crash() {
+            Some(found) => Group::recover(found, suspect, seed, tuning, self.now),
+            None if node < 3 => Group::found(identity, &[0, 1, 2].map(replica), tuning, self.now),
+            None => Group::join(identity, tuning, self.now),
+        });
+        self.set_target(&self.target.clone(), self.preferred);
+    }
+
+    pub fn set_target(&mut self, nodes: &[usize], preferred: Option<usize>) {
+        (self.target, self.preferred) = (nodes.to_vec(), preferred);
+        let voters: Vec<_> = nodes.iter().copied().map(replica).collect();
+        for group in self.nodes.iter_mut().filter_map(|node| node.group.as_mut()) {
+            group.set_target(&voters, preferred.map(replica));
+        }
+    }
+
+    pub fn isolate(&mut self, node: usize) {
+        self.cuts.extend((0..NODES).flat_map(|other| [(node, other), (other, node)]));
+    }
+
+    pub fn lose_messages(&mut self) {
+        self.network.clear();
+    }
+
+    pub fn trim(&mut self, node: usize) {
+        let Node { group: Some(group), disk, .. } = &mut self.nodes[node] else { return };
+        disk.flush_and_trim().into_iter().for_each(|done| group.disk_done(replica(node), done));
+    }
+
+    /// Proposes a new row, if the node can.
+    pub fn propose(&mut self, node: usize) -> Option<Blob> {
+        let Node { group: Some(group), paused: false, proposals, .. } = &mut self.nodes[node]
+        else {
+            return None;
+        };
+        let row = group.can_propose().then(|| Blob::from(self.rows_proposed))?;
+        self.rows_proposed += 1;
+        let mut changes = Changes::default();
+        changes.push(Change::Put { row: &row, value: b"sword" });
+        group.propose(changes.take());
+        proposals.push(row.clone());
+        Some(row)
+    }
+
+    /// Starts a round, if the node can.
+    pub fn confirm(&mut self, node: usize) {
+        if let Node { group: Some(group), paused: false, rounds, .. } = &mut self.nodes[node]
+            && group.can_confirm()
+        {
+            rounds.extend(self.elected_terms.last());
+            group.confirm(self.now);
+        }
+    }
+
+    /// Commits this many rows one after another, each within two seconds.
+    #[track_caller]
+    pub fn write(&mut self, rows: usize) {
+        for _ in 0..rows {
+            let mut proposed = None;
+            self.within(2000, |rig| {
+                if proposed.as_ref().is_none_or(|(by, _)| rig.leader() != Some(*by)) {
+                    proposed = rig.leader().and_then(|by| Some((by, rig.propose(by)?)));
+                }
+                proposed.as_ref().is_some_and(|(_, row)| rig.committed.contains(row))
+            });
+        }
+    }
+
+    pub fn has_everything(&self, node: usize) -> bool {
+        self.committed.iter().all(|row| self.nodes[node].disk.engine.rows.contains_key(row))
+    }
+
+    /// Whether the leader's voters are the target, and they all have everything.
+    pub fn is_settled(&self) -> bool {
+        self.leader().is_some_and(|leader| {
+            let membership = self.report(leader).membership;
+            membership.voters.into_iter().eq(self.target.iter().copied().map(replica))
+                && membership.outgoing.is_empty()
+                && membership.learners.is_empty()
+                && self.target.iter().all(|&node| self.has_everything(node))
+        })
+    }
+
+    #[track_caller]
+    pub fn within(&mut self, millis: u64, mut is_done: impl FnMut(&mut Rig) -> bool) {
+        for _ in 0..millis / STEP_MS {
+            if is_done(self) {
+                return;
+            }
+            self.step();
+        }
+        let groups = self.nodes.iter().map(|node| node.group.as_ref().map(Group::report));
+        let reports: String = groups.map(|report| format!("\n{report:?}")).collect();
+        panic!("not within {millis} ms:{reports}");
+    }
+
+    pub fn run(&mut self, millis: u64) {
+        (0..millis / STEP_MS).for_each(|_| self.step());
+    }
+
+    pub fn step(&mut self) {
+        self.now = self.now + Duration::from_millis(STEP_MS);
+        for index in 0..NODES {
+            let Node { group, disk, paused: false, .. } = &mut self.nodes[index] else { continue };
+            let is_due =
+                |(at, message): &mut (_, Message)| *at <= self.now && message.to == replica(index);
+            let arrived: Vec<_> = self.network.extract_if(.., is_due).collect();
+            let Some(group) = group else { continue };
+            disk.run().into_iter().for_each(|done| group.disk_done(replica(index), done));
+            arrived
+                .into_iter()
+                .for_each(|(_, message)| group.receive(message.from.node(), message));
+            group.turn(self.now);
+            for effect in group.effects().collect::<Vec<_>>() {
+                self.perform(index, effect);
+            }
+        }
+    }
+
+    fn perform(&mut self, index: usize, effect: Effect) {
+        let node = &mut self.nodes[index];
+        match effect {
+            Effect::Send { to, message } => {
+                self.send((index, (to.0 as usize).wrapping_sub(1)), message)
+            }
+            Effect::Disk(DiskRequest::Replica { work, .. }) => node.disk.submit(work),
+            Effect::Disk(request) => unreachable!("a group never asks for {request:?}"),
+            Effect::OldDisk => node.found_old = true,
+            _ if !self.checks_promises => {}
+            Effect::Elected => {
+                let report = node.group.as_ref().expect("it has just spoken").report();
+                (node.proposals, node.committed, node.rounds, node.confirmed) = Default::default();
+                if report.elected {
+                    node.leads = Some(report.term);
+                    assert!(self.elected_terms.insert(report.term), "two leaders in one term");
+                    let is_latest = self.leader() == Some(index);
+                    assert!(!is_latest || self.has_everything(index), "a commit was lost");
+                }
+            }
+            Effect::Deposed => node.leads = None,
+            Effect::Committed(count) => {
+                self.committed
+                    .extend(node.proposals[node.committed..count as usize].iter().cloned());
+                node.committed = count as usize;
+            }
+            Effect::Stored(count) => {
+                assert!(node.disk.engine.rows.contains_key(&node.proposals[count as usize - 1]));
+            }
+            Effect::Confirmed(round) => {
+                assert_eq!(node.leads, Some(node.rounds[round as usize - 1]), "a stale leader");
+                node.confirmed = round;
+            }
+        }
+    }
+
+    fn send(&mut self, link: (usize, usize), message: Message) {
+        self.messages_sent += 1;
+        if self.cuts.contains(&link) || self.rng.u8(..100) < self.mischief {
+            return;
+        }
+        if self.rng.u8(..100) < self.mischief {
+            let late = self.now + Duration::from_millis(self.rng.u64(..3000));
+            self.network.push((late, message.clone()));
+        }
+        self.network.push((self.now + Duration::from_millis(1), message));
+    }
+}

@@ -1,0 +1,295 @@
+//! One story each. Node 0 leads when a story begins, and nodes 3 and 4 are blank.
+
+use tallyport_model::{probe, replication::Health};
+
+use crate::rig::{Rig, replica};
+
+fn reached(path: &str) -> bool {
+    probe::take().contains_key(format!("replication: {path}").as_str())
+}
+
+#[test]
+fn commits_resume_within_two_seconds_of_a_leaders_death() {
+    for seed in 0..200 {
+        let mut rig = Rig::seeded(seed);
+        rig.write(3);
+        rig.kill(0);
+        rig.write(1);
+    }
+}
+
+#[test]
+fn a_whole_group_restarts_within_a_second() {
+    for seed in 0..50 {
+        let mut rig = Rig::seeded(seed);
+        rig.write(40);
+        (0..3).for_each(|node| rig.restart(node));
+        rig.within(1000, |rig| rig.leader().is_some());
+    }
+}
+
+#[test]
+fn an_entry_costs_four_messages_and_one_write_each() {
+    let mut rig = Rig::new();
+    rig.write(200);
+    let (messages, writes) = (rig.messages_sent, rig.nodes[1].disk.log_writes);
+    rig.write(200);
+    assert_eq!(rig.messages_sent - messages, 4 * 200);
+    rig.run(1000);
+    assert_eq!(rig.nodes[1].disk.log_writes - writes, 200);
+}
+
+#[test]
+fn a_round_costs_two_messages_and_outlives_its_usual_follower() {
+    for dead in [1, 2] {
+        let mut rig = Rig::new();
+        rig.run(60);
+        let messages = rig.messages_sent;
+        rig.confirm(0);
+        rig.within(10, |rig| rig.nodes[0].confirmed == 1);
+        assert_eq!(rig.messages_sent - messages, 2);
+        rig.kill(dead);
+        rig.confirm(0);
+        rig.within(20, |rig| rig.nodes[0].confirmed == 2);
+    }
+}
+
+#[test]
+fn a_deposed_leader_cannot_confirm() {
+    let mut rig = Rig::new();
+    rig.nodes[0].paused = true;
+    rig.within(2000, |rig| rig.leader() != Some(0));
+    // It wakes, and can ask, but the news of the election has been lost.
+    let heir = rig.leader().unwrap();
+    rig.cuts.insert((heir, 0));
+    rig.lose_messages();
+    rig.nodes[0].paused = false;
+    rig.confirm(0);
+    rig.within(2000, |rig| rig.nodes[0].leads.is_none());
+    assert_eq!(rig.nodes[0].confirmed, 0);
+}
+
+#[test]
+fn a_leader_that_cannot_hear_or_cannot_speak_is_replaced() {
+    for cuts in [[(1, 0), (2, 0)], [(0, 1), (0, 2)]] {
+        let mut rig = Rig::new();
+        rig.cuts.extend(cuts);
+        rig.within(3000, |rig| rig.leader().is_some_and(|leader| leader != 0));
+        rig.write(5);
+    }
+}
+
+#[test]
+fn a_follower_cut_off_from_the_leader_alone_unseats_nobody() {
+    let mut rig = Rig::new();
+    let term = rig.report(0).term;
+    rig.cuts.extend([(0, 2), (2, 0)]);
+    rig.run(5000);
+    rig.cuts.clear();
+    rig.run(1000);
+    assert_eq!(rig.nodes[0].leads, Some(term));
+}
+
+#[test]
+fn a_follower_catches_up_from_the_log_on_disk() {
+    let mut rig = Rig::new();
+    rig.kill(2);
+    rig.write(300);
+    rig.restart(2);
+    rig.within(2000, |rig| rig.has_everything(2));
+    assert!(!reached("snapshot begun"));
+}
+
+/// Node 2 is half-way through a snapshot, which the leader's trimmed log has made necessary.
+fn rig_in_mid_snapshot() -> Rig {
+    let mut rig = Rig::new();
+    rig.kill(2);
+    rig.write(300);
+    rig.trim(0);
+    rig.trim(1);
+    rig.run(100);
+    rig.restart(2);
+    rig.within(2000, |rig| rig.nodes[2].disk.engine.rows.len() > 100);
+    assert_eq!(rig.report(2).health, Health::Empty);
+    rig
+}
+
+#[test]
+fn one_snapshot_is_enough_while_the_log_is_written_and_trimmed() {
+    let mut rig = rig_in_mid_snapshot();
+    probe::take();
+    for _ in 0..100 {
+        rig.write(1);
+        rig.trim(0);
+    }
+    rig.within(1000, |rig| rig.has_everything(2));
+    assert!(!reached("snapshot begun"));
+}
+
+#[test]
+fn a_snapshot_survives_a_crash_at_both_ends() {
+    let mut rig = rig_in_mid_snapshot();
+    rig.trim(2);
+    rig.restart(2);
+    rig.kill(0);
+    // Node 1 needs the vote of the half-copied replica, and then its log.
+    rig.within(4000, |rig| rig.leader() == Some(1) && rig.has_everything(2));
+}
+
+#[test]
+fn a_leader_with_older_rows_than_an_empty_followers_log_still_fills_it() {
+    let mut rig = Rig::new();
+    rig.write(5);
+    rig.run(500);
+    rig.trim(1);
+    rig.write(50);
+    rig.run(500);
+    rig.trim(2);
+    // Node 1 never flushes again, so a restart takes its rows back to before node 2's log.
+    rig.run(100);
+    rig.kill(2);
+    rig.write(300);
+    rig.trim(0);
+    rig.run(100);
+    rig.restart(2);
+    rig.within(2000, |rig| rig.report(2).health == Health::Empty);
+    rig.run(10);
+    rig.trim(2);
+    rig.kill(0);
+    (1..3).for_each(|node| rig.restart(node));
+    rig.within(4000, |rig| rig.leader() == Some(1) && rig.has_everything(2));
+    assert!(reached("snapshot outdated"));
+}
+
+#[test]
+fn a_group_moves_off_its_leader_while_it_commits() {
+    let mut rig = Rig::new();
+    rig.write(50);
+    rig.set_target(&[2, 3, 4], Some(4));
+    rig.write(1000);
+    rig.within(1000, |rig| rig.is_settled() && rig.leader() == Some(4));
+}
+
+#[test]
+fn a_move_resumes_after_everyone_crashes_in_the_joint_state() {
+    let mut rig = Rig::new();
+    rig.set_target(&[1, 2, 3], None);
+    rig.within(3000, |rig| !rig.report(0).membership.outgoing.is_empty());
+    (0..4).for_each(|node| rig.restart(node));
+    rig.within(5000, |rig| rig.is_settled());
+}
+
+#[test]
+fn a_dead_newcomer_is_never_made_a_voter() {
+    let mut rig = Rig::new();
+    rig.kill(3);
+    rig.set_target(&[0, 1, 3], None);
+    rig.run(5000);
+    assert_eq!(rig.report(0).membership.voters, [0, 1, 2].map(replica));
+}
+
+#[test]
+fn the_lead_is_not_pressed_on_a_replica_that_keeps_dying() {
+    let mut rig = Rig::new();
+    rig.set_target(&[0, 1, 2], Some(1));
+    let mut reigns = 0;
+    for _ in 0..600 {
+        rig.run(100);
+        if rig.leader() == Some(1) {
+            reigns += 1;
+            rig.restart(1);
+        }
+    }
+    assert!((2..=10).contains(&reigns), "{reigns} reigns in a minute");
+}
+
+#[test]
+fn a_leader_whose_log_stalls_commits_through_the_others_and_hands_over() {
+    let mut rig = Rig::new();
+    rig.set_target(&[0, 1, 2], Some(0));
+    rig.nodes[0].disk.log_stalled = true;
+    rig.write(5);
+    rig.within(1500, |rig| rig.leader().is_some_and(|leader| leader != 0));
+    rig.nodes[0].disk.log_stalled = false;
+    rig.within(8000, |rig| rig.leader() == Some(0));
+}
+
+#[test]
+fn a_leader_whose_disk_fills_hands_over() {
+    let mut rig = Rig::new();
+    rig.group(0).set_disk_full(true);
+    rig.within(1000, |rig| rig.leader().is_some_and(|leader| leader != 0));
+    rig.write(5);
+    rig.group(0).set_disk_full(false);
+    rig.within(1000, |rig| rig.has_everything(0));
+}
+
+#[test]
+fn a_group_is_full_while_a_majority_is() {
+    let mut rig = Rig::new();
+    for full in [true, false] {
+        (1..3).for_each(|node| rig.group(node).set_disk_full(full));
+        rig.within(500, |rig| rig.group(0).is_full() == full);
+        rig.write(1);
+    }
+}
+
+#[test]
+fn a_follower_whose_engine_stalls_stops_taking_entries() {
+    let mut rig = Rig::new();
+    rig.nodes[2].disk.engine_stalled = true;
+    rig.write(600);
+    assert!(rig.report(2).last_index < 300);
+    rig.nodes[2].disk.engine_stalled = false;
+    rig.within(3000, |rig| rig.has_everything(2));
+}
+
+#[test]
+fn a_leader_proves_a_disk_old() {
+    let mut rig = Rig::new();
+    let copy = rig.nodes[2].disk.clone();
+    rig.write(5);
+    rig.restore(2, copy, false);
+    rig.within(100, |rig| rig.nodes[2].found_old);
+}
+
+/// Rows have been committed by nodes 0 and 2 alone; then 0 has died, and 2 has forgotten them.
+fn rig_with_one_dead_witness(suspect: bool) -> Rig {
+    let mut rig = Rig::new();
+    rig.run(20);
+    let copy = rig.nodes[2].disk.clone();
+    rig.isolate(1);
+    rig.write(5);
+    rig.kill(0);
+    rig.cuts.clear();
+    rig.restore(2, copy, suspect);
+    rig
+}
+
+#[test]
+fn a_restored_disk_waits_for_the_only_witness() {
+    let mut rig = rig_with_one_dead_witness(true);
+    rig.run(10_000);
+    assert!(rig.report(2).silent);
+    rig.restart(0);
+    rig.within(3000, |rig| rig.is_settled());
+}
+
+#[test]
+fn an_old_disk_elects_no_log_shorter_than_a_witnesses() {
+    for seed in 0..20 {
+        let mut rig = rig_with_one_dead_witness(false);
+        rig.rng.seed(seed);
+        rig.restart(0);
+        rig.within(3000, |rig| rig.leader() == Some(0));
+    }
+}
+
+#[test]
+fn one_dead_and_one_restarted_replica_do_not_stop_the_group() {
+    let mut rig = Rig::new();
+    rig.write(5);
+    rig.kill(0);
+    rig.restart(1);
+    rig.write(1);
+}
