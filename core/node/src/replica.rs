@@ -95,8 +95,8 @@ impl Replica {
         self.has_won() && successor(self.raft.report())
     }
 
-    pub fn is_silent(&self) -> bool {
-        self.raft.report().silent
+    pub fn is_cleared(&self) -> bool {
+        self.raft.report().cleared
     }
 
     pub fn replicate(&mut self, from: NodeId, message: replication::Message) {

@@ -61,7 +61,8 @@ impl Surveyor {
 
     pub fn survey_if_due(&mut self, roster: &Roster, desk_finished: bool, post: &mut Post) {
         let now = post.now();
-        if now < self.next {
+        let drained = desk_finished && !roster.iter().any(Replica::could_hand_over);
+        if now < self.next && drained == self.sent.as_ref().is_some_and(|sent| sent.drained) {
             return;
         }
         self.next = now + self.every;
@@ -73,8 +74,8 @@ impl Surveyor {
         let survey = Survey {
             replicas: roster.iter().map(report).collect(),
             mark: self.mark,
-            cleared: was_cleared || self.has_view && !roster.iter().any(Replica::is_silent),
-            drained: desk_finished && !roster.iter().any(Replica::could_hand_over),
+            cleared: was_cleared || self.has_view && roster.iter().all(Replica::is_cleared),
+            drained,
         };
         self.stirred = self.sent.as_ref() != Some(&survey);
         if self.stirred {

@@ -30,7 +30,6 @@ pub struct Worker {
     around: Surroundings,
     surveyor: Surveyor,
     memory: usize,
-    draining: bool,
 }
 
 /// The rest of the worker, as a replica sees it.
@@ -71,7 +70,6 @@ impl Worker {
             surveyor: Surveyor::new(tuning.report_every, recovered.mark, now),
             around: Surroundings { post, desk, tuning, seeds, offices_changed: false, steward },
             memory,
-            draining: false,
         })
     }
 
@@ -162,9 +160,6 @@ impl Worker {
         let Surroundings { post, desk, offices_changed, .. } = &mut self.around;
         if std::mem::take(offices_changed) {
             self.roster.share_memory(self.memory);
-            self.surveyor.hurry();
-        }
-        if self.draining {
             self.surveyor.hurry();
         }
         self.surveyor.survey_if_due(&self.roster, desk.is_finished(), post);
@@ -271,7 +266,6 @@ impl Worker {
                 self.surveyor.adopted_view();
             }
             Order::Drain => {
-                self.draining = true;
                 self.around.desk.close();
                 self.roster.touch_all().for_each(Replica::hand_over);
             }
