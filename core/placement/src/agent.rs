@@ -362,11 +362,8 @@ impl Agent {
         if record.claimed_by() == Some(claim.cluster) {
             return self.grant_claim();
         }
-        let rival = self.init.as_ref().filter(|init| init.attempt() != claim.cluster);
-        if record.map.is_some()
-            || record.claimed_by() != replacing
-            || rival.is_some_and(Init::is_claiming)
-        {
+        // A founder claims itself first, so this also turns away the rivals of its own `init`.
+        if record.map.is_some() || record.claimed_by() != replacing {
             return self
                 .out
                 .send(from, Message::Claimed { attempt: claim.cluster, granted: false });

@@ -92,7 +92,7 @@ pub struct Tuning {
     pub plan_every: Duration,
     /// A node silent for this long is not chosen for anything.
     pub down_after: Duration,
-    /// A node silent for this long has its replicas rebuilt elsewhere.
+    /// A node silent for this long has its replicas rebuilt elsewhere. The planner's value counts.
     pub dead_after: Duration,
     /// How long a node must have been up, or a group left alone, before a move made for balance.
     pub settle_for: Duration,

@@ -107,7 +107,7 @@ impl Init {
         self.ticket
     }
 
-    pub fn is_claiming(&self) -> bool {
+    fn is_claiming(&self) -> bool {
         self.attempt.unclaimed.is_some()
     }
 

@@ -22,9 +22,10 @@ use crate::{
     layout::{self, Site},
 };
 
-/// Finding a place means looking at every node, so one round does it for only so many groups.
-const REPAIRS_PER_ROUND: usize = 128;
-const BALANCED_PER_ROUND: usize = 32;
+/// Finding a place means looking at every node, and the planner shares its thread with shards.
+/// So a round looks at only this many pairs of a group and a node; the rest wait for the next.
+const REPAIR_BUDGET: usize = 65_536;
+const BALANCE_BUDGET: usize = 8192;
 /// A newcomer whose node is down for this many times `down_after` is given up on.
 const STALLED_AFTER: u32 = 5;
 
@@ -50,12 +51,13 @@ pub(super) fn repair(survey: &mut Survey, ledger: &mut Ledger, tuning: &Tuning) 
     // The map's own group first, since every other repair depends on it.
     needs.sort_by_key(|&(group, ..)| group != GroupId::MAP);
 
-    let mut started = 0;
+    let mut searches = REPAIR_BUDGET.div_ceil(survey.seats.len());
     for (group, leader, doomed) in needs {
         let is_busy = |seat: &Seat| seat.copies >= tuning.repairs_per_node;
-        if started == REPAIRS_PER_ROUND || is_busy(survey.seat(leader)) {
+        if searches == 0 || is_busy(survey.seat(leader)) {
             continue;
         }
+        searches -= 1;
         let assignment = &ledger.draft().groups[&group];
         let others = sites_without(survey, assignment, doomed);
         // A new disk at the old address restores the layout as it was.
@@ -72,7 +74,6 @@ pub(super) fn repair(survey: &mut Survey, ledger: &mut Ledger, tuning: &Tuning) 
         match (best, doomed) {
             (Some(seat), _) if !is_busy(seat) => {
                 probe::reached("placement: a replica is rebuilt");
-                started += 1;
                 let to = seat.node;
                 start(survey, ledger, group, leader, doomed, to);
             }
@@ -136,7 +137,8 @@ pub(super) fn balance(
     cursor: GroupId,
     tuning: &Tuning,
 ) -> GroupId {
-    let groups = ledger.draft().groups.range(cursor..).take(BALANCED_PER_ROUND);
+    let searches = BALANCE_BUDGET.div_ceil(survey.seats.len());
+    let groups = ledger.draft().groups.range(cursor..).take(searches);
     let groups: Vec<_> =
         groups.map(|(&group, assignment)| (group, Arc::clone(assignment))).collect();
     for (group, assignment) in &groups {
