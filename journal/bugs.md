@@ -13,3 +13,21 @@
 - **Cause:** the two shared no shard, and the planner considered only single handovers.
 - **Fix:** it searches for a chain of handovers. Two smaller faults of balance are in [placement.md](placement.md).
 - **Guard:** placement's `a_short_absence_moves_leaders_but_no_replicas`.
+
+## A restored disk was vouched for before it had caught up
+
+- **Symptom.** Simulator: an acknowledged `ADD` vanished, and a later transaction ran as if the key were missing.
+- **Cause.** A node restored from a copy heard from both other replicas and broke its silence. From then on only its memory
+  stopped it from voting for a log shorter than the best that it had been told of, yet the node already cleared the disk's
+  "restored" flag. It crashed, came back looking like an ordinary restart, gave up on the paused replica that alone held
+  the commit, and elected the stale one.
+- **Fix.** The flag is cleared only once every replica's own log has outgrown its witnesses' (`Report::cleared`).
+- **Test.** `core/simulator/tests/seeds.rs`.
+
+## A dead shard's queue made healthy shards refuse
+
+- **Symptom.** Simulator, lost-majority drill: a write to a shard with a leader and a majority got `UNAVAILABLE` at once.
+- **Cause.** A write waits for a hail if its shard has been quiet, and that wait shared one cap with the requests that
+  were waiting for a leaderless shard. The dead shard filled it.
+- **Fix.** The cap turns a request away only once its own shard has ignored a hail.
+- **Test.** The same drill, in seeds that shrink `max_held`.

@@ -224,11 +224,13 @@ impl Coordinator {
                 }
                 Progress::Held(shard) => {
                     // Even a shard that has long been silent gets one hail's chance to be back.
-                    let tuning = &world.tuning;
-                    let hopeless = world.routes.silence(shard, clock.now()).max(age)
-                        >= tuning.leaderless
-                        && age >= 3 * tuning.sweep;
-                    if late || hopeless || (!call.held && self.held >= tuning.max_held) {
+                    let (tuning, silence) =
+                        (&world.tuning, world.routes.silence(shard, clock.now()));
+                    let hopeless = silence.max(age) >= tuning.leaderless && age >= 3 * tuning.sweep;
+                    // A dead shard's queue must not cost a healthy one the time to answer a hail.
+                    let no_room =
+                        !call.held && self.held >= tuning.max_held && silence >= tuning.quiet;
+                    if late || hopeless || no_room {
                         progress = Some(call.task.refuse(world));
                         continue;
                     }

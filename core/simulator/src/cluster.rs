@@ -34,6 +34,8 @@ use crate::{
 const TURN: Duration = Duration::from_micros(5);
 /// A worker that asks for this many turns in a row with no input would spin a real core.
 const MAX_RESTLESS_TURNS: u32 = 2000;
+/// Far more than any run needs. Beyond it, messages must be breeding.
+const MAX_PACKETS: u64 = 3_000_000;
 const WALL_TIME: u64 = 1_800_000_000_000_000_000;
 
 /// Something that whoever directs the run may want to react to.
@@ -236,6 +238,7 @@ impl Cluster {
     /// Lets time pass until `limit`, or until there is a notice.
     pub fn step(&mut self, limit: Time) -> Verdict {
         while self.notices.is_empty() {
+            ensure!(self.serial < MAX_PACKETS, Recovers, "the network is flooded");
             let arrival = self.packets.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at);
             let deadlines = self.machines.iter().map(Machine::deadline).zip(0..);
             let (due, index) = deadlines.min().expect("there are machines");
@@ -349,7 +352,11 @@ impl Cluster {
             Effect::Cleared => machine.disk.contents.suspect = false,
             Effect::Stop(stop) => {
                 say!(self, "m{index} exits: {stop:?}");
-                let gives_up = matches!(stop, Stop::Wipe(_) | Stop::Failed(_));
+                let holds_data = self
+                    .map
+                    .as_ref()
+                    .is_some_and(|map| map.replicas_on(machine.node).next().is_some());
+                let gives_up = holds_data && matches!(stop, Stop::Wipe(_) | Stop::Failed(_));
                 ensure!(
                     !gives_up || machine.disk_spoiled,
                     Durable,

@@ -24,12 +24,9 @@ const THROUGHOUT: Duration = seconds(600);
 
 impl Run {
     pub fn drill(&mut self) -> Verdict {
-        if self.cluster.in_service().len() < 3 {
+        if !self.cluster.setup.tolerates_a_failure() {
             return Ok(());
         }
-        // The storm's pauses and slow disks may not have run out.
-        let machines = self.cluster.machines.iter().map(|machine| machine.hindered_until());
-        self.pass(machines.max().unwrap_or_default() - self.cluster.now)?;
         self.commit_on_every_shard()?;
         match self.dice.below(3) {
             0 => self.kill_a_coordinator(),

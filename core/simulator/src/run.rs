@@ -16,6 +16,7 @@ use crate::{
     dice::{Dice, Time, millis, seconds},
     disk::Contents,
     faults::{Fault, Repair},
+    machine::Machine,
     network::Storm,
     promise::{Promise, Verdict, Violation, ensure},
     setup::Setup,
@@ -118,7 +119,7 @@ impl Run {
         self.faults = self.dice.mix(&Fault::ALL);
         self.cluster.network.storm = self.dice.chance(0.7).then(|| Storm::draw(&mut self.dice));
         say!(self.cluster, "== storm of {:?} in {:?}", self.faults, self.cluster.network.storm);
-        self.may_lose_disk = self.cluster.in_service().len() >= 3;
+        self.may_lose_disk = self.cluster.setup.tolerates_a_failure();
         self.storm_until = self.cluster.now + length;
         self.schedule(millis(100), Action::Strike);
         self.let_clients_play(length);
@@ -134,8 +135,15 @@ impl Run {
                 self.repair(repair);
             }
         }
-        self.pass(self.cluster.network.quiet_from - self.cluster.now)?;
-        self.eventually(Run::ailment)
+        let hindrances = self.cluster.machines.iter().map(Machine::hindered_until);
+        self.pass(hindrances.fold(self.cluster.network.quiet_from, Time::max) - self.cluster.now)?;
+        self.eventually(Run::ailment)?;
+        // Status can be a moment ahead of the news that a disk is bad.
+        if self.cluster.machines.iter().any(|machine| machine.disk_spoiled) {
+            self.pass(seconds(2))?;
+            self.eventually(Run::ailment)?;
+        }
+        Ok(())
     }
 
     fn ailment(&mut self) -> Result<Option<String>, Violation> {
@@ -164,7 +172,7 @@ impl Run {
         Ok((!well).then(|| format!("{status:?}")))
     }
 
-    /// Reads every key, asks after some IDs, and commits something new.
+    /// Reads every key, asks after every ID, and commits something new.
     fn audit(&mut self) -> Verdict {
         say!(self.cluster, "== audit");
         self.eventually(|run| {
@@ -175,8 +183,9 @@ impl Run {
         })?;
         let calls = &self.cluster.history.calls;
         let mut ids: Vec<_> = calls.iter().filter_map(|call| call.id().cloned()).collect();
-        self.dice.shuffle(&mut ids);
-        let outcomes = ids.into_iter().take(20).map(|id| Request::Outcome { id });
+        ids.sort();
+        ids.dedup();
+        let outcomes = ids.into_iter().map(|id| Request::Outcome { id });
         let requests: Vec<_> = self.workload.audit().into_iter().chain(outcomes).collect();
         requests.into_iter().try_for_each(|request| self.insist(request))?;
         self.commit_on_every_shard()
@@ -208,15 +217,15 @@ impl Run {
         })
     }
 
-    /// Polls until there is nothing to complain of.
+    /// Polls until there is nothing to complain of, backing off as a client should.
     fn eventually(
         &mut self,
         mut complaint: impl FnMut(&mut Run) -> Result<Option<String>, Violation>,
     ) -> Verdict {
-        let limit = self.cluster.now + RECOVERY_LIMIT;
+        let (start, limit) = (self.cluster.now, self.cluster.now + RECOVERY_LIMIT);
         while let Some(complaint) = complaint(self)? {
             ensure!(self.cluster.now < limit, Recovers, "after {RECOVERY_LIMIT:?}, {complaint}");
-            self.pass(POLL_EVERY)?;
+            self.pass(POLL_EVERY.max((self.cluster.now - start) / 4))?;
         }
         Ok(())
     }

@@ -53,6 +53,11 @@ impl Setup {
         }
     }
 
+    /// A cluster founded on fewer than three nodes keeps fewer replicas, whoever joins later.
+    pub fn tolerates_a_failure(&self) -> bool {
+        self.nodes >= 3
+    }
+
     pub fn zone(&self, machine: usize) -> String {
         machine.checked_rem(self.zones).map(|zone| format!("zone-{zone}")).unwrap_or_default()
     }

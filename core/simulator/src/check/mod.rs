@@ -15,7 +15,10 @@ use tallyport_model::{
     step::{Fault, Op, Output, Reason, Step},
 };
 
-use self::timeline::{Timeline, Version};
+use self::{
+    sequential::Value,
+    timeline::{Timeline, Version},
+};
 use crate::{
     dice::Time,
     history::{Call, Commit, History, call_at, memo_of},
@@ -35,6 +38,7 @@ pub fn check(history: &History) -> Verdict {
 
 struct Replay<'a> {
     calls: &'a [Call],
+    commits: Vec<Commit>,
     keys: HashMap<&'a Blob, Timeline>,
     /// The timestamp and outputs of each call that committed.
     committed: HashMap<usize, (Timestamp, Vec<Output>)>,
@@ -56,7 +60,14 @@ impl<'a> Replay<'a> {
             }
         }
         let (committed, committed_ids) = Default::default();
-        Replay { calls: &history.calls, keys, committed, committed_ids, outcomes }
+        Replay {
+            calls: &history.calls,
+            commits: history.commits().collect(),
+            keys,
+            committed,
+            committed_ids,
+            outcomes,
+        }
     }
 
     fn commit(&mut self, commit: Commit) -> Verdict {
@@ -92,8 +103,8 @@ impl<'a> Replay<'a> {
             let output = version.value.apply(&step.op).map_err(|reason| {
                 Promise::Serializable.broken(format!(
                     "call {number} committed at {at:?} as {attempt:?}, where {step:?} fails with \
-                     {reason:?} on {:?}",
-                    version.value
+                     {reason:?} after {:?}",
+                    timeline.later_than(Timestamp(0)).last()
                 ))
             })?;
             let idle = matches!(step.op, Op::Delete { .. }) && output == Output::Integer(0);
@@ -255,7 +266,11 @@ impl<'a> Replay<'a> {
         let timeline = &self.keys[&blamed.key];
         if let Op::Watch { since } = blamed.op {
             let changed = timeline.later_than(since).iter().any(|version| version.sent <= heard);
-            return fault.reason == Reason::Watch && changed;
+            // A missing key keeps no tombstone. Once it has left the cache, its shard knows only
+            // that it was not deleted after some other commit, and must assume the worst.
+            let unknowable = *timeline.value_at(since) == Value::Missing
+                && self.commits.iter().any(|it| it.at > since && self.calls[it.call].sent <= heard);
+            return fault.reason == Reason::Watch && (changed || unknowable);
         }
         let earlier = |step: &&Step| step.key == blamed.key && step.position < blamed.position;
         timeline.seen_between(blamed.op.field(), call.sent, heard).any(|value| {
