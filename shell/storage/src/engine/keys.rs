@@ -5,6 +5,9 @@
 //! APPLIED  group          the state that the group's rows are in
 //! OWNER                   the node that this engine belongs to
 //! ```
+//!
+//! [`Family::of`] and [`stem`] follow the way that shards name their rows. They affect only speed:
+//! rows with any other names are stored just as faithfully.
 
 use tallyport_model::GroupId;
 
@@ -22,15 +25,18 @@ pub enum Family {
     /// instead of sinking through the levels of everything else.
     Ledger,
     Data,
+    /// Written once, kept for ever, and nearly always looked for in vain.
+    Receipts,
 }
 
 impl Family {
-    pub const ALL: [Family; 2] = [Family::Ledger, Family::Data];
+    pub const ALL: [Family; 3] = [Family::Ledger, Family::Data, Family::Receipts];
 
     pub fn of(name: &[u8]) -> Family {
         match name {
             [] | [0, ..] => Family::Ledger,
-            _ => Family::Data,
+            [1, ..] => Family::Data,
+            _ => Family::Receipts,
         }
     }
 
@@ -38,6 +44,7 @@ impl Family {
         match self {
             Family::Ledger => "ledger",
             Family::Data => rocksdb::DEFAULT_COLUMN_FAMILY_NAME,
+            Family::Receipts => "receipts",
         }
     }
 }
@@ -66,4 +73,12 @@ pub fn after_rows(group: GroupId, prefix: &[u8]) -> Vec<u8> {
 pub fn applied(group: GroupId) -> [u8; 3] {
     let [high, low] = group.0.to_be_bytes();
     [APPLIED, high, low]
+}
+
+/// For the key of a hash's field, the part that all of that hash's fields share. Filters hold
+/// these, so reading a whole hash opens only the files that have some of it.
+pub fn stem(key: &[u8]) -> Option<&[u8]> {
+    let [ROW, _, _, 1, _, _, high, low, rest @ ..] = key else { return None };
+    let header = key.len() - rest.len();
+    key.get(..=header + usize::from(u16::from_be_bytes([*high, *low])))
 }

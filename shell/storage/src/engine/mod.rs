@@ -32,6 +32,7 @@ pub(crate) struct Engine {
     cache: Cache,
     /// Made once, since every transaction uses it.
     without_io: ReadOptions,
+    scan_luck: read::Luck,
 }
 
 impl Engine {
@@ -41,7 +42,8 @@ impl Engine {
         let families = Family::ALL.map(|family| options::family(family, config, &cache));
         let db = DB::open_cf_descriptors(&database, config.dir.join(ENGINE), families)
             .map_err(OpenError::from_library)?;
-        let engine = Engine { db, cache, without_io: reading(ReadTier::BlockCache) };
+        let without_io = reading(ReadTier::BlockCache);
+        let engine = Engine { db, cache, without_io, scan_luck: Default::default() };
         match engine.owner(directory).map_err(OpenError::from_library)? {
             Some(owner) if owner == codec::encode(&directory.node()) => Ok(engine),
             _ => Err(OpenError::Damaged("the engine is empty or another node's".into())),

@@ -1,16 +1,16 @@
 //! How RocksDB is set up. journal/storage-engine.md has the measurements behind each choice.
 //!
-//! Of the memory budget, up to 3/8 buffers data rows, 3/32 buffers ledger rows, and half is the
-//! one cache that rows, indexes and filters all compete for.
+//! Half of the memory budget is the one cache that rows, indexes and filters compete for. The
+//! other half holds three write buffers: one filling, and up to two being flushed.
 
 use std::{sync::Once, thread};
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, Env,
-    LogLevel, Options,
+    LogLevel, Options, SliceTransform,
 };
 
-use super::keys::Family;
+use super::keys::{Family, stem};
 use crate::{Config, config::MIB};
 
 /// Compaction yields to the workers, but still gets a quarter of a busy core. At the lowest
@@ -32,6 +32,7 @@ pub fn database(config: &Config, new: bool) -> Options {
     options.create_missing_column_families(new);
     // Without a write-ahead log, only this keeps the families at one checkpoint.
     options.set_atomic_flush(true);
+    options.set_db_write_buffer_size(write_buffer(config));
     options.set_allow_concurrent_memtable_write(false);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_max_file_opening_threads(2);
@@ -61,37 +62,52 @@ fn start_compaction_threads(count: i32) {
 }
 
 pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDescriptor {
-    let buffer = (config.memory as u64 / 8).clamp(MIB, 256 * MIB);
+    let buffer = write_buffer(config);
     let mut options = Options::default();
     options.set_compression_type(DBCompressionType::None);
+    options.set_write_buffer_size(buffer);
     options.set_max_write_buffer_number(3);
-    options.set_arena_block_size((buffer / 32).min(MIB) as usize);
+    options.set_arena_block_size((buffer / 32).min(1 << 20));
+    options.set_max_bytes_for_level_base(4 * buffer as u64);
 
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(cache);
     table.set_cache_index_and_filter_blocks(true);
     // In pieces, so that a miss reads one block of an index or filter and not megabytes.
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_metadata_block_size(16 << 10);
     table.set_pin_top_level_index_and_filter(true);
-    match family {
-        Family::Ledger => {
-            options.set_write_buffer_size(buffer as usize / 4);
-            options.set_level_zero_file_num_compaction_trigger(2);
-        }
-        Family::Data => {
-            table.set_bloom_filter(10.0, false);
-            table.set_partition_filters(true);
-            table.set_pin_l0_filter_and_index_blocks_in_cache(true);
-            options.set_write_buffer_size(buffer as usize);
-            options.set_memtable_whole_key_filtering(true);
-            options.set_memtable_prefix_bloom_ratio(0.02);
-            options.set_max_bytes_for_level_base(4 * buffer);
-            options.set_enable_blob_files(true);
-            options.set_min_blob_size(BLOB_BYTES);
-            options.set_enable_blob_gc(true);
-            options.set_blob_cache(cache);
-        }
+    if family == Family::Ledger {
+        options.set_level_zero_file_num_compaction_trigger(2);
+    } else {
+        add_filters(&mut options, &mut table);
+        options.set_enable_blob_files(true);
+        options.set_min_blob_size(BLOB_BYTES);
+        options.set_blob_cache(cache);
+        options.set_enable_blob_gc(true);
+        options.set_blob_gc_force_threshold(0.5);
+    }
+    if family == Family::Data {
+        options.set_prefix_extractor(SliceTransform::create(
+            "tallyport.stem",
+            |key| stem(key).unwrap_or(key),
+            Some(|key| stem(key).is_some()),
+        ));
     }
     options.set_block_based_table_factory(&table);
     ColumnFamilyDescriptor::new(family.name(), options)
+}
+
+/// Lets a lookup pass over the write buffers and files that lack its row.
+fn add_filters(options: &mut Options, table: &mut BlockBasedOptions) {
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(0.01);
+    table.set_bloom_filter(10.0, false);
+    table.set_partition_filters(true);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+}
+
+/// What the families may gather between them before they are flushed together.
+fn write_buffer(config: &Config) -> usize {
+    (config.memory / 6).clamp(1 << 20, 256 << 20)
 }

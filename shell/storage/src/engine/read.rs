@@ -1,5 +1,7 @@
 //! Reading rows: at once from memory, patiently from files, or in chunks from a frozen view.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use rocksdb::{ReadOptions, ReadTier, Snapshot};
 use tallyport_model::{
     Blob, GroupId, codec,
@@ -31,19 +33,46 @@ impl Harvest {
     }
 }
 
+/// A scan that stops at an uncached block has cost nearly as much as one that finishes, and is
+/// then done again. So while most of them fail, workers try only a sample.
+#[derive(Default)]
+pub(super) struct Luck {
+    /// Recent failures less successes. A lost update only blurs the estimate.
+    debt: AtomicU32,
+    passed_up: AtomicU32,
+}
+
+impl Luck {
+    const GIVE_UP_AT: u32 = 16;
+    const SAMPLE_ONE_IN: u32 = 16;
+
+    fn attempt<T>(&self, scan: impl FnOnce() -> Option<T>) -> Option<T> {
+        let debt = self.debt.load(Relaxed);
+        if debt >= Luck::GIVE_UP_AT
+            && !self.passed_up.fetch_add(1, Relaxed).is_multiple_of(Luck::SAMPLE_ONE_IN)
+        {
+            return None;
+        }
+        let found = scan();
+        let debt = if found.is_some() { debt.saturating_sub(1) } else { debt + 1 };
+        self.debt.store(debt.min(2 * Luck::GIVE_UP_AT), Relaxed);
+        found
+    }
+}
+
 impl Engine {
     /// Any error, damage included, is left for the reader thread to meet and report.
     pub fn try_load(&self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
         match query {
             Query::Row(name) => self.row(group, name, &self.without_io).ok(),
             Query::Prefix(prefix) if Family::of(prefix) == Family::Ledger => None,
-            Query::Prefix(prefix) => {
+            Query::Prefix(prefix) => self.scan_luck.attempt(|| {
                 let mut options = reading(ReadTier::BlockCache);
                 options.set_max_skippable_internal_keys(INLINE_SKIPS);
                 let mut harvest = Harvest::new(INLINE_BYTES);
                 let whole = self.scan_prefix(group, prefix, options, &mut harvest).ok()?;
                 whole.then_some(harvest.rows)
-            }
+            }),
         }
     }
 
@@ -128,5 +157,27 @@ impl Engine {
         }
         cursor.status()?;
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Luck;
+
+    #[test]
+    fn inline_scans_thin_out_while_they_fail_and_return_when_they_succeed() {
+        let luck = Luck::default();
+        let tries = |outcome: Option<()>| {
+            let mut tries = 0;
+            for _ in 0..1000 {
+                luck.attempt(|| {
+                    tries += 1;
+                    outcome
+                });
+            }
+            tries
+        };
+        assert!(tries(None) < 100);
+        assert!(tries(Some(())) > 700);
     }
 }

@@ -16,9 +16,12 @@ fn put<'a>(row: &'a [u8], value: &'a [u8]) -> Change<'a> {
     Change::Put { row, value }
 }
 
-/// Short names from few bytes, so that they collide, nest, and fall in every family.
+/// Short names from few bytes, so that they collide, nest, and fall in every family. Half start as
+/// a hash's fields do, and so meet the filters of stems.
 fn some_name(random: &mut fastrand::Rng) -> Vec<u8> {
-    (0..random.usize(..6)).map(|_| [0, 1, 2, 255][random.usize(..4)]).collect()
+    let mut name = if random.bool() { vec![1, 0, 0, 0, 1] } else { Vec::new() };
+    name.extend((0..random.usize(..5)).map(|_| [0, 1, 2, 255][random.usize(..4)]));
+    name
 }
 
 #[test]
