@@ -33,7 +33,7 @@ pub(super) fn choose(survey: &mut Survey, ledger: &mut Ledger) -> Vec<GroupId> {
     for group in groups {
         let map = ledger.draft();
         let from = preferred(map, group);
-        let handovers = if survey.seat(from.node()).unfit || survey.is_lost(group, from) {
+        let handovers = if survey.is_unfit(group, from) {
             Vec::from_iter(successor(survey, map, group))
         } else if group == GroupId::MAP || involved.contains(&from.node()) {
             continue;

@@ -20,8 +20,8 @@ pub(super) struct Seat {
     pub open: bool,
     /// Open for long enough to be given them merely for balance.
     pub steady: bool,
-    /// Known to be down or going, so that its leaders need other homes.
-    pub unfit: bool,
+    /// Known to be down or going.
+    unfit: bool,
     pub replicas: Tally,
     /// By weight.
     pub leaders: Tally,
@@ -63,8 +63,10 @@ impl<'a> Survey<'a> {
             survey.count(group, assignment);
             if let Some(state) = survey.state(group) {
                 let voters = &state.leading.membership.voters;
-                for newcomer in assignment.target.iter().filter(|it| !voters.contains(it)) {
-                    survey.count_copy(state.leader, newcomer.node());
+                let newcomers = assignment.target.iter().filter(|it| !voters.contains(it));
+                // A move that cannot finish must not take up the room that its own repair needs.
+                if !newcomers.clone().any(|&it| survey.is_unfit(group, it)) {
+                    newcomers.for_each(|it| survey.count_copy(state.leader, it.node()));
                 }
             }
         }
@@ -95,6 +97,10 @@ impl<'a> Survey<'a> {
 
     pub fn is_lost(&self, group: GroupId, replica: ReplicaId) -> bool {
         self.fleet.node(replica.node()).lost.contains(&(group, replica))
+    }
+
+    pub fn is_unfit(&self, group: GroupId, replica: ReplicaId) -> bool {
+        self.seat(replica.node()).unfit || self.is_lost(group, replica)
     }
 
     pub fn count_copy(&mut self, from: NodeId, to: NodeId) {

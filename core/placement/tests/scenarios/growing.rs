@@ -136,3 +136,15 @@ fn hot_shards_get_threads_of_their_own_and_noise_moves_nothing() {
         );
     }
 }
+
+#[test]
+fn a_copy_that_cannot_finish_does_not_hold_up_its_own_repair() {
+    let mut rig = Rig::new(1);
+    (rig.tuning.repairs_per_node, rig.tuning.moves_per_node) = (1, 1);
+    (0..3).for_each(|_| rig.add());
+    rig.form();
+    rig.add();
+    rig.await_status(seconds(10), |status| status.shards.moving > 0);
+    rig.wipe(3);
+    assert_eq!(rig.await_rest(seconds(90)).nodes[3].replicas, 9);
+}
