@@ -21,7 +21,7 @@
   stopped it from voting for a log shorter than the best that it had been told of, yet the node already cleared the disk's
   "restored" flag. It crashed, came back looking like an ordinary restart, gave up on the paused replica that alone held
   the commit, and elected the stale one.
-- **Fix.** The flag is cleared only once every replica's own log has outgrown its witnesses' (`Report::cleared`).
+- **Fix.** The flag is cleared only once every replica's own log has outgrown its witnesses' (`Report::vetted`).
 - **Test.** `core/simulator/tests/seeds.rs`.
 
 ## A dead shard's queue made healthy shards refuse
@@ -29,5 +29,21 @@
 - **Symptom.** Simulator, lost-majority drill: a write to a shard with a leader and a majority got `UNAVAILABLE` at once.
 - **Cause.** A write waits for a hail if its shard has been quiet, and that wait shared one cap with the requests that
   were waiting for a leaderless shard. The dead shard filled it.
-- **Fix.** The cap turns a request away only once its own shard has ignored a hail.
+- **Fix.** The cap turns a request away only once its own shard has ignored a hail to all its replicas.
 - **Test.** The same drill, in seeds that shrink `max_held`.
+
+## A shard refused every write for hours after an election
+
+- **Symptom.** Simulator, clocks hours apart: after a failover one shard answered every Prepare with "too old", for ever.
+- **Cause.** The floor is raised from the births of aborted attempts, which are in neither the ceiling nor the highest commit.
+  When the node with the fast clock restarted with a slow one, no clock in the cluster was above the floor any more.
+- **Fix.** A leader that refuses an attempt as too old first raises its clock to the floor, and its reply carries that.
+- **Test.** `core/simulator/tests/seeds.rs`.
+
+## A copy to a lost disk blocked its own repair
+
+- **Symptom.** Simulator: `decommission` waited for ever with "1 replicas left to move".
+- **Cause.** The replica was being copied to a node that then lost its disk. That copy still counted against its leader's
+  limit of copies at once, so the repair that would have replaced it never had a turn.
+- **Fix.** Copies to nodes that are gone, or to replicas that are lost, do not count.
+- **Test.** `core/simulator/tests/seeds.rs`.

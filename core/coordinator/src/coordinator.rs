@@ -227,9 +227,10 @@ impl Coordinator {
                     let (tuning, silence) =
                         (&world.tuning, world.routes.silence(shard, clock.now()));
                     let hopeless = silence.max(age) >= tuning.leaderless && age >= 3 * tuning.sweep;
-                    // A dead shard's queue must not cost a healthy one the time to answer a hail.
-                    let no_room =
-                        !call.held && self.held >= tuning.max_held && silence >= tuning.quiet;
+                    // A dead shard's queue must not cost a healthy one the time to be found.
+                    let no_room = !call.held
+                        && self.held >= tuning.max_held
+                        && silence >= tuning.unanswered + tuning.quiet;
                     if late || hopeless || no_room {
                         progress = Some(call.task.refuse(world));
                         continue;

@@ -74,7 +74,7 @@ impl Record {
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
-    floor: Timestamp,
+    pub floor: Timestamp,
     ceiling: Timestamp,
     pub highest_commit: Timestamp,
 }

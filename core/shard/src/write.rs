@@ -156,6 +156,9 @@ impl Leader {
     /// Takes a job as far as it can go: to its end, or back among the parked.
     fn advance(&mut self, mut job: Job, clock: &mut Clock) {
         if self.is_too_old(&job) {
+            // The floor may come from an earlier leader's clock. The reply carries this one's, so
+            // that the next attempt is born above it.
+            clock.observe(self.ledger.marks().floor);
             return self.refuse(job, Refusal::TooOld, clock);
         }
         job.loads = job.plan.load(Sleeper::Job(job.attempt), &mut self.cache, &mut self.outbox);
