@@ -89,8 +89,8 @@ pub fn count_coins<E: Economy>(
     let purses: Vec<Purse> = E::new(dataset, options).purses().collect();
     let keys: Vec<&[u8]> = purses.iter().map(|purse| purse.key.as_slice()).collect();
     let values: Vec<i64> = cluster.client().insist(cmd("MGET").arg(keys))?;
-    let found = purses.iter().zip(values).map(|(purse, units)| units * purse.coins_per_unit).sum();
-    let loaded = purses.iter().map(|purse| purse.loaded * purse.coins_per_unit).sum();
+    let found = purses.iter().zip(values).map(|(purse, value)| purse.coins_at(value)).sum();
+    let loaded = purses.iter().map(|purse| purse.coins_at(purse.loaded)).sum();
     if options.json {
         println!("{}", json!({ "coins": found, "loaded": loaded }));
     }

@@ -1,6 +1,6 @@
 //! `drop`: everyone buys from the same 200 stock counters at once.
 //!
-//! A unit of stock is worth its price, so wallets, stock and fees always add up to the same wealth.
+//! Every coin is in a wallet, in the fee account, or was paid for a unit that has left its counter.
 //! Each item bought is named `PRODUCT:COINS_PAID:TOKEN`, which lets the audit account for every unit
 //! that left a counter and every coin that left a wallet.
 
@@ -133,7 +133,7 @@ impl ItemDrop {
             PRODUCT => Purse {
                 key: stock_key(account),
                 loaded: self.dataset.stock.into(),
-                coins_per_unit: PRICE,
+                price: Some(PRICE),
             },
             _ => Purse::wallet(account, 0),
         }

@@ -38,7 +38,7 @@ pub trait Economy: Sized + Sync {
     fn accounts(&self) -> impl Iterator<Item = Tag> + Send;
     /// Adds the clauses that create an account.
     fn endow(&self, account: Tag, command: &mut Command);
-    /// Every key that holds coins or is worth some.
+    /// Every key that accounts for coins.
     fn purses(&self) -> impl Iterator<Item = Purse> + Send;
 
     /// Learns what a run must know. `disturbed` says that earlier runs may have moved its things.
@@ -189,22 +189,21 @@ impl fmt::Display for Tag {
     }
 }
 
-/// A counter that is part of the economy's constant wealth.
+/// A counter that accounts for some of the economy's coins.
 pub struct Purse {
     pub key: Word,
     pub loaded: i64,
-    pub coins_per_unit: i64,
+    /// A stock counter has one: it accounts for the coins paid for the units that have left it.
+    price: Option<i64>,
 }
 
 impl Purse {
     fn wallet(account: Tag, loaded: i64) -> Purse {
-        Purse { key: account.wallet(), loaded, coins_per_unit: 1 }
+        Purse { key: account.wallet(), loaded, price: None }
     }
 
-    /// Reads this purse's value, which comes next in the reply, and says what it is worth.
-    pub fn worth(&self, reply: &mut Reply) -> Result<i64> {
-        let worth = balance(reply).with_context(|| self.key.escape_ascii().to_string())?;
-        Ok(worth.saturating_mul(self.coins_per_unit))
+    pub fn coins_at(&self, value: i64) -> i64 {
+        self.price.map_or(value, |price| (self.loaded - value).saturating_mul(price))
     }
 }
 
@@ -226,8 +225,10 @@ pub fn sum_coins(economy: &impl Economy, cluster: &Cluster) -> Result<(i64, i64)
     cluster.sweep("counting coins", Kind::Read, batches, ask, |batch, mut reply| {
         reply.array_of(batch.len())?;
         for purse in batch {
-            found.fetch_add(purse.worth(&mut reply)?, Relaxed);
-            loaded.fetch_add(purse.loaded * purse.coins_per_unit, Relaxed);
+            let value =
+                balance(&mut reply).with_context(|| purse.key.escape_ascii().to_string())?;
+            found.fetch_add(purse.coins_at(value), Relaxed);
+            loaded.fetch_add(purse.coins_at(purse.loaded), Relaxed);
         }
         Ok(())
     })?;

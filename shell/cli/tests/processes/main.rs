@@ -1,0 +1,11 @@
+//! Real node processes, real sockets and disks, and the stock `redis` crate as the client.
+//!
+//! Each test has a cluster of its own. None is timed: waits are long, and end as soon as they can.
+
+mod bad_input;
+mod commands;
+mod crashes;
+mod operating;
+mod rig;
+mod session;
+mod workloads;

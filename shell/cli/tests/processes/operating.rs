@@ -1,0 +1,74 @@
+//! What an operator sees of `dev`, `init` and `status`.
+
+use serde_json::Value;
+
+use crate::{
+    rig::{Cluster, fails, tallyport},
+    session::Session,
+};
+
+#[test]
+fn a_second_init_is_refused_and_harms_nothing() {
+    let cluster = Cluster::start(3);
+    let mut session = Session::open(cluster.host(0));
+    session.expect("MSET a 1 b 2 c 3", "OK");
+    let before = cluster.await_calm();
+    for host in cluster.hosts() {
+        let complaint = fails(tallyport(&format!("init --host {host} --nodes 3 --shards 7")));
+        assert!(complaint.contains("already"), "{complaint}");
+    }
+    session.expect("MGET a b c", "[1 2 3]");
+    assert_eq!(cluster.await_calm()["shards"], before["shards"]);
+}
+
+#[test]
+fn dev_stops_its_nodes_and_reuses_its_data() {
+    let mut cluster = Cluster::start(3);
+    Session::open(cluster.host(0)).expect("TXN once ADD a 1 ADD b 2 GET b", "[committed [2]]");
+    cluster.restart_dev();
+    let mut session = Session::open(cluster.host(2));
+    session.expect("TXN once ADD a 1 ADD b 2 GET b", "[committed [2]]");
+    session.expect("MGET a b", "[1 2]");
+}
+
+#[test]
+fn status_and_clients_are_told_as_a_cluster_loses_nodes_and_regains_them() {
+    let mut cluster = Cluster::start(3);
+    let status = cluster.await_calm();
+    let sum = |field| {
+        status["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|node| node[field].as_u64().unwrap())
+            .sum::<u64>()
+    };
+    let shards = status["shards"]["total"].as_u64().unwrap();
+    assert_eq!((sum("leaders"), sum("replicas")), (shards, 3 * shards));
+
+    cluster.kill(&[2]);
+    let is_down = |status: &Value| {
+        let nodes = status["nodes"].as_array().unwrap();
+        nodes.iter().any(|node| node["addr"] == cluster.host(2) && node["up"] == false)
+    };
+    let status = cluster.await_status("every shard to serve without node 2", |status| {
+        is_down(status)
+            && status["shards"]["unavailable"] == 0
+            && status["shards"]["under_replicated"] == shards
+    });
+    assert_eq!(status["healthy"], false);
+    let mut session = Session::open(cluster.host(0));
+    session.expect("TXN two-left SET a 1 SET b 2", "[committed []]");
+
+    cluster.kill(&[1]);
+    cluster.await_status("no shard to serve", |status| status["shards"]["unavailable"] == shards);
+    for refused in ["GET a", "TXN one-left ADD a 1 ADD b 1"] {
+        let reply = session.send(refused);
+        assert!(reply.starts_with("-UNAVAILABLE"), "{refused} answered {reply}");
+    }
+
+    cluster.restart(1);
+    cluster.restart(2);
+    cluster.await_calm();
+    Session::open(cluster.host(2)).expect("MGET a b", "[1 2]");
+}

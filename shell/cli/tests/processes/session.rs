@@ -1,0 +1,71 @@
+//! A stock client's connection, with commands and replies written as short text.
+
+use redis::{Connection, Value};
+
+use crate::rig::{PATIENCE, eventually};
+
+pub struct Session(pub Connection);
+
+impl Session {
+    pub fn open(host: &str) -> Session {
+        Session::with_protocol(host, "resp2")
+    }
+
+    pub fn with_protocol(host: &str, protocol: &str) -> Session {
+        let client = redis::Client::open(format!("redis://{host}/?protocol={protocol}")).unwrap();
+        let connection = eventually("a connection", || client.get_connection().ok());
+        connection.set_read_timeout(Some(PATIENCE)).unwrap();
+        Session(connection)
+    }
+
+    /// Sends commands, separated by `;`, once. Returns the last one's reply.
+    pub fn send(&mut self, commands: &str) -> String {
+        let replies = commands.split(';').map(|command| {
+            let mut packed = redis::Cmd::new();
+            packed.arg(command.split_whitespace().collect::<Vec<_>>());
+            self.0.send_packed_command(&packed.get_packed_command()).unwrap();
+            render(&self.0.recv_response().unwrap())
+        });
+        replies.fold(String::new(), |_, reply| reply)
+    }
+
+    /// Like `send`, but does as the server asks if it is starved of CPU: tries again where that is safe.
+    pub fn ask(&mut self, commands: &str) -> String {
+        let has_id = ["TXN ", "TXID ", "OUTCOME "].iter().any(|word| commands.contains(word));
+        eventually("a final reply", || {
+            let reply = self.send(commands);
+            (!(had_no_effect(&reply) || has_id && reply.starts_with("-UNKNOWN"))).then_some(reply)
+        })
+    }
+
+    /// An expected error matches any that begins with it.
+    #[track_caller]
+    pub fn expect(&mut self, commands: &str, expected: &str) {
+        let reply = self.ask(commands);
+        let matches = reply == expected || expected.starts_with('-') && reply.starts_with(expected);
+        assert!(matches, "{commands:.200}\n  answered {reply:.200}\n  expected {expected:.200}");
+    }
+}
+
+pub fn had_no_effect(reply: &str) -> bool {
+    reply.starts_with("-UNAVAILABLE") || reply.starts_with("-OVERLOADED")
+}
+
+/// Strings are bare, integers begin with `:` and errors with `-`. A map reads as its array would.
+fn render(reply: &Value) -> String {
+    match reply {
+        Value::Nil => "nil".into(),
+        Value::Okay => "OK".into(),
+        Value::Int(integer) => format!(":{integer}"),
+        Value::SimpleString(text) | Value::VerbatimString { text, .. } => text.clone(),
+        Value::BulkString(bytes) => String::from_utf8_lossy(bytes).into(),
+        Value::ServerError(error) => format!("-{} {}", error.code(), error.details().unwrap_or("")),
+        Value::Array(items) => {
+            format!("[{}]", items.iter().map(render).collect::<Vec<_>>().join(" "))
+        }
+        Value::Map(pairs) => render(&Value::Array(
+            pairs.iter().flat_map(|(key, value)| [key.clone(), value.clone()]).collect(),
+        )),
+        other => format!("{other:?}"),
+    }
+}
