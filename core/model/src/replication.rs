@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, ReplicaId,
-    disk::{Applied, Entry, Position},
+    disk::{Applied, Entry, Membership, Position},
     rows::Row,
 };
 
@@ -66,11 +66,13 @@ pub enum Body {
 }
 
 /// What a replica knows that bears on whether another's disk is old.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Testimony {
     pub last: Position,
     /// It could win an election with that log.
     pub electable: bool,
     /// From a leader: the last entry that the inquirer accepted. Its term is zero if forgotten.
     pub accepted: Option<Position>,
+    /// From a leader: who votes now. The inquirer's disk may list replicas that are long gone.
+    pub membership: Option<Box<Membership>>,
 }

@@ -96,7 +96,7 @@ impl Replica {
     }
 
     pub fn is_cleared(&self) -> bool {
-        self.raft.report().cleared
+        self.raft.report().vetted
     }
 
     pub fn replicate(&mut self, from: NodeId, message: replication::Message) {

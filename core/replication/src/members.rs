@@ -1,5 +1,8 @@
 //! Moving a group to other nodes: add learners, let them catch up, swap the voters in one joint
-//! change, and leave it.
+//! change, leave it, and only then remove the old voters, which have become learners.
+//!
+//! That last step is what makes it safe to drop them. Whoever logs it also saves a commit index past
+//! the joint change, so a majority will never again ask the old voters for a vote.
 //!
 //! Each step follows from the committed membership and the target alone, so any leader can carry on
 //! where another stopped. No step is taken that would leave the group short of live voters.
@@ -21,7 +24,7 @@ const MAX_MEMBERS: usize = 64;
 enum Step {
     AddLearner(ReplicaId),
     RemoveLearner(ReplicaId),
-    EnterJoint { promote: Vec<ReplicaId>, remove: Vec<ReplicaId> },
+    EnterJoint { promote: Vec<ReplicaId>, demote: Vec<ReplicaId> },
     LeaveJoint,
 }
 
@@ -36,10 +39,10 @@ impl Step {
         match self {
             Step::AddLearner(id) => whole.changes.push(change(ConfChangeType::AddLearnerNode, id)),
             Step::RemoveLearner(id) => whole.changes.push(change(ConfChangeType::RemoveNode, id)),
-            Step::EnterJoint { promote, remove } => {
+            Step::EnterJoint { promote, demote } => {
                 let promote = promote.iter().map(|id| change(ConfChangeType::AddNode, id));
-                let remove = remove.iter().map(|id| change(ConfChangeType::RemoveNode, id));
-                whole.changes = promote.chain(remove).collect();
+                let demote = demote.iter().map(|id| change(ConfChangeType::AddLearnerNode, id));
+                whole.changes = promote.chain(demote).collect();
                 whole.transition = ConfChangeTransition::Explicit;
             }
             Step::LeaveJoint => {}
@@ -81,7 +84,9 @@ pub(crate) fn is_well_formed(membership: &Membership) -> bool {
 
 pub(crate) fn to_raft(membership: &Membership) -> ConfState {
     let ids = |replicas: &[ReplicaId]| replicas.iter().map(|id| id.0).collect();
+    let demoted = membership.outgoing.iter().filter(|id| !membership.voters.contains(id));
     ConfState {
+        learners_next: demoted.map(|id| id.0).collect(),
         voters: ids(&membership.voters),
         voters_outgoing: ids(&membership.outgoing),
         learners: ids(&membership.learners),
@@ -131,14 +136,14 @@ impl Group {
         let missing = |these: &[ReplicaId], from: &[ReplicaId]| -> Vec<ReplicaId> {
             these.iter().copied().filter(|id| !from.contains(id)).collect()
         };
-        let (promote, remove) = (missing(&self.target, voters), missing(voters, &self.target));
+        let (promote, demote) = (missing(&self.target, voters), missing(voters, &self.target));
         if let Some(&stranger) = promote.iter().find(|id| !learners.contains(id)) {
             return Some(Step::AddLearner(stranger));
         }
         let lead = self.lead.as_ref()?;
         let is_ready = |id| id == self.replica || lead.peer(id).is_some_and(|peer| peer.caught_up);
         let is_safe = promote.iter().all(|&id| is_ready(id)) && is_majority(&self.target, is_ready);
-        (self.target != *voters && is_safe).then_some(Step::EnterJoint { promote, remove })
+        (self.target != *voters && is_safe).then_some(Step::EnterJoint { promote, demote })
     }
 
     /// Applies a committed step. Every replica skips alike one that makes no sense.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{
     Instant, ReplicaId,
-    disk::Position,
+    disk::{Membership, Position},
     probe,
     replication::{Body, Testimony},
 };
@@ -40,7 +40,8 @@ struct Statement {
     /// As first told: whatever we may have forgotten was in it by then.
     last: Position,
     electable: bool,
-    leads: bool,
+    /// From a leader: its membership.
+    leads: Option<Box<Membership>>,
     heard_at: Instant,
 }
 
@@ -138,7 +139,9 @@ impl Group {
     pub(crate) fn testify(&mut self, inquirer: ReplicaId, nonce: u64) {
         let progress = self.peers().find(|(peer, _)| peer.id == inquirer);
         let accepted = progress.map(|(_, progress)| self.position(progress.matched));
-        let testimony = Testimony { last: self.last(), electable: self.is_electable(), accepted };
+        let membership = accepted.map(|_| Box::new(self.membership.clone()));
+        let (last, electable) = (self.last(), self.is_electable());
+        let testimony = Testimony { last, electable, accepted, membership };
         self.send(inquirer, Body::Testify { nonce, testimony });
     }
 
@@ -147,7 +150,7 @@ impl Group {
         witness: ReplicaId,
         term: u64,
         nonce: u64,
-        Testimony { last, electable, accepted }: Testimony,
+        Testimony { last, electable, accepted, membership }: Testimony,
     ) {
         let is_old = accepted.is_some_and(|accepted| self.has_forgotten(term, accepted));
         let Vetting::Inquiring(inquiry) = &mut self.vetting else { return };
@@ -159,8 +162,11 @@ impl Group {
             return self.condemn_disk();
         }
         let last = slot.as_ref().map_or(last, |first| first.last);
-        let leads = accepted.is_some();
+        let leads = membership.filter(|membership| members::is_well_formed(membership));
+        let mut voters: Vec<_> = leads.iter().flat_map(|it| members::voters(it)).collect();
         *slot = Some(Statement { term, last, electable, leads, heard_at: self.age });
+        voters.retain(|&voter| voter != self.replica);
+        voters.into_iter().for_each(|voter| self.note_witness(voter));
         self.break_silence_if_cleared();
     }
 
@@ -174,8 +180,8 @@ impl Group {
         let all_answered =
             members::voters(&self.membership).all(|id| id == self.replica || answered(id));
         // A leader is known to be current only if a majority without us knows of no later term.
-        let leader_answered = statements().any(|it| it.leads && it.term == term)
-            && members::is_quorum(&self.membership, answered);
+        let mut leaders = statements().filter(|it| it.term == term).flat_map(|it| &it.leads);
+        let leader_answered = leaders.any(|membership| members::is_quorum(membership, answered));
         let gave_up = !inquiry.cautious && self.age - Instant(0) >= self.tuning.restart_patience;
         if !all_answered && !leader_answered {
             if !gave_up {

@@ -147,7 +147,8 @@ fn nonsense(rng: &mut fastrand::Rng, term: u64, index: u64) -> Body {
         12 => Body::Chunk { index: at.index, after: None, rows: Vec::new(), last: yes },
         13 => Body::Outdated { commit: at },
         _ => {
-            let testimony = Testimony { last: at, electable: yes, accepted: Some(other) };
+            let testimony =
+                Testimony { last: at, electable: yes, accepted: Some(other), membership: None };
             Body::Testify { nonce: 0, testimony }
         }
     }
