@@ -45,8 +45,12 @@ pub fn database(config: &Config, new: bool) -> Options {
     options.set_max_log_file_size(4 << 20);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
-    let jobs = format!("max_background_flushes=1;max_background_compactions={compactions}");
-    options.get_options_from_string(jobs).expect("valid options")
+    // These have no setters. The last keeps a scan from stopping at the end of a stem unasked.
+    let more = format!(
+        "max_background_flushes=1;max_background_compactions={compactions};\
+         prefix_seek_opt_in_only=true"
+    );
+    options.get_options_from_string(more).expect("valid options")
 }
 
 /// The pool belongs to the process, and its threads inherit the priority of whoever starts them.
@@ -89,6 +93,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     }
     if family == Family::Data {
         options.set_prefix_extractor(SliceTransform::create(
+            // Files record this name. Change it with `stem`, or their filters will hide rows.
             "tallyport.stem",
             |key| stem(key).unwrap_or(key),
             Some(|key| stem(key).is_some()),

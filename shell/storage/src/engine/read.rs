@@ -106,7 +106,6 @@ impl Engine {
             let mut options = ReadOptions::default();
             options.set_snapshot(view);
             options.fill_cache(false);
-            options.set_total_order_seek(true);
             options.set_iterate_upper_bound(keys::after_rows(group, &[]));
             if !self.scan(family, &start, options, &mut harvest)? {
                 return Ok((harvest.rows, false));
@@ -133,8 +132,10 @@ impl Engine {
         mut options: ReadOptions,
         harvest: &mut Harvest,
     ) -> Result<bool, Damage> {
+        let start = keys::row(group, prefix);
         options.set_iterate_upper_bound(keys::after_rows(group, prefix));
-        self.scan(Family::of(prefix), &keys::row(group, prefix), options, harvest)
+        options.set_prefix_same_as_start(keys::stem(&start).is_some());
+        self.scan(Family::of(prefix), &start, options, harvest)
     }
 
     /// Gathers rows from `start` to the options' upper bound. Returns whether it got that far.

@@ -85,6 +85,65 @@ fn the_log_stays_within_its_budget_and_every_crash_finds_what_was_promised() {
     assert!(size < 2 * LOG_BUDGET, "{size} bytes are left of ten budgets");
 }
 
+/// Recovery's checks must never cry damage over a healthy log, whatever raft-engine has copied
+/// aside, recycled or brought back.
+#[test]
+fn any_history_of_writes_and_restarts_recovers_exactly() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut dir = scratch();
+    let mut logs = BTreeMap::<u16, Vec<Entry>>::new();
+    for term in 1..=30 {
+        let mut rig = Rig::open(dir.path());
+        let found = rig.recovered.replicas.iter().map(|found| (found.group.0, found.last_index));
+        let ends = logs.iter().map(|(&group, log)| (group, log.last().map(|e| e.position.index)));
+        assert_eq!(found.collect::<Vec<_>>(), ends.collect::<Vec<_>>());
+        for (&group, log) in logs.iter().filter(|(_, log)| !log.is_empty()) {
+            let (first, last) = (log[0].position.index, log[log.len() - 1].position.index);
+            assert!(rig.fetch(group, first, last) == *log);
+            assert_eq!(rig.fetch(group, first - 1, last), []);
+        }
+        for _ in 0..random.usize(..150) {
+            // The higher groups are quiet for long enough to be copied aside.
+            let group = random.u16(1..1 << 10).trailing_zeros() as u16;
+            if random.u8(..8) == 0 {
+                rig.tell(group, Work::Drop);
+                logs.remove(&group);
+                continue;
+            }
+            let log = logs.entry(group).or_default();
+            let discard = match (random.u8(..8), random.choice(log.iter())) {
+                (0, _) => Discard::Everything,
+                (1 | 2, Some(entry)) => Discard::Through(entry.position.index),
+                _ => Discard::Nothing,
+            };
+            log.retain(|entry| match discard {
+                Discard::Nothing => true,
+                Discard::Through(through) => entry.position.index > through,
+                Discard::Everything => false,
+            });
+            let first = match (log.first(), log.last(), discard) {
+                (Some(first), Some(last), _) => {
+                    first.position.index.max(last.position.index + 1 - random.u64(..2))
+                }
+                (_, _, Discard::Through(through)) => through + 1,
+                _ => term * 1000,
+            };
+            let new = (first..first + random.u64(..3)).map(|index| entry(term, index, 30 << 10));
+            let new: Vec<_> = new.collect();
+            log.retain(|entry| new.is_empty() || entry.position.index < first);
+            log.extend(new.clone());
+            rig.append(group, discard, new);
+        }
+        rig.disk.submit([DiskRequest::SaveNode { save: 0, record: "sync".into() }]);
+        while !matches!(rig.next_event(), DiskEvent::NodeSaved { .. }) {}
+        if random.bool() {
+            let image = rig.crash_image();
+            drop(rig);
+            dir = image;
+        }
+    }
+}
+
 #[test]
 fn a_disk_below_its_reserve_says_so_and_still_takes_a_vote() {
     let dir = scratch();
