@@ -140,7 +140,7 @@ impl Cluster {
         }
         let others: Vec<_> =
             self.in_service().into_iter().filter(|&other| other != index).collect();
-        let join = [others.first().copied().unwrap_or(index), index];
+        let join = [others.first(), others.last()].map(|other| other.copied().unwrap_or(index));
         let identity = Identity {
             client: client_address(index),
             peer: peer_address(index),
