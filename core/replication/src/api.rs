@@ -58,8 +58,6 @@ pub struct Report {
     pub health: Health,
     /// It has restarted, and does not yet know that its disk is up to date.
     pub silent: bool,
-    /// It has made up for anything that its disk may have forgotten, so it may safely restart.
-    pub cleared: bool,
     /// It has made up for anything that its disk may have forgotten. Until then, files that looked
     /// restored must still be called suspect at the next start.
     pub vetted: bool,

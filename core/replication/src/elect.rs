@@ -10,10 +10,9 @@ use tallyport_model::{Instant, ReplicaId, probe, replication::Health};
 
 use crate::{Group, Tuning, lead::Peer, wire};
 
-/// Quick campaigns before settling to the usual pace, which a slow disk or network may need.
-const QUICK_RETRIES: u8 = 2;
-/// More for a new group, whose other replicas may be a moment late.
-const FOUNDING_RETRIES: u8 = 8;
+/// Undecided elections that are retried quickly, before settling to the usual pace, which a slow
+/// disk or network may need. A pre-vote disturbs nobody, and so uses up none.
+const QUICK_RETRIES: u8 = 4;
 /// The wait between attempts to give the lead to the preferred replica doubles this many times.
 const MAX_DOUBLINGS: u32 = 6;
 
@@ -48,11 +47,15 @@ impl Elector {
     }
 
     pub fn campaign_at_once(&mut self) {
-        (self.at_once, self.quick_retries) = (true, FOUNDING_RETRIES);
+        (self.at_once, self.quick_retries) = (true, QUICK_RETRIES);
     }
 
     pub fn campaign_soon(&mut self) {
         self.quick_retries = QUICK_RETRIES;
+    }
+
+    pub fn campaign_last(&mut self, tuning: &Tuning) {
+        self.timeout = tuning.election_ticks.end;
     }
 
     pub fn prefer(&mut self, preferred: Option<ReplicaId>) {
@@ -114,7 +117,7 @@ impl Group {
         }
         let elector = &mut self.elector;
         elector.at_once = false;
-        elector.quick_retries -= u8::from(is_quick);
+        elector.quick_retries -= u8::from(is_quick && self.raft.state == StateRole::Candidate);
         elector.timeout = self.rng.usize(self.tuning.election_ticks.clone());
         elector.retry_timeout = self.rng.usize(self.tuning.retry_ticks.clone());
         self.raft.election_elapsed = 0;

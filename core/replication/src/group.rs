@@ -274,7 +274,6 @@ impl Group {
             caught_up,
             health: self.health(),
             silent: self.is_silent(),
-            cleared: matches!(self.vetting, Vetting::Cleared),
             vetted: matches!(self.vetting, Vetting::Cleared),
             first_index: self.log().start().index + 1,
             last_index: self.raft.raft_log.last_index(),

@@ -11,7 +11,7 @@ use tallyport_model::{
     Instant, ReplicaId,
     disk::{Membership, Position},
     probe,
-    replication::{Body, Testimony},
+    replication::{Body, Health, Testimony},
 };
 
 use crate::{Effect, Group, members};
@@ -37,9 +37,11 @@ pub(crate) struct Inquiry {
 
 struct Statement {
     term: u64,
-    /// As first told: whatever we may have forgotten was in it by then.
+    /// The least that it has told us. Whatever we forgot was there from the first, and what it has
+    /// lost since, by a crash, it had never accepted.
     last: Position,
     electable: bool,
+    fit: bool,
     /// From a leader: its membership.
     leads: Option<Box<Membership>>,
     heard_at: Instant,
@@ -149,6 +151,7 @@ impl Group {
         &mut self,
         witness: ReplicaId,
         term: u64,
+        health: Health,
         nonce: u64,
         Testimony { last, electable, accepted, membership }: Testimony,
     ) {
@@ -161,16 +164,18 @@ impl Group {
         if is_old {
             return self.condemn_disk();
         }
-        let last = slot.as_ref().map_or(last, |first| first.last);
+        let last = slot.as_ref().map_or(last, |earlier| earlier.last.min(last));
         let leads = membership.filter(|membership| members::is_well_formed(membership));
         let mut voters: Vec<_> = leads.iter().flat_map(|it| members::voters(it)).collect();
-        *slot = Some(Statement { term, last, electable, leads, heard_at: self.age });
+        let fit = health == Health::Fit;
+        *slot = Some(Statement { term, last, electable, fit, leads, heard_at: self.age });
         voters.retain(|&voter| voter != self.replica);
         voters.into_iter().for_each(|voter| self.note_witness(voter));
         self.break_silence_if_cleared();
     }
 
     fn break_silence_if_cleared(&mut self) {
+        let last = self.last();
         let Vetting::Inquiring(inquiry @ Inquiry { silent: true, .. }) = &mut self.vetting else {
             return;
         };
@@ -189,6 +194,12 @@ impl Group {
             }
             probe::reached("replication: took part without hearing from everyone");
         }
+        // One that has just crashed may crash again, so it lets any other that could lead go first.
+        if statements().any(|it| it.fit && it.electable && it.last >= last) {
+            self.elector.campaign_last(&self.tuning);
+        } else {
+            self.elector.campaign_soon();
+        }
         inquiry.silent = false;
         if term > self.raft.term {
             self.raft.become_follower(term, raft::INVALID_ID);
@@ -198,6 +209,5 @@ impl Group {
             self.raft.vote = self.replica.0;
         }
         self.raft.election_elapsed = 0;
-        self.elector.campaign_soon();
     }
 }

@@ -62,7 +62,9 @@ impl Group {
         let Message { from, term, health, body, .. } = message;
         match body {
             Body::Inquire { nonce } => self.testify(from, nonce),
-            Body::Testify { nonce, testimony } => self.hear_testimony(from, term, nonce, testimony),
+            Body::Testify { nonce, testimony } => {
+                self.hear_testimony(from, term, health, nonce, testimony)
+            }
             Body::Heartbeat { commit } if self.has_forgotten(term, commit) => self.condemn_disk(),
             _ if self.is_silent() => self.note_witness(from),
 

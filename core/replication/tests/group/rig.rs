@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use tallyport_model::{
     Blob, GroupId, Instant, NodeId, ReplicaId,
     disk::DiskRequest,
-    replication::Message,
+    replication::{Body, Message},
     rows::{Change, Changes},
 };
 use tallyport_replication::{Effect, Group, Identity, Report, Tuning};
@@ -46,6 +46,7 @@ pub struct Rig {
     pub checks_promises: bool,
     pub committed: BTreeSet<Blob>,
     pub messages_sent: u64,
+    pub votes_granted: u64,
     pub rng: fastrand::Rng,
     now: Instant,
     tuning: Tuning,
@@ -70,6 +71,7 @@ impl Rig {
             checks_promises: true,
             committed: BTreeSet::new(),
             messages_sent: 0,
+            votes_granted: 0,
             rng: fastrand::Rng::with_seed(seed),
             now: Instant(0),
             tuning: Tuning { tail_bytes: 512, backlog_bytes: 2048, ..Tuning::default() },
@@ -274,6 +276,8 @@ impl Rig {
 
     fn send(&mut self, link: (usize, usize), message: Message) {
         self.messages_sent += 1;
+        self.votes_granted +=
+            u64::from(matches!(message.body, Body::Vote { trial: false, granted: true, .. }));
         if self.cuts.contains(&link) || self.rng.u8(..100) < self.mischief {
             return;
         }

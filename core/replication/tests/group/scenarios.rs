@@ -1,6 +1,11 @@
 //! One story each. Node 0 leads when a story begins, and nodes 3 and 4 are blank.
 
-use tallyport_model::{probe, replication::Health};
+use tallyport_model::{
+    disk::Position,
+    probe,
+    replication::{Body, Health, Message, Testimony},
+};
+use tallyport_replication::Effect;
 
 use crate::rig::{Rig, replica};
 
@@ -124,6 +129,31 @@ fn one_snapshot_is_enough_while_the_log_is_written_and_trimmed() {
     }
     rig.within(1000, |rig| rig.has_everything(2));
     assert!(!reached("snapshot begun"));
+}
+
+#[test]
+fn the_log_is_kept_for_a_slow_snapshot() {
+    let mut rig = rig_in_mid_snapshot();
+    probe::take();
+    rig.nodes[2].disk.engine_stalled = true;
+    for _ in 0..200 {
+        rig.write(1);
+        rig.trim(0);
+    }
+    rig.nodes[2].disk.engine_stalled = false;
+    rig.within(2000, |rig| rig.has_everything(2));
+    assert!(!reached("snapshot begun"));
+}
+
+#[test]
+fn a_snapshot_survives_a_crash_before_the_old_log_is_discarded() {
+    let mut rig = rig_in_mid_snapshot();
+    rig.nodes[2].disk.log_stalled = true;
+    rig.within(1000, |rig| rig.report(2).health != Health::Empty);
+    rig.restart(2);
+    assert!(reached("crashed while replacing its log"));
+    rig.kill(1);
+    rig.write(5);
 }
 
 #[test]
@@ -253,6 +283,30 @@ fn a_leader_proves_a_disk_old() {
     rig.within(100, |rig| rig.nodes[2].found_old);
 }
 
+#[test]
+fn a_heartbeat_proves_a_disk_old_when_the_inquiry_goes_unheard() {
+    let mut rig = Rig::new();
+    let copy = rig.nodes[2].disk.clone();
+    rig.write(5);
+    rig.cuts.insert((2, 0));
+    rig.restore(2, copy, false);
+    rig.within(400, |rig| rig.nodes[2].found_old);
+}
+
+#[test]
+fn a_witness_is_not_held_to_entries_that_it_never_wrote() {
+    let mut rig = Rig::new();
+    rig.kill(1);
+    rig.kill(2);
+    rig.nodes[0].disk.log_stalled = true;
+    rig.propose(0);
+    rig.run(10);
+    rig.restart(2);
+    rig.run(10);
+    rig.restart(0);
+    rig.write(1);
+}
+
 /// Rows have been committed by nodes 0 and 2 alone; then 0 has died, and 2 has forgotten them.
 fn rig_with_one_dead_witness(suspect: bool) -> Rig {
     let mut rig = Rig::new();
@@ -283,6 +337,37 @@ fn an_old_disk_elects_no_log_shorter_than_a_witnesses() {
         rig.restart(0);
         rig.within(3000, |rig| rig.leader() == Some(0));
     }
+}
+
+#[test]
+fn a_restarted_replica_votes_in_no_term_that_has_begun() {
+    let mut rig = Rig::new();
+    rig.isolate(2);
+    rig.restart(2);
+    let inquiry = rig.group(2).effects().next();
+    let Some(Effect::Send { message: Message { body: Body::Inquire { nonce }, .. }, .. }) = inquiry
+    else {
+        panic!("it asks before anything else");
+    };
+    let last = Position { term: 2, index: 2 };
+    let testify = Body::Testify {
+        nonce,
+        testimony: Testimony { last, electable: true, accepted: None, membership: None },
+    };
+    let canvass = Body::Canvass { trial: false, invited: false, last, commit: last };
+    let mut votes_for = |from, term, body: &Body| {
+        let (from, before) = (replica(from), rig.votes_granted);
+        let message =
+            Message { from, to: replica(2), term, health: Health::Fit, body: body.clone() };
+        rig.group(2).receive(from.node(), message);
+        rig.run(10);
+        rig.votes_granted - before
+    };
+    assert_eq!(votes_for(0, 9, &canvass), 0, "it is silent");
+    votes_for(0, 9, &testify);
+    votes_for(1, 9, &testify);
+    assert_eq!(votes_for(0, 9, &canvass), 0, "it may have voted for node 1");
+    assert_eq!(votes_for(0, 10, &canvass), 1);
 }
 
 #[test]
