@@ -47,3 +47,50 @@
   limit of copies at once, so the repair that would have replaced it never had a turn.
 - **Fix.** Copies to nodes that are gone, or to replicas that are lost, do not count.
 - **Test.** `core/simulator/tests/seeds.rs`.
+
+## A new leader and a half-copied follower waited for each other
+
+- **Symptom.** With the old leader dead in mid-snapshot, the other two replicas elected a leader that never committed anything.
+- **Cause.** It would offer a snapshot only after committing in its own term, and needed that follower to do so.
+- **Fix.** It offers the rows that it has. A follower that finds them too old says what is committed.
+- **Test.** Replication's `a_snapshot_survives_a_crash_at_both_ends` and `a_leader_with_older_rows_than_an_empty_followers_log_still_fills_it`.
+
+## A crashing leader kept winning the lead back
+
+- **Symptom.** A replica that crashed whenever it led was elected 52 times in a minute.
+- **Cause.** A restarted replica campaigns early, so that a whole cluster restarts quickly, and beat the healthy ones to it.
+- **Fix.** It goes last if another replica is fit and has as good a log.
+- **Test.** Replication's `the_lead_is_not_pressed_on_a_replica_that_keeps_dying`.
+
+## No log was good enough for a restarted replica
+
+- **Symptom.** Replication's random faults, seed 1292: every replica was up and none was ever elected.
+- **Cause.** A witness told a restarted replica of entries that it had not yet synced, and lost them in a crash. The replica went on
+  refusing every shorter log.
+- **Fix.** The shortest log that a witness has reported is the one that counts.
+- **Test.** Replication's `a_witness_is_not_held_to_entries_that_it_never_wrote`.
+
+## A draining worker spun
+
+- **Symptom.** Simulator, about one seed in twenty: after SIGTERM, worker 0 asked for turn after turn with no input.
+- **Cause.** It surveyed its replicas on every turn, so as to notice the end of the drain at once. The age of the oldest intent
+  made every survey differ from the last, and passing a survey to the agent is itself a reason for another turn.
+- **Fix.** A survey is made early only when the answer to "has it drained?" changes.
+- **Test.** The simulator fails any seed in which a worker takes 2,000 turns in a row without input.
+
+## A restored replica stayed silent for ever after its group had moved
+
+- **Symptom.** Simulator: a shard stayed short of a replica, which kept asking a healthy leader whether its disk was old.
+- **Cause.** It believed a leader only with a majority of the voters listed on its own disk, and those had since been dropped.
+- **Fix.** A leader's testimony names the present voters, and the majority is counted among those.
+- **Test.** Replication's `a_restored_disk_is_cleared_though_the_voters_that_it_lists_are_gone`.
+
+## One lost disk just after a move stopped a shard for good
+
+- **Symptom.** Simulator: two of a shard's three replicas were up, with all its data, and never elected a leader.
+- **Cause.** The old voter was dropped as soon as the *leader* had applied the end of the joint change. The followers had that
+  entry but had not saved that it was committed, so after a restart they still needed a majority of the old voters: the
+  dropped one, or the leader, whose disk was lost.
+- **Fix.** Old voters become learners and are removed by one more entry, and logging that entry saves the commit index.
+  A move counts as done only then.
+- **Test.** Replication's `a_move_that_is_reported_done_needs_the_old_voters_no_more`.

@@ -378,3 +378,27 @@ fn one_dead_and_one_restarted_replica_do_not_stop_the_group() {
     rig.restart(1);
     rig.write(1);
 }
+
+#[test]
+fn a_restored_disk_is_cleared_though_the_voters_that_it_lists_are_gone() {
+    let mut rig = Rig::new();
+    let copy = rig.nodes[2].disk.clone();
+    rig.set_target(&[2, 3, 4], Some(3));
+    rig.within(5000, |rig| rig.is_settled() && rig.leader() == Some(3));
+    (0..3).for_each(|node| rig.kill(node));
+    // A new term, whose leader has never heard from node 2 and so cannot prove its disk old.
+    (3..5).for_each(|node| rig.restart(node));
+    rig.write(1);
+    rig.restore(2, copy, true);
+    rig.within(3000, |rig| rig.is_settled());
+}
+
+#[test]
+fn a_move_that_is_reported_done_needs_the_old_voters_no_more() {
+    let mut rig = Rig::new();
+    rig.set_target(&[0, 1, 3], Some(0));
+    rig.within(3000, |rig| rig.is_settled());
+    [0, 2].into_iter().for_each(|node| rig.kill(node));
+    [1, 3].into_iter().for_each(|node| rig.restart(node));
+    rig.within(3000, |rig| rig.leader().is_some());
+}

@@ -1,0 +1,124 @@
+//! What a worker does by itself. Whole clusters of them are the simulator's to test.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Address, Envelope, GroupId, Instant, Message, NodeId, Place, Timestamp,
+    disk::Recovered,
+    placement,
+    protocol::{ToCoordinator, ToShard},
+    request::{Answer, Request, Ticket},
+};
+use tallyport_node::{Config, Effect, Input, Stop, Tuning, Worker};
+use tallyport_placement::Identity;
+
+const HERE: NodeId = NodeId(1);
+const PEER: NodeId = NodeId(2);
+const START: Instant = Instant(1000);
+
+/// One of the two workers of a node that belongs to no cluster yet.
+fn worker(index: u16) -> Worker {
+    let config = Config {
+        node: HERE,
+        identity: Identity::default(),
+        index,
+        workers: 2,
+        seed: index.into(),
+        wall: Timestamp(1),
+        memory: 1 << 20,
+        echo_local: false,
+        tuning: Tuning::default(),
+    };
+    Worker::new(config, &Recovered::default(), START).expect("an empty disk is readable")
+}
+
+fn turn(worker: &mut Worker, now: Instant, inputs: impl IntoIterator<Item = Input>) -> Vec<Effect> {
+    inputs.into_iter().for_each(|input| worker.handle(now, input));
+    worker.turn(now, &mut |_, _| None);
+    worker.effects().collect()
+}
+
+fn from_peer(from: Place, to: Place, clock: Timestamp, message: Message) -> Input {
+    let (from, to) = (Address { node: PEER, place: from }, Address { node: HERE, place: to });
+    Input::Envelope(Envelope { from, to, clock, message })
+}
+
+/// Passes on the notes among `effects`, and returns what the sibling then does.
+fn pass_notes(effects: Vec<Effect>, sibling: &mut Worker) -> Vec<Effect> {
+    let notes = effects.into_iter().filter_map(|effect| match effect {
+        Effect::Note(_, note) => Some(Input::Note(note)),
+        _ => None,
+    });
+    turn(sibling, START, notes)
+}
+
+fn has_drained(effects: &[Effect]) -> bool {
+    effects.iter().any(|effect| matches!(effect, Effect::Stop(Stop::Drained)))
+}
+
+#[test]
+fn a_worker_with_no_replicas_and_no_requests_stops_waking() {
+    let mut worker = worker(1);
+    turn(&mut worker, START, []);
+    if let Some(due) = worker.deadline() {
+        assert!(turn(&mut worker, due, []).is_empty());
+    }
+    assert_eq!(worker.deadline(), None);
+}
+
+#[test]
+fn a_node_outside_any_cluster_refuses_requests() {
+    let mut worker = worker(1);
+    let request = Input::Request(Ticket(7), Request::Outcome { id: "order-17".into() });
+    let effects = turn(&mut worker, START, [request]);
+    assert!(matches!(effects[0], Effect::Answer(Ticket(7), Answer::Unavailable)));
+    assert_eq!(worker.locate(b"key"), None);
+}
+
+#[test]
+fn a_missing_replica_says_so_with_a_clock_that_has_caught_up() {
+    let (shard, ahead) = (Place::Group(GroupId(1)), Timestamp(1 << 50));
+    let hail = from_peer(Place::Coordinator(0), shard, ahead, Message::Shard(ToShard::Hail));
+    let effects = turn(&mut worker(1), START, [hail]);
+    let Effect::Send(reply) = &effects[0] else { panic!("{effects:?}") };
+    assert!(reply.clock >= ahead);
+    assert!(matches!(reply.message, Message::Coordinator(ToCoordinator::NotLeading { .. })));
+}
+
+#[test]
+fn messages_that_make_no_sense_for_their_place_are_dropped() {
+    let groups = [GroupId(0), GroupId(1), GroupId::MAP].map(Place::Group);
+    let places = [&groups[..], &[Place::Agent, Place::Coordinator(0), Place::Coordinator(9)]];
+    let places = places.concat();
+    let messages = [
+        Message::Shard(ToShard::Hail),
+        Message::Coordinator(ToCoordinator::Leading),
+        Message::Placement(Box::new(placement::Message::Invite)),
+    ];
+    let mut inputs = Vec::new();
+    for (&from, &to) in places.iter().flat_map(|from| places.iter().map(move |to| (from, to))) {
+        inputs.extend(messages.clone().map(|message| from_peer(from, to, Timestamp(0), message)));
+    }
+    // A hail to shard 0 from anything but an agent, and one agent's invitation to another.
+    let (hails, invitations) = (places.len() - 1, 1);
+    let (mut worker, sent) = (worker(0), inputs.len());
+    turn(&mut worker, START, inputs);
+    assert_eq!(worker.report().counters.dropped, (sent - hails - invitations) as u64);
+}
+
+#[test]
+fn a_node_has_drained_once_all_of_its_workers_have() {
+    let (mut first, mut second) = (worker(0), worker(1));
+    let orders = turn(&mut first, START, [Input::Drain]);
+    assert!(!has_drained(&orders));
+    let news = pass_notes(orders, &mut second);
+    assert!(has_drained(&pass_notes(news, &mut first)));
+}
+
+#[test]
+fn draining_ends_at_its_limit_whatever_is_left() {
+    let (mut first, limit) = (worker(0), Tuning::default().drain_limit);
+    turn(&mut first, START, [Input::Drain]);
+    assert!(!has_drained(&turn(&mut first, START + (limit - Duration::from_millis(1)), [])));
+    assert!(has_drained(&turn(&mut first, START + limit, [])));
+}
