@@ -89,7 +89,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
         options.set_min_blob_size(BLOB_BYTES);
         options.set_blob_cache(cache);
         options.set_enable_blob_gc(true);
-        options.set_blob_gc_force_threshold(0.5);
+        options.set_blob_gc_force_threshold(0.8);
     }
     if family == Family::Data {
         options.set_prefix_extractor(SliceTransform::create(

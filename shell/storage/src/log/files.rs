@@ -144,3 +144,30 @@ impl WriteExt for Cursor {
         Ok(())
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tallyport_model::disk::{DiskEvent, DiskRequest};
+
+    use super::*;
+    use crate::{Config, Disk, OpenError};
+
+    #[test]
+    fn after_a_failed_sync_nothing_is_acknowledged_and_the_disk_never_opens_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
+        let (sender, events) = crossbeam_channel::unbounded();
+        let (disk, _) = Disk::open(&config, move |_, batch| sender.send(batch).unwrap()).unwrap();
+        let files =
+            Files { space: disk.shared.space.clone(), notifier: disk.shared.notifier.clone() };
+
+        // Linux refuses to sync this file.
+        files.open("/dev/null", Permission::ReadWrite).unwrap().sync().unwrap();
+        disk.submit([DiskRequest::SaveNode { save: 1, record: "".into() }]);
+        drop((files, disk));
+
+        let events: Vec<_> = events.iter().flatten().collect();
+        assert!(matches!(events[..], [DiskEvent::Damaged { group: None, .. }]), "{events:?}");
+        assert!(matches!(Disk::open(&config, |_, _| {}), Err(OpenError::Damaged(_))));
+    }
+}
