@@ -94,3 +94,11 @@
 - **Fix.** Old voters become learners and are removed by one more entry, and logging that entry saves the commit index.
   A move counts as done only then.
 - **Test.** Replication's `a_move_that_is_reported_done_needs_the_old_voters_no_more`.
+
+## `workload check drop` reported coins missing that were not
+
+- **Symptom.** The first crash test with a drop, and a run with no faults at all, each came up short by a multiple of 6 coins.
+- **Cause.** The check was wrong, not the store. It valued the stock that was *left* at its price, but a purchase lowers
+  wallet and stock together, so each sale counted as a loss twice.
+- **Fix.** A stock counter accounts for the coins paid for the units that have *gone*. The sum must still be exact.
+- **Test.** `the_checks_of_drop_and_swap_catch_each_kind_of_damage` and `all_three_workloads_share_a_cluster_and_check_clean`.

@@ -101,7 +101,7 @@ pub struct Options {
     /// The most reads sent together on one connection; 1 turns pipelining off
     #[arg(long, help_heading = "Connections", default_value_t = 64, value_parser = value_parser!(u32).range(1..))]
     pub pipeline: u32,
-    /// Connections for reads [default: 4 x connections / pipeline, up to --connections]
+    /// Connections for reads [default: 16 x connections / pipeline, up to --connections]
     #[arg(long, help_heading = "Connections", value_parser = value_parser!(u32).range(1..))]
     pub read_connections: Option<u32>,
     /// Use random IDs without a hash tag, so that a receipt may involve one more shard

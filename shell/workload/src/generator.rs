@@ -5,7 +5,7 @@
 //! In a closed loop, each worker's next request arrives when its last one ends.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     sync::mpsc::Sender,
     time::{Duration, Instant},
 };
@@ -60,7 +60,7 @@ pub struct Generator<'a, E: Economy> {
     /// Arrivals waiting for room in the pool, by kind. None waits beyond `give_up_after`.
     backlogs: [VecDeque<Arrival>; 2],
     sequels: Vec<(Arrival, Call<E::Job>)>,
-    sold_out: Vec<u32>,
+    sold_out: BTreeSet<u32>,
     second: Second,
     seconds_sent: u32,
 }
@@ -80,7 +80,7 @@ impl<'a, E: Economy> Generator<'a, E> {
             next_arrival: schedule.start,
             backlogs: Default::default(),
             sequels: Vec::new(),
-            sold_out: Vec::new(),
+            sold_out: BTreeSet::new(),
             second: Second::default(),
             seconds_sent: 0,
         }
@@ -145,17 +145,17 @@ impl<'a, E: Economy> Generator<'a, E> {
 
     /// Requests are built only when the pool has room, so a backlog ties up no items.
     fn feed(&mut self, pool: &mut Pool<Errand<E::Job>>, now: Instant) {
-        while let Some((arrival, call)) = self.sequels.pop() {
-            self.submit(pool, arrival, call, now);
+        let patience = self.schedule.give_up_after;
+        let overdue = |arrival: &mut Arrival| now - arrival.at >= patience;
+        while let Some((mut arrival, call)) = self.sequels.pop() {
+            match overdue(&mut arrival) {
+                true => self.give_up(arrival, now),
+                false => self.submit(pool, arrival, call, now),
+            }
         }
         for kind in [Kind::Write, Kind::Read] {
-            let overdue = |arrival: &Arrival| now - arrival.at >= self.schedule.give_up_after;
-            let count =
-                self.backlogs[kind as usize].iter().take_while(|next| overdue(next)).count();
-            for _ in 0..count {
-                let arrival = self.backlogs[kind as usize].pop_front().expect("just counted");
-                self.second.counts.gave_up += 1;
-                self.finish(arrival, false, now);
+            while let Some(arrival) = self.backlogs[kind as usize].pop_front_if(overdue) {
+                self.give_up(arrival, now);
             }
             while let Some(arrival) =
                 self.backlogs[kind as usize].pop_front_if(|_| pool.has_room(kind))
@@ -196,22 +196,8 @@ impl<'a, E: Economy> Generator<'a, E> {
         if let Some(leaders) = self.leaders.filter(|_| request.resends > 0) {
             leaders.doubt();
         }
-        let verdict = match reply.map(|reply| reply.error().map_or(Ok(reply), Err)) {
-            Some(Ok(reply)) => {
-                let verdict = self.economy.judge(job, reply, &mut self.lane);
-                verdict.map_err(|wrong| self.second.note_wrong_answer(format!("{wrong:#}"))).ok()
-            }
-            Some(Err(line)) => {
-                self.second.note_error(line);
-                None
-            }
-            None => {
-                self.second.counts.gave_up += 1;
-                None
-            }
-        };
-        let into_second = now - self.second_began();
-        let (answered, counts) = (verdict.is_some(), &mut self.second.counts);
+        let verdict = self.judge(job, reply);
+        let (answered, into_second) = (verdict.is_some(), now - self.second_began());
         let entry = match verdict {
             Some(Verdict::Committed { hot, serials }) => {
                 self.second.note_commit(into_second, hot);
@@ -219,29 +205,18 @@ impl<'a, E: Economy> Generator<'a, E> {
             }
             Some(Verdict::SoldOut { product, hot }) => {
                 self.second.note_sold_out(into_second, hot);
-                let news = !self.sold_out.contains(&product);
-                self.sold_out.extend(news.then_some(product));
-                news.then_some(Entry::SoldOut { product })
+                self.sold_out.insert(product).then_some(Entry::SoldOut { product })
             }
             Some(Verdict::Aborted) => {
-                counts.aborted += 1;
+                self.second.counts.aborted += 1;
                 None
             }
             Some(Verdict::Read) => {
-                counts.reads += 1;
+                self.second.counts.reads += 1;
                 None
             }
-            Some(Verdict::Conflict(_)) if now >= request.deadline => {
-                counts.gave_up += 1;
-                self.finish(arrival, false, now);
-                return Ok(());
-            }
-            Some(Verdict::Conflict(call)) => {
-                counts.conflicts += 1;
-                self.sequels.push((arrival, call));
-                return Ok(());
-            }
-            Some(Verdict::Continue(call)) => {
+            Some(Verdict::Continue { call, conflict }) => {
+                self.second.counts.conflicts += u64::from(conflict);
                 self.sequels.push((arrival, call));
                 return Ok(());
             }
@@ -249,6 +224,25 @@ impl<'a, E: Economy> Generator<'a, E> {
         };
         self.finish(arrival, answered, now);
         entry.map_or(Ok(()), |entry| self.lane.recorder.note(&entry))
+    }
+
+    /// No verdict means a failure, which has been tallied.
+    fn judge(&mut self, job: E::Job, reply: Option<Reply>) -> Option<Verdict<E::Job>> {
+        let Some(reply) = reply else {
+            self.second.counts.gave_up += 1;
+            return None;
+        };
+        if let Some(line) = reply.error() {
+            self.second.note_error(line);
+            return None;
+        }
+        let verdict = self.economy.judge(job, reply, &mut self.lane);
+        verdict.map_err(|wrong| self.second.note_wrong_answer(format!("{wrong:#}"))).ok()
+    }
+
+    fn give_up(&mut self, arrival: Arrival, now: Instant) {
+        self.second.counts.gave_up += 1;
+        self.finish(arrival, false, now);
     }
 
     /// Failures enter the latencies too, so that giving up cannot improve a percentile.

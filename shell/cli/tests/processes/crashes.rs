@@ -1,10 +1,8 @@
 //! Acknowledged trades survive SIGKILL, of one node under load and of every node at once.
 
-use std::{thread, time::Duration};
-
 use serde_json::Value;
 
-use crate::rig::{Cluster, succeeds};
+use crate::rig::{Cluster, Traffic, succeeds};
 
 const ALL: [usize; 5] = [0, 1, 2, 3, 4];
 
@@ -29,13 +27,12 @@ fn assert_nothing_lost(cluster: &Cluster, workload: &str, run: &Value) {
 fn peak_survives_one_node_crashing_and_then_all_five() {
     let mut cluster = Cluster::start(5);
     succeeds(cluster.workload("load peak --players 2000"));
-    let run = cluster.workload("run peak --rate 1000 --duration 60");
-    let run = thread::spawn(|| succeeds(run));
-    thread::sleep(Duration::from_secs(15));
+    let mut run = Traffic::start(&cluster, "peak --rate 1000 --duration 60");
+    run.await_second(15);
     cluster.kill(&[1]);
-    thread::sleep(Duration::from_secs(20));
+    run.await_second(35);
     cluster.restart(1);
-    let run = run.join().unwrap();
+    let run = run.finish();
     assert!(commits_in(&run, 20..30) > 0, "trading goes on while the node is down");
     assert!(commits_in(&run, 50..60) > 0, "and after it returns");
     assert_eq!(run["aborted"], 0, "every item was where its last trade put it");
@@ -50,14 +47,12 @@ fn peak_and_a_drop_survive_all_five_crashing_in_mid_trade() {
     let mut cluster = Cluster::start(5);
     succeeds(cluster.workload("load peak --players 500"));
     succeeds(cluster.workload("load drop --players 500 --stock 300"));
-    let runs = ["peak", "drop --numbered --fee"].map(|workload| {
-        let run = cluster.workload(&format!("run {workload} --rate 500 --duration 20"));
-        thread::spawn(|| succeeds(run))
-    });
-    thread::sleep(Duration::from_secs(8));
+    let start = |name| Traffic::start(&cluster, &format!("{name} --rate 500 --duration 20"));
+    let mut runs = ["peak", "drop --numbered --fee"].map(start);
+    runs.iter_mut().for_each(|run| run.await_second(7));
     crash_everything(&mut cluster);
-    let [peak, drop] = runs.map(|run| run.join().unwrap());
-    assert!(commits_in(&peak, 0..8) > 0 && peak["resends"] != 0, "the crash came in mid-trade");
+    let [peak, drop] = runs.map(Traffic::finish);
+    assert!(commits_in(&peak, 0..7) > 0 && peak["resends"] != 0, "the crash came in mid-trade");
 
     cluster.await_calm();
     assert_nothing_lost(&cluster, "peak", &peak);

@@ -1,6 +1,6 @@
 //! Real node processes, real sockets and disks, and the stock `redis` crate as the client.
 //!
-//! Each test has a cluster of its own. None is timed: waits are long, and end as soon as they can.
+//! Each test has a cluster of its own. None asserts a speed: waits are long, and end as soon as they can.
 
 mod bad_input;
 mod commands;

@@ -2,10 +2,10 @@
 
 use std::{
     fs::{self, File},
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Lines},
     net::{TcpListener, TcpStream},
     path::{Path, PathBuf},
-    process::{Child, Command, Output, Stdio},
+    process::{Child, ChildStderr, Command, Output, Stdio},
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -167,6 +167,42 @@ fn start_dev(count: usize, dir: &Path, port: u16) -> (Child, Vec<Node>) {
     }
     _ = dev.kill().and_then(|()| dev.wait());
     panic!("`tallyport dev` never became ready");
+}
+
+/// A `workload run` that goes on while the test does other things.
+pub struct Traffic {
+    child: Child,
+    progress: Lines<BufReader<ChildStderr>>,
+}
+
+impl Traffic {
+    pub fn start(cluster: &Cluster, arguments: &str) -> Traffic {
+        let mut child = cluster.workload(&format!("run {arguments}")).spawn().unwrap();
+        Traffic { progress: BufReader::new(child.stderr.take().unwrap()).lines(), child }
+    }
+
+    /// Goes by the run's own clock, so a slow start cannot move a fault out of the run.
+    pub fn await_second(&mut self, second: u32) {
+        let reached = |line: &str| line.trim_start().starts_with(&format!("{second} s "));
+        let mut lines = self.progress.by_ref().map(Result::unwrap);
+        assert!(
+            lines.any(|line| {
+                eprintln!("{line}");
+                reached(&line)
+            }),
+            "the run ended early"
+        );
+    }
+
+    /// The run's report. It fails the test if any answer was wrong.
+    pub fn finish(self) -> Value {
+        let progress =
+            std::thread::spawn(|| self.progress.for_each(|line| eprintln!("{}", line.unwrap())));
+        let Output { status, stdout, .. } = self.child.wait_with_output().unwrap();
+        progress.join().unwrap();
+        assert!(status.success(), "the run failed");
+        serde_json::from_slice(&stdout).unwrap()
+    }
 }
 
 /// A block of ports that no other test is using, in this process or another. They are below the

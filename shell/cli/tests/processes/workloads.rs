@@ -1,29 +1,24 @@
 //! The workloads run and check clean, and `workload check` fails when it should.
 
-use std::{fs, thread};
+use std::fs;
 
 use serde_json::Value;
 
 use crate::{
-    rig::{Cluster, fails, succeeds, tallyport},
+    rig::{Cluster, Traffic, fails, succeeds, tallyport},
     session::Session,
 };
 
 /// Runs side by side. Each must commit something; how much depends on the machine.
 fn run_together(cluster: &Cluster, runs: &[&str]) -> Vec<Value> {
-    thread::scope(|scope| {
-        let start = |run| {
-            scope.spawn(move || succeeds(cluster.workload(&format!("run {run} --give-up 60"))))
-        };
-        let threads: Vec<_> = runs.iter().map(start).collect();
-        let results: Vec<Value> =
-            threads.into_iter().map(|thread| thread.join().unwrap()).collect();
-        for (run, result) in runs.iter().zip(&results) {
-            assert!(count(result, "committed") > 0, "{run} committed nothing");
-            assert_eq!((count(result, "errors"), count(result, "gave_up")), (0, 0), "{run}");
-        }
-        results
-    })
+    let start = |run| Traffic::start(cluster, &format!("{run} --give-up 60"));
+    let started: Vec<Traffic> = runs.iter().map(start).collect();
+    let results: Vec<Value> = started.into_iter().map(Traffic::finish).collect();
+    for (run, result) in runs.iter().zip(&results) {
+        assert!(count(result, "committed") > 0, "{run} committed nothing");
+        assert_eq!((count(result, "errors"), count(result, "gave_up")), (0, 0), "{run}");
+    }
+    results
 }
 
 fn count(result: &Value, what: &str) -> u64 {

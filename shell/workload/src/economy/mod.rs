@@ -118,10 +118,11 @@ pub enum Verdict<J> {
         hot: bool,
     },
     Read,
-    /// The transaction needs another request.
-    Continue(Call<J>),
-    /// What the transaction had read changed under it, so it starts again.
-    Conflict(Call<J>),
+    /// The transaction needs another request. After a `conflict`, that one starts it over.
+    Continue {
+        call: Call<J>,
+        conflict: bool,
+    },
 }
 
 impl<J> Verdict<J> {

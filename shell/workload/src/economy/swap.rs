@@ -94,13 +94,16 @@ impl Economy for Swap {
         match job {
             Job::Look(trade) => {
                 reply.array_of(2)?;
-                return Ok(Verdict::Continue(commit(trade, two_inventories(&mut reply)?, lane)));
+                let call = commit(trade, two_inventories(&mut reply)?, lane);
+                return Ok(Verdict::Continue { call, conflict: false });
             }
             Job::Commit(trade) => {
                 let hot = [trade.buyer, trade.seller].contains(&self.players.hottest());
                 return Ok(match reply.ending()? {
                     Ending::Committed { .. } => Verdict::committed(hot),
-                    Ending::Guard { clause: 1 | 2 } => Verdict::Conflict(look(trade)),
+                    Ending::Guard { clause: 1 | 2 } => {
+                        Verdict::Continue { call: look(trade), conflict: true }
+                    }
                     Ending::Guard { .. } => Verdict::Aborted,
                 });
             }

@@ -39,7 +39,7 @@ impl Cluster {
     pub fn new(options: &Options) -> Result<Cluster> {
         let usual = if options.workload == Name::Swap { 128 } else { 512 };
         let writes = options.connections.unwrap_or(usual);
-        let reads = options.read_connections.unwrap_or(writes.min(4 * writes / options.pipeline));
+        let reads = options.read_connections.unwrap_or(writes.min(16 * writes / options.pipeline));
         Ok(Cluster {
             addresses: options.host.iter().map(|host| resolve(host)).collect::<Result<_>>()?,
             names: options.host.clone(),

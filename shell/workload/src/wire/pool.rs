@@ -3,7 +3,9 @@
 //!
 //! A request that is turned away, or loses its connection, is sent again byte for byte, so under the
 //! same ID, after a pause and to whichever host is next. A connection carries one batch at a time: a
-//! single write, or the reads that gathered while all the connections for reads were busy.
+//! single write, or the reads that gathered while others were in flight. Only a quarter of a host's
+//! connections may be busy before a batch has to be full, so reads are pipelined when the cluster is
+//! quick, and are not starved of connections when it is slow.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -50,6 +52,8 @@ pub struct Pool<T> {
 /// The requests of one kind that wait for a connection, and the connections that wait for them.
 struct Line<T> {
     batch_max: usize,
+    /// This many of a host's connections are kept for full batches.
+    reserved: usize,
     /// Callers stop submitting while this many wait: enough to refill every connection.
     waiting_max: usize,
     waiting: usize,
@@ -69,6 +73,7 @@ impl<T> Pool<T> {
             .flat_map(|&kind| (0..count(kind)).map(move |nth| Link::new(nth % hosts, kind, now)));
         let line = |kind, batch_max| Line {
             batch_max,
+            reserved: count(kind) / hosts * 3 / 4,
             waiting_max: count(kind) * batch_max,
             waiting: 0,
             for_any: VecDeque::new(),
@@ -195,7 +200,8 @@ impl<T> Pool<T> {
             line.next_host = (host + 1) % line.idle.len();
             let loyal = line.for_host[host].len().min(line.batch_max);
             let others = line.for_any.len().min(line.batch_max - loyal);
-            let Some(index) = line.idle[host].pop_front_if(|_| loyal + others > 0) else {
+            let least = if line.idle[host].len() > line.reserved { 1 } else { line.batch_max };
+            let Some(index) = line.idle[host].pop_front_if(|_| loyal + others >= least) else {
                 passed_over += 1;
                 continue;
             };
