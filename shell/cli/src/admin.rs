@@ -71,7 +71,7 @@ pub fn init(args: InitArgs) -> Result<()> {
             AdminAnswer::Formed(formed) => break formed,
             other => reason_to_wait(other)?,
         };
-        ensure!(began.elapsed() < args.timeout, "{reason}; check each --join, then init again");
+        ensure!(began.elapsed() < args.timeout, "gave up waiting: {reason}");
         progress.say(reason);
         sleep(ASK_EVERY);
     };

@@ -65,7 +65,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     ensure!(args.memory >= LEAST_MEMORY, "--memory must be at least {LEAST_MEMORY}");
     crate::dev::die_with_dev();
-    let filter = EnvFilter::try_from_env("TALLYPORT_LOG").unwrap_or_else(|_| "warn,tallyport=info".into());
+    let filter =
+        EnvFilter::try_from_env("TALLYPORT_LOG").unwrap_or_else(|_| "warn,tallyport=info".into());
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(std::io::stderr)

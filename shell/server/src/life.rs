@@ -29,6 +29,8 @@ const CLIENT_EIGHTHS: usize = 1;
 /// Room for the largest request, however little memory there is.
 const LEAST_FOR_CLIENTS: usize = 32 << 20;
 
+/// How long a node that leads nothing stays, to point other nodes' coordinators at its successors.
+const REDIRECT_FOR: Duration = Duration::from_millis(400);
 /// A little over the time within which every request is answered.
 const ANSWER_WITHIN: Duration = Duration::from_millis(3200);
 
@@ -144,6 +146,13 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
             Some(Notice::Terminate | Notice::WoundDown) | None => {}
         }
     };
+
+    let deadline = Instant::now() + REDIRECT_FOR;
+    while let Some(notice) = door.serve(shared, Some(deadline)) {
+        if matches!(notice, Notice::Interrupt) {
+            return Ending::Interrupted;
+        }
+    }
 
     shared.tell_all(|| Mail::WindDown);
     let deadline = Instant::now() + ANSWER_WITHIN;
