@@ -102,3 +102,13 @@
   wallet and stock together, so each sale counted as a loss twice.
 - **Fix.** A stock counter accounts for the coins paid for the units that have *gone*. The sum must still be exact.
 - **Test.** `the_checks_of_drop_and_swap_catch_each_kind_of_damage` and `all_three_workloads_share_a_cluster_and_check_clean`.
+
+## Clients that asked for large values and never read them stalled everyone else
+
+- **Symptom.** 200 connections each pipelined 1,000 `GET`s of a 1 MB value and read nothing. The node grew to 1.76 GB, and
+  another client's `INCR` took 3.1 s.
+- **Cause.** Pipelined reads are merged, up to 128 to a request. The cap on unsent output is checked between requests, so each
+  connection could order 128 MB of replies at once.
+- **Fix.** A session merges 8 reads at first, and then as many as would fill its output, judging by the last reply. The same
+  abuse now peaks at 0.78 GB and 1.1 s: better, not solved, since replies on their way to a session are not yet budgeted.
+- **Test.** The session's `only_small_reads_are_merged_widely`.

@@ -228,3 +228,28 @@ fn refuse(client: &mut Client, name: &[u8], error: Error) {
     // A web page can make a browser post to a local port, with commands for a body.
     client.closing |= is(name, "post") || is(name, "host:");
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many reads go in each of a long pipeline's first two requests.
+    fn widths(value_bytes: usize) -> [usize; 2] {
+        let mut session = Session::new(1);
+        session.receive("GET k\r\n".repeat(1000).as_bytes());
+        [(); 2].map(|()| {
+            let Some(Call::Request(Request::Read(steps))) = session.poll() else { panic!() };
+            let value = tallyport_model::step::Output::Text("v".repeat(value_bytes)[..].into());
+            let (at, outputs) = (Default::default(), vec![value; steps.len()]);
+            session.respond(Response::Answer(Answer::Snapshot { at, outputs }));
+            session.written(session.output().len());
+            steps.len()
+        })
+    }
+
+    #[test]
+    fn only_small_reads_are_merged_widely() {
+        assert_eq!(widths(10), [FIRST_MERGE_WIDTH, MAX_MERGED_STEPS]);
+        assert_eq!(widths(1 << 20), [FIRST_MERGE_WIDTH, 1]);
+    }
+}
