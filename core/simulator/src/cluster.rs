@@ -149,7 +149,7 @@ impl Cluster {
         };
         let (dice, setup, machine) = (&mut self.dice, &self.setup, &mut self.machines[index]);
         let rate = (1000 + dice.between(-setup.drift, setup.drift)) as u64;
-        let clock = LocalClock { origin: dice.bits() >> 20, rate };
+        let clock = LocalClock { origin: (1 << 40) + (dice.bits() >> 20), rate };
         let wall = Timestamp(WALL_TIME + self.now.0) + dice.up_to(setup.skew);
         let workers = dice.pick(&setup.workers);
         let recovered = machine.disk.recover();
@@ -267,7 +267,10 @@ impl Cluster {
             return;
         }
         self.trace.absorb((self.now, from, to, &bytes));
-        let envelope: Envelope = codec::decode(&bytes).expect("what was encoded decodes");
+        let mut envelope: Envelope = codec::decode(&bytes).expect("what was encoded decodes");
+        if self.network.storm.as_ref().is_some_and(|storm| storm.hides_clocks) {
+            envelope.clock = Timestamp(0);
+        }
         let (source, target) = (envelope.from.place, envelope.to.place);
         say!(self, "m{to} {target:?} <- m{from} {source:?} {:?}", envelope.message);
         process.callers.insert(envelope.from.node);

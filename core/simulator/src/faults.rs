@@ -24,6 +24,8 @@ pub enum Fault {
     Drain,
     Pause,
     Isolate,
+    /// Suspended, clock and all. It wakes still cut off and believing that it leads, with clients.
+    Zombie,
     /// It hears the others but cannot be heard, or the reverse.
     OneWay,
     /// The machines fall into two sides.
@@ -41,7 +43,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 18] = {
+    pub const ALL: [Fault; 20] = {
         use Fault::*;
         [
             Crash,
@@ -50,6 +52,8 @@ impl Fault {
             Isolate,
             Crash,
             Blackout,
+            Zombie,
+            Zombie,
             Drain,
             Pause,
             OneWay,
@@ -119,6 +123,13 @@ impl Run {
                 process.iter_mut().for_each(|process| process.pause(self.cluster.now + length));
             }
             Fault::Isolate => self.cut(length, |from, to| (from == victim) != (to == victim)),
+            Fault::Zombie => {
+                let asleep = millis(700) + length;
+                let process = &mut self.cluster.machines[victim].process;
+                process.iter_mut().for_each(|process| process.suspend(self.cluster.now, asleep));
+                self.cut(asleep + millis(700), |from, to| (from == victim) != (to == victim));
+                self.schedule(asleep, Action::Visit(victim));
+            }
             Fault::OneWay if self.dice.chance(0.5) => self.cut(length, |from, _| from == victim),
             Fault::OneWay => self.cut(length, |_, to| to == victim),
             Fault::Split => {

@@ -100,6 +100,13 @@ impl Process {
         self.calls.values_mut().for_each(|since| *since = self.paused_until);
     }
 
+    /// A pause that the node's clock does not notice.
+    pub fn suspend(&mut self, now: Time, length: Duration) {
+        let lost = now + length - self.paused_until.max(now);
+        self.clock.origin -= lost.as_micros() as u64 * self.clock.rate;
+        self.pause(now + length);
+    }
+
     /// The oldest call, if by the node's own clock it should have been answered.
     pub fn overdue(&self, now: Time) -> Option<usize> {
         let (&call, &since) = self.calls.first_key_value()?;

@@ -64,6 +64,9 @@ pub struct Storm {
     /// For each kind, the share of messages that are held up, by as much as `lateness`.
     late: [f64; Kind::COUNT],
     lateness: Duration,
+    /// Envelopes arrive without the sender's clock. It keeps nodes so well in step that it would
+    /// hide a broken ceiling, and safety must never depend on it.
+    pub hides_clocks: bool,
 }
 
 impl Storm {
@@ -75,6 +78,7 @@ impl Storm {
             loss: dice.pick(&[0.0, 0.0, 0.005, 0.03, 0.15]),
             repeat: dice.pick(&[0.0, 0.02, 0.3]),
             late,
+            hides_clocks: dice.chance(0.5),
             lateness: millis(dice.pick(&[0, 5, 50, 500, 3000])),
         }
     }

@@ -31,6 +31,8 @@ const POLL_EVERY: Duration = millis(250);
 pub enum Action {
     /// A few clients turn up together.
     Crowd,
+    /// Many turn up at one machine.
+    Visit(usize),
     Request(Request),
     /// A fault from the storm's mix.
     Strike,
@@ -92,6 +94,8 @@ impl Run {
         self.drill()?;
         self.recover()?;
         self.audit()?;
+        // Commits are witnessed at checkpoints, so the last must have time to reach one.
+        self.pass(seconds(1))?;
         self.await_tidiness()?;
         check::check(&self.cluster.history)
     }
@@ -311,6 +315,11 @@ impl Run {
                 let delay = self.dice.around(crowd_every);
                 self.schedule(delay, Action::Crowd);
             }
+            Action::Visit(machine) if self.cluster.running().contains(&machine) => {
+                for request in (0..20).flat_map(|_| self.workload.next()).collect::<Vec<_>>() {
+                    self.cluster.request(machine, request);
+                }
+            }
             Action::Request(request) if playing => {
                 let running = self.cluster.running();
                 if !running.is_empty() {
@@ -323,7 +332,7 @@ impl Run {
                 self.schedule(delay, Action::Strike);
             }
             Action::Repair(repair) => self.repair(repair),
-            Action::Crowd | Action::Request(_) | Action::Strike => {}
+            Action::Crowd | Action::Visit(_) | Action::Request(_) | Action::Strike => {}
         }
     }
 

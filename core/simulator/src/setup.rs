@@ -53,7 +53,7 @@ impl Setup {
         }
     }
 
-    /// A cluster founded on fewer than three nodes keeps fewer replicas, whoever joins later.
+    /// Whether every shard has three replicas throughout. A smaller cluster may grow, or may not.
     pub fn tolerates_a_failure(&self) -> bool {
         self.nodes >= 3
     }
@@ -83,7 +83,7 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         shard.read_patience => [millis(500)];
         shard.history => [millis(20), millis(200)];
         shard.floor_lag => [millis(10), millis(100), millis(500)];
-        shard.ceiling_lead => [millis(0), millis(5)];
+        shard.ceiling_lead => [millis(0), millis(5), seconds(5), seconds(60)];
         shard.linger => [millis(0), millis(2)];
         shard.hot => [1, 10];
         shard.cleanup_budget => [8, 32];
@@ -93,6 +93,7 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         coordinator.heat => [millis(100)];
         coordinator.ramp => [2];
 
+        replication.election_ticks => [7..9, 7..14];
         replication.proposals_in_flight => [1, 8];
         replication.rounds_in_flight => [1, 8];
         replication.appends_in_flight => [1, 4];
