@@ -11,7 +11,7 @@ inventory's 80 words. Measured: 0.4 cores for 10,000 transactions and 50,000 rea
 **Connections for reads.** A node answers a connection's pipelined reads from one snapshot, so few connections make big, cheap
 batches. The first version had 36, each with one batch of up to 64 in flight. With one node paused, a batch took over 100 ms, and
 reads stuck at 12,000 to 16,000 a second of 40,000 offered: the generator had become a closed loop without saying so. Now there are four
-times as many, and three quarters of them take only full batches. That run has not been repeated on a quiet machine.
+times as many, and three quarters of them take only full batches. In a repeat of that run, reads kept up with what was offered, two seconds after the pause began.
 
 **Trades that commit.** A trade guards an item, so the generator has to know who holds what. Reading the inventory first would add a
 read that the workload does not have. Instead each generator owns the items whose numbers fall in its share, and tracks them.

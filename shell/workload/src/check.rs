@@ -19,6 +19,7 @@ use crate::{
     dataset::Dataset,
     economy::{Economy, Purse, sum_coins},
     record::{self, Entry, Record, Serials},
+    say,
     wire::{Cluster, Command, Ending, Kind, Reply, Word},
 };
 
@@ -46,7 +47,7 @@ impl Findings {
     pub fn add(&mut self, subject: &'static str, verdict: Result<String>) {
         let (ok, detail) = (verdict.is_ok(), verdict.unwrap_or_else(|error| format!("{error:#}")));
         if !self.quiet {
-            println!("{:6} {subject}: {detail}", if ok { "ok" } else { "FAILED" });
+            say(format_args!("{:6} {subject}: {detail}", if ok { "ok" } else { "FAILED" }));
         }
         self.list.push(Finding { subject, ok, detail });
     }
@@ -70,7 +71,7 @@ pub fn check<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options)
             "acknowledged": acknowledged.into_inner(),
             "findings": findings.list,
         });
-        println!("{result}");
+        say(result);
     }
     match failure {
         Some(Finding { subject, detail, .. }) => bail!("the check failed on {subject}: {detail}"),
@@ -92,11 +93,11 @@ pub fn count_coins<E: Economy>(
     let found = purses.iter().zip(values).map(|(purse, value)| purse.coins_at(value)).sum();
     let loaded = purses.iter().map(|purse| purse.coins_at(purse.loaded)).sum();
     if options.json {
-        println!("{}", json!({ "coins": found, "loaded": loaded }));
+        say(json!({ "coins": found, "loaded": loaded }));
     }
     let verdict = conserved((found, loaded))?;
     if !options.json {
-        println!("{verdict}");
+        say(verdict);
     }
     Ok(())
 }

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{
     args::{Name, Options, Share},
     economy::{Economy, Tag},
+    say,
     wire::{Cluster, Command, Ending, Kind},
 };
 
@@ -107,12 +108,13 @@ pub fn load<E: Economy>(cluster: &Cluster, options: &Options) -> Result<()> {
     let (Dataset { workload, players, seed, .. }, seconds) =
         (dataset, began.elapsed().as_secs_f64());
     if options.json {
-        println!(
-            "{}",
-            serde_json::json!({ "workload": workload, "players": players, "seed": seed, "seconds": seconds })
+        say(
+            serde_json::json!({ "workload": workload, "players": players, "seed": seed, "seconds": seconds }),
         );
     } else {
-        println!("loaded {workload}: {players} players from seed {seed} in {seconds:.1} s");
+        say(format_args!(
+            "loaded {workload}: {players} players from seed {seed} in {seconds:.1} s"
+        ));
     }
     Ok(())
 }

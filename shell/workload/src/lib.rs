@@ -15,6 +15,8 @@ mod record;
 mod runner;
 mod wire;
 
+use std::{fmt::Display, io::Write};
+
 use anyhow::{Context, Result};
 
 pub use args::Args;
@@ -58,4 +60,9 @@ impl Action {
             Action::Coins => check::count_coins::<E>(&cluster, loaded()?, options),
         }
     }
+}
+
+/// Prints a line. If nobody is reading, the work goes on and the exit status still gives the verdict.
+fn say(line: impl Display) {
+    _ = writeln!(std::io::stdout(), "{line}");
 }

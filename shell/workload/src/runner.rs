@@ -15,6 +15,7 @@ use crate::{
     generator::{Generator, Schedule},
     measure::{Budget, Run, Second, Usage},
     record::{self, Recorder},
+    say,
     wire::{Cluster, Kind, Leaders, Pool, progress_bar},
 };
 
@@ -99,7 +100,7 @@ fn gather(run: &mut Run, tallies: Vec<Receiver<Second>>, options: &Options) -> R
         bar.inc(1);
         bar.suspend(|| match options.json {
             true => eprintln!("{label:>6} {second}"),
-            false => println!("{label:>6} {second}"),
+            false => say(format_args!("{label:>6} {second}")),
         });
         Ok(second)
     };

@@ -10,7 +10,7 @@ use super::{
     Second, Usage,
     second::{Counts, Latencies, Moments},
 };
-use crate::args::Name;
+use crate::{args::Name, say};
 
 const FAILED_SHARE_MAX: f64 = 0.001;
 /// Beyond either of these, it was the generator that set the pace, and the run is void.
@@ -110,9 +110,9 @@ impl Run {
     pub fn publish(&self, json: bool) -> Result<()> {
         let report = self.report();
         if json {
-            println!("{}", serde_json::to_string(&report)?);
+            say(serde_json::to_string(&report)?);
         } else {
-            println!("{report}");
+            say(&report);
         }
         if report.counts.wrong_answers > 0 {
             bail!("{}", report.verdict);
