@@ -22,7 +22,7 @@
   "restored" flag. It crashed, came back looking like an ordinary restart, gave up on the paused replica that alone held
   the commit, and elected the stale one.
 - **Fix.** The flag is cleared only once every replica's own log has outgrown its witnesses' (`Report::vetted`).
-- **Test.** `core/simulator/tests/seeds.rs`.
+- **Test.** In a storm, the simulator crashes every restored node at the moment that it vouches for its disk.
 
 ## A dead shard's queue made healthy shards refuse
 
@@ -30,7 +30,7 @@
 - **Cause.** A write waits for a hail if its shard has been quiet, and that wait shared one cap with the requests that
   were waiting for a leaderless shard. The dead shard filled it.
 - **Fix.** The cap turns a request away only once its own shard has ignored a hail to all its replicas.
-- **Test.** The same drill, in seeds that shrink `max_held`.
+- **Test.** The coordinator's `a_full_queue_refuses_only_requests_for_a_silent_shard`.
 
 ## A shard refused every write for hours after an election
 
@@ -38,15 +38,15 @@
 - **Cause.** The floor is raised from the births of aborted attempts, which are in neither the ceiling nor the highest commit.
   When the node with the fast clock restarted with a slow one, no clock in the cluster was above the floor any more.
 - **Fix.** A leader that refuses an attempt as too old first raises its clock to the floor, and its reply carries that.
-- **Test.** `core/simulator/tests/seeds.rs`.
+- **Test.** The shard's `refusing_an_attempt_as_too_old_lifts_the_clock_above_the_floor`.
 
 ## A copy to a lost disk blocked its own repair
 
 - **Symptom.** Simulator: `decommission` waited for ever with "1 replicas left to move".
 - **Cause.** The replica was being copied to a node that then lost its disk. That copy still counted against its leader's
   limit of copies at once, so the repair that would have replaced it never had a turn.
-- **Fix.** Copies to nodes that are gone, or to replicas that are lost, do not count.
-- **Test.** `core/simulator/tests/seeds.rs`.
+- **Fix.** Copies to nodes that are gone, or to replicas that are lost, do not count, nor do the others of the same move.
+- **Test.** Placement's `a_copy_that_cannot_finish_does_not_hold_up_its_own_repair`.
 
 ## A new leader and a half-copied follower waited for each other
 

@@ -45,6 +45,8 @@ pub enum Notice {
     Admin(Ticket, AdminAnswer),
     /// A message of the awaited kind has just left the first machine for the second.
     Ambush(usize, usize),
+    /// The node has declared its restored disk to be as good as any.
+    Vouched(usize),
     /// The node ended by itself.
     Exited(usize, Stop),
 }
@@ -352,7 +354,11 @@ impl Cluster {
                 process.map = Some(map.clone());
                 return self.compare_map(index, map);
             }
-            Effect::Cleared => machine.disk.contents.suspect = false,
+            Effect::Cleared => {
+                if std::mem::take(&mut machine.disk.contents.suspect) {
+                    self.notices.push_back(Notice::Vouched(index));
+                }
+            }
             Effect::Stop(stop) => {
                 say!(self, "m{index} exits: {stop:?}");
                 let holds_data = self

@@ -354,6 +354,13 @@ impl Run {
                     self.strike(fault, victim);
                 }
             }
+            // The worst moment to forget what the other replicas said, and to lose touch with one.
+            Notice::Vouched(machine) if self.cluster.now < self.storm_until => {
+                self.power_off(machine, Duration::ZERO);
+                let other = self.dice.pick(&self.cluster.in_service());
+                self.cut(seconds(3), |from, to| from == other || to == other);
+            }
+            Notice::Vouched(_) => {}
             Notice::Exited(machine, Stop::Removed) => {
                 if self.leaving != Some(machine) {
                     return Err(Promise::Recovers.broken(format!("m{machine} left unasked")));

@@ -1,4 +1,4 @@
-//! A few seeds for every build. `simulate run` is for the thousands.
+//! Seeds for every build: a few unoptimised, and thousands in release. `simulate run` does more.
 
 use tallyport_simulator::simulate;
 
@@ -10,7 +10,13 @@ fn assert_passes(seed: u64) {
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    (0..12).for_each(assert_passes);
+    const THREADS: u64 = 8;
+    let seeds = if cfg!(debug_assertions) { 16 } else { 2000 };
+    std::thread::scope(|scope| {
+        for first in 0..THREADS {
+            scope.spawn(move || (first..seeds).step_by(THREADS as usize).for_each(assert_passes));
+        }
+    });
 }
 
 #[test]
@@ -19,4 +25,11 @@ fn a_seed_always_gives_the_same_run() {
         assert_eq!(simulate(seed, None), simulate(seed, None), "seed {seed}");
     }
     assert_ne!(simulate(100, None).digest, simulate(101, None).digest);
+}
+
+/// Each of these once found a bug in `journal/bugs.md`. A change to the core moves every run, so
+/// the bugs also have tests of their own, beside the code that had them.
+#[test]
+fn seeds_that_once_failed() {
+    [5, 21, 167, 280, 1200, 1692, 1831, 2200, 3822, 7759].into_iter().for_each(assert_passes);
 }

@@ -1,0 +1,37 @@
+//! Requests that wait for a dead shard must not crowd out those for a healthy one.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
+use tallyport_model::{
+    Clock, GroupId, Instant, NodeId, Timestamp,
+    request::{Request, Ticket},
+};
+
+struct TwoShards;
+
+impl Directory for TwoShards {
+    fn shards(&self) -> u16 {
+        2
+    }
+
+    fn replicas(&self, shard: GroupId) -> Vec<NodeId> {
+        vec![NodeId(1 + u64::from(shard.0))]
+    }
+}
+
+#[test]
+fn a_full_queue_refuses_only_requests_for_a_silent_shard() {
+    let (dead, healthy) = ("foo", "bar");
+    let mut clock = Clock::new(Instant(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning { max_held: 1, ..Tuning::default() });
+    coordinator.set_routes(Arc::new(TwoShards));
+    let mut is_refused = |ticket, id: &str| {
+        coordinator.submit(Ticket(ticket), Request::Outcome { id: id.into() }, &mut clock);
+        clock.advance(clock.now() + Duration::from_millis(500));
+        coordinator.effects().any(|effect| matches!(effect, Effect::Answer { .. }))
+    };
+    assert!(!is_refused(1, dead));
+    assert!(is_refused(2, dead));
+    assert!(!is_refused(3, healthy));
+}
