@@ -81,10 +81,14 @@ impl Group {
     }
 
     fn open_snapshot(&mut self, follower: ReplicaId) {
-        // At the origin the engine has nothing to show, and the whole log is still there to follow.
-        let Some(applied) = self.applier.applied.filter(|&at| at > ORIGIN) else {
-            return;
-        };
+        let Some(applied) = self.applier.applied else { return };
+        if applied == ORIGIN {
+            // The engine has never been written, and a view must say what it holds.
+            probe::reached("replication: snapshot of the origin");
+            let membership = self.membership.clone();
+            let applied = Applied { replica: self.replica, position: ORIGIN, membership };
+            self.ask_disk(Work::Checkpoint { bodies: Vec::new(), applied });
+        }
         let (number, age) = (self.rng.u64(..), self.age);
         let Some(peer) = self.peer_mut(follower) else { return };
         peer.snapshot =

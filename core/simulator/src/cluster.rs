@@ -3,7 +3,7 @@
 //! Nothing here chooses a fault or a request. Time passes only in [`Cluster::step`].
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -11,7 +11,7 @@ use std::{
 use tallyport_model::{
     Envelope, GroupId, Message, NodeId, Timestamp, codec,
     disk::{DiskEvent, DiskRequest, Work},
-    placement::{AdminAnswer, AdminRequest, Leading, ShardMap},
+    placement::{AdminAnswer, AdminRequest, Leading, Role, ShardMap},
     protocol::ToShard,
     request::{Request, Ticket},
     rows::{Change, Changes},
@@ -116,6 +116,12 @@ impl Cluster {
         (0..self.machines.len()).filter(|&index| self.machines[index].process.is_some()).collect()
     }
 
+    /// Whether the newest map has the machine's node as an active member.
+    pub fn is_member(&self, index: usize) -> bool {
+        let member = self.map.as_ref().and_then(|map| map.members.get(&self.machines[index].node));
+        member.is_some_and(|member| member.role == Role::Active)
+    }
+
     pub fn home(&self, node: NodeId) -> usize {
         self.homes[&node]
     }
@@ -140,8 +146,8 @@ impl Cluster {
         if self.machines[index].process.is_some() || !self.machines[index].in_service {
             return;
         }
-        let others: Vec<_> =
-            self.in_service().into_iter().filter(|&other| other != index).collect();
+        let mut others = self.in_service();
+        others.retain(|&other| other != index && (self.map.is_none() || self.is_member(other)));
         let join = [others.first(), others.last()].map(|other| other.copied().unwrap_or(index));
         let identity = Identity {
             client: client_address(index),
@@ -386,6 +392,14 @@ impl Cluster {
             ensure!(agrees, Recovers, "there are two maps: {map:?} and {newest:?}");
         }
         if self.map.as_ref().is_none_or(|newest| newest.version < map.version) {
+            for (group, assignment) in &map.groups {
+                let nodes: BTreeSet<_> = assignment.target.iter().map(|it| it.node()).collect();
+                ensure!(
+                    nodes.len() == assignment.target.len(),
+                    Recovers,
+                    "{group:?} doubles up: {assignment:?}"
+                );
+            }
             say!(self, "{map:?}");
             self.map = Some(map);
         }

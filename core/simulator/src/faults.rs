@@ -237,7 +237,8 @@ impl Run {
 
     fn decommission(&mut self, victim: usize) {
         let running = self.cluster.running();
-        if self.leaving.is_none() && self.cluster.in_service().len() > 3 && !running.is_empty() {
+        let can_spare = self.cluster.is_member(victim) && self.cluster.in_service().len() > 3;
+        if can_spare && self.leaving.is_none() && !running.is_empty() {
             self.leaving = Some(victim);
             let request = AdminRequest::Decommission { node: client_address(victim) };
             self.cluster.admin(self.dice.pick(&running), request);

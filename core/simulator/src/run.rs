@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     GroupId, NodeId,
-    placement::{AdminAnswer, AdminRequest, Role},
+    placement::{AdminAnswer, AdminRequest},
     request::{Answer, Request, Ticket},
 };
 use tallyport_node::Stop;
@@ -165,11 +165,9 @@ impl Run {
         let Some(AdminAnswer::Status(status)) = self.ask(asked, AdminRequest::Status)? else {
             return Ok(Some("status is not answered".into()));
         };
-        let map = self.cluster.map.as_ref().expect("the cluster was formed");
-        let has_joined = |machine: &usize| {
-            let machine = &self.cluster.machines[*machine];
-            map.members.get(&machine.node).is_some_and(|member| member.role == Role::Active)
-                && machine.process.as_ref().is_some_and(|process| process.map.is_some())
+        let has_joined = |&machine: &usize| {
+            let process = self.cluster.machines[machine].process.as_ref();
+            self.cluster.is_member(machine) && process.is_some_and(|process| process.map.is_some())
         };
         let whole = self.cluster.in_service().iter().all(has_joined);
         let well = whole && status.healthy && status.shards.moving == 0;

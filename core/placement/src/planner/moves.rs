@@ -63,7 +63,7 @@ pub(super) fn repair(survey: &mut Survey, ledger: &mut Ledger, tuning: &Tuning) 
         // A new disk at the old address restores the layout as it was.
         let vacated = doomed.map(|replica| survey.seat(replica.node()).site);
         let is_heir = |seat: &Seat| vacated.is_some_and(|site| site.is_at(seat.site));
-        let best = vacancies(survey, group, assignment).min_by_key(|seat| {
+        let best = vacancies(survey, group, assignment, doomed).min_by_key(|seat| {
             (
                 seat.site.clashes(&others),
                 !is_heir(seat),
@@ -170,7 +170,7 @@ fn best_move(
         };
         let here = merit(survey.seat(replica.node()), 0);
         let is_busy = |seat: &Seat| seat.copies >= tuning.moves_per_node;
-        let steady = vacancies(survey, group, assignment).filter(|seat| seat.steady);
+        let steady = vacancies(survey, group, assignment, Some(replica)).filter(|seat| seat.steady);
         // Waiting for the best place costs less than moving twice.
         let best = steady.min_by_key(|seat| (merit(seat, 1), is_busy(seat)))?;
         (merit(best, 1) < here && !is_busy(best)).then_some((here, replica, best.node))
@@ -183,11 +183,17 @@ fn vacancies<'a>(
     survey: &'a Survey,
     group: GroupId,
     assignment: &'a Assignment,
+    replaced: Option<ReplicaId>,
 ) -> impl Iterator<Item = &'a Seat> {
+    // A lost replica makes room only as it leaves the target, or its node would be there twice.
+    let yields = move |held| {
+        survey.is_lost(group, held)
+            && (Some(held) == replaced || !assignment.target.contains(&held))
+    };
     survey.seats.iter().filter(move |seat| {
         seat.open
             && assignment.generation < u16::MAX
-            && assignment.replica_on(seat.node).is_none_or(|held| survey.is_lost(group, held))
+            && assignment.replica_on(seat.node).is_none_or(yields)
     })
 }
 

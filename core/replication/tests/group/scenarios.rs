@@ -192,6 +192,27 @@ fn a_leader_with_older_rows_than_an_empty_followers_log_still_fills_it() {
 }
 
 #[test]
+fn a_leader_with_no_rows_yet_still_fills_an_empty_follower() {
+    let mut rig = Rig::new();
+    rig.write(50);
+    rig.run(500);
+    rig.trim(2);
+    // Node 1 never flushes, so a restart takes its rows back to the origin.
+    rig.run(100);
+    rig.kill(2);
+    rig.write(300);
+    rig.trim(0);
+    rig.run(100);
+    rig.restart(2);
+    rig.within(2000, |rig| rig.report(2).health == Health::Empty);
+    rig.run(10);
+    rig.trim(2);
+    rig.kill(0);
+    (1..3).for_each(|node| rig.restart(node));
+    rig.within(4000, |rig| rig.leader() == Some(1) && rig.has_everything(2));
+}
+
+#[test]
 fn a_group_moves_off_its_leader_while_it_commits() {
     let mut rig = Rig::new();
     rig.write(50);
