@@ -112,3 +112,19 @@
 - **Fix.** A session merges 8 reads at first, and then as many as would fill its output, judging by the last reply. The same
   abuse now peaks at 0.78 GB and 1.1 s: better, not solved, since replies on their way to a session are not yet budgeted.
 - **Test.** The session's `only_small_reads_are_merged_widely`.
+
+## A leader with no rows could not fill an empty follower
+
+- **Symptom.** Simulator, 4 seeds in 100,000: two of a shard's three replicas were up, one was elected, and nothing ever committed.
+- **Cause.** The follower had crashed halfway through a snapshot, so it took no entries. The leader's engine had never been
+  flushed, so after its own crash it was back at the group's origin, and from there it offered no snapshot.
+- **Fix.** It records the origin in its engine and offers that. The follower takes it, or says what is committed.
+- **Test.** Replication's `a_leader_with_no_rows_yet_still_fills_an_empty_follower`.
+
+## One node was in a shard's target twice
+
+- **Symptom.** Simulator, 2 seeds in 100,000: `decommission` never finished.
+- **Cause.** A node whose replica is damaged may take a new one. The planner gave it one in place of the *leaving* node's,
+  and left the damaged one in the target, where it no longer counted as lost and could never catch up.
+- **Fix.** A lost replica makes room on its node only as it leaves the target.
+- **Test.** The simulator fails any seed in which a map names a node twice in one target.

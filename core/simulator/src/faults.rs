@@ -158,7 +158,7 @@ impl Run {
             }
             Fault::Join => {
                 let spare = self.cluster.machines.iter().position(|machine| !machine.in_service);
-                if let Some(spare) = spare {
+                if let Some(spare) = spare.filter(|&spare| self.leaving != Some(spare)) {
                     self.cluster.machines[spare].in_service = true;
                     self.cluster.start(spare);
                 }

@@ -56,7 +56,7 @@ pub struct Run {
     pub may_lose_disk: bool,
     /// Copies of disks as they once were.
     pub images: BTreeMap<usize, (NodeId, Contents)>,
-    /// The machine that an operator has asked to decommission.
+    /// The machine whose address an operator is decommissioning, until the answer is "done".
     pub leaving: Option<usize>,
 }
 
@@ -157,7 +157,10 @@ impl Run {
             let request = AdminRequest::Decommission { node: client_address(leaving) };
             let asked = self.dice.pick(&others);
             match self.ask(asked, request)? {
-                Some(AdminAnswer::Decommissioned) => self.retire(leaving),
+                Some(AdminAnswer::Decommissioned) => {
+                    self.retire(leaving);
+                    self.leaving = None;
+                }
                 answer => return Ok(Some(format!("decommissioning m{leaving}: {answer:?}"))),
             }
         }
@@ -380,6 +383,5 @@ impl Run {
         self.cluster.erase(machine);
         self.cluster.machines[machine].in_service = false;
         self.images.remove(&machine);
-        self.leaving = None;
     }
 }

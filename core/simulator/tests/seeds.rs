@@ -31,5 +31,7 @@ fn a_seed_always_gives_the_same_run() {
 /// the bugs also have tests of their own, beside the code that had them.
 #[test]
 fn seeds_that_once_failed() {
-    [5, 21, 167, 280, 1200, 1692, 1831, 2200, 3822, 7759].into_iter().for_each(assert_passes);
+    [5, 21, 167, 280, 1200, 1692, 1831, 2200, 3822, 7759, 12439, 47455, 82966]
+        .into_iter()
+        .for_each(assert_passes);
 }
