@@ -3,7 +3,7 @@
 Every replica writes every trade, so a microsecond here is three in the figure that matters. The
 disk must also never pass off lost data as a clean start.
 
-Figures come from `cargo run --release -p tallyport-storage --example cost`, with options changed by
+Figures come from `cargo run --release -p tallyport-storage --example row_cost`, with options changed by
 hand. The machine was busy (32 cores, load 14 to 115) and the files were in the page cache. Each
 table's rows ran side by side, once: **differences under 10% are noise**. A trade there writes two
 wallets, two inventory heads, a field, a tombstone and a receipt; 200,000 players hold 40 items each.

@@ -162,25 +162,51 @@ pub enum DiskEvent {
 #[derive(Debug, Clone)]
 pub enum Done {
     /// This write, and the replica's earlier ones, are durable. See [`Recovered::mark`].
-    Appended { write: u64, mark: u64 },
+    Appended {
+        write: u64,
+        mark: u64,
+    },
     /// Consecutive from `first`, and at least one, unless `first` was discarded meanwhile.
-    Fetched { fetch: u64, entries: Vec<Entry> },
+    Fetched {
+        fetch: u64,
+        entries: Vec<Entry>,
+    },
     /// The checkpoint whose `applied` has this index is readable, and so are earlier ones.
-    Stored { index: u64 },
-    Loaded { load: u64, rows: Vec<Row> },
+    Stored {
+        index: u64,
+    },
+    Loaded {
+        load: u64,
+        rows: Vec<Row>,
+    },
     /// `applied` is what the view holds: `None` if the group has had no engine write.
-    SnapshotOpened { snapshot: u64, applied: Option<Applied> },
+    SnapshotOpened {
+        snapshot: u64,
+        applied: Option<Applied>,
+    },
     /// `last` says that no row follows these.
-    SnapshotRead { snapshot: u64, rows: Vec<Row>, last: bool },
-    Ingested { chunk: u64 },
+    SnapshotRead {
+        snapshot: u64,
+        rows: Vec<Row>,
+        last: bool,
+    },
+    Ingested {
+        chunk: u64,
+    },
     /// The installed `Applied`, which has this index, and all the rows before it are durable.
-    Installed { index: u64 },
+    Installed {
+        index: u64,
+    },
     /// Unasked: the checkpoint with this index is durable. The disk flushes when it likes.
-    Flushed { index: u64 },
+    Flushed {
+        index: u64,
+    },
     /// Unasked: the log is over its budget, and would like entries through this index discarded.
     /// The replica does so as far as they are flushed, so the disk should flush too. It holds back
     /// those that a replica being caught up still needs.
-    Trim { through: u64 },
+    Trim {
+        through: u64,
+    },
 }
 
 /// What a disk holds when its node starts. All of it is durable.

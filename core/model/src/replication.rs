@@ -33,36 +33,78 @@ pub enum Health {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Body {
-    Append { previous: Position, entries: Vec<Entry>, commit: u64 },
+    Append {
+        previous: Position,
+        entries: Vec<Entry>,
+        commit: u64,
+    },
     /// The sender's log durably matches the leader's through `index`.
-    Accepted { index: u64 },
+    Accepted {
+        index: u64,
+    },
     /// The sender lacks the entry at `index`, and can match no later than `hint`.
-    Rejected { index: u64, hint: Position },
+    Rejected {
+        index: u64,
+        hint: Position,
+    },
     /// `commit` is something that the receiver has accepted.
-    Heartbeat { commit: Position },
+    Heartbeat {
+        commit: Position,
+    },
     Alive,
 
     /// A `trial` is a pre-vote: it changes nobody's term.
-    Canvass { trial: bool, invited: bool, last: Position, commit: Position },
-    Vote { trial: bool, granted: bool, commit: Position },
+    Canvass {
+        trial: bool,
+        invited: bool,
+        last: Position,
+        commit: Position,
+    },
+    Vote {
+        trial: bool,
+        granted: bool,
+        commit: Position,
+    },
     /// The leader invites the receiver to campaign at once.
     TakeOver,
 
     /// "Have you heard of a later term?" Only those who have not will answer.
-    Confirm { round: u64 },
-    Confirmed { round: u64 },
+    Confirm {
+        round: u64,
+    },
+    Confirmed {
+        round: u64,
+    },
 
     /// The leader has a snapshot for a replica that cannot follow its log from `log_start`.
-    Offer { applied: Box<Applied>, log_start: Position },
+    Offer {
+        applied: Box<Applied>,
+        log_start: Position,
+    },
     /// The snapshot on offer is older than the log that the sender has committed, through `commit`.
-    Outdated { commit: Position },
+    Outdated {
+        commit: Position,
+    },
     /// Asks for the rows that follow `after` in the snapshot taken at `index`.
-    Pull { index: u64, after: Option<Blob> },
-    Chunk { index: u64, after: Option<Blob>, rows: Vec<Row>, last: bool },
+    Pull {
+        index: u64,
+        after: Option<Blob>,
+    },
+    Chunk {
+        index: u64,
+        after: Option<Blob>,
+        rows: Vec<Row>,
+        last: bool,
+    },
 
     /// A replica that has restarted asks what the others know.
-    Inquire { nonce: u64 },
-    Testify { nonce: u64, testimony: Testimony },
+    Inquire {
+        nonce: u64,
+    },
+    Testify {
+        nonce: u64,
+        testimony: Testimony,
+    },
 }
 
 /// What a replica knows that bears on whether another's disk is old.

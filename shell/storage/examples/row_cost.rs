@@ -1,6 +1,6 @@
 //! What a node's disk costs in CPU, with rows shaped like those of the `peak` and `swap` workloads.
 //!
-//!     cargo run --release -p tallyport-storage --example cost -- peak|swap|log [COUNT] [MEMORY_MIB]
+//!     cargo run --release -p tallyport-storage --example row_cost -- peak|swap|log [COUNT] [MEMORY_MIB]
 
 use std::{env, thread, time::Duration};
 
