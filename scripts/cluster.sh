@@ -5,6 +5,7 @@
 #   PORT         client ports are PORT, PORT+1, ...; peer ports start at PORT+50
 #   NODES        how many (default 3)
 #   SHARDS       how many (default: as `tallyport init` chooses)
+#   SECURE       if set, every connection uses TLS and clients log in
 #   NODE_FLAGS   more flags for each node, such as "--memory 4GiB"
 
 root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
@@ -47,6 +48,11 @@ start_cluster() {
       exit 1
     fi
   done
+  if [[ ${SECURE:-} ]]; then
+    "$BINARY" certs --dir "$scratch/certs" >/dev/null
+    export TALLYPORT_CERTS=$scratch/certs/nodes/localhost TALLYPORT_TLS_CA=$scratch/certs/ca.crt \
+      TALLYPORT_PASSWORD_FILE=$scratch/certs/admin.password
+  fi
   for ((node = 0; node < NODES; node++)); do start_node $node; done
   "$BINARY" init --host "127.0.0.1:$PORT" --nodes "$NODES" ${SHARDS:+--shards "$SHARDS"}
 }

@@ -17,6 +17,7 @@ pub mod rows;
 mod slot;
 pub mod step;
 mod time;
+pub mod users;
 
 pub use blob::Blob;
 pub use envelope::{Address, Envelope, Message, Place};

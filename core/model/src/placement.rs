@@ -11,7 +11,7 @@ pub use admin::{
 pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, GroupId, NodeId, ReplicaId, disk::Membership};
+use crate::{ClusterId, GroupId, NodeId, ReplicaId, disk::Membership, users::Users};
 
 /// From one node's agent to another's. Any of them may be lost, late or repeated.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -71,6 +71,11 @@ pub enum Message {
     Decommission {
         cluster: ClusterId,
         node: NodeId,
+    },
+    /// Asks the planner to take this table, if it is the next edition.
+    ProposeUsers {
+        cluster: ClusterId,
+        users: Arc<Users>,
     },
 
     /// `status` asks every node for a report.

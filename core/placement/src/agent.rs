@@ -35,6 +35,7 @@ use crate::{
 const FAN_OUT: usize = 8;
 /// How long a decommissioned node stays, so that an operator who is asking it hears the end.
 const FAREWELL: Duration = Duration::from_millis(1500);
+const AWAITING_PLANNER: &str = "waiting for the shard map's group to agree";
 
 pub struct Agent {
     tuning: Tuning,
@@ -104,6 +105,13 @@ impl Agent {
             AdminRequest::Decommission { node } => {
                 let answer = self.decommission(&node);
                 self.out.answer(ticket, answer);
+            }
+            AdminRequest::ProposeUsers(users) => {
+                if let Some(map) = self.keeper.published() {
+                    let proposal = Message::ProposeUsers { cluster: map.cluster, users };
+                    self.reporter.tell_planner(map, proposal, &mut self.out);
+                }
+                self.out.answer(ticket, AdminAnswer::Waiting(AWAITING_PLANNER.into()));
             }
         }
         self.tick(now);
@@ -253,7 +261,10 @@ impl Agent {
                 }
             }
             Message::Present { call, report } => self.roll_calls.present(call, report, now),
-            Message::Report(_) | Message::Sponsor { .. } | Message::Decommission { .. } => {
+            Message::Report(_)
+            | Message::Sponsor { .. }
+            | Message::Decommission { .. }
+            | Message::ProposeUsers { .. } => {
                 if let Some(planner) = &mut self.planner {
                     planner.receive(message, now, &mut self.out);
                 }
@@ -422,7 +433,7 @@ impl Agent {
             Role::Active => {
                 let request = Message::Decommission { cluster: map.cluster, node };
                 self.reporter.tell_planner(map, request, &mut self.out);
-                AdminAnswer::Waiting("waiting for the shard map's group to agree".into())
+                AdminAnswer::Waiting(AWAITING_PLANNER.into())
             }
         }
     }

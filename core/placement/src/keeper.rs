@@ -2,7 +2,8 @@
 //!
 //! A change to this node's own duties is published only once it is durable. So after any crash the
 //! record never asks for a replica that was dropped, which would vote with no memory, and never
-//! disowns one that has run. Other changes are published at once and saved at leisure.
+//! disowns one that has run. So is a change to the users, so that no restart brings back one who was
+//! revoked. Other changes are published at once and saved at leisure.
 
 use std::{sync::Arc, time::Duration};
 
@@ -115,12 +116,14 @@ impl Keeper {
         self.tick(now, out);
     }
 
-    /// Publishes the newest map, unless it changes this node's part.
+    /// Publishes the newest map, unless it changes this node's part or the users.
     fn publish_if_harmless(&mut self, out: &mut Outbox) -> bool {
         let (Some(old), Some(new)) = (&self.published, self.record.view(self.node)) else {
             return false;
         };
-        let harmless = old.duties == new.duties && !has_left(&new.map, self.node);
+        let harmless = old.duties == new.duties
+            && old.map.users.edition == new.map.users.edition
+            && !has_left(&new.map, self.node);
         if harmless && new.map.version > old.map.version {
             self.publish(new, out);
         }

@@ -89,7 +89,8 @@ pub(crate) fn found(
 
     let member = |profile: Profile| (profile.id, Arc::new(Member { profile, role: Role::Active }));
     let members = nodes.into_iter().map(member).collect();
-    ShardMap { cluster, version: ShardMap::FIRST_VERSION, shards, members, groups }
+    let users = Arc::default();
+    ShardMap { cluster, version: ShardMap::FIRST_VERSION, shards, members, groups, users }
 }
 
 /// The same number for every worker thread.

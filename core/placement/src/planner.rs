@@ -84,6 +84,11 @@ impl Planner {
                 self.ledger.set_role(node, Role::Leaving);
                 self.hurry();
             }
+            Message::ProposeUsers { cluster, users }
+                if cluster == map.cluster && users.edition == map.users.edition + 1 =>
+            {
+                self.ledger.set_users(users);
+            }
             _ => {}
         }
     }
@@ -152,6 +157,9 @@ impl Planner {
         let mut concerned = Vec::new();
         for delta in &deltas {
             concerned.extend(delta.members.keys().copied());
+            if delta.users.is_some() {
+                concerned.extend(before.members.keys().copied());
+            }
             for (&group, assignment) in &delta.groups {
                 concerned.extend(assignment.replicas().map(|replica| replica.node()));
                 concerned.extend(before.nodes_of(group));

@@ -5,6 +5,8 @@ use tallyport_model::{
     request::{Answer, Request},
 };
 
+use crate::{Password, UserEdit};
+
 /// Each call must get exactly one [`Response`], of the kind that it names.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Call {
@@ -17,6 +19,10 @@ pub enum Call {
     Admin { verb: String, arguments: Vec<String> },
     /// `INFO`. Wants [`Response::Facts`].
     Facts,
+    /// `AUTH`: which of these hashes is the password's? Wants [`Response::Verified`].
+    Verify { password: Password, hashes: Vec<String> },
+    /// `ACL SETUSER` or `DELUSER`. Wants [`Response::UsersEdited`].
+    EditUsers(UserEdit),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -27,6 +33,12 @@ pub enum Response {
     /// A payload, sent as one string, or a complaint, sent after `ERR `.
     Admin(Result<String, String>),
     Facts(Vec<Fact>),
+    Verified(Option<String>),
+    UsersEdited {
+        removed: usize,
+    },
+    /// Answers any call with this error line.
+    Refused(String),
 }
 
 /// Where a key lives. Nodes are named by their client addresses.

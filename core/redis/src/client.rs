@@ -7,8 +7,12 @@ use tallyport_model::{
 
 use crate::{
     Call, Response,
+    access::Access,
     block::Block,
-    commands::server,
+    commands::{
+        connection::{self, Attempt},
+        server,
+    },
     error::Result,
     outcome::{self, settled},
     resp::Replies,
@@ -21,6 +25,8 @@ pub struct Client {
     pub name: Blob,
     pub library_name: Blob,
     pub library_version: Blob,
+    pub access: Access,
+    pub failed_logins: u8,
     pub replies: Replies,
     pub block: Block,
     /// No more commands will run.
@@ -44,6 +50,9 @@ pub enum Awaited {
     Admin,
     /// `INFO`, with the sections asked for.
     Info(Vec<Blob>),
+    LogIn(Box<Attempt>),
+    SetUser,
+    DeleteUsers,
 }
 
 impl Client {
@@ -66,6 +75,20 @@ impl Client {
     pub fn resume(&mut self, awaited: Awaited, response: Response) -> Result {
         let replies = &mut self.replies;
         match (awaited, response) {
+            (Awaited::LogIn(attempt), Response::Verified(proven)) => {
+                connection::conclude(self, *attempt, Ok(proven))?;
+            }
+            (Awaited::LogIn(attempt), Response::Refused(line)) => {
+                connection::conclude(self, *attempt, Err(line.into()))?;
+            }
+            (awaited, Response::Refused(line)) => {
+                self.block.watch_failed |= matches!(awaited, Awaited::Watch(_));
+                return Err(line.into());
+            }
+            (Awaited::SetUser, Response::UsersEdited { .. }) => replies.ok(),
+            (Awaited::DeleteUsers, Response::UsersEdited { removed }) => {
+                replies.integer(removed as i64);
+            }
             (Awaited::Outcome, Response::Answer(answer)) => {
                 outcome::reply_to_id(&settled(answer)?, replies)?;
             }

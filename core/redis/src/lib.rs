@@ -9,17 +9,22 @@
 //!
 //! Start with [`Session`], which is all that a server needs.
 
+mod access;
 mod block;
 mod call;
 mod client;
 mod commands;
 mod error;
+mod glob;
 pub mod limits;
 mod outcome;
 mod plan;
 mod resp;
+mod rules;
 mod session;
 mod shape;
 
+pub use access::Policy;
 pub use call::{Call, Fact, Location, Response};
+pub use rules::{Hasher, Password, Rule, UserEdit};
 pub use session::Session;

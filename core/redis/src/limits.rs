@@ -15,6 +15,18 @@ pub const MAX_ID_BYTES: usize = 128;
 /// A longer inline command ends the connection, as in Redis.
 pub const MAX_INLINE_BYTES: usize = 64 << 10;
 
+/// A longer user name, password or key pattern is refused.
+pub const MAX_CREDENTIAL_BYTES: usize = 256;
+/// An `ACL SETUSER` that has more rules, or leads to more of the others, is refused.
+pub const MAX_RULES: usize = 64;
+pub const MAX_USERS: usize = 256;
+pub const MAX_PASSWORDS: usize = 4;
+pub const MAX_PATTERNS: usize = 32;
+/// A connection is closed when it has failed to log in this often.
+pub const MAX_FAILED_LOGINS: u8 = 3;
+/// One that has not logged in is closed if it sends a longer command.
+pub const MAX_STRANGER_BYTES: usize = 16 << 10;
+
 /// Pipelined reads stop joining one request when it has this many steps.
 pub const MAX_MERGED_STEPS: usize = 128;
 /// No more reads than this join one request until a reply has shown how large they are.

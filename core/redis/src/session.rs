@@ -3,6 +3,8 @@
 //! Commands take effect in the order sent, because each call is answered before the next is made.
 //! The one shortcut keeps that order: reads that follow each other in the buffer share a snapshot.
 
+use std::sync::Arc;
+
 use tallyport_model::{
     probe,
     request::{Answer, Request},
@@ -10,13 +12,14 @@ use tallyport_model::{
 };
 
 use crate::{
-    Call, Response,
+    Call, Policy, Response,
+    access::{Access, NOT_LOGGED_IN},
     client::{Awaited, Client},
-    commands::{self, Run},
+    commands::{self, Run, connection::FOR_STRANGERS},
     error::{Error, Result},
     limits::{
         FIRST_MERGE_WIDTH, MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_STALLED_INPUT_BYTES,
-        MAX_UNSENT_BYTES,
+        MAX_STRANGER_BYTES, MAX_UNSENT_BYTES,
     },
     plan::Plan,
     resp::{Arguments, Frame, Parser, is},
@@ -57,6 +60,17 @@ impl Session {
         }
     }
 
+    /// Subjects a new session to a policy. Without one, anyone may do anything.
+    pub fn under(mut self, policy: Arc<Policy>) -> Session {
+        self.client.access = Access::new(policy);
+        self
+    }
+
+    /// Applies from the next call. The session ends if its user could no longer log in as it did.
+    pub fn change_policy(&mut self, policy: Arc<Policy>) {
+        self.client.closing |= self.client.access.renew(policy).is_err();
+    }
+
     /// Takes bytes from the client. Nothing runs until [`Session::poll`].
     pub fn receive(&mut self, bytes: &[u8]) {
         if !self.client.closing {
@@ -67,6 +81,19 @@ impl Session {
     /// Runs commands until one needs the node. Call it after each `receive`, `respond` and
     /// `written`. `None` means that the session awaits a response, input, or room for output.
     pub fn poll(&mut self) -> Option<Call> {
+        while let Some(call) = self.next_call() {
+            match self.client.access.permit(&call) {
+                Ok(()) => return Some(call),
+                Err(error) => self.respond(Response::Refused(error.0.into_owned())),
+            }
+        }
+        self.client.closing |= self.client.access.user_name().is_none()
+            && self.parser.is_starved()
+            && self.parser.backlog() > MAX_STRANGER_BYTES;
+        None
+    }
+
+    fn next_call(&mut self) -> Option<Call> {
         while !self.is_waiting() && !self.client.closing && !self.is_output_full() {
             let read = match self.parser.peek()? {
                 Frame::Command(words) => run(&mut self.client, words).unwrap_or_else(|error| {
@@ -138,7 +165,7 @@ impl Session {
 
     /// Whether the last reply has been sent, and the connection should be closed.
     pub fn is_finished(&self) -> bool {
-        self.client.closing && self.output().is_empty()
+        self.client.closing && !self.is_waiting() && self.output().is_empty()
     }
 
     /// The memory held for input, output and the next `EXEC`.
@@ -183,6 +210,7 @@ fn may_succeed_singly(response: &Response) -> bool {
         Response::Answer(Answer::Snapshot { outputs, .. }) => {
             outputs.contains(&Output::Failed(Reason::TooLarge))
         }
+        Response::Refused(_) => true,
         other => *other == Response::Answer(Answer::Unavailable),
     }
 }
@@ -190,6 +218,9 @@ fn may_succeed_singly(response: &Response) -> bool {
 /// Runs or queues one command. For a read it returns the plan instead, which others may join.
 fn run(client: &mut Client, words: Arguments) -> Result<Option<Plan>> {
     let command = commands::resolve(words)?;
+    if client.access.user_name().is_none() && !FOR_STRANGERS.contains(&command.name) {
+        return Err(NOT_LOGGED_IN.into());
+    }
     let arguments = words.skip(1);
     let mut plan = Plan { steps: Vec::new(), position: 1 };
     match command.run {

@@ -48,6 +48,8 @@ impl Rig {
                 Some(Call::Request(request)) => Response::Answer(self.answer(request)),
                 Some(Call::Locate(_)) => Response::Location(None),
                 Some(Call::Admin { verb, .. }) => Response::Admin(Err(verb)),
+                Some(Call::Verify { .. }) => Response::Verified(None),
+                Some(Call::EditUsers(_)) => Response::UsersEdited { removed: 0 },
                 Some(Call::Facts) => Response::Facts(vec![]),
             };
             self.session.respond(response);

@@ -110,6 +110,7 @@ impl Node {
             ["unavailable"] => Answer::Unavailable,
             ["overloaded"] => Answer::Overloaded,
             ["unknown"] => Answer::Unknown,
+            ["mismatch"] => return Response::Verified(None),
             ["nowhere"] => return Response::Location(None),
             ["shard", shard, leader, ref replicas @ ..] => {
                 return Response::Location(Some(Location {

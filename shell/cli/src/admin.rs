@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::value_parser;
 use serde::de::DeserializeOwned;
-use tallyport_client::{Client, Error, redis};
+use tallyport_client::{Client, CredentialOptions, Error, redis};
 use tallyport_model::{
     Slot,
     placement::{AdminAnswer, Role, Status},
@@ -29,7 +29,16 @@ const STRAGGLERS: Duration = Duration::from_secs(5);
 pub struct Host {
     /// Any node's client address
     #[arg(long, value_name = "HOST:PORT", value_parser = address, default_value = "127.0.0.1:6379")]
+    #[arg(env = "TALLYPORT_HOST")]
     pub host: String,
+    #[command(flatten)]
+    credentials: CredentialOptions,
+}
+
+impl Host {
+    pub fn client(&self) -> Result<Client> {
+        Ok(Client::new([&self.host]).with_credentials(self.credentials.load()?))
+    }
 }
 
 #[derive(clap::Args)]
@@ -63,7 +72,7 @@ pub struct DecommissionArgs {
 }
 
 pub fn init(args: InitArgs) -> Result<()> {
-    let mut admin = Admin::patient(vec![args.host.host]);
+    let mut admin = Admin::patient(args.host.client()?);
     let mut progress = Progress::new();
     let began = Instant::now();
     let formed = loop {
@@ -89,14 +98,15 @@ pub fn init(args: InitArgs) -> Result<()> {
 
 pub fn decommission(DecommissionArgs { node, host }: DecommissionArgs) -> Result<()> {
     // The node exits when it is done, so it cannot be the one to say so.
-    let status = Admin::once(&host.host).status()?;
+    let status = Admin::once(host.client()?).status()?;
     let stays = status.nodes.into_iter().filter(|other| other.up && other.role == Role::Active);
     let mut hosts: Vec<_> = stays.map(|other| other.addr).collect();
+    let credentials = host.credentials.load()?;
     hosts.insert(0, host.host);
     if hosts.iter().any(|host| *host != node) {
         hosts.retain(|host| *host != node);
     }
-    let mut admin = Admin::patient(hosts);
+    let mut admin = Admin::patient(Client::new(hosts).with_credentials(credentials));
     let mut progress = Progress::new();
     loop {
         match admin.ask(&["DECOMMISSION", &node])? {
@@ -122,12 +132,12 @@ pub struct Admin(Client);
 
 impl Admin {
     /// Gives up on the first failure to get an answer.
-    pub fn once(host: &str) -> Admin {
-        Admin(Client::new([host]).with_patience(Duration::ZERO))
+    pub fn once(client: Client) -> Admin {
+        Admin(client.with_patience(Duration::ZERO))
     }
 
-    fn patient(hosts: Vec<String>) -> Admin {
-        Admin(Client::new(hosts).with_patience(PATIENCE))
+    fn patient(client: Client) -> Admin {
+        Admin(client.with_patience(PATIENCE))
     }
 
     pub fn status(&mut self) -> Result<Status> {
@@ -144,8 +154,12 @@ impl Admin {
     fn ask<T: DeserializeOwned>(&mut self, words: &[&str]) -> Result<T> {
         let json: String =
             self.0.insist(redis::cmd("TALLYPORT").arg(words)).map_err(|error| match error {
+                error if error.is_lockout() => {
+                    anyhow!(error).context("give an admin's --user, and its password by --password-file")
+                }
+                Error::Refused(line) if line.contains("TLS") => anyhow!("{line}; give --tls-ca"),
                 Error::Refused(line) => anyhow!("{line}; is --host a Tallyport node?"),
-                error => anyhow!("{error}; give --host the client address of a running node"),
+                error => anyhow!("{error}; give --host the client address of a running node, and --tls-ca if it is secure"),
             })?;
         serde_json::from_str(&json).context("use the release that the node runs")
     }

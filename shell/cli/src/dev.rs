@@ -23,10 +23,12 @@ use bytesize::ByteSize;
 use clap::value_parser;
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use tallyport_client::{Client, Credentials, Error};
 use tallyport_model::placement::AdminAnswer;
 
 use crate::{
     admin::{ASK_EVERY, Admin, Readiness, Shards, reason_to_wait},
+    certs,
     node::{DEFAULT_MEMORY, LEAST_MEMORY, MAX_THREADS},
     progress::Progress,
 };
@@ -39,6 +41,7 @@ const PEER_PORT_OFFSET: u16 = 10_000;
 /// Set for a node that `dev` started.
 const STARTED_BY_DEV: &str = "TALLYPORT_STARTED_BY_DEV";
 
+const CERTS: &str = "certs";
 const SEEDS: u16 = 3;
 const MOST_THREADS_BY_DEFAULT: usize = 4;
 /// By default the nodes' memory adds up to no more than this.
@@ -72,6 +75,9 @@ pub struct Args {
     /// How long a node may be silent before its replicas are rebuilt elsewhere [default: 5m]
     #[arg(long)]
     dead_after: Option<humantime::Duration>,
+    /// Use TLS and users, with certificates and the admin's password in DIR/certs
+    #[arg(long)]
+    secure: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -100,10 +106,7 @@ pub fn run(args: Args) -> Result<()> {
         sleep(ASK_EVERY);
     }
     drop(progress);
-    say(format!(
-        "ready: {} nodes; try `redis-cli -p {}`; Ctrl-C stops them",
-        plan.nodes, plan.args.port
-    ));
+    say(format!("ready: {} nodes; try `{}`; Ctrl-C stops them", plan.nodes, plan.way_in()));
 
     while !stopped() {
         for (Node { number, restart, .. }, how) in nodes.reap() {
@@ -133,6 +136,8 @@ struct Plan {
     args: Args,
     nodes: u16,
     has_peer_host: bool,
+    /// The nodes' folder of certificates, and the admin's credentials.
+    security: Option<(PathBuf, Credentials)>,
 }
 
 impl Plan {
@@ -147,7 +152,9 @@ impl Plan {
             "choose a lower --port for {nodes} nodes"
         );
         let has_peer_host = TcpListener::bind((PEER_HOST, 0)).is_ok();
-        let plan = Plan { args, nodes, has_peer_host };
+        let security =
+            args.secure.then(|| certs::for_loopback(&args.dir.join(CERTS))).transpose()?;
+        let plan = Plan { args, nodes, has_peer_host, security };
         plan.check_ports()?;
         Ok(plan)
     }
@@ -160,6 +167,16 @@ impl Plan {
                 .with_context(|| format!("choose another --port: cannot listen on {address}"))?;
         }
         Ok(())
+    }
+
+    fn way_in(&self) -> String {
+        let plain = format!("redis-cli -p {}", self.args.port);
+        if !self.args.secure {
+            return plain;
+        }
+        let path = |name| quote(&self.args.dir.join(CERTS).join(name).to_string_lossy());
+        let (authority, password) = (path(certs::AUTHORITY), path(certs::ADMIN_PASSWORD));
+        format!("REDISCLI_AUTH=$(cat {password}) {plain} --tls --cacert {authority} --user admin")
     }
 
     fn client_address(&self, index: u16) -> String {
@@ -189,6 +206,7 @@ impl Plan {
             ("--join", Some(seeds.join(","))),
             ("--threads", Some(threads.map_or(share, usize::from).to_string())),
             ("--memory", Some(format!("{}MiB", memory.0 >> 20))),
+            ("--certs", self.security.as_ref().map(|(own, _)| own.display().to_string())),
             ("--zone", zones.map(|zones| format!("zone{}", index % zones + 1))),
             ("--dead-after", dead_after.map(|after| format!("{}ms", after.as_millis()))),
         ];
@@ -242,14 +260,21 @@ struct Startup<'a> {
 
 impl Startup<'_> {
     fn new(plan: &Plan) -> Startup<'_> {
-        let admin = Admin::once(&plan.client_address(0));
+        let credentials = plan.security.clone().map(|(_, admin)| admin).unwrap_or_default();
+        let admin =
+            Admin::once(Client::new([plan.client_address(0)]).with_credentials(credentials));
         Startup { plan, admin, readiness: Readiness::new(plan.nodes.into()), first_refusal: None }
     }
 
     /// Takes the next step, and says what is still missing.
     fn lacks(&mut self) -> Result<Option<String>> {
         let starting = Ok(Some("the nodes are starting".to_owned()));
-        let Ok(status) = self.admin.status() else { return starting };
+        let status = match self.admin.status() {
+            Ok(status) => status,
+            // Only a cluster that was formed can have had its users changed.
+            Err(error) if error.downcast_ref().is_some_and(Error::is_lockout) => return Ok(None),
+            Err(_) => return starting,
+        };
         if status.cluster.is_some() {
             return Ok(self.readiness.lacks(&status));
         }

@@ -1,14 +1,17 @@
 //! The `tallyport` command. A failure exits non-zero with one line that says what to do.
 
 mod admin;
+mod certs;
 mod dev;
 mod node;
 mod progress;
+mod settings;
 mod status;
 
-use std::process::ExitCode;
+use std::{io::Write, process::ExitCode};
 
-use clap::{Parser, error::ErrorKind};
+use anyhow::Result;
+use clap::{CommandFactory, FromArgMatches, Parser, error::ErrorKind};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -29,17 +32,19 @@ enum Command {
     Decommission(admin::DecommissionArgs),
     /// Load, run and check a game economy's trades
     Workload(tallyport_workload::Args),
+    /// Make a secure cluster's certificates, and its first admin's password
+    Certs(certs::Args),
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
-    let result = match Command::try_parse() {
-        Ok(Command::Dev(args)) => dev::run(args),
-        Ok(Command::Node(args)) => node::run(args),
-        Ok(Command::Init(args)) => admin::init(args),
-        Ok(Command::Status(args)) => status::run(args),
-        Ok(Command::Decommission(args)) => admin::decommission(args),
-        Ok(Command::Workload(args)) => tallyport_workload::run(args),
-        Err(error) => return misuse(error),
+    let program = settings::with_file(settings::with_environment(Command::command()));
+    let parse = |program: clap::Command| Command::from_arg_matches(&program.try_get_matches()?);
+    let result = match program.map(parse) {
+        Ok(Ok(command)) => run(command),
+        Ok(Err(error)) => return misuse(error),
+        Err(error) => Err(error),
     };
     result.map_or_else(
         |error| {
@@ -48,6 +53,23 @@ fn main() -> ExitCode {
         },
         |()| ExitCode::SUCCESS,
     )
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Dev(args) => dev::run(args),
+        Command::Node(args) => node::run(args),
+        Command::Init(args) => admin::init(args),
+        Command::Status(args) => status::run(args),
+        Command::Decommission(args) => admin::decommission(args),
+        Command::Workload(args) => tallyport_workload::run(args),
+        Command::Certs(args) => certs::run(args),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "tallyport", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
+        }
+    }
 }
 
 fn misuse(error: clap::Error) -> ExitCode {

@@ -8,7 +8,7 @@ use clap::value_parser;
 use tallyport_server::Config;
 use tracing_subscriber::EnvFilter;
 
-use crate::address;
+use crate::{address, certs};
 
 pub const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
 pub const LEAST_MEMORY: ByteSize = ByteSize::mib(16);
@@ -19,8 +19,12 @@ const MOST_THREADS_BY_DEFAULT: usize = 16;
 #[derive(clap::Args)]
 #[command(after_help = "The same command line serves for a first start, a restart, an empty or \
     old disk, and a node added later.\nSIGTERM hands leadership over before stopping; SIGINT \
-    stops at once. TALLYPORT_LOG=debug logs more.")]
+    stops at once. TALLYPORT_LOG=debug logs more.\nEvery flag is also a variable, such as \
+    TALLYPORT_DEAD_AFTER, and a key in the --config file, such as dead-after.")]
 pub struct Args {
+    /// A TOML file of settings, named as these flags are
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     /// Where the node keeps its data
     #[arg(long)]
     dir: PathBuf,
@@ -57,13 +61,28 @@ pub struct Args {
     /// After a restart, stay silent until peers confirm that this disk was not rolled back
     #[arg(long)]
     strict_recovery: bool,
-    /// Allow listening beyond loopback, although nothing is encrypted or authenticated
+    /// Refuse writes that have no ID, since a resend would repeat them
+    #[arg(long)]
+    require_ids: bool,
+    /// This node's folder from `tallyport certs`. Every port then speaks TLS, and clients must log in
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
+    /// Make clients show a certificate as well as a password
+    #[arg(long)]
+    require_client_certs: bool,
+    /// Allow listening beyond loopback, without --certs, so with nothing encrypted
     #[arg(long)]
     insecure: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
     ensure!(args.memory >= LEAST_MEMORY, "--memory must be at least {LEAST_MEMORY}");
+    ensure!(
+        args.certs.is_some() || !args.require_client_certs,
+        "--require-client-certs needs --certs"
+    );
+    let security =
+        args.certs.map(|own| certs::load(&own, args.require_client_certs)).transpose()?;
     crate::dev::die_with_dev();
     let filter =
         EnvFilter::try_from_env("TALLYPORT_LOG").unwrap_or_else(|_| "warn,tallyport=info".into());
@@ -87,6 +106,8 @@ pub fn run(args: Args) -> Result<()> {
         zone: args.zone.unwrap_or_default(),
         dead_after: args.dead_after,
         strict_recovery: args.strict_recovery,
+        security,
         insecure: args.insecure,
+        require_ids: args.require_ids,
     })
 }

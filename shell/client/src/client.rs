@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use redis::{Cmd, Connection, FromRedisValue, RedisError, RedisResult, Value};
 
-use crate::{Outcome, Transaction};
+use crate::{Credentials, Outcome, Transaction};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node that is running answers within 3 seconds.
@@ -18,6 +18,7 @@ const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// A blocking client for one cluster. It connects when it is first used.
 pub struct Client {
     hosts: Vec<String>,
+    credentials: Credentials,
     current: usize,
     connection: Option<Connection>,
     reply_timeout: Duration,
@@ -40,6 +41,14 @@ pub enum Error {
     Unexpected(#[from] redis::ParsingError),
 }
 
+impl Error {
+    /// Whether the user, its password or its rights are at fault.
+    pub fn is_lockout(&self) -> bool {
+        let codes = ["NOAUTH", "WRONGPASS", "NOPERM"];
+        matches!(self, Error::Refused(line) if codes.iter().any(|code| line.starts_with(code)))
+    }
+}
+
 /// Where a key lives. Nodes are named by their client addresses.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Location {
@@ -55,11 +64,17 @@ impl Client {
         assert!(!hosts.is_empty(), "a client needs a host");
         Client {
             hosts,
+            credentials: Credentials::default(),
             current: 0,
             connection: None,
             reply_timeout: REPLY_TIMEOUT,
             patience: PATIENCE,
         }
+    }
+
+    /// For a cluster that has TLS or users.
+    pub fn with_credentials(self, credentials: Credentials) -> Client {
+        Client { credentials, connection: None, ..self }
     }
 
     /// How long to wait for one reply before taking the node for dead. The default is 5 seconds.
@@ -93,12 +108,8 @@ impl Client {
         let connection = self.connection.as_mut().expect("just connected");
         match command.query::<Value>(connection) {
             Ok(reply) => Ok(T::from_redis_value(reply)?),
-            Err(cause) => Err(match cause.code() {
-                None | Some("UNAVAILABLE" | "OVERLOADED" | "UNKNOWN") => {
-                    Error::Unsettled { host: self.leave_host(), cause }
-                }
-                Some(code) => Error::Refused(format!("{code} {}", cause.detail().unwrap_or(""))),
-            }),
+            Err(cause) => Err(refusal(&cause)
+                .unwrap_or_else(|| Error::Unsettled { host: self.leave_host(), cause })),
         }
     }
 
@@ -114,6 +125,10 @@ impl Client {
                     unsettled = Some(error);
                     None
                 }
+                // Being locked out says nothing of a copy that went out before.
+                Err(error) if error.is_lockout() && unsettled.is_some() => {
+                    return Err(unsettled.expect("just checked"));
+                }
                 settled => return settled,
             };
             if Instant::now() + backoff > deadline {
@@ -128,9 +143,10 @@ impl Client {
     fn connect(&mut self) -> Result<(), Error> {
         let mut hosts_left = self.hosts.len();
         while self.connection.is_none() {
-            match open(&self.hosts[self.current], self.reply_timeout) {
+            match self.open() {
                 Ok(connection) => self.connection = Some(connection),
                 Err(cause) => {
+                    refusal(&cause).map_or(Ok(()), Err)?;
                     let host = self.leave_host();
                     hosts_left -= 1;
                     if hosts_left == 0 {
@@ -142,6 +158,17 @@ impl Client {
         Ok(())
     }
 
+    fn open(&self) -> RedisResult<Connection> {
+        let dialler = self.credentials.dialler(&self.hosts[self.current])?;
+        let mut connection = dialler.get_connection_with_timeout(CONNECT_TIMEOUT)?;
+        connection.set_read_timeout(Some(self.reply_timeout))?;
+        connection.set_write_timeout(Some(self.reply_timeout))?;
+        if let Some(login) = &self.credentials.login {
+            redis::cmd("AUTH").arg(login).exec(&mut connection)?;
+        }
+        Ok(connection)
+    }
+
     /// Moves on to the next host, and names the one left behind.
     fn leave_host(&mut self) -> String {
         let left = self.hosts[self.current].clone();
@@ -151,10 +178,9 @@ impl Client {
     }
 }
 
-fn open(host: &str, reply_timeout: Duration) -> RedisResult<Connection> {
-    let client = redis::Client::open(format!("redis://{host}"))?;
-    let connection = client.get_connection_with_timeout(CONNECT_TIMEOUT)?;
-    connection.set_read_timeout(Some(reply_timeout))?;
-    connection.set_write_timeout(Some(reply_timeout))?;
-    Ok(connection)
+/// The error, if it is the server's last word.
+fn refusal(cause: &RedisError) -> Option<Error> {
+    let code =
+        cause.code().filter(|code| !["UNAVAILABLE", "OVERLOADED", "UNKNOWN"].contains(code))?;
+    Some(Error::Refused(format!("{code} {}", cause.detail().unwrap_or(""))))
 }

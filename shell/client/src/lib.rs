@@ -22,8 +22,12 @@
 //! ```
 
 mod client;
+mod credentials;
 mod transaction;
 
 pub use client::{Client, Error, Location};
+#[cfg(feature = "clap")]
+pub use credentials::CredentialOptions;
+pub use credentials::Credentials;
 pub use redis;
 pub use transaction::{Outcome, Test, Transaction};

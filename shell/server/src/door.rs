@@ -24,15 +24,17 @@ use signal_hook::{
 use slab::Slab;
 use socket2::{Domain, TcpKeepalive, Type};
 use tallyport_node::Stop;
+use tallyport_tls::NodeTls;
 
 use crate::{
-    Config,
+    Config, Security,
     driver::Mail,
     http::Http,
     life::Shared,
     mailbox::{Mailbox, Sleeper},
     once_released,
     peers::{self, Stranger},
+    porter::Arrival,
     socket::Socket,
 };
 
@@ -82,21 +84,22 @@ impl Door {
         let files = raise_file_limit();
         let sleeper = Sleeper::new()?;
         hear_signals(sleeper.mailbox())?;
+        check_exposure(config)?;
         check_advertised("--advertise", &config.advertise)?;
         check_advertised("--peer-advertise", &config.peer_advertise)?;
 
         let port = |option, address, token| -> Result<TcpListener> {
-            let listener = listen(option, address, config.insecure)?;
+            let listener = listen(option, address)?;
             listener.set_nonblocking(true)?;
             let mut listener = TcpListener::from_std(listener);
             sleeper.registry().register(&mut listener, token, Interest::READABLE)?;
             Ok(listener)
         };
-        let http = config.http.as_ref().map(|address| listen("--http", address, config.insecure));
+        let http = config.http.as_ref().map(|address| listen("--http", address));
         Ok(Door {
             client_port: port("--listen", &config.listen, CLIENT_PORT)?,
             peer_port: port("--peer-listen", &config.peer_listen, PEER_PORT)?,
-            http: http.map(|listener| Http::serve(listener?)).transpose()?,
+            http: http.map(|listener| Http::serve(listener?, config.tls().cloned())).transpose()?,
             sleeper,
             notices: VecDeque::new(),
             strangers: Slab::new(),
@@ -145,7 +148,7 @@ impl Door {
             while knocked(PEER_PORT)
                 && let Some(stream) = accept(&self.peer_port, &mut self.stalled)
             {
-                self.admit_stranger(stream);
+                self.admit_stranger(stream, node);
             }
             while knocked(CLIENT_PORT)
                 && let Some(stream) = accept(&self.client_port, &mut self.stalled)
@@ -162,20 +165,29 @@ impl Door {
             _ = stream.write(b"-ERR max number of clients reached\r\n");
             return;
         }
+        let accept = |it: &Security| it.tls.accept_client(it.require_client_certificates);
+        let Ok(tunnel) = node.config.security.as_ref().map(accept).transpose() else { return };
         let counts = (0..node.config.threads).zip(&node.clients.connections);
         let (worker, count) =
             counts.min_by_key(|(_, count)| count.load(Relaxed)).expect("a worker");
         count.fetch_add(1, Relaxed);
         self.clients_so_far += 1;
-        node.mailbox(worker).post(Mail::Client(Socket::new(stream), self.clients_so_far));
+        let (socket, id) = (Socket::new(stream).through(tunnel), self.clients_so_far);
+        match node.config.security {
+            Some(_) => {
+                node.porter.post(Some(Arrival { socket, id, worker, since: Instant::now() }))
+            }
+            None => node.mailbox(worker).post(Mail::Client(socket, id)),
+        }
     }
 
-    fn admit_stranger(&mut self, stream: TcpStream) {
+    fn admit_stranger(&mut self, stream: TcpStream, node: &Shared) {
+        let Ok(tunnel) = node.config.tls().map(NodeTls::accept_peer).transpose() else { return };
         if self.strangers.len() >= self.max_strangers {
             let oldest = self.strangers.iter().min_by_key(|(_, (_, since))| *since);
             self.strangers.remove(oldest.expect("there are many").0);
         }
-        let mut socket = Socket::new(stream);
+        let mut socket = Socket::new(stream).through(tunnel);
         if socket.register(self.sleeper.registry(), Token(self.strangers.vacant_key())).is_ok() {
             self.strangers.insert((Stranger::new(socket), Instant::now()));
         }
@@ -203,14 +215,9 @@ fn accept(listener: &TcpListener, stalled: &mut bool) -> Option<TcpStream> {
     listener.accept().inspect_err(note).ok().map(|(stream, _)| stream)
 }
 
-fn listen(option: &str, address: &str, insecure: bool) -> Result<std::net::TcpListener> {
+fn listen(option: &str, address: &str) -> Result<std::net::TcpListener> {
     let context = || format!("choose another {option}: cannot listen on {address}");
     let found = peers::resolve(address).with_context(context)?;
-    ensure!(
-        insecure || found.ip().is_loopback(),
-        "{option} {address} reaches beyond this machine, unencrypted and open to anyone; \
-         add --insecure if the network is trusted"
-    );
     let bind = || {
         let socket = socket2::Socket::new(Domain::for_address(found), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
@@ -221,6 +228,20 @@ fn listen(option: &str, address: &str, insecure: bool) -> Result<std::net::TcpLi
     };
     once_released(bind, |error: &std::io::Error| error.kind() == ErrorKind::AddrInUse)
         .with_context(context)
+}
+
+fn check_exposure(config: &Config) -> Result<()> {
+    let ports = [("--listen", &config.listen), ("--peer-listen", &config.peer_listen)];
+    let ports = ports.into_iter().chain(config.http.iter().map(|address| ("--http", address)));
+    for (option, address) in ports.filter(|_| !config.insecure && config.security.is_none()) {
+        let found = peers::resolve(address).with_context(|| format!("check {option} {address}"))?;
+        ensure!(
+            found.ip().is_loopback(),
+            "{option} {address} reaches beyond this machine, unencrypted and open to anyone; \
+             add --certs (see `tallyport certs`), or --insecure if the network is trusted"
+        );
+    }
+    Ok(())
 }
 
 fn check_advertised(option: &str, address: &str) -> Result<()> {

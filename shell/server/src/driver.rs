@@ -20,6 +20,7 @@ use crate::{
     metrics::{self, Tally},
     peers::{self, Guest, Lane, Peers, Resolved, Target},
     socket::Socket,
+    users,
 };
 
 /// The most that one read takes from a peer.
@@ -37,10 +38,12 @@ pub enum Mail {
     Input(Input),
     /// For a peer, on a lane that this worker owns.
     Outgoing(Lane, Envelope),
-    /// From worker 0, for a client of this worker's that asked an operator's question.
+    /// From worker 0 or the warden, for a client of this worker's.
     Response(Ticket, Box<Response>),
     /// A new connection, and its `CLIENT ID`.
     Client(Socket, u64),
+    /// The users have changed.
+    PolicyChanged,
     Peer(Box<Guest>),
     Resolved(Box<Resolved>),
     /// Take no more calls, and tell the door once the last is answered.
@@ -80,11 +83,17 @@ impl Driver {
         let on_resolved = move |resolved| mailbox.post(Mail::Resolved(Box::new(resolved)));
         Ok(Driver {
             worker,
-            clients: Clients::new(sleeper.registry().try_clone()?, node.clients.clone(), index),
+            clients: Clients::new(
+                sleeper.registry().try_clone()?,
+                node.clients.clone(),
+                index,
+                node.warden.policy(),
+            ),
             post: Post {
                 peers: Peers::new(
                     node.roster.clone(),
                     sleeper.registry().try_clone()?,
+                    node.config.tls().cloned(),
                     on_resolved,
                 ),
                 for_siblings: node.mailboxes.iter().map(|_| Vec::new()).collect(),
@@ -98,6 +107,12 @@ impl Driver {
             winding_down: false,
             next_tally: Instant(0),
         })
+    }
+
+    /// Acts on what the disk held. Worker 0 must do so before any client is let in, since the
+    /// users are among it.
+    pub fn recall(&mut self) {
+        self.turn(self.post.node.now());
     }
 
     pub fn run(mut self) {
@@ -118,6 +133,7 @@ impl Driver {
                     Mail::Outgoing(lane, envelope) => self.post.send_on(lane, &envelope, now),
                     Mail::Response(ticket, response) => self.clients.respond(ticket, *response),
                     Mail::Client(socket, id) => self.clients.accept(socket, id),
+                    Mail::PolicyChanged => self.clients.enforce(self.post.node.warden.policy()),
                     Mail::Peer(guest) => self.post.peers.accept(*guest, now),
                     Mail::Resolved(resolved) => self.post.peers.resolved(*resolved, now),
                     Mail::WindDown => self.winding_down = true,
@@ -202,6 +218,14 @@ impl Driver {
                         replicas: found.replicas,
                     }))
                 }
+                Call::Verify { password, hashes } => {
+                    self.post.node.warden.verify(password, hashes, self.post.answer_later(ticket));
+                    continue;
+                }
+                Call::EditUsers(edit) => {
+                    self.post.node.warden.edit(edit, self.post.answer_later(ticket));
+                    continue;
+                }
                 Call::Facts => Response::Facts(metrics::facts(&self.post.node)),
             };
             self.clients.respond(ticket, response);
@@ -224,7 +248,11 @@ impl Post {
             }
             Effect::Disk(request) => self.for_disk.push(request),
             Effect::Note(worker, note) => self.hand_to(worker, Mail::Input(Input::Note(note))),
-            Effect::Map(map) => self.learn(map),
+            Effect::Map(map) => {
+                self.node.warden.learn(&map.users);
+                clients.enforce(self.node.warden.policy());
+                self.learn(map);
+            }
             Effect::Cleared => self.node.door.post(Notice::Cleared),
             Effect::Delivered(_) => unreachable!("no echo was asked for"),
             Effect::Stop(stop) => self.node.door.post(Notice::Stop(stop)),
@@ -246,6 +274,11 @@ impl Post {
 
     fn send_on(&mut self, lane: Lane, envelope: &Envelope, now: Instant) {
         self.peers.send(Target::Node(envelope.to.node), lane, envelope, now);
+    }
+
+    fn answer_later(&self, ticket: Ticket) -> users::Answer {
+        let mailbox = self.node.mailboxes[usize::from(self.index)].clone();
+        Box::new(move |response| mailbox.post(Mail::Response(ticket, Box::new(response))))
     }
 
     fn hand_to(&mut self, worker: u16, mail: Mail) {

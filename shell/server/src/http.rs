@@ -5,25 +5,30 @@ use std::{
     sync::{Arc, Mutex, Weak},
 };
 
-use anyhow::{Result, anyhow};
-use tiny_http::{Response, Server};
+use anyhow::Result;
+use tallyport_tls::NodeTls;
 
-use crate::{life::Shared, metrics};
+use crate::{
+    life::Shared,
+    metrics,
+    users::{Need, Warden},
+    web::{self, Reply, Request},
+};
 
 /// The node being described. It is held only while locked, so it is never kept from closing.
 pub struct Http(Arc<Mutex<Weak<Shared>>>);
 
 impl Http {
-    pub fn serve(listener: TcpListener) -> Result<Http> {
-        let server = Server::from_listener(listener, None).map_err(|error| anyhow!(error))?;
+    pub fn serve(listener: TcpListener, tls: Option<NodeTls>) -> Result<Http> {
         let subject = Arc::<Mutex<Weak<Shared>>>::default();
         let http = Http(subject.clone());
-        std::thread::Builder::new().name("http".into()).spawn(move || {
-            for request in server.incoming_requests() {
-                let node = subject.lock().expect("a panic stops the node");
-                let (code, body) = page(request.url(), node.upgrade().as_deref());
-                drop(node);
-                _ = request.respond(Response::from_string(body).with_status_code(code));
+        web::serve(listener, tls, move |request| {
+            let lock = || subject.lock().expect("a panic stops the node");
+            let warden = lock().upgrade().map(|node| node.warden.clone());
+            let Some(warden) = warden else { return Reply::text(503, "starting\n") };
+            match authorize(request, &warden) {
+                Ok(()) => page(request.url, lock().upgrade().as_deref()),
+                Err(refusal) => refusal,
             }
         })?;
         Ok(http)
@@ -34,13 +39,23 @@ impl Http {
     }
 }
 
-fn page(path: &str, node: Option<&Shared>) -> (u16, String) {
-    match (path, node) {
-        ("/health", Some(node)) if node.roster.cluster().is_some() => (200, "ok\n".into()),
+/// A page that is not named here is for admins.
+fn authorize(request: &Request, warden: &Warden) -> Result<(), Reply> {
+    match request.url {
+        "/health" => Ok(()),
+        "/metrics" => warden.authorize(request.authorization, Need::User),
+        _ => warden.authorize(request.authorization, Need::Admin),
+    }
+}
+
+fn page(path: &str, node: Option<&Shared>) -> Reply {
+    let (status, body) = match (path, node) {
+        ("/health", Some(node)) if node.roster.cluster().is_some() => (200, "ok\n".to_owned()),
         ("/metrics", Some(node)) => (200, metrics::figures(node).into_iter().map(line).collect()),
         ("/health" | "/metrics", _) => (503, "not in a cluster yet\n".into()),
         _ => (404, "try /health or /metrics\n".into()),
-    }
+    };
+    Reply::text(status, body)
 }
 
 fn line((_, name, value): (&str, &str, u64)) -> String {

@@ -3,6 +3,7 @@
 //! ```text
 //! door (main thread)   accepts connections, checks peers' greetings, hears signals
 //! driver × T           one Worker, its clients and its links; waits for nothing but events
+//! porter, warden       TLS handshakes and password hashes, which are too slow for a worker
 //! disk threads         tallyport_storage; their results come back as mail
 //! ```
 //!
@@ -17,7 +18,10 @@ mod life;
 mod mailbox;
 mod metrics;
 mod peers;
+mod porter;
 mod socket;
+mod users;
+mod web;
 
 use std::{
     path::PathBuf,
@@ -26,11 +30,17 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tallyport_node::Stop;
+use tallyport_redis::Hasher;
+use tallyport_tls::NodeTls;
 
+pub use crate::users::new_password;
 use crate::{door::Door, life::Ending};
 
+/// The user that a secure cluster begins with.
+pub const FIRST_ADMIN: &str = "admin";
+
 /// What `tallyport node` was told. Addresses are `HOST:PORT`.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub struct Config {
     pub dir: PathBuf,
     pub listen: String,
@@ -46,7 +56,25 @@ pub struct Config {
     pub zone: String,
     pub dead_after: Duration,
     pub strict_recovery: bool,
+    pub security: Option<Security>,
+    /// Whether to listen beyond loopback even without `security`.
     pub insecure: bool,
+    pub require_ids: bool,
+}
+
+/// With this, every port speaks TLS and every client must log in.
+#[derive(Clone)]
+pub struct Security {
+    pub tls: NodeTls,
+    /// Of [`FIRST_ADMIN`]'s password. It counts until the cluster's users are first changed.
+    pub admin_hash: String,
+    pub require_client_certificates: bool,
+}
+
+impl Config {
+    fn tls(&self) -> Option<&NodeTls> {
+        self.security.as_ref().map(|security| &security.tls)
+    }
 }
 
 /// A disk that needs erasing more often than this is itself the fault.
@@ -58,6 +86,10 @@ const RELEASE_WITHIN: Duration = Duration::from_secs(3);
 /// Runs a node until it is told to stop. If its disk proves old or damaged, the node erases it and
 /// carries on, in the same process, as a new member that its peers fill again.
 pub fn run(config: &Config) -> Result<()> {
+    ensure!(
+        config.security.as_ref().is_none_or(|security| users::Argon.is_hash(&security.admin_hash)),
+        "admin.hash is damaged; copy it again from where `tallyport certs` made it"
+    );
     let mut door = Door::open(config)?;
     let dir = config.dir.display();
     let mut wipes: Vec<Instant> = Vec::new();

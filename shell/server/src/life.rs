@@ -20,6 +20,8 @@ use crate::{
     metrics::Tally,
     once_released,
     peers::Roster,
+    porter::{self, Arrival},
+    users::Warden,
 };
 
 /// Eighths of `--memory`. The last is slack, for messages and log entries on their way.
@@ -42,6 +44,8 @@ pub struct Shared {
     pub disk: Disk,
     pub clients: Arc<ClientLoad>,
     pub door: Arc<Mailbox<Notice>>,
+    pub porter: Arc<Mailbox<Option<Arrival>>>,
+    pub warden: Arc<Warden>,
     /// These two have an entry for each worker.
     pub mailboxes: Vec<Arc<Mailbox<Mail>>>,
     pub tallies: Vec<Mutex<Tally>>,
@@ -82,6 +86,7 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
         result => result.with_context(|| format!("cannot use --dir {}", config.dir.display()))?,
     };
     let for_clients = eighths(CLIENT_EIGHTHS).max(LEAST_FOR_CLIENTS);
+    let porter = Sleeper::new()?;
     let shared = Arc::new(Shared {
         config: config.clone(),
         born: Instant::now(),
@@ -89,6 +94,8 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
         disk,
         clients: Arc::new(ClientLoad::new(config.threads, for_clients)),
         door: door.mailbox(),
+        porter: porter.mailbox(),
+        warden: Arc::new(Warden::start(config, mailboxes.clone())?),
         tallies: mailboxes.iter().map(|_| Mutex::default()).collect(),
         mailboxes,
     });
@@ -110,13 +117,19 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
         "started"
     );
     drop(recovered);
+    drivers[0].recall();
 
     std::thread::scope(|scope| {
         let started = drivers.into_iter().enumerate().try_for_each(|(index, driver)| {
             let thread = std::thread::Builder::new().name(format!("worker-{index}"));
             thread.spawn_scoped(scope, || driver.run()).map(drop)
         });
+        let started = started.and_then(|()| {
+            let thread = std::thread::Builder::new().name("porter".into());
+            thread.spawn_scoped(scope, || porter::run(&shared, porter)).map(drop)
+        });
         let ending = started.map(|()| preside(&shared, door));
+        shared.porter.post(None);
         shared.tell_all(|| Mail::Exit);
         ending.context("use fewer --threads")
     })

@@ -1,14 +1,19 @@
 //! A non-blocking byte stream that makes no system call whose result is already known.
 //!
 //! Every byte to or from a client or a peer passes through [`Socket::read`] and [`Socket::write`],
-//! so this is the one place that encryption has to wrap.
+//! so this is the one place that knows of encryption.
 
 use std::io::{self, ErrorKind, Read, Write};
 
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
+use tallyport_tls::Tunnel;
+
+/// The most that one read takes during a handshake.
+const HANDSHAKE_READ: usize = 4 << 10;
 
 pub struct Socket {
     stream: TcpStream,
+    tunnel: Option<Box<Tunnel>>,
     readable: bool,
     writable: bool,
     /// The end of the stream raises no event of its own if it arrives together with data.
@@ -20,7 +25,23 @@ impl Socket {
     pub fn new(stream: TcpStream) -> Socket {
         // This fails only on a broken connection, which the first read reports.
         _ = stream.set_nodelay(true);
-        Socket { stream, readable: false, writable: false, hung_up: false }
+        Socket { stream, tunnel: None, readable: false, writable: false, hung_up: false }
+    }
+
+    /// Encrypts a new socket, if there is a tunnel.
+    pub fn through(self, tunnel: Option<Tunnel>) -> Socket {
+        Socket { tunnel: tunnel.map(Box::new), ..self }
+    }
+
+    /// Takes the handshake as far as it can go, and says whether it is over. Reading does it too.
+    pub fn shake_hands(&mut self) -> io::Result<bool> {
+        let is_over =
+            |socket: &Socket| socket.tunnel.as_ref().is_none_or(|it| !it.is_handshaking());
+        self.write(&[])?;
+        while self.readable && !is_over(self) {
+            self.receive(&mut [0; HANDSHAKE_READ])?;
+        }
+        Ok(is_over(self))
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -38,14 +59,23 @@ impl Socket {
     }
 
     pub fn is_readable(&self) -> bool {
-        self.readable
+        self.readable || self.has_plain()
     }
 
     /// Reads at most once. The end of the stream is [`ErrorKind::UnexpectedEof`].
     pub fn read<'a>(&mut self, scratch: &'a mut [u8]) -> io::Result<&'a [u8]> {
-        if !self.readable {
-            return Ok(&[]);
-        }
+        let count = if self.readable && !self.has_plain() { self.receive(scratch)? } else { 0 };
+        Ok(match &mut self.tunnel {
+            Some(tunnel) => tunnel.take(scratch),
+            None => &scratch[..count],
+        })
+    }
+
+    fn has_plain(&self) -> bool {
+        self.tunnel.as_ref().is_some_and(|tunnel| tunnel.has_plain())
+    }
+
+    fn receive(&mut self, scratch: &mut [u8]) -> io::Result<usize> {
         match self.stream.read(scratch) {
             Ok(0) => {
                 self.readable = false;
@@ -54,14 +84,22 @@ impl Socket {
             Ok(count) => {
                 // A short read has emptied the kernel's buffer, and more data will raise an event.
                 self.readable = count == scratch.len() || self.hung_up;
-                Ok(&scratch[..count])
+                if let Some(tunnel) = &mut self.tunnel {
+                    tunnel.absorb(&scratch[..count], &mut self.stream)?;
+                }
+                Ok(count)
             }
-            Err(error) => self.readable_after(error).map(|()| &[][..]),
+            Err(error) => self.readable_after(error).map(|()| 0),
         }
     }
 
-    /// Writes at most once, and says how much was taken.
+    /// Writes once, and says how much was taken. The rest must be offered again, unchanged.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if let Some(tunnel) = self.tunnel.as_mut().filter(|_| self.writable) {
+            let count = tunnel.write(bytes, &mut self.stream)?;
+            self.writable = !tunnel.is_blocked();
+            return Ok(count);
+        }
         if !self.writable || bytes.is_empty() {
             return Ok(0);
         }

@@ -4,6 +4,7 @@ use std::{fmt, path::PathBuf, str::FromStr};
 
 use clap::{Subcommand, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
+use tallyport_client::CredentialOptions;
 
 /// Load, run and check the benchmark workloads
 #[derive(clap::Args, Debug)]
@@ -49,7 +50,10 @@ pub struct Options {
     pub workload: Name,
     /// Client addresses of the nodes to use, separated by commas
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', default_value = "127.0.0.1:6379")]
+    #[arg(env = "TALLYPORT_HOST")]
     pub host: Vec<String>,
+    #[command(flatten)]
+    pub credentials: CredentialOptions,
     /// Decides the data that is loaded, or the traffic that is offered [default: a fresh one]
     #[arg(long)]
     pub seed: Option<u64>,

@@ -1,10 +1,11 @@
 //! What an operator may ask of any node. Every request is answered within 3 seconds.
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use super::Role;
+use crate::users::Users;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -18,6 +19,8 @@ pub enum AdminRequest {
     Decommission {
         node: String,
     },
+    /// Offers the next edition of the users. Only a later map can say whether it was taken.
+    ProposeUsers(Arc<Users>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

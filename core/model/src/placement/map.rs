@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, GroupId, NodeId, ReplicaId, disk::Membership};
+use crate::{ClusterId, GroupId, NodeId, ReplicaId, disk::Membership, users::Users};
 
 /// What a node says about itself.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +97,7 @@ pub struct ShardMap {
     pub members: BTreeMap<NodeId, Arc<Member>>,
     /// Every shard, and [`GroupId::MAP`].
     pub groups: BTreeMap<GroupId, Arc<Assignment>>,
+    pub users: Arc<Users>,
 }
 
 /// What turns the map before `version` into the map at `version`.
@@ -106,6 +107,7 @@ pub struct Delta {
     /// `None` forgets the node.
     pub members: BTreeMap<NodeId, Option<Arc<Member>>>,
     pub groups: BTreeMap<GroupId, Arc<Assignment>>,
+    pub users: Option<Arc<Users>>,
 }
 
 impl ShardMap {
@@ -154,5 +156,8 @@ impl ShardMap {
             };
         }
         self.groups.extend(delta.groups.iter().map(|(&id, group)| (id, group.clone())));
+        if let Some(users) = &delta.users {
+            self.users = users.clone();
+        }
     }
 }

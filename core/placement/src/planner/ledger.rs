@@ -17,6 +17,7 @@ use tallyport_model::{
     codec::{self, Malformed},
     placement::{Assignment, Delta, Member, Role, ShardMap},
     rows::{Change, Changes, Query, Row},
+    users::Users,
 };
 
 use super::fleet::Mark;
@@ -36,6 +37,7 @@ enum Name {
     Mark(NodeId),
     /// By version, modulo [`KEPT_DELTAS`].
     Delta(u64),
+    Users,
 }
 
 pub(super) struct Ledger {
@@ -67,6 +69,7 @@ impl Ledger {
         } else {
             map.members.clear();
             map.groups.clear();
+            map.users = Arc::default();
         }
         let (mut marks, mut history) = (Vec::new(), Vec::<Arc<Delta>>::new());
         for Row { name, value } in rows {
@@ -75,6 +78,7 @@ impl Ledger {
                 Name::Group(group) => drop(map.groups.insert(group, codec::decode(&value)?)),
                 Name::Mark(node) => marks.push((node, codec::decode(&value)?)),
                 Name::Delta(_) => history.push(codec::decode(&value)?),
+                Name::Users => map.users = codec::decode(&value)?,
             }
         }
         history.sort_by_key(|delta| delta.version);
@@ -129,13 +133,18 @@ impl Ledger {
         self.edits.groups.insert(group, assignment.clone());
     }
 
+    pub fn set_users(&mut self, users: Arc<Users>) {
+        self.draft.users = users.clone();
+        self.edits.users = Some(users);
+    }
+
     /// Marks are no part of the map, so they make no new version.
     pub fn remember(&mut self, marks: impl Iterator<Item = (NodeId, Mark)>) {
         self.marks.extend(marks);
     }
 
     pub fn take_batch(&mut self) -> Option<Bytes> {
-        let edited = self.blank || !self.edits.members.is_empty() || !self.edits.groups.is_empty();
+        let edited = self.blank || self.edits != Delta::default();
         if !edited && self.marks.is_empty() {
             return None;
         }
@@ -186,6 +195,9 @@ fn put_delta(changes: &mut Changes, delta: &Delta) {
     }
     for (&group, assignment) in &delta.groups {
         put(changes, Name::Group(group), assignment);
+    }
+    if let Some(users) = &delta.users {
+        put(changes, Name::Users, users);
     }
     put(changes, Name::Delta(delta.version % KEPT_DELTAS), delta);
 }

@@ -1,6 +1,6 @@
-//! The handshakes that clients expect of a standalone Redis 7 that has no password.
+//! The handshakes that clients expect of a standalone Redis 7, and logging in.
 
-use tallyport_model::Blob;
+use tallyport_model::{Blob, users::DEFAULT_USER};
 
 use super::{
     Command, Keys,
@@ -9,10 +9,12 @@ use super::{
     subcommand,
 };
 use crate::{
+    Call, Password,
+    access::{Access, NOT_LOGGED_IN},
     block::Block,
-    client::Client,
+    client::{Awaited, Client},
     error::{Error, Limit, Result, SYNTAX, quote},
-    limits::MAX_KEY_BYTES,
+    limits::{MAX_CREDENTIAL_BYTES, MAX_FAILED_LOGINS, MAX_KEY_BYTES},
     plan::Plan,
     resp::{Arguments, Protocol, integer, is},
     shape::Shape,
@@ -28,8 +30,7 @@ pub const COMMANDS: &[Command] = &[
         "[protover [AUTH username password] [SETNAME name]]",
         "Chooses RESP2 or RESP3, and describes the server.",
     ),
-    Command::new("auth", -2, Keys::None, Alone(auth))
-        .doc("[username] password", "Accepts the default user, who needs no password."),
+    Command::new("auth", -2, Keys::None, Alone(auth)).doc("[username] password", "Logs in."),
     Command::new("client", -2, Keys::None, Alone(client)).doc(
         "(ID | INFO | GETNAME | SETNAME name | SETINFO attribute value)",
         "Names or describes this connection.",
@@ -38,6 +39,21 @@ pub const COMMANDS: &[Command] = &[
         .doc("", "Makes the connection as it was when new."),
     Command::new("quit", -1, Keys::None, Control(quit)).doc("", "Closes the connection."),
 ];
+
+/// The commands that need no user.
+pub const FOR_STRANGERS: [&str; 4] = ["auth", "hello", "quit", "reset"];
+
+/// A login whose password is being checked.
+pub struct Attempt {
+    user: String,
+    greeting: Option<Greeting>,
+}
+
+/// What `HELLO` asked for.
+struct Greeting {
+    protocol: Protocol,
+    name: Blob,
+}
 
 fn ping(arguments: Arguments, _: &mut Plan) -> Result<Shape> {
     match arguments.len() {
@@ -64,16 +80,25 @@ fn hello(client: &mut Client, arguments: Arguments) -> Result {
         Some(Ok(_)) => return Err("NOPROTO unsupported protocol version".into()),
         Some(Err(_)) => return Err("ERR Protocol version is not an integer or out of range".into()),
     };
-    let mut name = client.name.clone();
+    let (mut greeting, mut credentials) = (Greeting { protocol, name: client.name.clone() }, None);
     while let Some(option) = words.next() {
         match words.next() {
-            Some(user) if is(option, "AUTH") && words.next().is_some() => log_in(user)?,
-            Some(new_name) if is(option, "SETNAME") => name = printable("Client names", new_name)?,
+            Some(user) if is(option, "AUTH") && words.len() > 0 => {
+                credentials = words.next().map(|password| (user, password));
+            }
+            Some(name) if is(option, "SETNAME") => greeting.name = printable("Client names", name)?,
             _ => return Err(format!("ERR Syntax error in HELLO option {}", quote(option)).into()),
         }
     }
-    client.name = name;
+    match credentials {
+        Some((user, password)) => log_in(client, user, password, Some(greeting)),
+        None if client.access.user_name().is_none() => Err(NOT_LOGGED_IN.into()),
+        None => greet(client, greeting),
+    }
+}
 
+fn greet(client: &mut Client, Greeting { protocol, name }: Greeting) -> Result {
+    client.name = name;
     let replies = &mut client.replies;
     replies.protocol = protocol;
     replies.map(7);
@@ -92,18 +117,38 @@ fn hello(client: &mut Client, arguments: Arguments) -> Result {
 
 fn auth(client: &mut Client, arguments: Arguments) -> Result {
     match arguments.len() {
-        1 => Err("ERR AUTH <password> called without any password configured for the default \
-                  user. Are you sure your configuration is correct?"
-            .into()),
-        2 => log_in(&arguments[0]).and_then(|()| client.ok()),
+        1 if client.access.policy().admit(DEFAULT_USER, None).is_some() => {
+            Err("ERR AUTH <password> called without any password configured for the default \
+                 user. Are you sure your configuration is correct?"
+                .into())
+        }
+        1 => log_in(client, DEFAULT_USER.as_bytes(), &arguments[0], None),
+        2 => log_in(client, &arguments[0], &arguments[1], None),
         _ => Err(SYNTAX.into()),
     }
 }
 
-fn log_in(user: &[u8]) -> Result {
-    match user {
-        b"default" => Ok(()),
-        _ => Err("WRONGPASS invalid username-password pair or user is disabled.".into()),
+fn log_in(client: &mut Client, user: &[u8], password: &[u8], greeting: Option<Greeting>) -> Result {
+    let attempt = Attempt { user: String::from_utf8_lossy(user).into_owned(), greeting };
+    let known = client.access.policy().enabled(&attempt.user);
+    if known.is_some_and(|user| user.needs_no_password) || password.len() > MAX_CREDENTIAL_BYTES {
+        return conclude(client, attempt, Ok(None));
+    }
+    // The node is asked even about an unknown user, so that the time taken does not give it away.
+    let hashes = known.map(|user| user.passwords.clone()).unwrap_or_default();
+    let call = Call::Verify { password: Password(password.into()), hashes };
+    client.call(call, Awaited::LogIn(Box::new(attempt)))
+}
+
+/// Finishes `AUTH` or `HELLO`, given the hash that the password was found to have.
+pub fn conclude(client: &mut Client, attempt: Attempt, proven: Result<Option<String>>) -> Result {
+    proven.and_then(|proven| client.access.log_in(attempt.user, proven)).inspect_err(|_| {
+        client.failed_logins += 1;
+        client.closing |= client.failed_logins == MAX_FAILED_LOGINS;
+    })?;
+    match attempt.greeting {
+        Some(greeting) => greet(client, greeting),
+        None => client.ok(),
     }
 }
 
@@ -128,9 +173,10 @@ fn client(client: &mut Client, arguments: Arguments) -> Result {
         }
         (b"info", 0) => {
             let line = format!(
-                "id={} name={} db=0 user=default resp={} lib-name={} lib-ver={}\n",
+                "id={} name={} db=0 user={} resp={} lib-name={} lib-ver={}\n",
                 client.id,
                 String::from_utf8_lossy(&client.name),
+                client.access.user_name().unwrap_or_default(),
                 client.replies.protocol as u8,
                 String::from_utf8_lossy(&client.library_name),
                 String::from_utf8_lossy(&client.library_version),
@@ -158,6 +204,7 @@ fn printable(what: &str, name: &[u8]) -> Result<Blob> {
 
 fn reset(client: &mut Client, _: Arguments) -> Result {
     client.block = Block::default();
+    client.access = Access::new(client.access.policy().clone());
     client.name = Blob::default();
     client.replies.protocol = Protocol::Resp2;
     client.replies.status("RESET");

@@ -1,7 +1,8 @@
 //! The command table. Each command is declared once, beside its code, in its family's file;
 //! dispatch, arity checks and everything that `COMMAND` says come from that declaration.
 
-mod connection;
+mod acl;
+pub mod connection;
 mod hashes;
 mod introspection;
 mod keys;
@@ -31,6 +32,7 @@ const FAMILIES: &[(&str, &[Command])] = &[
     ("generic", keys::COMMANDS),
     ("connection", connection::COMMANDS),
     ("server", server::COMMANDS),
+    ("server", acl::COMMANDS),
 ];
 
 pub struct Command {

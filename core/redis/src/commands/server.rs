@@ -9,6 +9,7 @@ use crate::{
     Call, Fact, Location,
     client::{Awaited, Client},
     error::{Error, Limit, Result},
+    glob,
     limits::MAX_KEY_BYTES,
     resp::{Arguments, Replies, is},
 };
@@ -106,24 +107,11 @@ fn config(client: &mut Client, arguments: Arguments) -> Result {
     if patterns.is_empty() {
         return Err(Error::arity("config|get"));
     }
-    let is_wanted = |name: &str| patterns.iter().any(|pattern| matches(pattern, name.as_bytes()));
+    let is_wanted = |name: &str| {
+        patterns.iter().any(|pattern| glob::matches(&pattern.to_ascii_lowercase(), name.as_bytes()))
+    };
     let found: Vec<_> = SETTINGS.iter().filter(|(name, _)| is_wanted(name)).collect();
     client.replies.map(found.len());
     found.iter().for_each(|(name, value)| client.replies.entry(name, value));
     Ok(())
-}
-
-/// Whether a name fits a pattern in which `*` stands for anything and `?` for any one byte.
-fn matches(pattern: &[u8], name: &[u8]) -> bool {
-    // Bit n says that the pattern so far can match the first n bytes of the name.
-    let mut reached = 1u64;
-    for &symbol in pattern {
-        let fits = |at: &usize| symbol == b'?' || symbol.eq_ignore_ascii_case(&name[*at]);
-        reached = match symbol {
-            _ if reached == 0 => return false,
-            b'*' => u64::MAX << reached.trailing_zeros(),
-            _ => (0..name.len()).filter(fits).map(|at| (reached & 1 << at) << 1).sum(),
-        };
-    }
-    reached & 1 << name.len() != 0
 }

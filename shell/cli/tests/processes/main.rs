@@ -8,4 +8,7 @@ mod crashes;
 mod operating;
 mod rig;
 mod session;
+mod settings;
+mod tls;
+mod users;
 mod workloads;

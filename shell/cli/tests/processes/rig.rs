@@ -22,6 +22,7 @@ pub struct Cluster {
     nodes: Vec<Node>,
     dir: TempDir,
     ports: Ports,
+    secure: bool,
 }
 
 struct Node {
@@ -35,9 +36,18 @@ struct Node {
 
 impl Cluster {
     pub fn start(nodes: usize) -> Cluster {
+        Cluster::start_as(nodes, false)
+    }
+
+    /// With TLS and users. Its certificates are in `certs`.
+    pub fn start_secure(nodes: usize) -> Cluster {
+        Cluster::start_as(nodes, true)
+    }
+
+    fn start_as(nodes: usize, secure: bool) -> Cluster {
         let (dir, ports) = (TempDir::with_prefix("tallyport-test.").unwrap(), Ports::reserve());
-        let (dev, nodes) = start_dev(nodes, dir.path(), ports.first);
-        Cluster { dev, nodes, dir, ports }
+        let (dev, nodes) = start_dev(nodes, dir.path(), ports.first, secure);
+        Cluster { dev, nodes, dir, ports, secure }
     }
 
     pub fn host(&self, node: usize) -> &str {
@@ -46,6 +56,26 @@ impl Cluster {
 
     pub fn hosts(&self) -> Vec<&str> {
         self.nodes.iter().map(|node| node.host.as_str()).collect()
+    }
+
+    /// An address that no node has, numbered from 0 to 4.
+    pub fn spare_address(&self, number: u16) -> String {
+        format!("127.0.0.1:{}", self.ports.first + Ports::BLOCK - 1 - number)
+    }
+
+    /// `tallyport ARGUMENTS`, as the first admin if the cluster is secure.
+    pub fn as_admin(&self, arguments: &str) -> Command {
+        let mut command = tallyport(arguments);
+        if self.secure {
+            command.env("TALLYPORT_TLS_CA", self.path("certs/ca.crt"));
+            command.env("TALLYPORT_PASSWORD_FILE", self.path("certs/admin.password"));
+        }
+        command
+    }
+
+    /// Adds to the command line with which the node is next restarted.
+    pub fn add_flags(&mut self, node: usize, flags: &str) {
+        self.nodes[node].command += &format!(" {flags}");
     }
 
     /// A place for the test's own files, removed with the cluster.
@@ -82,14 +112,15 @@ impl Cluster {
             assert!(TcpStream::connect(&node.host).is_err(), "{} outlived dev", node.host);
             node.pid = None;
         }
-        (self.dev, self.nodes) = start_dev(self.nodes.len(), self.dir.path(), self.ports.first);
+        (self.dev, self.nodes) =
+            start_dev(self.nodes.len(), self.dir.path(), self.ports.first, self.secure);
     }
 
     /// Returns the first status, from a node that is up, that satisfies `wanted`.
     pub fn await_status(&self, what: &str, wanted: impl Fn(&Value) -> bool) -> Value {
         let host = &self.nodes.iter().find(|node| node.pid.is_some()).expect("a node is up").host;
         eventually(what, || {
-            let output = tallyport(&format!("status --json --host {host}")).output().unwrap();
+            let output = self.as_admin(&format!("status --json --host {host}")).output().unwrap();
             serde_json::from_slice(&output.stdout).ok().filter(&wanted)
         })
     }
@@ -104,7 +135,7 @@ impl Cluster {
     /// `tallyport workload ARGUMENTS --json`, aimed at this cluster.
     pub fn workload(&self, arguments: &str) -> Command {
         let hosts = self.hosts().join(",");
-        let mut command = tallyport(&format!("workload {arguments} --json --host {hosts}"));
+        let mut command = self.as_admin(&format!("workload {arguments} --json --host {hosts}"));
         command.args(["--connections", "60", "--record"]).arg(self.path("records"));
         command
     }
@@ -143,9 +174,10 @@ impl Drop for Cluster {
 }
 
 /// Reads `dev`'s lines, `node 1 pid 42 at HOST restart: COMMAND`, up to the one that says `ready`.
-fn start_dev(count: usize, dir: &Path, port: u16) -> (Child, Vec<Node>) {
+fn start_dev(count: usize, dir: &Path, port: u16, secure: bool) -> (Child, Vec<Node>) {
     let mut dev =
         tallyport(&format!("dev --nodes {count} --port {port} --threads 2 --memory 256MiB"));
+    dev.args(secure.then_some("--secure"));
     let mut dev = dev.arg("--dir").arg(dir).stderr(Stdio::inherit()).spawn().unwrap();
     let (stdout, (sender, lines)) =
         (BufReader::new(dev.stdout.take().unwrap()), std::sync::mpsc::channel());
@@ -202,6 +234,21 @@ impl Traffic {
         progress.join().unwrap();
         assert!(status.success(), "the run failed");
         serde_json::from_slice(&stdout).unwrap()
+    }
+}
+
+/// A process that ends with the test.
+pub struct Process(Child);
+
+impl Process {
+    pub fn start(mut command: Command, log: &Path) -> Process {
+        Process(command.stdout(Stdio::null()).stderr(File::create(log).unwrap()).spawn().unwrap())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
 

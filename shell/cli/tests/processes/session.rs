@@ -1,8 +1,10 @@
 //! A stock client's connection, with commands and replies written as short text.
 
-use redis::{Connection, Value};
+use std::fs;
 
-use crate::rig::{PATIENCE, eventually};
+use redis::{Connection, TlsCertificates, Value};
+
+use crate::rig::{Cluster, PATIENCE, eventually};
 
 pub struct Session(pub Connection);
 
@@ -13,6 +15,36 @@ impl Session {
 
     pub fn with_protocol(host: &str, protocol: &str) -> Session {
         let client = redis::Client::open(format!("redis://{host}/?protocol={protocol}")).unwrap();
+        Session::through(&client)
+    }
+
+    /// Over TLS, and not yet logged in.
+    pub fn stranger(cluster: &Cluster, node: usize) -> Session {
+        let root_cert = Some(fs::read(cluster.path("certs/ca.crt")).unwrap());
+        let url = format!("rediss://{}", cluster.host(node));
+        let certificates = TlsCertificates { client_tls: None, root_cert };
+        Session::through(&redis::Client::build_with_tls(url, certificates).unwrap())
+    }
+
+    /// Waits until the node accepts `login`, which is a user and a password.
+    pub fn log_in(cluster: &Cluster, node: usize, login: &str) -> Session {
+        eventually("a login", || {
+            let mut session = Session::stranger(cluster, node);
+            (session.send(&format!("AUTH {login}")) == "OK").then_some(session)
+        })
+    }
+
+    pub fn admin(cluster: &Cluster, node: usize) -> Session {
+        Session::log_in(cluster, node, &format!("admin {}", admin_password(cluster)))
+    }
+
+    /// Waits for the server to hang up.
+    pub fn expect_end(mut self) {
+        let error = self.0.recv_response().expect_err("nothing was asked");
+        assert!(!error.is_timeout(), "the connection stayed open");
+    }
+
+    fn through(client: &redis::Client) -> Session {
         let connection = eventually("a connection", || client.get_connection().ok());
         connection.set_read_timeout(Some(PATIENCE)).unwrap();
         Session(connection)
@@ -31,7 +63,8 @@ impl Session {
 
     /// Like `send`, but does as the server asks if it is starved of CPU: tries again where that is safe.
     pub fn ask(&mut self, commands: &str) -> String {
-        let has_id = ["TXN ", "TXID ", "OUTCOME "].iter().any(|word| commands.contains(word));
+        let has_id =
+            ["TXN ", "TXID ", "OUTCOME ", "ACL "].iter().any(|word| commands.contains(word));
         eventually("a final reply", || {
             let reply = self.send(commands);
             (!(had_no_effect(&reply) || has_id && reply.starts_with("-UNKNOWN"))).then_some(reply)
@@ -45,6 +78,10 @@ impl Session {
         let matches = reply == expected || expected.starts_with('-') && reply.starts_with(expected);
         assert!(matches, "{commands:.200}\n  answered {reply:.200}\n  expected {expected:.200}");
     }
+}
+
+pub fn admin_password(cluster: &Cluster) -> String {
+    fs::read_to_string(cluster.path("certs/admin.password")).unwrap().trim_end().to_owned()
 }
 
 pub fn had_no_effect(reply: &str) -> bool {

@@ -15,7 +15,7 @@ use std::{
 use mio::{Registry, Token, event::Event};
 use slab::Slab;
 use tallyport_model::request::Ticket;
-use tallyport_redis::{Call, Response, Session};
+use tallyport_redis::{Call, Policy, Response, Session};
 
 use crate::socket::Socket;
 
@@ -25,6 +25,9 @@ const READ_PER_TURN: usize = 64 << 10;
 const CALLS_PER_TURN: u8 = 8;
 /// A ticket is a count of calls, then 8 bits for the worker, then these for the connection.
 const KEY_BITS: u32 = 24;
+
+/// A ticket that no client holds, for a request whose answer is not wanted.
+pub const NOBODY: Ticket = Ticket(0);
 
 /// The worker whose client holds `ticket`.
 pub fn worker_of(ticket: Ticket) -> u16 {
@@ -70,6 +73,7 @@ pub struct Clients {
     registry: Registry,
     load: Arc<ClientLoad>,
     worker: usize,
+    policy: Arc<Policy>,
     connections: Slab<Connection>,
     /// Connections to read, and then to flush, in this turn.
     listed: Vec<usize>,
@@ -85,11 +89,17 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(registry: Registry, load: Arc<ClientLoad>, worker: u16) -> Clients {
+    pub fn new(
+        registry: Registry,
+        load: Arc<ClientLoad>,
+        worker: u16,
+        policy: Arc<Policy>,
+    ) -> Clients {
         Clients {
             registry,
             load,
             worker: worker.into(),
+            policy,
             connections: Slab::new(),
             listed: Vec::new(),
             to_poll: Vec::new(),
@@ -104,7 +114,7 @@ impl Clients {
     pub fn accept(&mut self, socket: Socket, client_id: u64) {
         let key = self.connections.insert(Connection {
             socket,
-            session: Session::new(client_id),
+            session: Session::new(client_id).under(self.policy.clone()),
             deferred: None,
             ticket: None,
             listed: false,
@@ -115,6 +125,19 @@ impl Clients {
         if self.connections[key].socket.register(&self.registry, Token(key)).is_err() {
             self.close(key);
         }
+    }
+
+    /// Reaches open connections too, and closes those whose users have been revoked.
+    pub fn enforce(&mut self, policy: Arc<Policy>) {
+        if Arc::ptr_eq(&self.policy, &policy) {
+            return;
+        }
+        for key in 0..self.connections.capacity() {
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            connection.session.change_policy(policy.clone());
+            self.list(key);
+        }
+        self.policy = policy;
     }
 
     pub fn note(&mut self, event: &Event) {

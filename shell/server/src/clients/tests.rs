@@ -26,7 +26,7 @@ impl Node {
     fn new(max_buffered: usize) -> Node {
         let poll = Poll::new().unwrap();
         let load = Arc::new(ClientLoad::new(1, max_buffered));
-        let clients = Clients::new(poll.registry().try_clone().unwrap(), load, 0);
+        let clients = Clients::new(poll.registry().try_clone().unwrap(), load, 0, Arc::default());
         Node { poll, clients, scratch: vec![0; READ_PER_TURN] }
     }
 

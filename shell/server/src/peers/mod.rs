@@ -25,6 +25,7 @@ pub use link::is_new_work;
 use mio::{Registry, Token, event::Event, net::TcpStream};
 use slab::Slab;
 use tallyport_model::{Envelope, HashMap, Instant, NodeId};
+use tallyport_tls::NodeTls;
 
 use crate::socket::Socket;
 
@@ -42,7 +43,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 pub enum Fault {
     #[error(transparent)]
     Io(#[from] io::Error),
-    #[error("what arrived is not Tallyport's peer protocol; check the peer address")]
+    #[error("what arrived is not Tallyport's peer protocol; check the peer address and --certs")]
     Garbage,
     #[error("a frame failed its checksum")]
     Checksum,
@@ -91,6 +92,7 @@ struct Backoff {
 pub struct Peers {
     roster: Arc<Roster>,
     registry: Registry,
+    tls: Option<NodeTls>,
     /// Called from another thread; it must get its argument to [`Peers::resolved`].
     on_resolved: Arc<dyn Fn(Resolved) + Send + Sync>,
     links: Slab<Link>,
@@ -108,11 +110,13 @@ impl Peers {
     pub fn new(
         roster: Arc<Roster>,
         registry: Registry,
+        tls: Option<NodeTls>,
         on_resolved: impl Fn(Resolved) + Send + Sync + 'static,
     ) -> Peers {
         Peers {
             roster,
             registry,
+            tls,
             on_resolved: Arc::new(on_resolved),
             links: Slab::new(),
             routes: HashMap::default(),
@@ -242,9 +246,13 @@ impl Peers {
     }
 
     fn connect(&mut self, key: usize, address: SocketAddr, now: Instant) {
-        match TcpStream::connect(address) {
-            Ok(stream) => {
-                self.links[key].socket = Some(Socket::new(stream));
+        let open = || -> io::Result<Socket> {
+            let tunnel = self.tls.as_ref().map(NodeTls::dial_peer).transpose()?;
+            Ok(Socket::new(TcpStream::connect(address)?).through(tunnel))
+        };
+        match open() {
+            Ok(socket) => {
+                self.links[key].socket = Some(socket);
                 self.register(key, now);
             }
             Err(error) => self.close(key, error.into(), now),

@@ -26,7 +26,7 @@ impl End {
         let roster =
             Arc::new(Roster::new(NodeId(node), listener.local_addr().unwrap().to_string()));
         roster.join(ClusterId(cluster));
-        let peers = Peers::new(roster.clone(), poll.registry().try_clone().unwrap(), drop);
+        let peers = Peers::new(roster.clone(), poll.registry().try_clone().unwrap(), None, drop);
         let (strangers, refusals, received, now) = Default::default();
         End { poll, listener, roster, peers, strangers, refusals, received, now }
     }

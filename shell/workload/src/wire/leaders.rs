@@ -35,7 +35,8 @@ impl Leaders {
             host_of_shard: keys.iter().map(|_| AtomicUsize::new(NO_HOST)).collect(),
             doubted: AtomicBool::new(true),
         });
-        let (weak, addresses) = (Arc::downgrade(&leaders), cluster.addresses.clone());
+        let addresses: Vec<_> = cluster.destinations.iter().map(|node| node.address).collect();
+        let weak = Arc::downgrade(&leaders);
         std::thread::spawn(move || {
             let mut refreshed = Instant::now();
             while let Some(leaders) = weak.upgrade() {

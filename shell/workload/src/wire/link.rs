@@ -9,6 +9,7 @@ use std::{
 };
 
 use mio::{Interest, Registry, Token, net::TcpStream};
+use tallyport_tls::{ClientTls, Tunnel};
 
 use super::{Command, Kind, Reply, Request};
 
@@ -16,10 +17,20 @@ use super::{Command, Kind, Reply, Request};
 const SILENCE_MAX: Duration = Duration::from_secs(4);
 const REDIAL_AFTER: Duration = Duration::from_millis(250);
 
+/// A node, and what it takes to be let in.
+#[derive(Clone)]
+pub struct Destination {
+    pub address: SocketAddr,
+    pub name: String,
+    pub tls: Option<ClientTls>,
+    pub login: Option<(String, String)>,
+}
+
 pub struct Link<T> {
     pub host: usize,
     pub kind: Kind,
     stream: Option<TcpStream>,
+    tunnel: Option<Tunnel>,
     greeted: bool,
     /// When it last connected, closed, sent a batch or heard a reply.
     stirred: Instant,
@@ -34,6 +45,7 @@ impl<T> Link<T> {
             host,
             kind,
             stream: None,
+            tunnel: None,
             greeted: false,
             stirred: now - REDIAL_AFTER,
             awaiting: VecDeque::new(),
@@ -49,16 +61,23 @@ impl<T> Link<T> {
     /// Dials if it is time to, and fails if the node has been silent for too long.
     pub fn tend(
         &mut self,
-        address: SocketAddr,
+        to: &Destination,
         (registry, token): (&Registry, Token),
         now: Instant,
     ) -> io::Result<()> {
         let quiet = now - self.stirred;
         if self.stream.is_none() && quiet >= REDIAL_AFTER {
-            let mut stream = TcpStream::connect(address)?;
+            let mut stream = TcpStream::connect(to.address)?;
             stream.set_nodelay(true)?;
             registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-            Command::new(&[b"PING"]).write_to(&mut self.output);
+            self.tunnel = to.tls.as_ref().map(|tls| tls.dial(&to.name)).transpose()?;
+            let greeting = match &to.login {
+                Some((user, password)) => {
+                    Command::new(&[b"AUTH", user.as_bytes(), password.as_bytes()])
+                }
+                None => Command::new(&[b"PING"]),
+            };
+            greeting.write_to(&mut self.output);
             (self.stream, self.stirred) = (Some(stream), now);
         } else if !self.is_idle() && quiet > SILENCE_MAX {
             return Err(ErrorKind::TimedOut.into());
@@ -81,7 +100,12 @@ impl<T> Link<T> {
 
     pub fn flush(&mut self) -> io::Result<()> {
         while let Some(stream) = self.stream.as_mut().filter(|_| !self.output.is_empty()) {
-            match stream.write(&self.output) {
+            let written = match &mut self.tunnel {
+                Some(tunnel) => tunnel.write(&self.output, stream),
+                None => stream.write(&self.output),
+            };
+            match written {
+                Ok(0) => break,
                 Ok(written) => drop(self.output.drain(..written)),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
@@ -101,7 +125,15 @@ impl<T> Link<T> {
             match stream.read(scratch) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
                 Ok(count) => {
-                    self.input.extend_from_slice(&scratch[..count]);
+                    match &mut self.tunnel {
+                        Some(tunnel) => {
+                            tunnel.absorb(&scratch[..count], stream)?;
+                            while tunnel.has_plain() {
+                                self.input.extend_from_slice(tunnel.take(scratch));
+                            }
+                        }
+                        None => self.input.extend_from_slice(&scratch[..count]),
+                    }
                     // A short read has emptied the socket, which spares a system call to learn so.
                     if count < scratch.len() {
                         break;
@@ -121,7 +153,8 @@ impl<T> Link<T> {
             }
         }
         self.input.drain(..self.input.len() - unread.len());
-        Ok(())
+        // The greeting has been waiting if that was the end of a handshake.
+        self.flush()
     }
 
     /// Hangs up, and gives back the requests whose replies will now never come.

@@ -9,10 +9,12 @@ mod sweep;
 use std::net::{SocketAddr, ToSocketAddrs};
 
 use anyhow::{Context, Result};
-use tallyport_client::Client;
+use tallyport_client::{Client, Credentials};
+use tallyport_tls::{ClientTls, Pem};
 
 use crate::args::{Name, Options};
 pub use leaders::Leaders;
+use link::Destination;
 pub use pool::{Pool, Request};
 pub use resp::{Command, Ending, Reply, Word, number, parse};
 pub use sweep::progress_bar;
@@ -28,7 +30,8 @@ pub enum Kind {
 /// The nodes to talk to, and over how many connections.
 pub struct Cluster {
     names: Vec<String>,
-    addresses: Vec<SocketAddr>,
+    destinations: Vec<Destination>,
+    credentials: Credentials,
     pub write_connections: usize,
     pub read_connections: usize,
     pub pipeline: usize,
@@ -40,8 +43,18 @@ impl Cluster {
         let usual = if options.workload == Name::Swap { 128 } else { 512 };
         let writes = options.connections.unwrap_or(usual);
         let reads = options.read_connections.unwrap_or(writes.min(16 * writes / options.pipeline));
+        let credentials = options.credentials.load()?;
+        let own = credentials.identity.clone().map(|(certificate, key)| Pem { certificate, key });
+        let tls =
+            credentials.authority.as_ref().map(|trusted| ClientTls::new(trusted, own.as_ref()));
+        let tls = tls.transpose().context("check --tls-ca, --tls-cert and --tls-key")?;
+        let destination = |name: &String| {
+            let (tls, login) = (tls.clone(), credentials.login.clone());
+            Ok(Destination { address: resolve(name)?, name: name.clone(), tls, login })
+        };
         Ok(Cluster {
-            addresses: options.host.iter().map(|host| resolve(host)).collect::<Result<_>>()?,
+            destinations: options.host.iter().map(destination).collect::<Result<_>>()?,
+            credentials,
             names: options.host.clone(),
             write_connections: writes as usize,
             read_connections: reads as usize,
@@ -52,7 +65,7 @@ impl Cluster {
 
     /// A client for the few requests that are not worth a [`Pool`].
     pub fn client(&self) -> Client {
-        Client::new(&self.names)
+        Client::new(&self.names).with_credentials(self.credentials.clone())
     }
 
     /// How many threads to use for work that could keep `wanted` of them busy.
@@ -71,7 +84,7 @@ impl Cluster {
     }
 
     pub fn hosts(&self) -> usize {
-        self.addresses.len()
+        self.names.len()
     }
 }
 

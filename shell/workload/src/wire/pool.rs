@@ -10,13 +10,15 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
-    net::SocketAddr,
     time::{Duration, Instant},
 };
 
 use mio::{Events, Poll, Token};
 
-use super::{Cluster, Command, Kind, Reply, link::Link};
+use super::{
+    Cluster, Command, Kind, Reply,
+    link::{Destination, Link},
+};
 
 const TEND_EVERY: Duration = Duration::from_millis(20);
 /// How long a request waits for the host that it prefers before it takes any.
@@ -37,7 +39,7 @@ pub struct Request<T> {
 pub struct Pool<T> {
     poll: Poll,
     events: Events,
-    addresses: Vec<SocketAddr>,
+    destinations: Vec<Destination>,
     links: Vec<Link<T>>,
     lines: [Line<T>; 2],
     /// Requests that are backing off, by when they are due. Their deadlines bound their number.
@@ -84,7 +86,7 @@ impl<T> Pool<T> {
         Ok(Pool {
             poll: Poll::new()?,
             events: Events::with_capacity(1024),
-            addresses: cluster.addresses.clone(),
+            destinations: cluster.destinations.clone(),
             links: links.collect(),
             lines: [line(Kind::Write, 1), line(Kind::Read, cluster.pipeline)],
             resting: BTreeMap::new(),
@@ -173,7 +175,7 @@ impl<T> Pool<T> {
         for index in 0..self.links.len() {
             let link = &mut self.links[index];
             let registration = (self.poll.registry(), Token(index));
-            if link.tend(self.addresses[link.host], registration, now).is_err() {
+            if link.tend(&self.destinations[link.host], registration, now).is_err() {
                 self.close(index, now);
             }
         }

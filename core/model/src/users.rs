@@ -1,0 +1,57 @@
+//! Who may log in, and what each may do. The table travels whole, inside the shard map.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Blob;
+
+/// Whom a connection is before it says otherwise, if that user needs no password.
+pub const DEFAULT_USER: &str = "default";
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Users {
+    /// How many times the table has been written. It is only ever replaced by its next edition.
+    pub edition: u64,
+    pub by_name: BTreeMap<String, Arc<User>>,
+}
+
+/// A new user is switched off, and may do nothing.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    pub enabled: bool,
+    pub needs_no_password: bool,
+    /// Salted hashes. Having several lets a password be changed without an outage.
+    pub passwords: Vec<String>,
+    pub may_read: bool,
+    pub may_write: bool,
+    pub is_admin: bool,
+    pub keys: Vec<KeyPattern>,
+}
+
+/// Some keys, and which of a user's rights reach them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyPattern {
+    /// `*` stands for anything and `?` for any one byte.
+    pub glob: Blob,
+    pub read: bool,
+    pub write: bool,
+}
+
+impl User {
+    /// Switched on and allowed everything, but with no way to log in yet.
+    pub fn almighty() -> User {
+        let keys = vec![KeyPattern { glob: "*".into(), read: true, write: true }];
+        let (enabled, may_read, may_write, is_admin) = (true, true, true, true);
+        User { enabled, may_read, may_write, is_admin, keys, ..User::default() }
+    }
+}
+
+impl Users {
+    /// Whether anyone could still log in to change the table.
+    pub fn has_admin(&self) -> bool {
+        self.by_name.values().any(|user| {
+            user.enabled && user.is_admin && (user.needs_no_password || !user.passwords.is_empty())
+        })
+    }
+}

@@ -1,0 +1,207 @@
+//! Who a connection is, and whether it may make a call.
+//!
+//! Rights are checked on what leaves for the node, step by step, and never on a command's name or
+//! arguments. So a new command cannot forget to be checked, or name its keys wrongly, and a new
+//! kind of call does not compile until it has a rule here.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+};
+
+use tallyport_model::{
+    request::Request,
+    step::{Op, Step},
+    users::{DEFAULT_USER, KeyPattern, User, Users},
+};
+
+use crate::{
+    Call,
+    error::{Error, Result, quote},
+    glob,
+};
+
+pub const NOT_LOGGED_IN: &str = "NOAUTH Authentication required.";
+const WRONG_PASSWORD: &str = "WRONGPASS invalid username-password pair or user is disabled.";
+const NOT_JOINED: &str = "UNAVAILABLE this node is not yet part of a cluster";
+const NO_ID: &str = "ERR this server refuses writes that have no ID; use TXN, or TXID after MULTI";
+
+/// What a node demands of its clients.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Policy {
+    pub users: Users,
+    /// The node has yet to learn the cluster's users. Those above may only administer it.
+    pub provisional: bool,
+    /// Whether to refuse writes that a resend would repeat.
+    pub require_ids: bool,
+}
+
+impl Default for Policy {
+    /// Anyone may do anything.
+    fn default() -> Policy {
+        let anyone = Arc::new(User { needs_no_password: true, ..User::almighty() });
+        let by_name = BTreeMap::from([(DEFAULT_USER.to_owned(), anyone)]);
+        Policy { users: Users { edition: 0, by_name }, provisional: false, require_ids: false }
+    }
+}
+
+impl Policy {
+    /// The user of that name, if it is switched on.
+    pub fn enabled(&self, name: &str) -> Option<&Arc<User>> {
+        self.users.by_name.get(name).filter(|user| user.enabled)
+    }
+
+    /// The user, if the password with the `proven` hash lets it in, or if it needs none.
+    pub fn admit(&self, name: &str, proven: Option<&str>) -> Option<&Arc<User>> {
+        let knows = |user: &User| user.passwords.iter().any(|hash| Some(&**hash) == proven);
+        self.enabled(name).filter(|user| user.needs_no_password || knows(user))
+    }
+}
+
+pub struct Access {
+    policy: Arc<Policy>,
+    login: Option<Login>,
+    /// Every call is allowed, so none need be looked at.
+    unchecked: bool,
+}
+
+struct Login {
+    name: String,
+    /// The hash of the password that was given, if one was needed.
+    proven: Option<String>,
+    user: Arc<User>,
+}
+
+#[derive(Clone, Copy)]
+enum Right {
+    Read,
+    Write,
+}
+
+impl Default for Access {
+    fn default() -> Access {
+        static OPEN: LazyLock<Arc<Policy>> = LazyLock::new(Arc::default);
+        Access::new(OPEN.clone())
+    }
+}
+
+impl Access {
+    pub fn new(policy: Arc<Policy>) -> Access {
+        let mut access = Access { policy, login: None, unchecked: false };
+        _ = access.log_in(DEFAULT_USER.to_owned(), None);
+        access
+    }
+
+    pub fn policy(&self) -> &Arc<Policy> {
+        &self.policy
+    }
+
+    pub fn user_name(&self) -> Option<&str> {
+        self.login.as_ref().map(|login| &*login.name)
+    }
+
+    /// A failure leaves the connection who it was.
+    pub fn log_in(&mut self, name: String, proven: Option<String>) -> Result {
+        let refusal = if self.policy.provisional { NOT_JOINED } else { WRONG_PASSWORD };
+        let user = self.policy.admit(&name, proven.as_deref()).ok_or(refusal)?.clone();
+        self.unchecked = user.is_admin
+            && reaches_all(&user, Right::Read)
+            && reaches_all(&user, Right::Write)
+            && !(self.policy.provisional || self.policy.require_ids);
+        self.login = Some(Login { name, proven, user });
+        Ok(())
+    }
+
+    /// Logs in again under a new policy, and fails if that is no longer possible.
+    pub fn renew(&mut self, policy: Arc<Policy>) -> Result {
+        (self.policy, self.unchecked) = (policy, false);
+        self.login.take().map_or(Ok(()), |login| self.log_in(login.name, login.proven))
+    }
+
+    pub fn require_admin(&self) -> Result {
+        let login = self.login.as_ref().ok_or(NOT_LOGGED_IN)?;
+        if login.user.is_admin { Ok(()) } else { Err(login.lacks("administer the cluster")) }
+    }
+
+    #[inline]
+    pub fn permit(&self, call: &Call) -> Result {
+        if self.unchecked { Ok(()) } else { self.examine(call) }
+    }
+
+    fn examine(&self, call: &Call) -> Result {
+        let login = || self.login.as_ref().ok_or(NOT_LOGGED_IN);
+        match call {
+            Call::Verify { .. } => Ok(()),
+            Call::Facts | Call::Locate(_) => Ok(login().map(drop)?),
+            Call::Admin { .. } | Call::EditUsers(_) => self.require_admin(),
+            Call::Request(_) if self.policy.provisional => Err(NOT_JOINED.into()),
+            Call::Request(request) => self.examine_request(login()?, request),
+        }
+    }
+
+    /// An ID counts as a key: to use it is to write it, and the answer may be anyone's receipt.
+    fn examine_request(&self, login: &Login, request: &Request) -> Result {
+        match request {
+            Request::Read(steps) => {
+                steps.iter().try_for_each(|step| login.may(Right::Read, &step.key))
+            }
+            Request::Write { steps, label } => {
+                match label {
+                    Some(label) => login.may_settle(&label.id)?,
+                    None if self.policy.require_ids
+                        && steps.iter().any(|step| step.op.writes()) =>
+                    {
+                        return Err(NO_ID.into());
+                    }
+                    None => {}
+                }
+                steps.iter().try_for_each(|step| login.may_take(step))
+            }
+            Request::Abort { label, .. } => login.may_settle(&label.id),
+            Request::Outcome { id } => login.may_settle(id),
+        }
+    }
+}
+
+impl Login {
+    /// A step needs the right to read unless it is known to give nothing away.
+    fn may_take(&self, step: &Step) -> Result {
+        if !step.op.writes() {
+            return self.may(Right::Read, &step.key);
+        }
+        self.may(Right::Write, &step.key)?;
+        match step.op {
+            Op::Set { .. } | Op::Delete { .. } => Ok(()),
+            Op::Add { .. } if !step.answered => Ok(()),
+            _ => self.may(Right::Read, &step.key),
+        }
+    }
+
+    fn may_settle(&self, id: &[u8]) -> Result {
+        self.may(Right::Write, id).and_then(|()| self.may(Right::Read, id))
+    }
+
+    fn may(&self, right: Right, key: &[u8]) -> Result {
+        if patterns(&self.user, right).any(|pattern| glob::matches(&pattern.glob, key)) {
+            return Ok(());
+        }
+        let verb = if let Right::Read = right { "read" } else { "write" };
+        Err(self.lacks(&format!("{verb} the {} key", quote(key))))
+    }
+
+    #[cold]
+    fn lacks(&self, what: &str) -> Error {
+        format!("NOPERM User {} has no permissions to {what}", self.name).into()
+    }
+}
+
+fn patterns(user: &User, right: Right) -> impl Iterator<Item = &KeyPattern> {
+    user.keys.iter().filter(move |pattern| match right {
+        Right::Read => user.may_read && pattern.read,
+        Right::Write => user.may_write && pattern.write,
+    })
+}
+
+fn reaches_all(user: &User, right: Right) -> bool {
+    patterns(user, right).any(|pattern| *pattern.glob == *b"*")
+}

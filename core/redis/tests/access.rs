@@ -1,0 +1,152 @@
+//! What users may do, checked on the calls that a session lets out.
+
+use std::sync::Arc;
+
+use tallyport_model::request::{Answer, Request};
+use tallyport_redis::{Call, Hasher, Password, Policy, Response, Session};
+
+/// A password's hash is itself.
+struct Transparent;
+
+impl Hasher for Transparent {
+    fn hash(&self, password: &Password) -> String {
+        String::from_utf8_lossy(&password.0).into()
+    }
+
+    fn verify(&self, password: &Password, hash: &str) -> bool {
+        self.hash(password) == hash
+    }
+
+    fn is_hash(&self, _: &str) -> bool {
+        true
+    }
+}
+
+/// A session, on a node that keeps users and has no data to give.
+struct Rig {
+    session: Session,
+    policy: Policy,
+    requests: Vec<Request>,
+}
+
+impl Rig {
+    /// Logged in as `ann`, who was made with these rules.
+    fn with(rules: &str) -> Rig {
+        let mut rig = Rig { session: Session::new(1), policy: Policy::default(), requests: vec![] };
+        assert_eq!(rig.say(&format!("ACL SETUSER ann on >pw {rules}; AUTH ann pw")), "+OK +OK");
+        rig
+    }
+
+    /// Pipelines commands that are separated by `;`.
+    fn say(&mut self, commands: &str) -> String {
+        self.session.receive(format!("{}\r\n", commands.replace(';', "\r\n")).as_bytes());
+        while let Some(call) = self.session.poll() {
+            let response = self.respond(call);
+            self.session.respond(response);
+        }
+        let output = String::from_utf8_lossy(self.session.output()).replace("\r\n", " ");
+        self.session.written(self.session.output().len());
+        output.trim_end().into()
+    }
+
+    fn respond(&mut self, call: Call) -> Response {
+        match call {
+            Call::Verify { password, hashes } => {
+                Response::Verified(hashes.into_iter().find(|it| Transparent.verify(&password, it)))
+            }
+            Call::EditUsers(edit) => match edit.apply(&self.policy.users, &Transparent) {
+                Ok(users) => {
+                    self.policy.users = users;
+                    self.session.change_policy(Arc::new(self.policy.clone()));
+                    Response::UsersEdited { removed: 0 }
+                }
+                Err(line) => Response::Refused(line),
+            },
+            Call::Request(request) => {
+                self.requests.push(request);
+                Response::Answer(Answer::Overloaded)
+            }
+            Call::Admin { .. } => panic!("no user here may administer"),
+            Call::Locate(_) => Response::Location(None),
+            Call::Facts => Response::Facts(Vec::new()),
+        }
+    }
+
+    fn lets_out(&mut self, commands: &str) -> bool {
+        self.requests.clear();
+        self.say(commands);
+        !self.requests.is_empty()
+    }
+}
+
+#[test]
+fn no_command_in_the_table_reaches_a_key_of_someone_elses() {
+    let names = Rig::with("").say("COMMAND LIST");
+    let names = names.split(' ').filter(|word| !word.starts_with(['*', '$']));
+    let mut reaching = 0;
+    for name in names {
+        for arguments in ["", "0", "k", "k 1", "k 1 1", "k 1 1 1", "1 k", "k GET k"] {
+            for commands in
+                [format!("{name} {arguments}"), format!("MULTI; {name} {arguments}; EXEC")]
+            {
+                assert!(!Rig::with("~ann:* +@read +@write").lets_out(&commands), "{commands}");
+                assert!(!Rig::with("~*").lets_out(&commands), "{commands}");
+                reaching += usize::from(Rig::with("~* +@read +@write").lets_out(&commands));
+            }
+        }
+    }
+    assert!(reaching > 50, "most of the probes were malformed");
+}
+
+#[test]
+fn reading_and_writing_are_separate_rights() {
+    let rules = "+@read +@write %R~r:* %W~w:* ~id:? ~*:both:*:x";
+    for (commands, allowed) in [
+        ("GET r:1", true),
+        ("GET w:1", false),
+        ("SET w:1 v", true),
+        ("SET r:1 v", false),
+        ("INCR w:1", false),
+        ("INCR a:both:both:b:x:x", true),
+        ("INCR a:both:x", false),
+        ("TXN id:1 ADD w:1 1 IF r:1 EXISTS", true),
+        ("TXN id:1 ADD w:1 1 IF w:1 EXISTS", false),
+        ("TXN id:12 ADD w:1 1", false),
+        ("TXN w:id ADD w:1 1", false),
+        ("MULTI; TXID r:id; SET w:1 v; EXEC", false),
+        ("OUTCOME id:1", true),
+        ("OUTCOME r:id", false),
+        ("WATCH w:1; MULTI; SET w:1 v; EXEC", false),
+    ] {
+        assert_eq!(Rig::with(rules).lets_out(commands), allowed, "{commands}");
+    }
+}
+
+#[test]
+fn a_forbidden_read_does_not_spoil_its_neighbours_in_a_pipeline() {
+    let output = Rig::with("~a* +@read").say("GET a1; GET b; GET a2");
+    let codes: Vec<_> = output.split(' ').filter(|word| word.starts_with('-')).collect();
+    assert_eq!(codes, ["-OVERLOADED", "-NOPERM", "-OVERLOADED"]);
+}
+
+#[test]
+fn a_listed_user_reads_as_the_rules_that_make_it() {
+    let mut rig = Rig::with("%R~a ~b &* +@all -@write >other <pw >pw !other");
+    assert!(rig.say("ACL LIST").contains("user ann on #pw %R~a ~b -@all +@read +@admin $"));
+    for bad in ["+get", "~[ab]", "secret", ">1 >2 >3 >4"] {
+        let reply = rig.say(&format!("ACL SETUSER ann off {bad}"));
+        assert!(reply.starts_with("-ERR") && !reply.contains("secret"), "{reply}");
+    }
+    assert_eq!(rig.say("ACL SETUSER ann resetpass >new; PING"), "+OK");
+    assert!(rig.session.is_finished());
+}
+
+#[test]
+fn a_stranger_can_greet_with_a_password_and_cannot_hoard() {
+    let mut rig = Rig::with("+@all");
+    assert!(rig.say("ACL SETUSER default off; RESET; PING").ends_with("required."));
+    assert!(rig.say("HELLO 3 AUTH ann pw SETNAME till; CLIENT INFO").contains("user=ann resp=3"));
+    rig.say("RESET");
+    rig.session.receive(format!("*2\r\n$4\r\nAUTH\r\n$99999\r\n{}", "x".repeat(20_000)).as_bytes());
+    assert!(rig.session.poll().is_none() && rig.session.is_finished());
+}

@@ -1,0 +1,159 @@
+//! Users in a real cluster: made on one node, known on all, revoked at once, and never forgotten.
+
+use std::{
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    thread,
+};
+
+use crate::{
+    rig::{Cluster, eventually, fails, succeeds},
+    session::{Session, admin_password},
+};
+
+#[test]
+fn a_user_reaches_only_its_own_keys_and_no_admin_command() {
+    let cluster = Cluster::start_secure(3);
+    let mut admin = Session::admin(&cluster, 0);
+    admin.expect("ACL SETUSER shop on >sesame ~shop:* %R~price:* +@read +@write", "OK");
+    admin.expect("TXN secret-id SET vault 9 SET price:sword 30 GET vault", "[committed [9]]");
+    admin.expect("ACL USERS", "[admin shop]");
+    admin.expect("ACL SETUSER guest on nopass", "-ERR nopass");
+    admin.expect("ACL DELUSER admin", "-ERR that would leave no user");
+    let listed = admin.ask("ACL LIST");
+    assert!(listed.contains("user shop on #$argon2id$") && !listed.contains("sesame"), "{listed}");
+
+    let mut stranger = Session::stranger(&cluster, 0);
+    for command in ["PING", "GET vault", "MULTI", "INFO", "TALLYPORT STATUS", "ACL LIST", "HELLO 3"]
+    {
+        stranger.expect(command, "-NOAUTH");
+    }
+    for wrong in ["AUTH shop wrong", "HELLO 2 AUTH nobody sesame", "AUTH sesame"] {
+        stranger.expect(wrong, "-WRONGPASS");
+    }
+    stranger.expect_end();
+
+    let mut shop = Session::log_in(&cluster, 1, "shop sesame");
+    shop.expect("ACL WHOAMI", "shop");
+    shop.expect("TXN shop:1 ADD shop:till 30 GET price:sword", "[committed [30]]");
+    for forbidden in [
+        "MGET shop:till vault",
+        "SET price:sword 0",
+        "TXN shop:2 ADD shop:till 1 IF vault EQ 9",
+        "TXN other-id ADD shop:till 1",
+        "OUTCOME secret-id",
+        "MULTI; INCR shop:till; DEL vault; EXEC",
+        "ACL SETUSER shop +@all",
+        "TALLYPORT STATUS",
+    ] {
+        shop.expect(forbidden, "-NOPERM");
+    }
+    admin.expect("MGET shop:till vault price:sword", "[30 9 30]");
+
+    let status = |user: &str, password: &str| {
+        let mut command = cluster.as_admin(&format!("status --json --host {}", cluster.host(0)));
+        command.env_remove("TALLYPORT_PASSWORD_FILE").env("TALLYPORT_PASSWORD", password);
+        command.args(["--user", user]);
+        command
+    };
+    assert!(fails(status("shop", "sesame")).contains("NOPERM"));
+    assert!(fails(status("admin", "sesame")).contains("WRONGPASS"));
+    succeeds(status("admin", &admin_password(&cluster)));
+}
+
+#[test]
+fn a_change_reaches_open_connections_on_other_nodes() {
+    let cluster = Cluster::start_secure(3);
+    let mut admin = Session::admin(&cluster, 0);
+    admin.expect("ACL SETUSER shop on >old >new ~* +@read +@write", "OK");
+    let [old, mut new] = ["shop old", "shop new"].map(|login| Session::log_in(&cluster, 1, login));
+    admin.expect("ACL SETUSER shop <old -@write", "OK");
+    old.expect_end();
+    eventually("the right to go", || new.ask("TXN a SET k v").starts_with("-NOPERM").then_some(()));
+    new.expect("GET other", "nil");
+    Session::stranger(&cluster, 1).expect("AUTH shop old", "-WRONGPASS");
+    assert!(admin.ask("ACL DELUSER shop nobody").starts_with(':'));
+    new.expect_end();
+    Session::stranger(&cluster, 0).expect("AUTH shop new", "-WRONGPASS");
+}
+
+#[test]
+fn edits_made_at_once_on_different_nodes_are_all_kept() {
+    let cluster = Cluster::start_secure(3);
+    thread::scope(|scope| {
+        for node in 0..3 {
+            let mut admin = Session::admin(&cluster, node);
+            let mut add = move |n| admin.expect(&format!("ACL SETUSER shop ~{node}-{n}"), "OK");
+            scope.spawn(move || (0..10).for_each(&mut add));
+        }
+    });
+    let mut admin = Session::admin(&cluster, 0);
+    admin.expect("ACL SETUSER shop on", "OK");
+    assert_eq!(admin.ask("ACL GETUSER shop").matches('~').count(), 30);
+}
+
+#[test]
+fn a_node_restarted_alone_knows_the_users_and_not_the_first_password() {
+    let mut cluster = Cluster::start_secure(3);
+    let mut admin = Session::admin(&cluster, 0);
+    admin.expect("ACL SETUSER ops on >sesame ~* +@all", "OK");
+    let mut ops = Session::log_in(&cluster, 0, "ops sesame");
+    ops.expect("ACL SETUSER admin resetpass >changed", "OK");
+    admin.expect_end();
+    cluster.kill(&[0, 1, 2]);
+    cluster.restart(0);
+    let first = format!("AUTH admin {}", admin_password(&cluster));
+    Session::stranger(&cluster, 0).expect(&first, "-WRONGPASS");
+    Session::stranger(&cluster, 0).expect("AUTH admin changed", "OK");
+    let mut ops = Session::log_in(&cluster, 0, "ops sesame");
+    assert!(ops.send("ACL SETUSER late on").starts_with("-UNKNOWN"));
+    ops.expect("ACL USERS", "[admin ops]");
+
+    cluster.restart(1);
+    ops.expect("ACL SETUSER late on", "OK");
+    ops.expect("ACL USERS", "[admin late ops]");
+}
+
+#[test]
+fn trades_logins_and_revocations_go_on_through_a_flood_of_guesses() {
+    const GUESSERS: usize = 150;
+    const TRADES: usize = 20;
+    let cluster = Cluster::start_secure(1);
+    let mut admin = Session::admin(&cluster, 0);
+    let (over, guesses) = (AtomicBool::new(false), AtomicUsize::new(0));
+    thread::scope(|scope| {
+        for _ in 0..GUESSERS {
+            scope.spawn(|| {
+                while !over.load(Relaxed) {
+                    let reply = Session::stranger(&cluster, 0).send("AUTH admin guess");
+                    assert!(reply.starts_with("-WRONGPASS") || reply.starts_with("-OVERLOADED"));
+                    guesses.fetch_add(1, Relaxed);
+                }
+            });
+        }
+        eventually("the flood", || (guesses.load(Relaxed) > 10).then_some(()));
+        let work = scope.spawn(|| {
+            let before = guesses.load(Relaxed);
+            for trade in 0..TRADES {
+                admin.expect(&format!("TXN t{trade} ADD a 1 ADD b -1"), "[committed []]");
+                Session::admin(&cluster, 0).expect("ACL DELUSER nobody", ":0");
+            }
+            guesses.load(Relaxed) - before
+        });
+        let meanwhile = work.join();
+        over.store(true, Relaxed);
+        // Counted in guesses and not in seconds: a trade that queued behind them would see one from each.
+        assert!(meanwhile.unwrap() < GUESSERS * TRADES / 2);
+    });
+}
+
+#[test]
+fn an_open_cluster_can_be_given_users_as_a_redis_can() {
+    let cluster = Cluster::start(1);
+    let (mut ops, anyone) = (Session::open(cluster.host(0)), Session::open(cluster.host(0)));
+    ops.expect("ACL LIST", "[user default on nopass ~* +@all]");
+    ops.expect("ACL SETUSER ops on >sesame allkeys allcommands", "OK");
+    ops.expect("AUTH ops sesame", "OK");
+    ops.expect("ACL SETUSER default off", "OK");
+    anyone.expect_end();
+    ops.expect("RESET; GET a", "-NOAUTH");
+}

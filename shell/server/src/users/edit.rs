@@ -1,0 +1,41 @@
+//! Commits one change to the users.
+//!
+//! The map's group takes a table only if it is the next edition, so of two edits made at once on
+//! different nodes one is made again on top of the other, and neither is lost.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tallyport_redis::{Response, UserEdit};
+
+use super::{Argon, OVERLOADED, policy::Register};
+
+const PROPOSE_EVERY: Duration = Duration::from_millis(200);
+
+/// An error is the line to answer with.
+pub fn commit(edit: &UserEdit, register: &Register, deadline: Instant) -> Result<Response, String> {
+    let mut policy =
+        register.settled_policy().ok_or("UNAVAILABLE this node is not yet part of a cluster")?;
+    let mut failure = OVERLOADED;
+    while Instant::now() < deadline {
+        let proposed = Arc::new(edit.apply(&policy.users, &Argon)?);
+        if register.is_secure() && proposed.by_name.values().any(|user| user.needs_no_password) {
+            return Err("ERR nopass is not allowed in a secure cluster".into());
+        }
+        let removed = policy.users.by_name.len().saturating_sub(proposed.by_name.len());
+        failure = "UNKNOWN the shard map's group has not agreed yet; send the same change again";
+        while policy.users.edition < proposed.edition && Instant::now() < deadline {
+            policy = register.propose(&proposed, PROPOSE_EVERY);
+        }
+        if policy.users == *proposed {
+            match edit {
+                UserEdit::Set(user, _) => tracing::info!(user, "a user was set"),
+                UserEdit::Delete(_) => tracing::info!(removed, "users were deleted"),
+            }
+            return Ok(Response::UsersEdited { removed });
+        }
+    }
+    Err(failure.into())
+}

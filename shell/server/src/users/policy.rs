@@ -1,0 +1,97 @@
+//! Turns the cluster's table of users into this node's policy.
+//!
+//! A cluster begins with an empty table, and nobody has to be quick to fill it: while it has no
+//! admin, a node supplies a *founder*. A secure node's is `admin`, whose hash came with its
+//! certificates. The first edit stores the founder with the rest, and from then on only the table counts.
+
+use std::{
+    sync::{Arc, Condvar, Mutex},
+    time::Duration,
+};
+
+use tallyport_model::{
+    placement::AdminRequest,
+    users::{User, Users},
+};
+use tallyport_node::Input;
+use tallyport_redis::Policy;
+
+use crate::{Config, FIRST_ADMIN, clients::NOBODY, driver::Mail, mailbox::Mailbox};
+
+pub struct Register {
+    /// The hash of the founder's password, on a secure node.
+    founder: Option<String>,
+    require_ids: bool,
+    workers: Vec<Arc<Mailbox<Mail>>>,
+    /// The policy, and whether it comes from a map.
+    current: Mutex<(Arc<Policy>, bool)>,
+    changed: Condvar,
+}
+
+impl Register {
+    pub fn new(config: &Config, workers: Vec<Arc<Mailbox<Mail>>>) -> Register {
+        let mut register = Register {
+            founder: config.security.as_ref().map(|security| security.admin_hash.clone()),
+            require_ids: config.require_ids,
+            workers,
+            current: Mutex::default(),
+            changed: Condvar::new(),
+        };
+        register.current = Mutex::new((register.derive(None), false));
+        register
+    }
+
+    pub fn is_secure(&self) -> bool {
+        self.founder.is_some()
+    }
+
+    pub fn policy(&self) -> Arc<Policy> {
+        self.current.lock().expect("a panic stops the node").0.clone()
+    }
+
+    /// `None` until the node is part of a cluster.
+    pub fn settled_policy(&self) -> Option<Arc<Policy>> {
+        let (policy, has_map) = &*self.current.lock().expect("a panic stops the node");
+        has_map.then(|| policy.clone())
+    }
+
+    pub fn learn(&self, users: &Users) {
+        let mut current = self.current.lock().expect("a panic stops the node");
+        if current.1 && current.0.users.edition == users.edition {
+            return;
+        }
+        *current = (self.derive(Some(users)), true);
+        // Posted under the lock, so that an edit's answer cannot overtake its effect.
+        self.workers.iter().for_each(|worker| worker.post(Mail::PolicyChanged));
+        self.changed.notify_all();
+    }
+
+    /// Offers the next edition, and returns the policy once it has got that far, or after `limit`.
+    pub fn propose(&self, users: &Arc<Users>, limit: Duration) -> Arc<Policy> {
+        let request = AdminRequest::ProposeUsers(users.clone());
+        self.workers[0].post(Mail::Input(Input::Admin(NOBODY, request)));
+        let current = self.current.lock().expect("a panic stops the node");
+        let is_behind = |current: &mut (Arc<Policy>, bool)| current.0.users.edition < users.edition;
+        let waited = self.changed.wait_timeout_while(current, limit, is_behind);
+        waited.expect("a panic stops the node").0.0.clone()
+    }
+
+    fn derive(&self, stored: Option<&Users>) -> Arc<Policy> {
+        let mut users = stored.cloned().unwrap_or_default();
+        if self.is_secure() {
+            // They can only be left from before the cluster was secured.
+            users.by_name.retain(|_, user| !user.needs_no_password);
+        }
+        if !users.has_admin() {
+            users.by_name.extend(match &self.founder {
+                Some(hash) => {
+                    let admin = User { passwords: vec![hash.clone()], ..User::almighty() };
+                    [(FIRST_ADMIN.to_owned(), Arc::new(admin))].into()
+                }
+                None => Policy::default().users.by_name,
+            });
+        }
+        let provisional = self.is_secure() && stored.is_none();
+        Arc::new(Policy { users, provisional, require_ids: self.require_ids })
+    }
+}

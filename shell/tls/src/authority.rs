@@ -1,0 +1,72 @@
+//! Makes a cluster's certificates.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType,
+    ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth},
+    IsCa, Issuer, KeyPair, KeyUsagePurpose, date_time_ymd,
+};
+
+use crate::NODE_NAME;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const AUTHORITY_LASTS: Duration = DAY.saturating_mul(20 * 365);
+
+/// A certificate and its private key, as the text of their files.
+pub struct Pem {
+    pub certificate: String,
+    pub key: String,
+}
+
+pub struct Authority(Issuer<'static, KeyPair>);
+
+impl Authority {
+    /// A new authority's own certificate and key.
+    pub fn found() -> Result<Pem> {
+        let key = KeyPair::generate()?;
+        let certificate = own_params()?.self_signed(&key)?.pem();
+        Ok(Pem { certificate, key: key.serialize_pem() })
+    }
+
+    pub fn with_key(key: &str) -> Result<Authority> {
+        Ok(Authority(Issuer::new(own_params()?, KeyPair::from_pem(key)?)))
+    }
+
+    /// For a node that clients reach by any of `hosts`, which are names or IP addresses.
+    pub fn certify_node(&self, hosts: &[String], lasts: Duration) -> Result<Pem> {
+        let names = [hosts, &[NODE_NAME.to_owned()]].concat();
+        self.sign(params(&names[0], &names, lasts)?, &[ServerAuth, ClientAuth])
+    }
+
+    pub fn certify_client(&self, name: &str, lasts: Duration) -> Result<Pem> {
+        self.sign(params(name, &[], lasts)?, &[ClientAuth])
+    }
+
+    fn sign(&self, mut params: CertificateParams, uses: &[ExtendedKeyUsagePurpose]) -> Result<Pem> {
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = uses.to_vec();
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        Ok(Pem { certificate: params.signed_by(&key, &self.0)?.pem(), key: key.serialize_pem() })
+    }
+}
+
+fn own_params() -> Result<CertificateParams> {
+    let mut params = params("Tallyport cluster authority", &[], AUTHORITY_LASTS)?;
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    Ok(params)
+}
+
+fn params(subject: &str, names: &[String], lasts: Duration) -> Result<CertificateParams> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, subject);
+    let now = date_time_ymd(1970, 1, 1) + SystemTime::UNIX_EPOCH.elapsed()?;
+    // A machine whose clock is behind should still accept it.
+    (params.not_before, params.not_after) = (now - DAY, now + lasts.min(AUTHORITY_LASTS));
+    Ok(params)
+}

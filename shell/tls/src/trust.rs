@@ -1,0 +1,117 @@
+//! What each end of a connection shows, and what it demands of the other.
+
+use std::{io, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use rustls::{
+    ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection,
+    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier},
+    crypto::{CryptoProvider, aws_lc_rs},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    server::WebPkiClientVerifier,
+    version::TLS13,
+};
+
+use crate::{NODE_NAME, Pem, Tunnel};
+
+/// A node's side of all its connections.
+#[derive(Clone)]
+pub struct NodeTls {
+    for_anyone: Arc<ServerConfig>,
+    for_certified: Arc<ServerConfig>,
+    to_peers: Arc<ClientConfig>,
+}
+
+impl NodeTls {
+    /// Fails if peers that trust the same `authorities` would refuse `own`.
+    pub fn new(authorities: &str, own: &Pem) -> Result<NodeTls> {
+        let (roots, (chain, key)) = (roots(authorities)?, parse(own)?);
+        WebPkiServerVerifier::builder_with_provider(roots.clone(), provider())
+            .build()?
+            .verify_server_cert(&chain[0], &chain[1..], &node_name(), &[], UnixTime::now())?;
+        let serve = |verifier| -> Result<_> {
+            let builder = ServerConfig::builder_with_provider(provider())
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(verifier);
+            let mut config = builder.with_single_cert(chain.clone(), key.clone_key())?;
+            // Connections last long, and a resumed one would skip the check of its certificate.
+            config.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+            config.send_tls13_tickets = 0;
+            Ok(Arc::new(config))
+        };
+        let mut to_peers = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        to_peers.resumption = Resumption::disabled();
+        Ok(NodeTls {
+            for_anyone: serve(WebPkiClientVerifier::no_client_auth())?,
+            for_certified: serve(
+                WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?,
+            )?,
+            to_peers: Arc::new(to_peers),
+        })
+    }
+
+    pub fn accept_client(&self, needs_certificate: bool) -> io::Result<Tunnel> {
+        let config = if needs_certificate { &self.for_certified } else { &self.for_anyone };
+        Tunnel::new(ServerConnection::new(config.clone()), None)
+    }
+
+    pub fn accept_peer(&self) -> io::Result<Tunnel> {
+        Tunnel::new(ServerConnection::new(self.for_certified.clone()), Some(node_name()))
+    }
+
+    pub fn dial_peer(&self) -> io::Result<Tunnel> {
+        Tunnel::new(ClientConnection::new(self.to_peers.clone(), node_name()), None)
+    }
+}
+
+/// A client's side of its connections.
+#[derive(Clone)]
+pub struct ClientTls(Arc<ClientConfig>);
+
+impl ClientTls {
+    pub fn new(authorities: &str, own: Option<&Pem>) -> Result<ClientTls> {
+        let builder = ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots(authorities)?);
+        Ok(ClientTls(Arc::new(match own.map(parse).transpose()? {
+            Some((chain, key)) => builder.with_client_auth_cert(chain, key)?,
+            None => builder.with_no_client_auth(),
+        })))
+    }
+
+    /// The node's certificate must name the host in `address`, which is `HOST:PORT`.
+    pub fn dial(&self, address: &str) -> io::Result<Tunnel> {
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+        let host = host.trim_matches(['[', ']']).to_owned();
+        let name = ServerName::try_from(host).map_err(io::Error::other)?;
+        Tunnel::new(ClientConnection::new(self.0.clone(), name), None)
+    }
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(aws_lc_rs::default_provider())
+}
+
+fn node_name() -> ServerName<'static> {
+    ServerName::try_from(NODE_NAME).expect("it is a valid name")
+}
+
+fn roots(authorities: &str) -> Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    certificates(authorities)?.into_iter().try_for_each(|root| roots.add(root))?;
+    Ok(Arc::new(roots))
+}
+
+fn parse(pem: &Pem) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+    let key = PrivateKeyDer::from_pem_slice(pem.key.as_bytes()).context("the key is not PEM")?;
+    Ok((certificates(&pem.certificate)?, key))
+}
+
+fn certificates(text: &str) -> Result<Vec<CertificateDer<'static>>> {
+    let all = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>()?;
+    ensure!(!all.is_empty(), "a certificate file holds no PEM certificate");
+    Ok(all)
+}

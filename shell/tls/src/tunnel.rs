@@ -1,0 +1,233 @@
+//! One TLS connection, without its socket.
+//!
+//! Bytes count as written only once the socket has taken all that they became. So a caller whose
+//! queue is empty has nothing left in here, and needs no other care than over plain TCP.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+
+use rustls::{
+    Connection, Error, InvalidMessage, client::verify_server_name, pki_types::ServerName,
+    server::ParsedCertificate,
+};
+
+/// The most that is encrypted ahead of the socket. The rest waits with the caller.
+const MAX_SEALED: usize = 128 << 10;
+/// What the emptied buffer of plain text may keep.
+const SPARE: usize = 16 << 10;
+
+pub struct Tunnel {
+    connection: Connection,
+    /// A name that the other end's certificate has yet to be checked for.
+    demanded: Option<ServerName<'static>>,
+    /// Decrypted, and not yet taken.
+    plain: Vec<u8>,
+    /// How many of the caller's next bytes are encrypted already.
+    sealed: usize,
+}
+
+impl Tunnel {
+    pub(crate) fn new(
+        connection: Result<impl Into<Connection>, Error>,
+        demanded: Option<ServerName<'static>>,
+    ) -> io::Result<Tunnel> {
+        let mut connection: Connection = connection.map_err(io::Error::other)?.into();
+        connection.set_buffer_limit(Some(MAX_SEALED));
+        Ok(Tunnel { connection, demanded, plain: Vec::new(), sealed: 0 })
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.connection.is_handshaking()
+    }
+
+    /// Whether the socket was too full for the last write.
+    pub fn is_blocked(&self) -> bool {
+        self.connection.wants_write()
+    }
+
+    pub fn has_plain(&self) -> bool {
+        !self.plain.is_empty()
+    }
+
+    /// Decrypts what has arrived, and sends what the handshake has to say to that.
+    pub fn absorb(&mut self, mut arrived: &[u8], socket: &mut impl Write) -> io::Result<()> {
+        let was_handshaking = self.is_handshaking();
+        // Nothing more is taken once the other end has said goodbye.
+        while !arrived.is_empty() && self.connection.read_tls(&mut arrived)? > 0 {
+            if let Err(error) = self.connection.process_new_packets().map(drop).and(self.vet()) {
+                self.explain(&error, socket);
+                return Err(io::Error::new(ErrorKind::InvalidData, error));
+            }
+            let mut reader = self.connection.reader();
+            while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
+                let length = chunk.len();
+                self.plain.extend_from_slice(chunk);
+                reader.consume(length);
+            }
+        }
+        if was_handshaking { self.flush(socket) } else { Ok(()) }
+    }
+
+    /// Moves as much plain text as fits into `buffer`.
+    pub fn take<'a>(&mut self, buffer: &'a mut [u8]) -> &'a [u8] {
+        let count = self.plain.len().min(buffer.len());
+        buffer[..count].copy_from_slice(&self.plain[..count]);
+        self.plain.drain(..count);
+        self.plain.shrink_to(SPARE);
+        &buffer[..count]
+    }
+
+    /// Says how much of `bytes` has gone. The rest must be offered again, unchanged.
+    pub fn write(&mut self, bytes: &[u8], socket: &mut impl Write) -> io::Result<usize> {
+        let mut gone = 0;
+        loop {
+            self.flush(socket)?;
+            if self.is_blocked() || self.is_handshaking() {
+                return Ok(gone);
+            }
+            gone += std::mem::take(&mut self.sealed);
+            if gone == bytes.len() {
+                return Ok(gone);
+            }
+            self.sealed = self.connection.writer().write(&bytes[gone..])?;
+            if self.sealed == 0 {
+                return Err(ErrorKind::WriteZero.into());
+            }
+        }
+    }
+
+    /// Reads the socket at most once, which may bring no plain text yet. Its end is an error.
+    pub fn read<'a>(
+        &mut self,
+        buffer: &'a mut [u8],
+        socket: &mut (impl Read + Write),
+    ) -> io::Result<&'a [u8]> {
+        if !self.has_plain() {
+            match socket.read(buffer)? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                count => self.absorb(&buffer[..count], socket)?,
+            }
+        }
+        Ok(self.take(buffer))
+    }
+
+    fn flush(&mut self, socket: &mut impl Write) -> io::Result<()> {
+        while self.connection.wants_write() {
+            match self.connection.write_tls(socket) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Ok(0) => return Err(ErrorKind::WriteZero.into()),
+                result => drop(result?),
+            }
+        }
+        Ok(())
+    }
+
+    fn vet(&mut self) -> Result<(), Error> {
+        if let Some(name) = self.demanded.as_ref().filter(|_| !self.is_handshaking()) {
+            let shown = self.connection.peer_certificates().and_then(<[_]>::first);
+            let shown = shown.ok_or(Error::NoCertificatesPresented)?;
+            verify_server_name(&ParsedCertificate::try_from(shown)?, name)?;
+            self.demanded = None;
+        }
+        Ok(())
+    }
+
+    /// Tells the other end why it is being dropped, in words that it may understand.
+    fn explain(&mut self, error: &Error, socket: &mut impl Write) {
+        if *error == InvalidMessage::InvalidContentType.into() && self.is_handshaking() {
+            _ = socket.write(b"-ERR this port speaks TLS\r\n");
+        } else {
+            _ = self.flush(socket);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{Authority, ClientTls, NODE_NAME, NodeTls, Pem};
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    /// A socket that takes only so much more.
+    struct Pipe(Vec<u8>, usize);
+
+    impl Write for Pipe {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            let taken = bytes.len().min(self.1);
+            self.0.extend_from_slice(&bytes[..taken]);
+            self.1 -= taken;
+            if taken == 0 { Err(ErrorKind::WouldBlock.into()) } else { Ok(taken) }
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    /// Sends until the sender thinks that all has gone, and returns what had arrived by then.
+    fn convey(mut from: Tunnel, mut to: Tunnel, mut bytes: &[u8]) -> io::Result<Vec<u8>> {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut there, mut back) = (Pipe(Vec::new(), 0), Pipe(Vec::new(), usize::MAX));
+        let (mut received, mut buffer) = (Vec::new(), [0; 5000]);
+        while !bytes.is_empty() {
+            let most = 1 << rng.u32(..19);
+            there.1 = rng.usize(..most);
+            from.absorb(&std::mem::take(&mut back.0), &mut there)?;
+            bytes = &bytes[from.write(bytes, &mut there)?..];
+            to.absorb(&std::mem::take(&mut there.0), &mut back)?;
+            while to.has_plain() {
+                received.extend_from_slice(to.take(&mut buffer));
+            }
+        }
+        Ok(received)
+    }
+
+    fn cluster() -> (String, Authority, NodeTls) {
+        let Pem { certificate, key } = Authority::found().unwrap();
+        let authority = Authority::with_key(&key).unwrap();
+        let node = authority.certify_node(&["db1".into()], HOUR).unwrap();
+        let node = NodeTls::new(&certificate, &node).unwrap();
+        (certificate, authority, node)
+    }
+
+    #[test]
+    fn all_that_counts_as_written_arrives_however_the_socket_stalls() {
+        let (_, _, node) = cluster();
+        let sent: Vec<u8> = (0..1_000_000u32).flat_map(u32::to_le_bytes).collect();
+        let received = convey(node.dial_peer().unwrap(), node.accept_peer().unwrap(), &sent);
+        assert!(received.unwrap() == sent);
+    }
+
+    #[test]
+    fn only_a_node_of_the_same_authority_passes_for_a_peer() {
+        let ((trusted, authority, node), (_, other, _)) = (cluster(), cluster());
+        let knock = |own: Option<&Pem>, port: io::Result<Tunnel>| {
+            let dialler = ClientTls::new(&trusted, own).unwrap().dial("db1:1").unwrap();
+            convey(dialler, port.unwrap(), b"hello").is_ok()
+        };
+        let peer = authority.certify_node(&["db2".into()], HOUR).unwrap();
+        let client = authority.certify_client(NODE_NAME, HOUR).unwrap();
+        let foreigner = other.certify_node(&["db2".into()], HOUR).unwrap();
+        let callers = [Some(&peer), Some(&client), Some(&foreigner), None];
+        assert_eq!(callers.map(|own| knock(own, node.accept_peer())), [true, false, false, false]);
+        let as_clients = callers.map(|own| knock(own, node.accept_client(true)));
+        assert_eq!(as_clients, [true, true, false, false]);
+        assert!(knock(None, node.accept_client(false)));
+        assert!(NodeTls::new(&trusted, &client).is_err());
+    }
+
+    #[test]
+    fn a_dialler_checks_the_authority_and_the_host() {
+        let ((trusted, _, node), (_, _, impostor)) = (cluster(), cluster());
+        let reaches = |dialler: io::Result<Tunnel>, node: &NodeTls| {
+            convey(dialler.unwrap(), node.accept_client(false).unwrap(), b"hello").is_ok()
+        };
+        let client = ClientTls::new(&trusted, None).unwrap();
+        assert!(reaches(client.dial("db1:1"), &node));
+        assert!(!reaches(client.dial("db2:1"), &node));
+        assert!(!reaches(client.dial("db1:1"), &impostor));
+        assert!(!reaches(node.dial_peer(), &impostor));
+    }
+}
