@@ -16,6 +16,7 @@ demo: build
 # Every check. CI runs exactly this.
 test: setup
 	cargo fmt --all --check
+	scripts/deny
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace
 
