@@ -1,0 +1,100 @@
+# The simulator
+
+    cargo run --profile simulation -p tallyport-simulator -- run --seeds 10000
+    cargo run --profile simulation -p tallyport-simulator -- replay 1692 | grep ==
+
+## The problem
+
+The bugs that lose a sword need three or four things to go wrong in one order, and a test on real processes can neither reach
+that order often nor repeat it. So `core/simulator` runs whole clusters of the real `Worker`s on one thread, from one seed,
+and makes up only the network, the disks and the clocks.
+
+A run forms a cluster with `init`, goes through one or two **storms**, each followed by a **calm** in which it must become
+healthy, then one **drill**, an audit of every key and ID, and a check that nothing is left over.
+
+- A storm draws its own mix of crashes, pauses, partitions, late and repeated messages, slow and full disks, joins and
+  decommissions, and at most one empty, old or damaged disk. A fault hits anyone, a leader, or whoever next handles a chosen kind of
+  message. Only safety and the 3-second answer are required here.
+- A drill is one fault in fair weather, where time can be held to the letter: a dead coordinator (5 seconds), a lost majority, or a
+  rollback that leaves no sign on the disk.
+
+## How answers are judged
+
+| option | what became of it |
+|---|---|
+| Invariants of the workload, such as a constant coin total | Argued, not built. A stale read or a false "sold out" conserves coins. |
+| Search for a serial order from the clients' view alone | Argued, not built. Shared adds and guards make the search exponential. |
+| Take commit timestamps from replies on the wire | Argued, not built. A commit whose leader and coordinator both die is never on the wire. |
+| Take them from status records in checkpoints, and replay | **Chosen.** The order is only a witness: if it is wrong, the replay fails. |
+
+Commits are replayed in timestamp order on a sequential model that shares no code with the shards. Every output and snapshot must
+match exactly. A reason for aborting must hold on some value that the request could have met between being sent and being answered.
+
+One reason is allowed to be untrue. `WATCH` on a *missing* key may fail although only some other key changed, because a
+shard keeps no tombstones. The first version of the check forbade that and failed 12 of the first 200 seeds. A watch still may
+never miss a change, nor fail falsely on a key that exists.
+
+## Can the checks fail?
+
+Each rule was taken out in turn, by hand. The figure is how many of 1,000 seeds then failed.
+
+| rule taken out | seeds | mostly as |
+|---|---|---|
+| a Prepare after its Resolve is ignored | 77 | `WholeReads` |
+| attempts below the floor are refused | 243 | `OneOutcome` |
+| a record stays until all have resolved | 194 | `WholeReads` |
+| a coordinator concludes nothing from "too old" | 83 | `OneOutcome` |
+| a refused Decide leaves a record | 144 | `OneOutcome` |
+| Resolve waits for the Decide to commit | 130 | `WholeReads` |
+| Resolved waits for the participant's log | 57 | `WholeReads` |
+| "undecided" serves only earlier readers | 106 | `WholeReads` |
+| "undecided" answers only its own lookup | 2 | `WholeReads` |
+| reads conflict with writes | 432 | `Serializable` |
+| a successor starts above the ceiling | 5 | `WholeReads` |
+| a successor starts above the highest commit | 3 | `Serializable` |
+| a read waits for what it saw to commit | 13 | `WholeReads` |
+| the second round of a read | 27 | `FreshReads` |
+| an add keeps pending guards true | 11 | `Serializable` |
+| "sold out" holds over the whole range | 180 | `TrueReasons` |
+| evicting a deleted key remembers when | 15 | `Serializable` |
+| a key stays cached until it is stored | 214 | `OneOutcome` |
+| overdue intents are pushed | 143 | `SettledInTime` |
+| a write waits to hear from its shards | 15 | `MinorityRefuses` |
+| a replica syncs before it accepts or votes | 147 | `Durable` |
+| a leader serves only once its term is stored | 184 | `NoPanic` |
+| only flushed entries are trimmed | 55 | `Recovers` |
+| a restarted replica is vetted | 8 | `Recovers` |
+
+Eight more were caught by no seed at first, **a read from an unconfirmed leader** among them. Two things were hiding them.
+
+- The ceiling acts as an accidental lease: a deposed leader cannot log a new one, and an election takes longer than it lasts. So
+  seeds now stretch the ceiling, and a *zombie* fault suspends a node with its clock and wakes it still cut off, with clients.
+  Unconfirmed reads then failed 41 of 2,000 seeds, and unconfirmed failed guards 5.
+- Every envelope carries a clock, which keeps nodes in step. Half the storms now erase it. A lookup that leaves the anchor's clock
+  alone then failed 5 of 3,000 seeds, and the missing ceiling 34.
+
+Five were still not caught in 1,000 to 3,000 seeds: the ceiling over a lookup, the confirmation of a lookup, the logging of "too
+old" (which the confirmation of every read may make redundant), and the fixes for the inherited floor and the early vouching in
+[bugs.md](bugs.md). The simulator did find those last two, each in about one seed of 3,000.
+
+## What it cost, and found
+
+100,000 seeds took 76 minutes of CPU, 45 ms each, for 550 simulated hours and 69 million requests. Eight failed, all by not
+recovering: six from two bugs in [bugs.md](bugs.md), and two from the simulated operator.
+
+Wrong guesses in the simulator itself, each of which failed a right system:
+
+- It destroyed disks in clusters founded on one or two nodes, which have fewer than three replicas.
+- It began a drill when `status` said healthy, a moment before an old disk was found out, and so made two failures of one.
+- It could stop before the last commit had reached a checkpoint, and called that commit lost.
+- It gave joining nodes only addresses that were being decommissioned, and stopped asking for a decommission before hearing "done".
+- It resent a write every 250 ms for ever. With `floor_lag` shrunk to 10 ms, each try waited for the last one's intent and so grew
+  too old. Clients in the calm now back off.
+
+Any change to the core moves every run, so a seed that stops failing proves nothing. Check a fix on the commit that failed, and
+give the bug a test of its own.
+
+## What it does not cover
+
+RESP and the shell's threads, sockets and real disks; values near the size limits; hashes of more than a few fields; more than
+nine machines; and faults during `init` other than bad weather and a rival, which placement's own scenarios have.
