@@ -1,0 +1,168 @@
+//! Who waits for whom: guards and watches, wound-wait, shared adds, and the fields of a hash.
+
+use crate::rig::{Kind::*, Rig, WAITING};
+
+#[test]
+fn a_key_that_is_only_guarded_or_watched_is_held_too() {
+    for condition in ["IF b EQ 10", "WATCH b"] {
+        let mut rig = Rig::new();
+        assert_eq!(rig.run("GET b"), "10");
+        let first = rig.prepare(&format!("{condition}, SET a 0"));
+        let second = rig.send("SET b 0");
+        assert_eq!(rig.answer(second), WAITING);
+        assert_eq!(rig.decide(&first), "ok");
+        assert_eq!(rig.wait(second), "ok");
+    }
+}
+
+#[test]
+fn guards_share_a_key_and_keep_no_reader_waiting() {
+    let mut rig = Rig::new();
+    let first = rig.prepare("IF b EQ 10, SET a 0");
+    let second = rig.prepare("IF b EQ 10, SET a2 0");
+    let read = rig.send("GET b");
+    assert_eq!([rig.answer(read), rig.decide(&second), rig.decide(&first)], ["10", "ok", "ok"]);
+}
+
+#[test]
+fn a_watch_notices_a_key_that_came_and_went_though_nothing_of_it_is_left() {
+    let ways_to_forget: [fn(&mut Rig); 3] =
+        [|_| (), |rig| rig.shard('d').evict(), |rig| drop(rig.fail_over('d'))];
+    for forget in ways_to_forget {
+        let mut rig = Rig::new();
+        assert_eq!(rig.run("GET d"), "nil");
+        assert_eq!([rig.run("SET d 1"), rig.run("DEL d")], ["ok", "ok"]);
+        rig.pass(2000);
+        forget(&mut rig);
+        assert_eq!(rig.run("WATCH d, SET a 0"), "aborted: Watch");
+    }
+}
+
+#[test]
+fn a_deposed_leader_fails_no_guard() {
+    let mut rig = Rig::new();
+    let deposed = rig.fail_over('b');
+    assert_eq!(rig.run("SET b 11"), "ok");
+    let successor = rig.route_to('b', deposed);
+    let guarded = rig.send("IF b GE 11, ADD a 1");
+    rig.pass(50);
+    rig.route_to('b', successor);
+    assert_eq!(rig.wait(guarded), "ok");
+}
+
+#[test]
+fn no_guard_fails_on_a_write_that_may_yet_be_lost() {
+    let mut rig = Rig::new();
+    rig.shard('b').stalls.log = true;
+    rig.send("SET b 0");
+    rig.kill_coordinator();
+    let guarded = rig.send("IF b GE 10, ADD a 1");
+    rig.fail_over('b');
+    assert_eq!(rig.wait(guarded), "ok");
+}
+
+#[test]
+fn a_younger_writer_waits_and_wounds_nobody() {
+    let mut rig = Rig::new();
+    let older = rig.prepare("SET a 1, SET b 1");
+    let younger = rig.send("SET b 2");
+    rig.pass(200);
+    assert_eq!((rig.sent(Push), &*rig.answer(younger)), (0, WAITING));
+    assert_eq!([rig.decide(&older), rig.answer(younger)], ["ok", "ok"]);
+    assert_eq!(rig.run("GET b"), "2");
+}
+
+#[test]
+fn of_two_that_each_hold_what_the_other_wants_the_older_goes_first() {
+    let mut rig = Rig::new();
+    rig.delay(Prepare);
+    let older = rig.send("SET a older, SET b older, SET c older");
+    let younger = rig.send("SET a younger, SET b younger, SET c younger");
+    let prepares = rig.intercept(Prepare);
+    rig.deliver(&[0, 3, 1, 2].map(|place| prepares[place].clone()));
+    assert_eq!(rig.sent(Push), 0, "a younger holder gets a moment's grace");
+    rig.pass(50);
+    assert_eq!([rig.answer(older), rig.answer(younger)], ["ok", "ok"]);
+    assert_eq!(rig.run("GET a, GET b, GET c"), "younger younger younger");
+}
+
+#[test]
+fn a_stream_of_sharers_does_not_starve_an_older_writer() {
+    let mut rig = Rig::new();
+    let holder = rig.prepare("ADD a 1, ADD b 1");
+    let (writer, sharer) = (rig.send("SET b 100"), rig.send("ADD b 1"));
+    assert_eq!(rig.answer(sharer), WAITING);
+    assert_eq!([rig.decide(&holder), rig.answer(writer), rig.answer(sharer)], ["ok"; 3]);
+    assert_eq!(rig.run("GET b"), "101");
+}
+
+#[test]
+fn a_waiter_that_gives_up_lets_those_behind_it_through() {
+    let mut rig = Rig::new();
+    rig.prepare("SET a 1, SET b 1");
+    rig.send("SET b 2, SET b2 2");
+    rig.kill_coordinator();
+    rig.pass(200);
+    let behind = rig.send("SET b2 3");
+    assert_eq!(rig.answer(behind), WAITING);
+    rig.pass(150);
+    assert_eq!(rig.answer(behind), "ok");
+}
+
+#[test]
+fn buyers_share_the_stock_and_the_last_unit_is_neither_oversold_nor_falsely_sold_out() {
+    const BUY: &str = "IF b GE 1, ADD b -1, ADD a 1";
+    let mut rig = Rig::new();
+    let abandoned = rig.prepare(BUY);
+    rig.kill_coordinator();
+    let buyers: Vec<_> = (0..9).map(|_| rig.prepare(BUY)).collect();
+    let (eleventh, twelfth) = (rig.send(BUY), rig.send(BUY));
+    buyers.iter().for_each(|buyer| assert_eq!(rig.decide(buyer), "ok"));
+    assert_eq!([rig.wait(eleventh), rig.wait(twelfth)], ["ok", "aborted: Guard"]);
+    rig.decide(&abandoned);
+    assert_eq!(rig.run("GET a, GET b"), "20 0");
+}
+
+#[test]
+fn an_add_waits_rather_than_break_a_pending_guard() {
+    // First as a participant, and then as the anchor.
+    for debit in ["ADD b -1, ADD a2 1", "ADD b -1"] {
+        let mut rig = Rig::new();
+        let guarded = rig.prepare("IF b GE 10, ADD b -10, ADD a 10");
+        let debit = rig.send(debit);
+        assert_eq!(rig.answer(debit), WAITING);
+        assert_eq!([rig.decide(&guarded), rig.answer(debit)], ["ok", "ok"]);
+    }
+}
+
+#[test]
+fn shared_adds_cannot_overflow_between_them() {
+    let mut rig = Rig::new();
+    let half = format!("ADD a 1, ADD b {}", i64::MAX / 2);
+    let first = rig.prepare(&half);
+    let second = rig.send(&half);
+    assert_eq!([rig.decide(&first), rig.wait(second)], ["ok", "aborted: Overflow"]);
+}
+
+#[test]
+fn different_fields_do_not_conflict_but_the_whole_hash_does() {
+    let mut rig = Rig::new();
+    let sword = rig.prepare("SET d.sword 1, ADD a 1");
+    let (shield, read) = (rig.send("SET d.shield 1"), rig.send("GET d.shield"));
+    assert_eq!([rig.answer(shield), rig.answer(read)], ["ok", "1"]);
+    let whole = rig.send("DEL d");
+    assert_eq!(rig.answer(whole), WAITING);
+    assert_eq!([rig.decide(&sword), rig.answer(whole)], ["ok", "ok"]);
+    assert_eq!(rig.run("ALL d"), "0-fields");
+}
+
+#[test]
+fn a_hot_key_becomes_the_anchor_and_takes_no_more_intents() {
+    let mut rig = Rig::new();
+    (0..50).for_each(|_| assert_eq!(rig.run("SET a2 1, SET b 1"), "ok"));
+    rig.use_coordinator_ahead_by(0);
+    assert_eq!(rig.run("SET a3 1, SET b 2"), "ok");
+    let before = rig.report('b').counters.prepares;
+    assert_eq!(rig.run("SET a4 1, SET b 3"), "ok");
+    assert_eq!(rig.report('b').counters.prepares, before);
+}

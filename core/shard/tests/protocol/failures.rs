@@ -1,0 +1,119 @@
+//! Leaders and coordinators die, and shards lose their majorities.
+
+use crate::rig::{Kind::*, Rig, TRANSFER, WAITING};
+
+#[test]
+fn nobody_hears_of_a_commit_before_the_anchors_log_has_it() {
+    let mut rig = Rig::new();
+    rig.shard('a').stalls.log = true;
+    let transfer = rig.send(TRANSFER);
+    let read = rig.send("GET b");
+    rig.pass(50);
+    assert_eq!([rig.answer(transfer), rig.answer(read)], [WAITING; 2]);
+    rig.kill_coordinator();
+    rig.fail_over('a');
+    assert_eq!(rig.run("GET a, GET b"), "10 10");
+}
+
+#[test]
+fn a_participant_says_prepared_only_once_its_log_has_the_intent() {
+    let mut rig = Rig::new();
+    rig.shard('b').stalls.log = true;
+    let transfer = rig.send(TRANSFER);
+    rig.fail_over('b');
+    assert_eq!(rig.wait(transfer), "ok");
+    assert_eq!(rig.run("GET a, GET b"), "9 11");
+}
+
+#[test]
+fn a_participant_says_resolved_only_once_its_log_has_the_writes() {
+    let mut rig = Rig::new();
+    let transfer = rig.prepare(TRANSFER);
+    rig.shard('b').stalls.log = true;
+    assert_eq!(rig.decide(&transfer), "ok");
+    rig.pass(5000);
+    assert_eq!(rig.sent(Resolved), 0);
+    rig.fail_over('b');
+    assert_eq!(rig.run("GET a, GET b"), "9 11");
+}
+
+#[test]
+fn a_push_is_answered_only_once_the_log_has_the_abort() {
+    let mut rig = Rig::new();
+    let transfer = rig.prepare(TRANSFER);
+    rig.kill_coordinator();
+    rig.shard('a').stalls.log = true;
+    rig.pass(1100);
+    rig.fail_over('a');
+    rig.decide(&transfer);
+    assert_eq!(rig.run("GET a, GET b"), "9 11");
+}
+
+#[test]
+fn a_commit_is_finished_though_every_leader_and_the_coordinator_die() {
+    let mut rig = Rig::new();
+    rig.delay(Resolve);
+    assert_eq!(rig.run("ID b7, ADD a -1, ADD b 1"), "ok");
+    rig.intercept(Resolve);
+    rig.kill_coordinator();
+    rig.fail_over('a');
+    rig.fail_over('b');
+    rig.pass(100);
+    assert_eq!(rig.report('b').open_intents, 0);
+    assert_eq!([rig.run("GET a, GET b"), rig.run("OUTCOME b7")], ["9 11", "ok"]);
+}
+
+#[test]
+fn a_dead_coordinators_attempt_is_settled_unasked_though_its_anchor_dies_too() {
+    let mut rig = Rig::new();
+    rig.prepare(TRANSFER);
+    rig.kill_coordinator();
+    rig.shard('a').cut_off();
+    rig.pass(1500);
+    rig.fail_over('a');
+    rig.pass(500);
+    assert_eq!(rig.report('b').open_intents, 0);
+}
+
+#[test]
+fn a_transaction_for_a_lost_shard_takes_no_keys_on_the_others() {
+    let mut rig = Rig::new();
+    rig.shard('a').cut_off();
+    rig.pass(1000);
+    assert_eq!(rig.run(TRANSFER), "Unavailable");
+    assert_eq!(rig.sent(Prepare), 0);
+    assert_eq!([rig.run("GET a"), rig.run("ADD b 1, ADD c -1")], ["Unavailable", "ok"]);
+}
+
+#[test]
+fn no_decide_goes_to_an_anchor_that_has_gone_quiet() {
+    let mut rig = Rig::new();
+    rig.shard('a').cut_off();
+    rig.pass(400);
+    rig.delay(Prepared);
+    let transfer = rig.send(TRANSFER);
+    rig.pass(150);
+    rig.allow(Prepared);
+    assert_eq!((rig.sent(Decide), rig.report('b').open_intents), (0, 0));
+    assert_eq!(rig.wait(transfer), "Unavailable");
+}
+
+#[test]
+fn keys_are_let_go_while_a_silent_participant_is_waited_for() {
+    let mut rig = Rig::new();
+    rig.shard('c').cut_off();
+    let transfer = rig.send("ADD a -2, ADD b 1, ADD c 1");
+    rig.pass(600);
+    assert_eq!((rig.sent(Release), rig.report('b').open_intents), (2, 0));
+    assert_eq!(rig.wait(transfer), "Unavailable");
+}
+
+#[test]
+fn keys_held_for_a_lost_anchor_are_refused_at_once_and_the_rest_are_served() {
+    let mut rig = Rig::new();
+    rig.shard('a').cut_off();
+    assert_eq!(rig.run(TRANSFER), "Unknown");
+    rig.pass(500);
+    let calls = ["GET b", "SET b 0", "SET b2 0"].map(|line| rig.send(line));
+    assert_eq!(calls.map(|call| rig.answer(call)), ["Unavailable", "Unavailable", "ok"]);
+}

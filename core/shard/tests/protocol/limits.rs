@@ -1,0 +1,94 @@
+//! Every queue has a cap. What is turned away hears so promptly, and settling is never turned away.
+
+use crate::{
+    cache::fill,
+    rig::{Kind::*, Rig, TRANSFER, WAITING},
+};
+
+#[test]
+fn a_full_coordinator_refuses_at_once() {
+    let mut rig = Rig::tuned(|tuning| tuning.coordinator.max_requests = 1);
+    let transfer = rig.prepare(TRANSFER);
+    let extra = rig.send("GET c");
+    assert_eq!([rig.answer(extra), rig.decide(&transfer)], ["Overloaded", "ok"]);
+}
+
+#[test]
+fn only_so_many_requests_wait_for_a_lost_shard_and_they_crowd_out_no_others() {
+    let mut rig = Rig::tuned(|tuning| tuning.coordinator.max_held = 1);
+    rig.shard('b').cut_off();
+    rig.pass(1000);
+    let held = rig.send("SET b 1");
+    rig.pass(500);
+    let (extra, healthy) = (rig.send("SET b 2"), rig.send("SET c 1"));
+    assert_eq!([held, extra, healthy].map(|it| rig.answer(it)), [WAITING, "Unavailable", "ok"]);
+}
+
+#[test]
+fn a_keys_queue_is_capped() {
+    let mut rig = Rig::tuned(|tuning| tuning.shard.max_queue = 2);
+    let holder = rig.prepare("SET a 1, SET b 1");
+    let writers = [(); 5].map(|()| rig.send("ADD b 1"));
+    assert_eq!(rig.report('b').waiting, 2);
+    assert_eq!(rig.decide(&holder), "ok");
+    assert_eq!(writers.map(|writer| rig.wait(writer)), ["ok"; 5]);
+    assert_eq!(rig.run("GET b"), "6");
+}
+
+#[test]
+fn a_shard_parks_only_so_many_writes_and_reads() {
+    let mut rig = Rig::tuned(|tuning| tuning.shard.max_parked = 2);
+    rig.shard('d').stalls.loads = true;
+    let writes = ["SET d1 1", "SET d2 1", "SET d3 1"].map(|line| rig.send(line));
+    let reads = ["GET d4", "GET d5", "GET d6"].map(|line| rig.send(line));
+    assert_eq!((rig.report('d').waiting, &*rig.answer(reads[2])), (4, "Overloaded"));
+    assert_eq!(rig.wait(writes[2]), "Overloaded");
+}
+
+#[test]
+fn a_full_disk_refuses_new_writes_but_settles_and_reads() {
+    let mut rig = Rig::new();
+    let transfer = rig.prepare(TRANSFER);
+    rig.shard('b').leader.refuse_writes(true);
+    assert_eq!([rig.run("SET b2 1"), rig.decide(&transfer)], ["Unavailable", "ok"]);
+    assert_eq!((rig.report('b').open_intents, &*rig.run("GET b")), (0, "11"));
+    rig.shard('b').leader.refuse_writes(false);
+    assert_eq!(rig.run("SET b2 1"), "ok");
+}
+
+#[test]
+fn a_new_leader_pushes_what_it_inherits_a_few_at_a_time() {
+    let mut rig = Rig::tuned(|tuning| tuning.shard.cleanup_budget = 10);
+    (0..100).for_each(|_| drop(rig.prepare(TRANSFER)));
+    rig.kill_coordinator();
+    rig.fail_over('b');
+    for _ in 0..1000 {
+        let before = rig.report('b').counters.pushes;
+        rig.pass(1);
+        assert!(rig.report('b').counters.pushes - before <= 10);
+    }
+    assert_eq!(rig.report('b').open_intents, 0);
+}
+
+#[test]
+fn resolves_that_arrive_together_make_no_entry_too_large_to_send() {
+    let mut rig = Rig::tuned(|tuning| tuning.shard.max_batch_bytes = 1000);
+    let large = "x".repeat(2000);
+    rig.delay(Resolve);
+    for key in 0..20 {
+        assert_eq!(rig.run(&format!("SET a{key} {large}, SET b{key} {large}")), "ok");
+    }
+    rig.allow(Resolve);
+    rig.pass(50);
+    assert_eq!(rig.report('b').open_intents, 0);
+    assert!(rig.shard('b').log.iter().all(|entry| entry.len() < 4000));
+}
+
+#[test]
+fn a_hash_too_large_to_delete_in_one_entry_is_refused_and_left_whole() {
+    let mut rig = Rig::new();
+    let hash = format!("d{}", "_".repeat(4000));
+    fill(&mut rig, &hash, 5000);
+    assert_eq!(rig.run(&format!("DEL {hash}")), "aborted: TooLarge");
+    assert_eq!(rig.run(&format!("ALL {hash}")), "5000-fields");
+}

@@ -1,0 +1,15 @@
+//! The commit protocol's races, each played out by hand with real leaders and real coordinators.
+//!
+//! Every key starts missing, except that `a`, `b` and `c` hold 10. A key's first letter is its
+//! shard, and shard `a` anchors whatever touches it. `scripts/mutants` takes each rule out in turn
+//! to show that its story fails.
+
+mod cache;
+mod conflicts;
+mod failures;
+mod limits;
+mod once;
+mod reads;
+mod rig;
+mod script;
+mod shard;

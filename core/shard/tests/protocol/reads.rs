@@ -1,0 +1,209 @@
+//! A snapshot shows all of a transaction or none, and all that was acknowledged, with any clocks.
+
+use crate::rig::{Kind::*, Rig, TRANSFER, WAITING};
+
+const BOTH: &str = "ADD a -2, ADD b 1, ADD c 1";
+
+/// With a clock an hour fast, reads `b`, lets `meanwhile` happen, and only then reads `c`.
+fn read_around(rig: &mut Rig, meanwhile: impl FnOnce(&mut Rig)) -> String {
+    rig.use_coordinator_ahead_by(1);
+    rig.delay(Read);
+    let read = rig.send("GET b, GET c");
+    let rounds = rig.intercept(Read);
+    rig.deliver(&rounds[..1]);
+    rig.pass(10);
+    rig.use_coordinator_ahead_by(0);
+    meanwhile(rig);
+    rig.deliver(&rounds[1..]);
+    rig.wait(read)
+}
+
+#[test]
+fn what_prepares_after_a_read_commits_above_it() {
+    let seen = read_around(&mut Rig::new(), |rig| assert_eq!(rig.run(BOTH), "ok"));
+    assert_eq!(seen, "11 11");
+}
+
+#[test]
+fn a_successor_commits_above_what_its_predecessor_read() {
+    let seen = read_around(&mut Rig::new(), |rig| {
+        rig.fail_over('b');
+        assert_eq!(rig.run(BOTH), "ok");
+    });
+    assert_eq!(seen, "11 11");
+}
+
+#[test]
+fn an_undecided_attempt_commits_above_the_reader_that_passed_it() {
+    let mut rig = Rig::new();
+    let both = rig.prepare(BOTH);
+    assert_eq!(read_around(&mut rig, |rig| assert_eq!(rig.decide(&both), "ok")), "11 11");
+}
+
+#[test]
+fn an_anchors_successor_honours_its_lookups() {
+    let mut rig = Rig::new();
+    let both = rig.prepare(BOTH);
+    let seen = read_around(&mut rig, |rig| {
+        rig.fail_over('a');
+        assert_eq!(rig.decide(&both), "ok");
+    });
+    assert_eq!(seen, "11 11");
+}
+
+#[test]
+fn a_successor_commits_above_its_predecessors_commits() {
+    let mut rig = Rig::new();
+    rig.use_coordinator_ahead_by(1);
+    assert_eq!(rig.run(TRANSFER), "ok");
+    let first = rig.last_commit();
+    rig.pass(100);
+    rig.use_coordinator_ahead_by(0);
+    for (shard, line) in [('a', "SET a 0"), ('b', "SET b 0")] {
+        rig.fail_over(shard);
+        assert_eq!(rig.run(line), "ok");
+        assert!(rig.last_commit() > first);
+    }
+}
+
+#[test]
+fn a_slow_clock_reads_again_and_sees_what_was_acknowledged() {
+    let mut rig = Rig::new();
+    rig.use_coordinator_ahead_by(1);
+    assert_eq!(rig.run(TRANSFER), "ok");
+    assert_eq!(rig.run("DEL c"), "ok");
+    for (line, seen) in [("GET a, GET b", "9 11"), ("GET c, GET d", "nil nil")] {
+        rig.use_coordinator_ahead_by(0);
+        assert_eq!(rig.run(line), seen);
+    }
+}
+
+#[test]
+fn an_intent_from_the_future_is_looked_up_like_any_other() {
+    let mut rig = Rig::new();
+    rig.use_coordinator_ahead_by(1);
+    rig.delay(Resolve);
+    assert_eq!(rig.run(TRANSFER), "ok");
+    rig.use_coordinator_ahead_by(0);
+    assert_eq!(rig.run("GET b, GET c"), "11 10");
+}
+
+#[test]
+fn undecided_is_no_answer_for_a_reader_that_came_after_the_lookup() {
+    let mut rig = Rig::new();
+    let transfer = rig.prepare(TRANSFER);
+    rig.delay(Status);
+    rig.delay(Resolve);
+    let early = rig.send("GET b");
+    rig.pass(10);
+    assert_eq!(rig.decide(&transfer), "ok");
+    let late = rig.send("GET b");
+    rig.allow(Status);
+    assert_eq!([rig.wait(early), rig.wait(late)], ["10", "11"]);
+}
+
+#[test]
+fn an_old_undecided_is_no_answer_to_a_new_lookup() {
+    let mut rig = Rig::new();
+    let transfer = rig.prepare(TRANSFER);
+    assert_eq!(rig.run("GET b"), "10");
+    rig.delay(Resolve);
+    rig.delay(Lookup);
+    assert_eq!(rig.decide(&transfer), "ok");
+    let read = rig.send("GET b");
+    rig.pass(10);
+    rig.repeat(Status);
+    rig.allow(Lookup);
+    assert_eq!(rig.wait(read), "11");
+}
+
+#[test]
+fn a_deposed_leader_answers_no_read() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("GET b"), "10");
+    let deposed = rig.fail_over('b');
+    assert_eq!(rig.run("SET b 11"), "ok");
+    let successor = rig.route_to('b', deposed);
+    let read = rig.send("GET b");
+    rig.pass(50);
+    rig.route_to('b', successor);
+    assert_eq!(rig.wait(read), "11");
+}
+
+#[test]
+fn a_deposed_anchor_does_not_say_undecided() {
+    let mut rig = Rig::new();
+    let transfer = rig.prepare(TRANSFER);
+    assert_eq!(rig.run("GET b"), "10");
+    let deposed = rig.fail_over('a');
+    rig.delay(Resolve);
+    assert_eq!(rig.decide(&transfer), "ok");
+    let successor = rig.route_to('a', deposed);
+    let read = rig.send("GET b");
+    rig.pass(50);
+    rig.route_to('a', successor);
+    assert_eq!(rig.wait(read), "11");
+}
+
+#[test]
+fn a_read_shows_no_write_that_may_yet_be_lost() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("GET b"), "10");
+    rig.shard('b').stalls.log = true;
+    rig.send("SET b 11");
+    rig.kill_coordinator();
+    let read = rig.send("GET b");
+    assert_eq!(rig.answer(read), WAITING);
+    rig.fail_over('b');
+    assert_eq!(rig.wait(read), "10");
+}
+
+#[test]
+fn a_read_that_outlives_the_old_versions_starts_again() {
+    let mut rig = Rig::tuned(|tuning| tuning.shard.history = Default::default());
+    let seen = read_around(&mut rig, |rig| {
+        assert_eq!(rig.run(BOTH), "ok");
+        rig.pass(100);
+    });
+    assert_eq!(seen, "11 11");
+}
+
+#[test]
+fn a_second_round_sums_only_the_adds_at_or_below_it_in_whatever_order_they_resolved() {
+    let mut rig = Rig::new();
+    rig.use_coordinator_ahead_by(1);
+    rig.delay(Resolve);
+    assert_eq!(rig.run("ADD a -1, ADD b 1"), "ok");
+    rig.use_coordinator_ahead_by(0);
+    rig.delay(Read);
+    let read = rig.send("GET a, GET c");
+    let first_round = rig.intercept(Read);
+    rig.delay(Read);
+    rig.deliver(&first_round);
+    assert_eq!(rig.run("ADD a -5, ADD c 5"), "ok");
+    assert_eq!(rig.run("ADD a -2, ADD c 2"), "ok");
+    let mut resolves = rig.intercept(Resolve);
+    resolves.reverse();
+    rig.deliver(&resolves);
+    rig.allow(Read);
+    assert_eq!(rig.wait(read), "9 10");
+    assert_eq!(rig.run("GET a, GET b, GET c"), "2 11 17");
+}
+
+#[test]
+fn five_thousand_readers_of_a_dead_coordinators_keys_cost_one_lookup_a_shard() {
+    let participants = ["b", "c", "d", "e", "f", "g", "h", "i"];
+    let each = |verb: &str, operand: &str| {
+        participants.map(|key| format!("{verb} {key}{operand}")).join(", ")
+    };
+    let mut rig = Rig::new();
+    assert_eq!(rig.run(&each("SET", " 1")), "ok");
+    rig.prepare(&format!("SET a 2, {}", each("SET", " 2")));
+    rig.kill_coordinator();
+    let readers: Vec<_> = (0..5000).map(|_| rig.send(&each("GET", ""))).collect();
+    rig.pass(10);
+    readers.iter().for_each(|&read| assert_eq!(rig.answer(read), "1 1 1 1 1 1 1 1"));
+    assert_eq!((rig.sent(Lookup), rig.sent(Push)), (8, 0));
+    rig.pass(1100);
+    assert_eq!((rig.sent(Push), rig.report('i').open_intents), (8, 0));
+}

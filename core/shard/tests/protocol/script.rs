@@ -1,0 +1,74 @@
+//! Requests and answers as short lines of text.
+//!
+//! `ID b7, IF b GE 1, ADD b -1, SET c.sword +3` is a transaction whose receipt lives on shard `b`,
+//! and which sets a field of the hash `c`. A line that starts with `GET` or `ALL` is a snapshot.
+
+use tallyport_model::{
+    Blob, Slot, Timestamp,
+    request::{Answer, Label, Outcome, Request},
+    step::{Op, Output, Step, Test},
+};
+
+pub const SHARDS: u16 = 9;
+
+pub fn shard_number(name: char) -> usize {
+    name as usize - 'a' as usize
+}
+
+/// Shard `a`'s keys are long, because the shard with most to log is made the anchor.
+pub fn key(name: &str) -> Blob {
+    let shard = shard_number(name.chars().next().expect("keys have names"));
+    let lands = |tag: &String| usize::from(Slot::of(tag.as_bytes()).shard(SHARDS).0) == shard;
+    let tag = (0..).map(|number| format!("{{{number}}}")).find(lands).expect("some tag does");
+    format!("{tag}{name}{}", "_".repeat(if shard == 0 { 400 } else { 0 })).as_str().into()
+}
+
+/// `WATCH` watches from the snapshot at `watched`.
+pub fn request(line: &str, watched: Timestamp) -> Request {
+    let (mut steps, mut label) = (Vec::new(), None);
+    for clause in line.split(", ") {
+        let words: Vec<_> = clause.split(' ').collect();
+        let (name, field) = match words[1].split_once('.') {
+            Some((name, field)) => (name, Some(field.into())),
+            None => (words[1], None),
+        };
+        let op = match (words[0], &words[2..]) {
+            ("OUTCOME", []) => return Request::Outcome { id: key(name) },
+            ("ID", []) => {
+                let fingerprint = line.bytes().map(u64::from).sum();
+                label = Some(Label { id: key(name), fingerprint, memo: Blob::default() });
+                continue;
+            }
+            ("GET", []) => Op::Get { field },
+            ("ALL", []) => Op::Fields,
+            ("WATCH", []) => Op::Watch { since: watched },
+            ("IF", ["GE", bound]) => Op::Guard { field, test: Test::AtLeast(integer(bound)) },
+            ("IF", ["EQ", value]) => Op::Guard { field, test: Test::Equal((*value).into()) },
+            ("SET", [value]) => Op::Set { field, value: (*value).into() },
+            ("ADD", [amount]) => Op::Add { field, amount: integer(amount) },
+            ("DEL", []) => Op::Delete { field },
+            _ => panic!("what is {clause:?}?"),
+        };
+        let answered = matches!(op, Op::Get { .. } | Op::Fields);
+        steps.push(Step { key: key(name), op, position: steps.len() as u32 + 1, answered });
+    }
+    if steps[0].answered { Request::Read(steps) } else { Request::Write { steps, label } }
+}
+
+fn integer(word: &str) -> i64 {
+    word.parse().expect("an integer")
+}
+
+pub fn describe(answer: &Answer) -> String {
+    let word = |output: &Output| match output {
+        Output::Text(text) => text.escape_ascii().to_string(),
+        Output::Fields(pairs) => format!("{}-fields", pairs.len()),
+        other => format!("{other:?}").to_lowercase(),
+    };
+    match answer {
+        Answer::Snapshot { outputs, .. } => outputs.iter().map(word).collect::<Vec<_>>().join(" "),
+        Answer::Final(Outcome::Committed { .. }) => "ok".into(),
+        Answer::Final(Outcome::Aborted(fault)) => format!("aborted: {:?}", fault.reason),
+        other => format!("{other:?}"),
+    }
+}

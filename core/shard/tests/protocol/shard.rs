@@ -1,0 +1,132 @@
+//! A real leader over a make-believe log and engine, any part of which can be made to stall.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tallyport_model::{
+    Blob, Clock,
+    rows::{Change, Changes, Query, Row},
+};
+use tallyport_shard::{Effect, Leader, Tuning};
+
+#[derive(Default)]
+pub struct Stalls {
+    /// Batches do not commit.
+    pub log: bool,
+    /// No majority confirms the leader.
+    pub rounds: bool,
+    /// Committed batches do not reach the engine.
+    pub engine: bool,
+    /// The engine's answers, though read at once, do not reach the leader.
+    pub loads: bool,
+}
+
+pub struct Shard {
+    pub leader: Leader,
+    pub clock: Clock,
+    pub stalls: Stalls,
+    pub rows: BTreeMap<Blob, Blob>,
+    pub log: Vec<Bytes>,
+    committed: usize,
+    stored: usize,
+    rounds: u64,
+    loads: Vec<(u64, Vec<Row>)>,
+}
+
+impl Shard {
+    pub fn elect(rows: BTreeMap<Blob, Blob>, tuning: &Tuning, mut clock: Clock) -> Shard {
+        let (ledger, seed) = (query(&rows, &Leader::ledger_query()), clock.now().0);
+        let leader = Leader::new(ledger, tuning.clone(), seed, &mut clock).expect("rows decode");
+        let (stalls, log, loads) = Default::default();
+        Shard { leader, clock, stalls, rows, log, committed: 0, stored: 0, rounds: 0, loads }
+    }
+
+    pub fn cut_off(&mut self) {
+        (self.stalls.log, self.stalls.rounds) = (true, true);
+    }
+
+    /// What a successor would find.
+    pub fn committed_rows(&self) -> BTreeMap<Blob, Blob> {
+        let mut rows = self.rows.clone();
+        self.log[self.stored..self.committed].iter().for_each(|batch| apply(&mut rows, batch));
+        rows
+    }
+
+    /// Does all that is not stalled. Returns whether there was anything, and adds the messages.
+    pub fn turn(&mut self, messages: &mut Vec<Effect>) -> bool {
+        let (leader, now) = (&mut self.leader, self.clock.now());
+        let loads = if self.stalls.loads { Vec::new() } else { std::mem::take(&mut self.loads) };
+        let mut busy = !loads.is_empty();
+        for (load, rows) in loads {
+            leader.loaded(load, rows, &mut self.clock).expect("rows decode");
+        }
+        if leader.deadline().is_some_and(|due| due <= now) {
+            leader.tick(&mut self.clock);
+        }
+        self.log.extend(leader.take_batch(now));
+        self.rounds += u64::from(leader.take_round());
+        if !self.stalls.log {
+            self.committed = self.log.len();
+            leader.committed(self.committed as u64);
+        }
+        if !self.stalls.rounds {
+            leader.confirmed(self.rounds);
+        }
+        if !self.stalls.engine {
+            self.log[self.stored..self.committed].iter().for_each(|it| apply(&mut self.rows, it));
+            self.stored = self.committed;
+            leader.stored(self.stored as u64);
+        }
+        for effect in leader.effects() {
+            busy = true;
+            match effect {
+                Effect::Load { load, query: it } => self.loads.push((load, query(&self.rows, &it))),
+                message => messages.push(message),
+            }
+        }
+        busy
+    }
+
+    /// Evicts all that may be evicted, and then has memory to spare again.
+    pub fn evict(&mut self) {
+        self.leader.set_memory(0);
+        for _ in 0..4 {
+            self.clock.advance(self.clock.now() + Tuning::default().sweep);
+            self.leader.tick(&mut self.clock);
+        }
+        self.leader.set_memory(usize::MAX);
+    }
+
+    pub fn assert_tidy(&mut self) {
+        self.evict();
+        let report = self.leader.report(self.clock.now());
+        let left = report.open_intents + report.records + report.waiting + report.cached_bytes;
+        assert_eq!(left, 0, "left over: {report:?}");
+        let ledger = query(&self.rows, &Leader::ledger_query());
+        assert!(ledger.len() <= 1, "more than the marks is left in {ledger:?}");
+        assert_eq!(self.leader.deadline(), None, "an idle shard still wakes");
+    }
+}
+
+fn apply(rows: &mut BTreeMap<Blob, Blob>, batch: &[u8]) {
+    for change in Changes::decode(batch) {
+        match change.expect("batches decode") {
+            Change::Put { row, value } => drop(rows.insert(row.into(), value.into())),
+            Change::Delete { row } => drop(rows.remove(row)),
+            Change::Create { row, value } => {
+                assert_eq!(rows.insert(row.into(), value.into()), None, "{row:?} is not new");
+            }
+        }
+    }
+}
+
+fn query(rows: &BTreeMap<Blob, Blob>, query: &Query) -> Vec<Row> {
+    let row = |(name, value): (&Blob, &Blob)| Row { name: name.clone(), value: value.clone() };
+    match query {
+        Query::Row(name) => rows.get_key_value(name).map(row).into_iter().collect(),
+        Query::Prefix(prefix) => {
+            let from = rows.range(prefix.clone()..);
+            from.take_while(|(name, _)| name.starts_with(prefix)).map(row).collect()
+        }
+    }
+}
