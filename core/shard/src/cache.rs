@@ -23,8 +23,10 @@ use crate::{
     plan::Stamp,
 };
 
-/// The most keys that one call of [`Cache::trim`] looks at.
-const EVICTION_STEPS: usize = 8192;
+/// The most keys that a sweep, and that a load, looks at for something to evict. When all of them
+/// are pinned, each look is wasted.
+pub const SWEEP_STEPS: usize = 8192;
+pub const LOAD_STEPS: usize = 32;
 
 /// Good for as long as the key is pinned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -187,8 +189,8 @@ impl Cache {
     }
 
     /// Evicts keys until the budget is met, sparing those used since the hand last passed.
-    pub fn trim(&mut self) {
-        for _ in 0..EVICTION_STEPS.min(2 * self.keys.capacity()) {
+    pub fn trim(&mut self, steps: usize) {
+        for _ in 0..steps.min(2 * self.keys.capacity()) {
             if self.bytes <= self.budget {
                 return;
             }

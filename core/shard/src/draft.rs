@@ -58,6 +58,13 @@ impl Draft {
         })
     }
 
+    /// Roughly what committing this would log. Each field's row repeats the key's name.
+    pub fn logged_bytes(&self, key: &Key) -> usize {
+        let row = |value: Option<&Blob>| 16 + key.name.len() + value.map_or(0, |it| it.len());
+        let fields = self.fields.iter().map(|(name, value)| name.len() + row(value.as_ref()));
+        row(self.value.text()) + fields.sum::<usize>()
+    }
+
     pub fn undo(&mut self, key: &Key, undo: &Undo) {
         match undo {
             Undo::Text { was } => self.value = was.clone().map_or(Value::Missing, Value::Text),

@@ -72,6 +72,7 @@ pub struct Key {
     pub claims: Claims,
     /// How many requests, intents and versions need this key to stay in memory.
     pub pins: u32,
+    /// Its loads in flight, and the plans that need it and are waiting for any load.
     pub loads: u32,
     pub recently_used: bool,
     /// What the fields and the history hold.

@@ -12,7 +12,7 @@ use tallyport_model::{
 
 use crate::{
     Counters, Effect, Report, Tuning,
-    cache::{Cache, KeyId, Sleeper},
+    cache::{self, Cache, KeyId, Sleeper},
     layout::{self, LedgerRow},
     ledger::Ledger,
     outbox::Outbox,
@@ -37,6 +37,8 @@ pub struct Leader {
     pub(crate) wounds_due: VecDeque<(Instant, Attempt)>,
     /// Intents that are to be looked up then, if readers still wait for them.
     pub(crate) lookups_due: VecDeque<(Instant, Attempt)>,
+    /// Committed intents whose writes wait for room in a log entry. Each is here at most once.
+    pub(crate) postponed: VecDeque<Attempt>,
     /// Orders readers and lookups. It starts at random, so no other leader's lookup matches ours.
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
@@ -80,6 +82,7 @@ impl Leader {
             stirred: Vec::new(),
             wounds_due: VecDeque::new(),
             lookups_due: VecDeque::new(),
+            postponed: VecDeque::new(),
             serial: seed >> 1,
             disk_is_full: false,
             counters: Counters::default(),
@@ -137,7 +140,7 @@ impl Leader {
             }
         }
         self.wake_waiters(clock);
-        self.cache.trim();
+        self.cache.trim(cache::LOAD_STEPS);
         Ok(())
     }
 
@@ -149,6 +152,7 @@ impl Leader {
         while let Some((_, attempt)) = self.lookups_due.pop_front_if(|(due, _)| *due <= now) {
             self.look_up(attempt, clock);
         }
+        self.finish_postponed(clock);
         if self.next_sweep <= now {
             self.next_sweep = now + self.tuning.sweep;
             self.sweep_intents(clock);
@@ -156,7 +160,7 @@ impl Leader {
             self.sweep_readers(now);
             self.ledger.sweep(now, &self.tuning, &mut self.outbox);
             self.cache.forget(now, self.tuning.history);
-            self.cache.trim();
+            self.cache.trim(cache::SWEEP_STEPS);
             self.wake_waiters(clock);
         }
         if self.batch_due.take_if(|due| *due <= now).is_some() {
@@ -173,7 +177,8 @@ impl Leader {
             && !self.cache.has_history();
         let due = |queue: &VecDeque<(Instant, Attempt)>| queue.front().map(|(due, _)| *due);
         let sweep = (!idle).then_some(self.next_sweep);
-        [sweep, self.batch_due, due(&self.wounds_due), due(&self.lookups_due)]
+        let at_once = (!self.postponed.is_empty() && !self.batch_is_full()).then_some(Instant(0));
+        [sweep, at_once, self.batch_due, due(&self.wounds_due), due(&self.lookups_due)]
             .into_iter()
             .flatten()
             .min()
@@ -239,7 +244,11 @@ impl Leader {
         }
     }
 
-    pub(crate) fn unlogged_bytes(&self) -> usize {
+    pub(crate) fn batch_is_full(&self) -> bool {
+        self.unlogged_bytes() > self.tuning.max_batch_bytes
+    }
+
+    fn unlogged_bytes(&self) -> usize {
         self.outbox.size() + self.ledger.unlogged_bytes()
     }
 }

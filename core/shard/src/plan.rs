@@ -23,6 +23,8 @@ use crate::{
 const MAX_FIELD_CLAIMS: usize = 64;
 /// The most that one shard returns for one request, so that the reply fits in a message.
 const MAX_OUTPUT_BYTES: usize = 32 << 20;
+/// The most that one request may change in one shard, so that its log entry fits in a message.
+const MAX_CHANGED_BYTES: usize = 32 << 20;
 
 pub type Wants = Vec<(KeyId, Want)>;
 type Drafts = SmallVec<[Draft; 4]>;
@@ -34,6 +36,8 @@ pub struct Plan {
     /// For each step, its key's place in `keys`.
     places: SmallVec<[u32; 8]>,
     pub receipt: Option<KeyId>,
+    /// Whether it is waiting for loads, and meanwhile keeps its keys from shedding fields.
+    loading: bool,
 }
 
 /// What a plan's steps would do.
@@ -57,12 +61,13 @@ impl Plan {
             *place = keys.partition_point(|key| key.0 < *place) as u32;
         }
         let receipt = id.map(|id| cache.find(Space::Receipts, id));
-        let plan = Plan { steps, keys, places, receipt };
+        let plan = Plan { steps, keys, places, receipt, loading: false };
         plan.keys().for_each(|key| cache.pin(key));
         plan
     }
 
-    pub fn finish(self, cache: &mut Cache) {
+    pub fn finish(mut self, cache: &mut Cache) {
+        self.set_loading(false, cache);
         self.keys().for_each(|key| cache.unpin(key));
     }
 
@@ -82,7 +87,22 @@ impl Plan {
 
     /// Asks for whatever the steps need that is not in memory. Returns how many times `sleeper`
     /// will be woken; none means that the plan can run.
-    pub fn load(&self, sleeper: Sleeper, cache: &mut Cache, outbox: &mut Outbox) -> usize {
+    pub fn load(&mut self, sleeper: Sleeper, cache: &mut Cache, outbox: &mut Outbox) -> usize {
+        let loads = self.ask_for_parts(sleeper, cache, outbox);
+        self.set_loading(loads > 0, cache);
+        loads
+    }
+
+    /// Otherwise a full cache could shed each of two large hashes to make room for the other.
+    fn set_loading(&mut self, loading: bool, cache: &mut Cache) {
+        if std::mem::replace(&mut self.loading, loading) != loading {
+            for &key in &self.keys {
+                cache[key].loads = cache[key].loads.strict_add_signed(if loading { 1 } else { -1 });
+            }
+        }
+    }
+
+    fn ask_for_parts(&self, sleeper: Sleeper, cache: &mut Cache, outbox: &mut Outbox) -> usize {
         let heads = self.keys().filter(|&key| cache.load(key, Part::Head, sleeper, outbox)).count();
         if heads > 0 {
             return heads;
@@ -123,7 +143,13 @@ impl Plan {
 
     /// Runs the steps on the newest values, changing nothing.
     pub fn try_out(&self, cache: &Cache) -> Result<Trial, Fault> {
-        self.run(cache, |_| true)
+        let trial = self.run(cache, |_| true)?;
+        let drafts = self.keys.iter().zip(&trial.drafts).filter(|(_, draft)| draft.written);
+        let changed: usize = drafts.map(|(&key, draft)| draft.logged_bytes(&cache[key])).sum();
+        if changed > MAX_CHANGED_BYTES {
+            return Err(Fault { reason: Reason::TooLarge, position: 0 });
+        }
+        Ok(trial)
     }
 
     /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail.

@@ -93,10 +93,16 @@ impl Leader {
     /// Every pending write on what the plan reads, whatever its timestamp: it may already have
     /// been committed and acknowledged.
     fn intents_met(&self, plan: &Plan) -> Vec<Attempt> {
+        let held =
+            plan.steps_with_keys().filter(|(_, id)| !self.cache[*id].claims.holders().is_empty());
+        let mut held: Vec<_> = held.map(|(step, id)| (id, step.op.field())).collect();
+        // A request may name one crowded counter many thousands of times.
+        held.sort_unstable();
+        held.dedup();
         let mut met = Vec::new();
-        for (step, id) in plan.steps_with_keys() {
+        for (id, field) in held {
             let holders = self.cache[id].claims.holders().iter();
-            let writers = holders.filter(|it| it.want.writes && it.want.overlaps(step.op.field()));
+            let writers = holders.filter(|it| it.want.writes && it.want.overlaps(field));
             met.extend(writers.map(|claim| claim.attempt));
         }
         met.sort_unstable();

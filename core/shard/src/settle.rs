@@ -37,7 +37,7 @@ pub struct Intent {
     /// The readers that wait for news of it, each with its serial number.
     pub readers: Vec<(u64, Attempt)>,
     lookup: Option<Lookup>,
-    /// Its outcome, while the keys that it writes are being loaded.
+    /// Its outcome, while it waits for its keys to be loaded or for room in the log.
     commit: Option<Commit>,
     loads: usize,
 }
@@ -135,11 +135,19 @@ impl Leader {
     /// The anchor has logged the commit, so its writes can be read at once.
     fn finish_commit(&mut self, attempt: Attempt, commit: Commit, clock: &mut Clock) {
         let Some(mut intent) = self.intents.remove(&attempt) else { return };
-        if intent.loads == 0 {
-            intent.loads =
-                intent.plan.load(Sleeper::Intent(attempt), &mut self.cache, &mut self.outbox);
+        if intent.commit.is_some() {
+            self.intents.insert(attempt, intent);
+            return;
         }
-        if intent.loads > 0 {
+        intent.loads =
+            intent.plan.load(Sleeper::Intent(attempt), &mut self.cache, &mut self.outbox);
+        let postponed = intent.loads == 0 && self.batch_is_full();
+        if postponed {
+            probe::reached("a commit waits for room in the log");
+            self.postponed.push_back(attempt);
+            self.outbox.hurry(self.outbox.open_batch());
+        }
+        if intent.loads > 0 || postponed {
             intent.commit = Some(commit);
             self.intents.insert(attempt, intent);
             return;
@@ -160,7 +168,25 @@ impl Leader {
     pub(crate) fn intent_loaded(&mut self, attempt: Attempt, clock: &mut Clock) {
         let Some(intent) = self.intents.get_mut(&attempt) else { return };
         intent.loads -= 1;
-        if let Some(commit) = intent.commit.take_if(|_| intent.loads == 0) {
+        self.resume_commit(attempt, clock);
+    }
+
+    /// Any number of Resolves may arrive at once, and a log entry must fit in a message.
+    pub(crate) fn finish_postponed(&mut self, clock: &mut Clock) {
+        while !self.batch_is_full()
+            && let Some(attempt) = self.postponed.pop_front()
+        {
+            self.resume_commit(attempt, clock);
+        }
+        if !self.postponed.is_empty() {
+            self.outbox.hurry(self.outbox.open_batch());
+        }
+        self.wake_waiters(clock);
+    }
+
+    fn resume_commit(&mut self, attempt: Attempt, clock: &mut Clock) {
+        let intent = self.intents.get_mut(&attempt).filter(|intent| intent.loads == 0);
+        if let Some(commit) = intent.and_then(|intent| intent.commit.take()) {
             self.finish_commit(attempt, commit, clock);
         }
     }

@@ -126,13 +126,16 @@ impl Leader {
             wounds: false,
         };
         self.report_heat(&job);
-        if self.jobs.len() >= self.tuning.max_parked
-            || self.unlogged_bytes() > self.tuning.max_batch_bytes
-        {
+        if self.jobs.len() >= self.tuning.max_parked || !self.has_room_to_log() {
             probe::reached("a shard is too busy to write");
             return self.refuse(job, Refusal::Busy, clock);
         }
         self.advance(job, clock);
+    }
+
+    /// Commits that are waiting for room come before new work.
+    fn has_room_to_log(&self) -> bool {
+        !self.batch_is_full() && self.postponed.is_empty()
     }
 
     fn report_heat(&mut self, job: &Job) {
@@ -186,6 +189,11 @@ impl Leader {
         }
         if waits {
             return self.wait(job, &uncertain, clock);
+        }
+        // Any number of parked jobs may wake at once.
+        if self.batch_is_full() {
+            probe::reached("a job wakes to a full batch");
+            return self.refuse(job, Refusal::Busy, clock);
         }
         match job.plan.try_out(&self.cache) {
             Ok(trial) => self.run(job, trial, clock),

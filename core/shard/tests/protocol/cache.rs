@@ -1,10 +1,12 @@
 //! Memory is only a cache, however small it is and however slow the engine.
 
+use std::ops::Range;
+
 use crate::rig::{Rig, TRANSFER};
 
-/// Sets this many fields of a hash, each to 1.
-pub fn fill(rig: &mut Rig, hash: &str, fields: usize) {
-    let clauses: Vec<_> = (0..fields).map(|field| format!("SET {hash}.{field} 1")).collect();
+/// Sets these fields of a hash to 1.
+pub fn fill(rig: &mut Rig, hash: &str, fields: Range<usize>) {
+    let clauses: Vec<_> = fields.map(|field| format!("SET {hash}.{field} 1")).collect();
     assert_eq!(rig.run(&clauses.join(", ")), "ok");
 }
 
@@ -21,7 +23,7 @@ fn a_key_stays_in_memory_until_the_engine_has_its_last_write() {
 #[test]
 fn a_slow_load_does_not_replace_fields_that_were_written_meanwhile() {
     let mut rig = Rig::new();
-    fill(&mut rig, "d", 3);
+    fill(&mut rig, "d", 0..3);
     rig.fail_over('d');
     assert_eq!(rig.run("GET d.0, GET d.1"), "1 1");
     rig.shard('d').stalls.loads = true;
@@ -35,7 +37,7 @@ fn a_slow_load_does_not_replace_fields_that_were_written_meanwhile() {
 fn a_busy_hash_sheds_fields_but_none_that_the_engine_is_behind_on() {
     for (change, seen) in [("SET d.0 2", "2"), ("DEL d.0", "nil")] {
         let mut rig = Rig::new();
-        fill(&mut rig, "d", 2000);
+        fill(&mut rig, "d", 0..2000);
         rig.shard('d').stalls.engine = true;
         assert_eq!(rig.run(change), "ok");
         rig.shard('d').evict();
@@ -46,7 +48,7 @@ fn a_busy_hash_sheds_fields_but_none_that_the_engine_is_behind_on() {
 #[test]
 fn a_hash_that_an_intent_pins_sheds_its_fields_and_commits_all_the_same() {
     let mut rig = Rig::new();
-    fill(&mut rig, "d", 2000);
+    fill(&mut rig, "d", 0..2000);
     rig.pass(2000);
     let credit = rig.prepare("ADD d.7 1, ADD a -1");
     rig.shard('d').evict();
@@ -57,8 +59,8 @@ fn a_hash_that_an_intent_pins_sheds_its_fields_and_commits_all_the_same() {
 #[test]
 fn two_hashes_that_overflow_the_cache_together_do_not_shed_each_other_for_ever() {
     let mut rig = Rig::new();
-    fill(&mut rig, "d1", 2000);
-    fill(&mut rig, "d2", 2000);
+    fill(&mut rig, "d1", 0..2000);
+    fill(&mut rig, "d2", 0..2000);
     rig.fail_over('d');
     rig.shard('d').leader.set_memory(0);
     assert_eq!(rig.run("ALL d1, ALL d2"), "2000-fields 2000-fields");
@@ -69,7 +71,7 @@ fn two_hashes_that_overflow_the_cache_together_do_not_shed_each_other_for_ever()
 #[test]
 fn one_field_of_a_large_hash_costs_a_small_entry_and_little_memory() {
     let mut rig = Rig::new();
-    fill(&mut rig, "d", 2000);
+    fill(&mut rig, "d", 0..2000);
     rig.fail_over('d');
     assert_eq!(rig.run("ADD d.7 1"), "ok");
     assert!(rig.shard('d').log.concat().len() < 300 && rig.report('d').cached_bytes < 2000);

@@ -85,10 +85,22 @@ fn resolves_that_arrive_together_make_no_entry_too_large_to_send() {
 }
 
 #[test]
+fn writes_that_wake_together_make_no_entry_too_large_to_send() {
+    let mut rig = Rig::tuned(|tuning| tuning.shard.max_batch_bytes = 1000);
+    rig.shard('d').stalls.loads = true;
+    let writes: Vec<_> =
+        (0..5).map(|key| rig.send(&format!("SET d{key} {}", "x".repeat(2000)))).collect();
+    rig.shard('d').stalls.loads = false;
+    writes.into_iter().for_each(|write| assert_eq!(rig.wait(write), "ok"));
+    assert!(rig.shard('d').log.iter().all(|entry| entry.len() < 4000));
+}
+
+#[test]
 fn a_hash_too_large_to_delete_in_one_entry_is_refused_and_left_whole() {
     let mut rig = Rig::new();
-    let hash = format!("d{}", "_".repeat(4000));
-    fill(&mut rig, &hash, 5000);
+    let hash = format!("d{}", "_".repeat(60_000));
+    fill(&mut rig, &hash, 0..300);
+    fill(&mut rig, &hash, 300..600);
     assert_eq!(rig.run(&format!("DEL {hash}")), "aborted: TooLarge");
-    assert_eq!(rig.run(&format!("ALL {hash}")), "5000-fields");
+    assert_eq!(rig.run(&format!("ALL {hash}")), "600-fields");
 }

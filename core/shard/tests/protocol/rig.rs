@@ -184,7 +184,8 @@ impl Rig {
         let (ticket, request) =
             (Ticket(self.answers.len() as u64), script::request(line, self.last_snapshot));
         self.answers.push(None);
-        let (coordinator, clock) = self.coordinators.iter_mut().flatten().last().expect("one lives");
+        let (coordinator, clock) =
+            self.coordinators.iter_mut().flatten().last().expect("one lives");
         clock.advance(self.now);
         coordinator.submit(ticket, request, clock);
         self.settle();
@@ -318,9 +319,11 @@ impl Rig {
             }
             for effect in coordinator.effects() {
                 match effect {
-                    coordinator::Effect::Send { to, message } => {
-                        letters.push(Letter { from, to: to.place, message: Message::Shard(message) })
-                    }
+                    coordinator::Effect::Send { to, message } => letters.push(Letter {
+                        from,
+                        to: to.place,
+                        message: Message::Shard(message),
+                    }),
                     coordinator::Effect::Answer { ticket, answer } => {
                         if let Answer::Snapshot { at, .. } = answer {
                             self.last_snapshot = at;
