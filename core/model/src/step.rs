@@ -115,7 +115,8 @@ pub struct Pairs {
 
 impl Pairs {
     pub fn len(&self) -> usize {
-        self.count
+        // The count may come from a peer, and a pair takes at least two bytes.
+        self.count.min(self.packed.len() / 2)
     }
 
     pub fn is_empty(&self) -> bool {

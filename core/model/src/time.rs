@@ -2,7 +2,7 @@
 
 use std::{ops, time::Duration};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 /// A reading of this process's monotonic clock, in nanoseconds. It means nothing to another node.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,7 +31,20 @@ impl ops::Sub for Instant {
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Timestamp(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct Timestamp(
+    #[serde(serialize_with = "postcard::fixint::le::serialize", deserialize_with = "plausible")]
+    pub u64,
+);
+
+/// No clock starts later than this, the year 2116, so none runs out of timestamps.
+const LATEST_START: Timestamp = Timestamp(1 << 62);
+
+/// Clocks only rise, so one absurd timestamp would stop every clock that saw it, for ever.
+fn plausible<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let nanoseconds = postcard::fixint::le::deserialize(deserializer)?;
+    let plausible = nanoseconds < 2 * LATEST_START.0;
+    plausible.then_some(nanoseconds).ok_or_else(|| de::Error::custom("an absurd timestamp"))
+}
 
 impl ops::Add<Duration> for Timestamp {
     type Output = Timestamp;
@@ -52,7 +65,7 @@ pub struct Clock {
 impl Clock {
     /// `wall` is only a first guess, and may be wrong by any amount.
     pub fn new(now: Instant, wall: Timestamp) -> Clock {
-        Clock { now, reading: wall }
+        Clock { now, reading: wall.min(LATEST_START) }
     }
 
     /// Lets time pass.

@@ -60,6 +60,9 @@ impl Keeper {
         out: &mut Outbox,
     ) -> Result<Keeper, Malformed> {
         let record: Record = saved.map(codec::decode).transpose()?.unwrap_or_default();
+        if record.map.as_ref().is_some_and(|map| !map.is_sound()) {
+            return Err(Malformed);
+        }
         let node = out.me.id;
         let published = record.view(node);
         out.effects.extend(published.clone().map(Effect::Publish));

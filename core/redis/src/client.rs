@@ -128,6 +128,7 @@ impl Client {
 fn reply_to_commands(shapes: &[Shape], answer: Answer, replies: &mut Replies) -> Result {
     match settled(answer)? {
         Outcome::Committed { outputs, .. } => {
+            outcome::check_fit(shapes, &outputs)?;
             shape::deal(shapes, &outputs).for_each(|(shape, own)| shape.reply(own, replies));
             Ok(())
         }

@@ -49,7 +49,7 @@ pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
             Shape::Values(outputs.len()).reply(outputs, replies);
         }
         Outcome::Committed { outputs, memo } => {
-            let shapes = recall(memo)?;
+            let shapes = recall(memo, outputs)?;
             committed(replies);
             reply_to_each(&shapes, outputs, replies);
         }
@@ -79,11 +79,12 @@ pub fn reply_to_exec(shapes: &[Shape], outcome: &Outcome, replies: &mut Replies)
     let (reason, command) = match outcome {
         Outcome::Aborted(fault) => (fault.reason, command_at_fault(fault)),
         Outcome::Committed { outputs, memo } if !memo.is_empty() => {
-            reply_to_each(&recall(memo)?, outputs, replies);
+            reply_to_each(&recall(memo, outputs)?, outputs, replies);
             return Ok(());
         }
         // The steps of a read fail one by one, but a block fails as a whole.
         Outcome::Committed { outputs, .. } => {
+            check_fit(shapes, outputs)?;
             let mut commands = shape::deal(shapes, outputs).zip(1..);
             let failed = commands.find_map(|((_, own), n)| Some((shape::failure(own)?, Some(n))));
             let Some(failed) = failed else {
@@ -108,10 +109,21 @@ fn command_at_fault(fault: &Fault) -> Option<u32> {
     fault.position.checked_sub(BLOCK_POSITIONS).filter(|&number| number > 0)
 }
 
-fn recall(memo: &[u8]) -> Result<Vec<Shape>> {
+fn recall(memo: &[u8], outputs: &[Output]) -> Result<Vec<Shape>> {
     // This must not pass for a refusal: the transaction did commit.
-    codec::decode(memo)
-        .map_err(|_| "UNKNOWN this node is too old to read the ID's outcome; ask another".into())
+    let shapes: Vec<_> = codec::decode(memo)
+        .map_err(|_| "UNKNOWN this node is too old to read the ID's outcome; ask another")?;
+    check_fit(&shapes, outputs)?;
+    Ok(shapes)
+}
+
+/// Outputs come from another node, so they are counted before they are dealt.
+pub fn check_fit(shapes: &[Shape], outputs: &[Output]) -> Result {
+    let width = shapes.iter().map(Shape::width).fold(0, usize::saturating_add);
+    if width != outputs.len() {
+        return Err("UNKNOWN a shard's answer does not fit the request".into());
+    }
+    Ok(())
 }
 
 fn committed(replies: &mut Replies) {

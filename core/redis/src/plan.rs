@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     error::{Limit, Result},
-    limits::{MAX_ID_BYTES, MAX_KEY_BYTES},
+    limits::{MAX_ID_BYTES, MAX_KEY_BYTES, MAX_REQUEST_BYTES},
 };
 
 /// Steps being collected from one or more commands or clauses.
@@ -17,6 +17,8 @@ pub struct Plan {
     pub steps: Vec<Step>,
     /// Whom to blame for the steps that come next.
     pub position: u32,
+    /// A command names its key once, but each of its fields' steps carries a copy.
+    pub key_bytes: usize,
 }
 
 impl Plan {
@@ -37,6 +39,10 @@ impl Plan {
         }
         if op.field().is_some_and(|field| field.len() > MAX_KEY_BYTES) {
             return Err(Limit::Field.into());
+        }
+        self.key_bytes += key.len();
+        if self.key_bytes > MAX_REQUEST_BYTES {
+            return Err(Limit::Request.into());
         }
         self.steps.push(Step { key: key.into(), op, position: self.position, answered });
         Ok(())

@@ -222,7 +222,7 @@ fn run(client: &mut Client, words: Arguments) -> Result<Option<Plan>> {
         return Err(NOT_LOGGED_IN.into());
     }
     let arguments = words.skip(1);
-    let mut plan = Plan { steps: Vec::new(), position: 1 };
+    let mut plan = Plan { position: 1, ..Plan::default() };
     match command.run {
         Run::Control(handle) => handle(client, arguments)?,
         Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if client.block.open => {

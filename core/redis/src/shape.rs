@@ -105,7 +105,8 @@ impl Shape {
                 let most = MAX_RECEIPT_BYTES >> 10;
                 format!(
                     "ERR reply too large: the limit is {most} KiB for a transaction with an ID, \
-                     and from each shard 8 MiB for any other or 32 MiB for a read"
+                     and from each shard 8 MiB for any other or 32 MiB for a read; or the request \
+                     changes over 32 MiB in one shard, so delete a huge hash's fields in pieces"
                 )
                 .into()
             }

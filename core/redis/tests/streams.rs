@@ -211,7 +211,7 @@ fn a_request_at_a_limit_runs_and_one_beyond_it_is_refused_by_name() {
     fn block(command: &[u8], count: usize) -> Vec<u8> {
         [b"MULTI\r\n", &command.repeat(count)[..], b"EXEC\r\n"].concat()
     }
-    let cases: [(usize, &str, Build); 9] = [
+    let cases: [(usize, &str, Build); 10] = [
         (MAX_KEY_BYTES, "4 KiB", |n| encode(["DEL", &"k".repeat(n)])),
         (MAX_KEY_BYTES, "4 KiB", |n| encode(["TXN", "id", "HDEL", "k", &"f".repeat(n)])),
         (MAX_VALUE_BYTES, "1 MiB", |n| encode(["SET", "k", &"v".repeat(n)])),
@@ -222,6 +222,9 @@ fn a_request_at_a_limit_runs_and_one_beyond_it_is_refused_by_name() {
         (MAX_CLAUSES, "1000 queued commands", |n| block(b"DEL k\r\n", n)),
         (MAX_ARGUMENTS, "250000 arguments", |n| encode(["DEL"].repeat(n))),
         (7, "8 MiB", mset),
+        (MAX_REQUEST_BYTES / MAX_KEY_BYTES, "8 MiB", |n| {
+            encode([vec!["HDEL", &"k".repeat(MAX_KEY_BYTES)], ["f"].repeat(n)].concat())
+        }),
         (7, "8 MiB", |n| block(&mset(1), n)),
     ];
     for (most, limit, build) in cases {

@@ -12,7 +12,11 @@
 //! Everything under 0 is read once, on election. The rest is read when it is wanted.
 
 use smallvec::SmallVec;
-use tallyport_model::{Slot, Timestamp, codec::Malformed, protocol::Attempt};
+use tallyport_model::{
+    Slot, Timestamp,
+    codec::Malformed,
+    protocol::{Attempt, ToShard},
+};
 
 pub type RowName = SmallVec<[u8; 96]>;
 
@@ -56,6 +60,18 @@ pub fn intent(attempt: Attempt) -> RowName {
 
 pub fn page(number: u64) -> RowName {
     join(&[&[0, PAGE], &number.to_be_bytes()])
+}
+
+/// No client may send a key too long for its length here, whose rows could pass for another's.
+pub fn can_name_keys_of(message: &ToShard) -> bool {
+    let (steps, id) = match message {
+        ToShard::Prepare { steps, id, .. } => (&steps[..], id.as_ref()),
+        ToShard::Decide(decide) => (&decide.steps[..], decide.label.as_ref().map(|it| &it.id)),
+        ToShard::Read { steps, .. } => (&steps[..], None),
+        ToShard::Seal { id, .. } => (&[][..], Some(id)),
+        _ => return true,
+    };
+    steps.iter().map(|step| &step.key).chain(id).all(|key| key.len() <= usize::from(u16::MAX))
 }
 
 pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {

@@ -96,6 +96,9 @@ impl Leader {
     }
 
     pub fn receive(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
+        if !layout::can_name_keys_of(&message) {
+            return;
+        }
         match message {
             ToShard::Prepare { contender, participant, steps, id } => {
                 self.prepare(from, contender, participant, steps, id, clock)

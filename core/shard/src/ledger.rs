@@ -144,7 +144,10 @@ impl Ledger {
         self.open_page = number;
         self.pages.insert(number, Page::default());
         while !row.is_empty() {
-            let (attempt, record) = codec::take(&mut row)?;
+            let (attempt, record): (_, Option<Record>) = codec::take(&mut row)?;
+            if record.is_some() && self.records.contains_key(&attempt) {
+                return Err(Malformed);
+            }
             self.file(attempt, record, 0);
         }
         self.ripening.push_back((now, number));

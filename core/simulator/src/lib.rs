@@ -11,6 +11,7 @@ mod dice;
 mod disk;
 mod drills;
 mod faults;
+mod fuzz;
 mod history;
 mod machine;
 mod network;
@@ -26,6 +27,7 @@ use std::{
     time::Duration,
 };
 
+pub use fuzz::fuzz;
 pub use promise::{Promise, Verdict, Violation};
 use tallyport_model::{
     probe,

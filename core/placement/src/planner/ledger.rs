@@ -81,6 +81,9 @@ impl Ledger {
                 Name::Users => map.users = codec::decode(&value)?,
             }
         }
+        if !map.is_sound() {
+            return Err(Malformed);
+        }
         history.sort_by_key(|delta| delta.version);
         map.version = history.last().map_or(ShardMap::FIRST_VERSION, |delta| delta.version);
         let ledger = Ledger {

@@ -62,7 +62,7 @@ pub fn compile(arguments: Arguments) -> Result<(Vec<Step>, Label)> {
     let mut words = Words { rest: arguments.skip(1), clause: 0, fingerprint: Default::default() };
     // Nearly every clause has three words or more, so this is nearly always the only allocation.
     let steps = Vec::with_capacity(MAX_CLAUSES.min(arguments.len() / 3 + 1));
-    let mut plan = Plan { steps, position: 0 };
+    let mut plan = Plan { steps, ..Plan::default() };
     while !words.rest.is_empty() {
         if plan.steps.len() == MAX_CLAUSES {
             return Err(Limit::Clauses.into());

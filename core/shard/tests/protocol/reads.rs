@@ -139,6 +139,8 @@ fn a_deposed_anchor_does_not_say_undecided() {
     rig.delay(Resolve);
     assert_eq!(rig.decide(&transfer), "ok");
     let successor = rig.route_to('a', deposed);
+    // A clock that has not seen the commit stays under the old ceiling, so nothing need be logged.
+    rig.use_coordinator_ahead_by(0);
     let read = rig.send("GET b");
     rig.pass(50);
     rig.route_to('a', successor);

@@ -57,6 +57,20 @@ pub struct Contents {
 }
 
 /// Which part of a disk is slow.
+impl Contents {
+    /// Makes these rows durable behind the node's back, and with them all that the group has stored.
+    pub fn overwrite(&mut self, group: GroupId, rows: Vec<Row>) {
+        if let Some(engine) = self.engines.get_mut(&group) {
+            engine.write(Write::Ingest(rows));
+            engine.flush();
+        }
+    }
+
+    pub fn node_record(&mut self) -> Option<&mut bytes::Bytes> {
+        self.log.node.as_mut()
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
     Log,
