@@ -290,6 +290,7 @@ impl Agent {
         let (me, record) = (self.out.me.id, self.keeper.record());
         match &record.map {
             Some(held) if held.cluster != map.cluster || held.version >= map.version => {}
+            Some(held) if held.shards != map.shards => {}
             _ if !map.is_sound() => {}
             Some(_) => self.adopt(map, now),
             None if !map.members.contains_key(&me) => {}

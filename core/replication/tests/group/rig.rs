@@ -49,7 +49,7 @@ pub struct Rig {
     pub votes_granted: u64,
     pub rng: fastrand::Rng,
     now: Instant,
-    tuning: Tuning,
+    pub tuning: Tuning,
     network: Vec<(Instant, Message)>,
     elected_terms: BTreeSet<u64>,
     rows_proposed: i64,

@@ -351,6 +351,29 @@ fn a_restored_disk_waits_for_the_only_witness() {
 }
 
 #[test]
+fn under_strict_recovery_even_a_disk_that_looks_right_waits() {
+    let mut rig = rig_with_one_dead_witness(false);
+    rig.tuning.strict_recovery = true;
+    rig.restart(2);
+    rig.run(10_000);
+    assert!(rig.report(2).silent);
+    rig.restart(0);
+    rig.within(3000, |rig| rig.is_settled());
+}
+
+#[test]
+fn a_replica_that_has_never_had_a_log_does_not_vote() {
+    let mut rig = Rig::new();
+    rig.isolate(3);
+    let (from, last, before) = (replica(0), Position { term: 2, index: 2 }, rig.votes_granted);
+    let body = Body::Canvass { trial: false, invited: false, last, commit: last };
+    let message = Message { from, to: replica(3), term: 9, health: Health::Fit, body };
+    rig.group(3).receive(from.node(), message);
+    rig.run(10);
+    assert_eq!(rig.votes_granted, before);
+}
+
+#[test]
 fn an_old_disk_elects_no_log_shorter_than_a_witnesses() {
     for seed in 0..20 {
         let mut rig = rig_with_one_dead_witness(false);

@@ -1,6 +1,8 @@
 //! A snapshot shows all of a transaction or none, and all that was acknowledged, with any clocks.
 
-use crate::rig::{Kind::*, Rig, TRANSFER, WAITING};
+use tallyport_model::request::Ticket;
+
+use crate::rig::{Kind::*, Letter, Rig, TRANSFER, WAITING};
 
 const BOTH: &str = "ADD a -2, ADD b 1, ADD c 1";
 
@@ -16,6 +18,19 @@ fn read_around(rig: &mut Rig, meanwhile: impl FnOnce(&mut Rig)) -> String {
     meanwhile(rig);
     rig.deliver(&rounds[1..]);
     rig.wait(read)
+}
+
+/// Reads with a slow clock after a fast one's transfer, and stops the second round on its way.
+fn read_until_second_round(rig: &mut Rig, line: &str) -> (Ticket, Vec<Letter>) {
+    rig.use_coordinator_ahead_by(1);
+    assert_eq!(rig.run(TRANSFER), "ok");
+    rig.use_coordinator_ahead_by(0);
+    rig.delay(Read);
+    let read = rig.send(line);
+    let first_round = rig.intercept(Read);
+    rig.delay(Read);
+    rig.deliver(&first_round);
+    (read, rig.intercept(Read))
 }
 
 #[test]
@@ -124,6 +139,8 @@ fn a_deposed_leader_answers_no_read() {
     let deposed = rig.fail_over('b');
     assert_eq!(rig.run("SET b 11"), "ok");
     let successor = rig.route_to('b', deposed);
+    // A clock that has not seen the commit stays under the old ceiling, so nothing need be logged.
+    rig.use_coordinator_ahead_by(0);
     let read = rig.send("GET b");
     rig.pass(50);
     rig.route_to('b', successor);
@@ -139,7 +156,6 @@ fn a_deposed_anchor_does_not_say_undecided() {
     rig.delay(Resolve);
     assert_eq!(rig.decide(&transfer), "ok");
     let successor = rig.route_to('a', deposed);
-    // A clock that has not seen the commit stays under the old ceiling, so nothing need be logged.
     rig.use_coordinator_ahead_by(0);
     let read = rig.send("GET b");
     rig.pass(50);
@@ -161,35 +177,27 @@ fn a_read_shows_no_write_that_may_yet_be_lost() {
 }
 
 #[test]
-fn a_read_that_outlives_the_old_versions_starts_again() {
+fn a_second_round_that_outlives_the_old_versions_starts_again() {
     let mut rig = Rig::tuned(|tuning| tuning.shard.history = Default::default());
-    let seen = read_around(&mut rig, |rig| {
-        assert_eq!(rig.run(BOTH), "ok");
-        rig.pass(100);
-    });
-    assert_eq!(seen, "11 11");
+    let (read, second_round) = read_until_second_round(&mut rig, "GET b, GET c");
+    rig.deliver(&second_round[..1]);
+    assert_eq!(rig.run(BOTH), "ok");
+    rig.pass(100);
+    rig.deliver(&second_round[1..]);
+    assert_eq!(rig.wait(read), "12 11");
 }
 
 #[test]
-fn a_second_round_sums_only_the_adds_at_or_below_it_in_whatever_order_they_resolved() {
+fn a_second_round_undoes_later_adds_in_whatever_order_they_resolved() {
     let mut rig = Rig::new();
-    rig.use_coordinator_ahead_by(1);
+    let (read, second_round) = read_until_second_round(&mut rig, "GET a, GET c");
     rig.delay(Resolve);
-    assert_eq!(rig.run("ADD a -1, ADD b 1"), "ok");
-    rig.use_coordinator_ahead_by(0);
-    rig.delay(Read);
-    let read = rig.send("GET a, GET c");
-    let first_round = rig.intercept(Read);
-    rig.delay(Read);
-    rig.deliver(&first_round);
-    assert_eq!(rig.run("ADD a -5, ADD c 5"), "ok");
-    assert_eq!(rig.run("ADD a -2, ADD c 2"), "ok");
+    assert_eq!([rig.run("ADD a -5, ADD c 5"), rig.run("ADD a -2, ADD c 2")], ["ok", "ok"]);
     let mut resolves = rig.intercept(Resolve);
     resolves.reverse();
     rig.deliver(&resolves);
-    rig.allow(Read);
-    assert_eq!(rig.wait(read), "9 10");
-    assert_eq!(rig.run("GET a, GET b, GET c"), "2 11 17");
+    rig.deliver(&second_round);
+    assert_eq!([rig.wait(read), rig.run("GET a, GET c")], ["9 10", "2 17"]);
 }
 
 #[test]
