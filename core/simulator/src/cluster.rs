@@ -94,7 +94,7 @@ impl Cluster {
         Cluster {
             now: Time::default(),
             network: Network::new(dice.fork(), machines.len()),
-            history: History::default(),
+            history: History::of(setup.shards),
             notices: VecDeque::new(),
             ambush: None,
             map: None,
@@ -110,6 +110,15 @@ impl Cluster {
 
     pub fn in_service(&self) -> Vec<usize> {
         (0..self.machines.len()).filter(|&index| self.machines[index].in_service).collect()
+    }
+
+    /// Whether every group has three voters, as it has from the start or once the cluster has grown.
+    pub fn tolerates_a_failure(&self) -> bool {
+        let is_whole = |(_, leading): &&(_, Leading)| {
+            leading.membership.voters.len() >= 3 && leading.membership.outgoing.is_empty()
+        };
+        let groups = usize::from(self.setup.shards) + 1;
+        self.setup.nodes >= 3 || self.leaders().values().filter(is_whole).count() == groups
     }
 
     pub fn running(&self) -> Vec<usize> {
@@ -148,7 +157,7 @@ impl Cluster {
         }
         let mut others = self.in_service();
         others.retain(|&other| other != index && (self.map.is_none() || self.is_member(other)));
-        let join = [others.first(), others.last()].map(|other| other.copied().unwrap_or(index));
+        let join = [others.first().copied().unwrap_or(index), index];
         let identity = Identity {
             client: client_address(index),
             peer: peer_address(index),
@@ -352,6 +361,11 @@ impl Cluster {
             Effect::Delivered(envelope) => self.observe_within(index, &envelope),
             Effect::Disk(request) => {
                 say!(self, "m{index} disk asked {request:?}");
+                if let DiskRequest::Replica { group, work: Work::Load { query, .. }, .. } = &request
+                    && *query == tallyport_shard::Leader::ledger_query()
+                {
+                    self.history.elections.push((*group, self.now));
+                }
                 note_commits(&request, &mut self.history, self.now);
                 machine.disk.submit(request, self.now);
             }
@@ -367,11 +381,7 @@ impl Cluster {
             }
             Effect::Stop(stop) => {
                 say!(self, "m{index} exits: {stop:?}");
-                let holds_data = self
-                    .map
-                    .as_ref()
-                    .is_some_and(|map| map.replicas_on(machine.node).next().is_some());
-                let gives_up = holds_data && matches!(stop, Stop::Wipe(_) | Stop::Failed(_));
+                let gives_up = matches!(stop, Stop::Wipe(_) | Stop::Failed(_));
                 ensure!(
                     !gives_up || machine.disk_spoiled,
                     Durable,

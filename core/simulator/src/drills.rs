@@ -24,7 +24,7 @@ const THROUGHOUT: Duration = seconds(600);
 
 impl Run {
     pub fn drill(&mut self) -> Verdict {
-        if !self.cluster.setup.tolerates_a_failure() {
+        if !self.cluster.tolerates_a_failure() {
             return Ok(());
         }
         self.commit_on_every_shard()?;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tallyport_model::{
-    Blob, HashMap, Timestamp,
+    Blob, GroupId, HashMap, Timestamp,
     protocol::{Attempt, Decide},
     request::{Answer, Label, Request},
     step::Step,
@@ -68,9 +68,16 @@ pub struct History {
     pub calls: Vec<Call>,
     attempts: HashMap<Attempt, usize>,
     commits: BTreeMap<(Timestamp, Attempt), Time>,
+    pub shards: u16,
+    /// When each new leader read its ledger.
+    pub elections: Vec<(GroupId, Time)>,
 }
 
 impl History {
+    pub fn of(shards: u16) -> History {
+        History { shards, ..History::default() }
+    }
+
     /// Records a call, and marks its request so that whatever comes of it can be traced back.
     pub fn send(&mut self, mut request: Request, now: Time) -> usize {
         let call = self.calls.len();

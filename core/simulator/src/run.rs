@@ -123,7 +123,7 @@ impl Run {
         self.faults = self.dice.mix(&Fault::ALL);
         self.cluster.network.storm = self.dice.chance(0.7).then(|| Storm::draw(&mut self.dice));
         say!(self.cluster, "== storm of {:?} in {:?}", self.faults, self.cluster.network.storm);
-        self.may_lose_disk = self.cluster.setup.tolerates_a_failure();
+        self.may_lose_disk = self.cluster.tolerates_a_failure();
         self.storm_until = self.cluster.now + length;
         self.schedule(millis(100), Action::Strike);
         self.let_clients_play(length);
@@ -222,15 +222,15 @@ impl Run {
         })
     }
 
-    /// Polls until there is nothing to complain of, backing off as a client should.
+    /// Polls until there is nothing to complain of.
     fn eventually(
         &mut self,
         mut complaint: impl FnMut(&mut Run) -> Result<Option<String>, Violation>,
     ) -> Verdict {
-        let (start, limit) = (self.cluster.now, self.cluster.now + RECOVERY_LIMIT);
+        let limit = self.cluster.now + RECOVERY_LIMIT;
         while let Some(complaint) = complaint(self)? {
             ensure!(self.cluster.now < limit, Recovers, "after {RECOVERY_LIMIT:?}, {complaint}");
-            self.pass(POLL_EVERY.max((self.cluster.now - start) / 4))?;
+            self.pass(POLL_EVERY)?;
         }
         Ok(())
     }
@@ -383,5 +383,13 @@ impl Run {
         self.cluster.erase(machine);
         self.cluster.machines[machine].in_service = false;
         self.images.remove(&machine);
+        // A node that has yet to join may know no other address, so its operator gives it a new one.
+        for other in self.cluster.running() {
+            let process = &self.cluster.machines[other].process;
+            if process.as_ref().is_some_and(|process| process.map.is_none()) {
+                self.cluster.crash(other);
+                self.cluster.start(other);
+            }
+        }
     }
 }

@@ -53,11 +53,6 @@ impl Setup {
         }
     }
 
-    /// Whether every shard has three replicas throughout. A smaller cluster may grow, or may not.
-    pub fn tolerates_a_failure(&self) -> bool {
-        self.nodes >= 3
-    }
-
     pub fn zone(&self, machine: usize) -> String {
         machine.checked_rem(self.zones).map(|zone| format!("zone-{zone}")).unwrap_or_default()
     }

@@ -10,7 +10,7 @@ mod tests;
 mod timeline;
 
 use tallyport_model::{
-    Blob, HashMap, Timestamp,
+    Blob, HashMap, Slot, Timestamp,
     request::{Answer, Outcome, Request},
     step::{Fault, Op, Output, Reason, Step},
 };
@@ -38,7 +38,7 @@ pub fn check(history: &History) -> Verdict {
 
 struct Replay<'a> {
     calls: &'a [Call],
-    commits: Vec<Commit>,
+    history: &'a History,
     keys: HashMap<&'a Blob, Timeline>,
     /// The timestamp and outputs of each call that committed.
     committed: HashMap<usize, (Timestamp, Vec<Output>)>,
@@ -60,14 +60,7 @@ impl<'a> Replay<'a> {
             }
         }
         let (committed, committed_ids) = Default::default();
-        Replay {
-            calls: &history.calls,
-            commits: history.commits().collect(),
-            keys,
-            committed,
-            committed_ids,
-            outcomes,
-        }
+        Replay { calls: &history.calls, history, keys, committed, committed_ids, outcomes }
     }
 
     fn commit(&mut self, commit: Commit) -> Verdict {
@@ -266,10 +259,8 @@ impl<'a> Replay<'a> {
         let timeline = &self.keys[&blamed.key];
         if let Op::Watch { since } = blamed.op {
             let changed = timeline.later_than(since).iter().any(|version| version.sent <= heard);
-            // A missing key keeps no tombstone. Once it has left the cache, its shard knows only
-            // that it was not deleted after some other commit, and must assume the worst.
             let unknowable = *timeline.value_at(since) == Value::Missing
-                && self.commits.iter().any(|it| it.at > since && self.calls[it.call].sent <= heard);
+                && self.may_have_lost_track(&blamed.key, since, heard);
             return fault.reason == Reason::Watch && (changed || unknowable);
         }
         let earlier = |step: &&Step| step.key == blamed.key && step.position < blamed.position;
@@ -278,6 +269,21 @@ impl<'a> Replay<'a> {
             // Any step at fault may be blamed, so an earlier one may have failed too.
             call.steps().iter().filter(earlier).for_each(|step| drop(value.apply(&step.op)));
             value.apply(&blamed.op) == Err(fault.reason)
+        })
+    }
+
+    /// A missing key keeps no tombstone. Its shard must assume the worst if, since the watch began,
+    /// it has deleted some other key, or has committed anything and then changed leaders.
+    fn may_have_lost_track(&self, key: &Blob, since: Timestamp, heard: Time) -> bool {
+        let shard_of = |key: &Blob| Slot::of(key).shard(self.history.shards);
+        let shard = shard_of(key);
+        let later = self.history.commits().filter(|commit| commit.at > since);
+        later.map(|commit| &self.calls[commit.call]).filter(|call| call.sent <= heard).any(|call| {
+            let mut steps = call.steps().iter().filter(|step| shard_of(&step.key) == shard);
+            let took_part = steps.clone().count() > 0 || call.id().map(shard_of) == Some(shard);
+            let mut elections = self.history.elections.iter().filter(|(group, _)| *group == shard);
+            steps.any(|step| matches!(step.op, Op::Delete { .. }))
+                || took_part && elections.any(|(_, at)| (call.sent..=heard).contains(at))
         })
     }
 }
