@@ -128,3 +128,43 @@
   and left the damaged one in the target, where it no longer counted as lost and could never catch up.
 - **Fix.** A lost replica makes room on its node only as it leaves the target.
 - **Test.** The simulator fails any seed in which a map names a node twice in one target.
+
+## Two large hashes kept each other from loading
+
+- **Symptom.** Found by reading, then shown by a story: with a full cache, `DEL` or `HGETALL` of two hashes of over 1,024 fields loaded
+  them in turn for ever. As an intent, it would never have resolved.
+- **Cause.** While a request waited for its second hash, the cache shed the first one's fields to make room.
+- **Fix.** A request that waits for any load keeps all of its keys from shedding.
+- **Test.** The shard's `two_hashes_that_overflow_the_cache_together_do_not_shed_each_other_for_ever`.
+
+## A client could make a log entry too large to send
+
+- **Symptom.** Found by reading, then shown by stories: entries had no upper bound, and peers drop a message over 64 MiB. A shard that
+  logged one could commit nothing more, and if it came from an intent, neither could any successor.
+- **Cause.** Three ways round the cap on a batch. Deleting a hash logs a row for each field. `HSET` names its key once, but each field's
+  step and row repeats it, so 1.5 MB of request could become 500 MB. And the cap was checked only as writes arrived, not for Resolves or
+  for parked writes, which come in bursts.
+- **Fix.** A transaction may change 32 MiB in a shard, and a request's keys are counted once a step. A woken write that finds the batch
+  full is sent back, and a Resolve waits for the next batch, ahead of new work.
+- **Test.** The last three stories in `core/shard/tests/protocol/limits.rs`, and `a_request_at_a_limit_runs_and_one_beyond_it_is_refused_by_name`.
+
+## What the fuzzer found
+
+None of these could be caused by a client. The tests are `core/simulator/tests/fuzz.rs`.
+
+| input | symptom | fix |
+|---|---|---|
+| a timestamp near 2^64 | the clock saturated, every attempt had the same name, and the worker spun | a timestamp of 2^63 or more does not decode, and no clock starts above 2^62 |
+| a reply with too few outputs | panic while dealing them to the commands | they are counted first, and the client hears `UNKNOWN` |
+| a hash reply that claims 2^63 fields | overflow in the RESP writer | the count is bounded by the bytes |
+| a newer map with fewer shards | index out of bounds in the routes | it is not adopted |
+| a stored map that names unknown nodes, or no shards | panic in the planner or the routes | the node stops with "cannot read" |
+| a ledger page that repeats a record | failed assertion on election | the same |
+
+## A late report from a lost disk evicted its successor
+
+- **Symptom.** Simulator, 1 seed in about 20,000: a node that had just joined with a good disk was told to wipe it. It held nothing yet,
+  and the check had been relaxed to excuse that.
+- **Cause.** An address belongs to whoever speaks from it. The lost disk's last report arrived 1.5 s late, while the newcomer was quiet.
+- **Fix.** A speaker takes an address only with a report from after the other node joined. The check is strict again.
+- **Test.** Placement's `a_late_report_from_a_lost_disk_does_not_evict_its_successor`.

@@ -73,7 +73,7 @@ impl Planner {
                     && map.members.len() < MAX_MEMBERS
                     && !map.members.contains_key(&profile.id) =>
             {
-                self.fleet.expect(profile.id, now);
+                self.fleet.expect(profile.id, map.version + 1, now);
                 self.ledger.set_member(Member { profile, role: Role::Active });
             }
             Message::Decommission { cluster, node }
@@ -223,7 +223,9 @@ impl Planner {
         let mut changes = Vec::new();
         for (&node, member) in members {
             let Some(&speaker) = speakers.get(member.profile.peer.as_str()) else { continue };
-            if member.role != Role::Replaced && self.fleet.has_fallen_silent(node, now) {
+            let is_succeeded =
+                self.fleet.has_fallen_silent(node, now) && self.fleet.has_heard_of(speaker, node);
+            if member.role != Role::Replaced && is_succeeded {
                 probe::reached("placement: a new disk takes over an address");
                 changes.push((node, Role::Replaced));
             } else if member.role == Role::Replaced && speaker == node {

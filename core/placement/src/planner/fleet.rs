@@ -40,6 +40,8 @@ pub(super) struct Node {
     incarnation: u64,
     sequence: u64,
     version: u64,
+    /// A version of the map that lists it.
+    listed_in: u64,
     mark: Mark,
     mark_is_new: bool,
     pub draining: bool,
@@ -69,15 +71,15 @@ pub(super) struct Fleet {
 impl Fleet {
     pub fn new(map: &ShardMap, marks: Vec<(NodeId, Mark)>, tuning: Tuning, now: Instant) -> Fleet {
         let mut fleet = Fleet { tuning, nodes: BTreeMap::new(), groups: HashMap::default() };
-        map.members.keys().for_each(|&node| fleet.expect(node, now));
+        map.members.keys().for_each(|&node| fleet.expect(node, map.version, now));
         for (node, mark) in marks {
             fleet.nodes.entry(node).and_modify(|node| node.mark = mark);
         }
         fleet
     }
 
-    pub fn expect(&mut self, node: NodeId, now: Instant) {
-        self.nodes.insert(node, Node { heard: now, ..Node::default() });
+    pub fn expect(&mut self, node: NodeId, listed_in: u64, now: Instant) {
+        self.nodes.insert(node, Node { heard: now, listed_in, ..Node::default() });
     }
 
     pub fn forget(&mut self, node: NodeId) {
@@ -191,6 +193,11 @@ impl Fleet {
 
     pub fn is_speaking(&self, node: NodeId, now: Instant) -> bool {
         self.node(node).up_since.is_some() && !self.has_fallen_silent(node, now)
+    }
+
+    /// Whether `speaker`'s last report is from after `other` joined, and not just very late.
+    pub fn has_heard_of(&self, speaker: NodeId, other: NodeId) -> bool {
+        self.node(speaker).version >= self.node(other).listed_in
     }
 
     pub fn take_new_marks(&mut self) -> impl Iterator<Item = (NodeId, Mark)> + '_ {

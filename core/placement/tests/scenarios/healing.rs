@@ -89,6 +89,24 @@ fn a_replaced_disk_that_comes_back_late_is_wiped() {
 }
 
 #[test]
+fn a_late_report_from_a_lost_disk_does_not_evict_its_successor() {
+    let mut rig = Rig::formed(3);
+    let planner = rig.leader_of(GroupId::MAP).unwrap();
+    let node = (planner + 1) % 3;
+    let (lost, late) = (rig.nodes[node].disk.id, rig.intercept_report(node));
+    rig.wipe(node);
+    let successor = rig.nodes[node].disk.id;
+    while !rig.map().members.contains_key(&successor) {
+        rig.step();
+    }
+    rig.kill(node);
+    rig.run(seconds(2));
+    rig.with_agent(planner, |agent, now| agent.receive(lost, late, now));
+    rig.run(seconds(1));
+    assert!(rig.map().members.contains_key(&successor));
+}
+
+#[test]
 fn a_damaged_replica_is_rebuilt_under_a_new_name() {
     let mut rig = Rig::formed(3);
     let (group, id) = (GroupId(4), rig.nodes[2].disk.id);

@@ -331,6 +331,19 @@ impl Rig {
         self.collect(index);
     }
 
+    /// Takes this node's next report off the network.
+    pub fn intercept_report(&mut self, index: usize) -> Message {
+        let id = self.nodes[index].disk.id;
+        loop {
+            self.step();
+            let is_report = |it: &mut (_, _, _)| it.0 == id && matches!(it.2, Message::Report(_));
+            let caught = |packets: &mut Vec<_>| packets.extract_if(.., is_report).next();
+            if let Some((.., report)) = self.network.values_mut().find_map(caught) {
+                return report;
+            }
+        }
+    }
+
     pub fn leader_of(&self, group: GroupId) -> Option<usize> {
         let leader = self.groups.get(&group)?.leader?;
         Some(self.by_id[&leader.node()]).filter(|&index| self.nodes[index].runs(group, leader))

@@ -147,9 +147,7 @@ impl Node {
             while let Some(call) = session.poll() {
                 match call {
                     Call::Request(request) => worker.handle(now, Input::Request(ticket, request)),
-                    Call::Locate(_) => session.respond(Response::Location(None)),
-                    Call::Admin { verb, .. } => session.respond(Response::Admin(Err(verb))),
-                    Call::Facts => session.respond(Response::Facts(Vec::new())),
+                    _ => session.respond(Response::Refused("ERR only a server can".into())),
                 }
             }
             session.written(session.output().len());
