@@ -248,7 +248,8 @@ impl Rig {
     /// Delivers the story's first message of this kind once more.
     pub fn repeat(&mut self, kind: Kind) {
         let first = self.sent.iter().find(|letter| letter.kind() == kind).expect("one was sent");
-        self.deliver(&[first.clone()]);
+        self.wire.push_back(first.clone());
+        self.settle();
     }
 
     pub fn sent(&self, kind: Kind) -> usize {
