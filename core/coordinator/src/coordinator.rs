@@ -117,6 +117,7 @@ impl Coordinator {
         }
         match message {
             ToCoordinator::Hot { key, heat: rate } => heat.note(key, rate, now, tuning.heat),
+            ToCoordinator::DiskFull => routes.set_full(shard, now + tuning.fresh),
             ToCoordinator::NotLeading { leader } => {
                 if routes.not_leading(shard, from.node, leader, now, effects) {
                     self.next_sweep = now;
@@ -318,7 +319,7 @@ impl World {
             Answer::Snapshot { .. } => &mut counters.snapshots,
             Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,
             Answer::Final(Outcome::Aborted(_)) | Answer::IdReused => &mut counters.aborted,
-            Answer::Unavailable => &mut counters.unavailable,
+            Answer::Unavailable | Answer::DiskFull => &mut counters.unavailable,
             Answer::Overloaded => &mut counters.overloaded,
             Answer::Unknown => &mut counters.unknown,
         } += 1;

@@ -33,6 +33,8 @@ struct Route {
     /// When it was first and last hailed.
     hailed: Option<(Instant, Instant)>,
     watched: bool,
+    /// Until when its disks are taken to be full.
+    full_until: Instant,
 }
 
 /// When and under which leader a message left.
@@ -110,6 +112,14 @@ impl Routes {
         if route.leader == Some(node) {
             (route.heard, route.asked, route.hailed) = (now, None, None);
         }
+    }
+
+    pub fn set_full(&mut self, shard: GroupId, until: Instant) {
+        self.routes[usize::from(shard.0)].full_until = until;
+    }
+
+    pub fn is_full(&self, shard: GroupId, now: Instant) -> bool {
+        now < self.routes[usize::from(shard.0)].full_until
     }
 
     /// Returns whether that is news.

@@ -106,6 +106,9 @@ impl Seal {
             (Ok(Some(receipt)), _) => {
                 return Some(Progress::Done(answer(receipt, self.fingerprint)));
             }
+            (Err(Refusal::DiskFull), _) => {
+                return Some(Progress::Done(self.give_up(Answer::DiskFull)));
+            }
             (Err(Refusal::Blocked), _) | (_, Purpose::Consult(_)) => {
                 return Some(Progress::Done(self.give_up(Answer::Unavailable)));
             }

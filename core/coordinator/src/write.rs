@@ -84,6 +84,9 @@ impl Write {
             if self.parts.parts.is_empty() {
                 return self.committed(Vec::new());
             }
+            if self.parts.parts.iter().any(|part| world.routes.is_full(part.shard, now)) {
+                return self.give_up(Answer::DiskFull, world);
+            }
             // Hearing from each shard first also keeps the attempt's birth above their floors.
             let shards = self.parts.parts.iter().map(|part| part.shard);
             if let Some(shard) = shards.filter(|&shard| !world.reach_fresh(shard, now)).min() {
@@ -244,6 +247,7 @@ impl Write {
                 self.seal(Seal::abort(label, fault, world.routes.shards()))
             }
             (Refusal::Blocked, _) => self.give_up(Answer::Unavailable, world),
+            (Refusal::DiskFull, _) => self.give_up(Answer::DiskFull, world),
             (Refusal::Busy, _) if now - self.submitted >= world.tuning.busy => {
                 self.give_up(Answer::Overloaded, world)
             }

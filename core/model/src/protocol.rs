@@ -167,6 +167,9 @@ pub enum ToCoordinator {
         key: Blob,
         heat: u32,
     },
+    /// The shard has no room for writes, so send none for a while. This needs no log entry, unlike
+    /// the refusal of a Decide, and so it gets out even when not one more byte can be written.
+    DiskFull,
     /// The answer to a `Hail`, from a leader that a majority has just confirmed.
     Leading,
     /// The message reached a replica that does not lead, and was dropped.
@@ -202,8 +205,10 @@ pub enum Refusal {
     Wounded,
     /// A queue was full.
     Busy,
-    /// The keys are held by an attempt whose anchor does not answer, or the disk is full.
+    /// The keys are held by an attempt whose anchor does not answer.
     Blocked,
     /// Born below the shard's floor. From an anchor this says nothing about the outcome.
     TooOld,
+    /// Too few of the shard's replicas have room for a write.
+    DiskFull,
 }

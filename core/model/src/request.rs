@@ -47,6 +47,8 @@ pub enum Answer {
     IdReused,
     /// No effect: a shard that the request needs has no majority.
     Unavailable,
+    /// No effect: a shard that the request would write to has run out of space.
+    DiskFull,
     /// No effect: a queue was full, or time ran out.
     Overloaded,
     /// It may or may not take effect.

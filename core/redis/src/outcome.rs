@@ -33,6 +33,9 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
         Answer::Unavailable => {
             "UNAVAILABLE a shard cannot serve; this request had no effect, so send it again later"
         }
+        Answer::DiskFull => {
+            "UNAVAILABLE disk full: a shard has no room for writes; this request had no effect, so send it again once space is freed"
+        }
         Answer::Overloaded => "OVERLOADED this request had no effect; back off and send it again",
         Answer::Unknown => {
             "UNKNOWN this request may or may not take effect; if it has an ID, send it again or ask OUTCOME"

@@ -173,7 +173,7 @@ impl Leader {
             return self.refuse(job, Refusal::Settled(Box::new(receipt)), clock);
         }
         if self.disk_is_full {
-            return self.refuse(job, Refusal::Blocked, clock);
+            return self.refuse(job, Refusal::DiskFull, clock);
         }
         let (mut waits, mut uncertain) = (false, Vec::new());
         for (place, (id, want)) in job.wants.iter().enumerate() {

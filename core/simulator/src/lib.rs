@@ -73,6 +73,7 @@ fn kind_of_answer(call: &Call) -> &'static str {
         Some(Answer::Final(Outcome::Aborted(_))) => "aborted",
         Some(Answer::IdReused) => "ID reused",
         Some(Answer::Unavailable) => "unavailable",
+        Some(Answer::DiskFull) => "disk full",
         Some(Answer::Overloaded) => "overloaded",
         Some(Answer::Unknown) => "unknown",
         None => "node died",

@@ -15,16 +15,20 @@ pub struct Tally {
     replicas: u64,
     leaders: u64,
     open_intents: u64,
+    /// Sent by the present leaders since they were elected.
+    lookups: u64,
 }
 
 impl Tally {
     pub fn of(report: &Report) -> Tally {
         let leading = || report.replicas.iter().filter_map(|replica| replica.leading.as_ref());
+        let shards = report.replicas.iter().filter_map(|replica| replica.shard.as_ref());
         Tally {
             counters: report.counters,
             replicas: report.replicas.len() as u64,
             leaders: leading().count() as u64,
             open_intents: leading().map(|leading| leading.open_intents).sum(),
+            lookups: shards.map(|shard| shard.counters.lookups).sum(),
         }
     }
 }
@@ -53,6 +57,7 @@ pub fn figures(node: &Shared) -> Vec<(&'static str, &'static str, u64)> {
         ("Shards", "replicas", sum(|tally| tally.replicas)),
         ("Shards", "leaders", sum(|tally| tally.leaders)),
         ("Shards", "open_intents", sum(|tally| tally.open_intents)),
+        ("Shards", "lookups", sum(|tally| tally.lookups)),
         ("Shards", "total_elections_won", sum(|tally| tally.counters.elections_won)),
         ("Stats", "total_reads", sum(|tally| tally.counters.answers.snapshots)),
         ("Stats", "total_committed", sum(|tally| tally.counters.answers.committed)),

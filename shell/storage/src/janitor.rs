@@ -14,6 +14,8 @@ use tallyport_model::{
 use crate::{Asker, Shared, error::Damage};
 
 const ROUND: Duration = Duration::from_millis(500);
+/// A node whose log is smaller than this has had no real work, and keeps no ballast.
+const IN_USE: u64 = 1 << 20;
 
 pub(crate) enum Chore {
     /// Flush, and say that the copy which ends at this index is installed.
@@ -61,8 +63,11 @@ impl Janitor<'_> {
     }
 
     fn round(&mut self) -> Result<(), Damage> {
-        let Shared { space, directory, .. } = self.shared;
+        let Shared { space, directory, log, .. } = self.shared;
         space.check();
+        if log.size() > IN_USE {
+            space.lay_ballast();
+        }
         let witnessed = directory.witnessed();
         if std::mem::replace(&mut self.witness_synced, witnessed) != witnessed {
             directory.sync_witness().map_err(|error| Damage(format!("witness: {error}")))?;
@@ -72,7 +77,6 @@ impl Janitor<'_> {
 
     fn trim(&mut self, wishes: Vec<(Asker, u64)>) -> Result<(), Damage> {
         self.shared.space.check();
-        self.shared.space.lay_ballast();
         // This frees what was discarded after the last time of asking.
         self.shared.log.purge()?;
         self.report_flushes()?;

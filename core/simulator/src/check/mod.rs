@@ -126,7 +126,7 @@ impl<'a> Replay<'a> {
                 self.check_snapshot(number, steps, *at, outputs)?;
                 self.check_recency(number, steps.iter(), *at)
             }
-            (Answer::Unavailable | Answer::Overloaded, _) => {
+            (Answer::Unavailable | Answer::DiskFull | Answer::Overloaded, _) => {
                 ensure!(
                     commit.is_none(),
                     NoEffect,
