@@ -2,8 +2,9 @@
 # the release profile.
 
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
+FAULTS := cargo run --release --locked --bin tallyport-faults -- run
 
-.PHONY: build demo test setup
+.PHONY: build demo faults test setup
 
 # The binary: target/release/tallyport.
 build: setup
@@ -13,12 +14,18 @@ build: setup
 demo: build
 	@scripts/demo
 
+# Breaks real clusters under load and checks each promise. Try SCENARIOS='mixed --rounds 10'.
+faults: build
+	$(FAULTS) $(SCENARIOS)
+
 # Every check. CI runs exactly this.
 test: setup
 	cargo fmt --all --check
 	scripts/deny
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace
+	cargo build --release --locked
+	$(FAULTS) mixed lost-majority
 
 setup:
 	@scripts/setup

@@ -1,0 +1,180 @@
+//! One client. It hides nothing: every request that it makes is a [`Try`] in the history.
+
+use std::{
+    io::{self, BufReader, Write},
+    net::{TcpStream, ToSocketAddrs},
+    sync::{
+        Arc, Mutex, RwLock,
+        atomic::{AtomicI64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant, SystemTime},
+};
+
+use redis::{Pipeline, Value};
+
+use crate::{
+    economy::Economy,
+    history::{Answer, Deed, Moment, Op, Try, Verb},
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What all the clients of one recording share.
+pub struct Recorder {
+    pub economy: Economy,
+    /// Hosts are only ever added, so a place in this list names one for good.
+    pub hosts: RwLock<Vec<String>>,
+    pub ops: Mutex<Vec<Op>>,
+    began: Instant,
+    numbers: AtomicI64,
+}
+
+impl Recorder {
+    pub fn new(hosts: Vec<String>) -> Arc<Recorder> {
+        let run = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u32;
+        Arc::new(Recorder {
+            economy: Economy::new(run.into()),
+            hosts: RwLock::new(hosts),
+            ops: Mutex::default(),
+            began: Instant::now(),
+            numbers: AtomicI64::new(1),
+        })
+    }
+
+    pub fn now(&self) -> Moment {
+        self.began.elapsed()
+    }
+
+    pub fn sleep_until(&self, moment: Moment) {
+        std::thread::sleep(moment.saturating_sub(self.now()));
+    }
+
+    pub fn dial(&self, host: usize) -> io::Result<TcpStream> {
+        let host = self.hosts.read().unwrap()[host].clone();
+        let address = host.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
+        let stream = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)?;
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(REPLY_TIMEOUT))?;
+        Ok(stream)
+    }
+
+    pub fn begin(&self, deed: Deed) -> Op {
+        Op {
+            number: self.numbers.fetch_add(1, Relaxed),
+            deed,
+            tries: Vec::new(),
+            marks: Vec::new(),
+        }
+    }
+
+    pub fn keep(&self, op: Op) {
+        self.ops.lock().unwrap().push(op);
+    }
+}
+
+pub struct Actor {
+    pub recorder: Arc<Recorder>,
+    host: usize,
+    connection: Option<(BufReader<TcpStream>, redis::Parser)>,
+}
+
+impl Actor {
+    pub fn new(recorder: &Arc<Recorder>, host: usize) -> Actor {
+        let host = host % recorder.hosts.read().unwrap().len();
+        Actor { recorder: recorder.clone(), host, connection: None }
+    }
+
+    /// Hangs up, and will speak to the next host.
+    pub fn move_on(&mut self) {
+        *self = Actor::new(&self.recorder, self.host + 1);
+    }
+
+    fn connect(&mut self) -> io::Result<()> {
+        if self.connection.is_none() {
+            let stream = self.recorder.dial(self.host)?;
+            self.connection = Some((BufReader::new(stream), redis::Parser::new()));
+        }
+        Ok(())
+    }
+
+    /// Asks for a deed once, and records it.
+    pub fn once(&mut self, deed: Deed) -> Try {
+        let mut op = self.recorder.begin(deed);
+        let only = self.attempt(&mut op, Verb::Send).clone();
+        self.recorder.keep(op);
+        only
+    }
+
+    pub fn attempt<'a>(&mut self, op: &'a mut Op, verb: Verb) -> &'a Try {
+        let commands = match verb {
+            Verb::Send | Verb::Abandon => self.recorder.economy.request(op),
+            Verb::Outcome => self.recorder.economy.outcome(op),
+        };
+        let connected = self.connect().is_ok();
+        let sent = self.recorder.now();
+        let awaited = if verb == Verb::Abandon { 0 } else { commands.len() };
+        let answer = match connected.then(|| self.exchange(&commands, awaited)) {
+            None => Answer::Unsent,
+            Some(replies) => replies.and_then(|mut it| it.pop()).map_or(Answer::Silence, interpret),
+        };
+        op.tries.push(Try { verb, host: self.host, sent, ended: self.recorder.now(), answer });
+        &op.tries[op.tries.len() - 1]
+    }
+
+    /// The integers in the replies to commands that are no part of the history, if all succeed.
+    pub fn fetch(&mut self, commands: &Pipeline) -> Option<Vec<i64>> {
+        self.connect().ok()?;
+        let mut values = Vec::new();
+        flatten(&Value::Array(self.exchange(commands, commands.len())?), &mut values)?;
+        Some(values)
+    }
+
+    fn exchange(&mut self, commands: &Pipeline, awaited: usize) -> Option<Vec<Value>> {
+        let (mut stream, mut parser) = self.connection.take()?;
+        stream.get_mut().write_all(&commands.get_packed_pipeline()).ok()?;
+        let replies = (0..awaited).map(|_| parser.parse_value(&mut stream).ok());
+        let replies = replies.collect::<Option<_>>()?;
+        self.connection = (awaited == commands.len()).then_some((stream, parser));
+        Some(replies)
+    }
+}
+
+/// Gives `TXN`'s, `EXEC`'s and `OUTCOME`'s replies one form, so that they can be compared.
+pub fn interpret(reply: Value) -> Answer {
+    let word = |value: &Value| redis::from_redis_value_ref::<String>(value).unwrap_or_default();
+    let body = match &reply {
+        Value::Nil => return Answer::Aborted("watch".into()),
+        Value::ServerError(error) => {
+            let line = format!("{} {}", error.code(), error.details().unwrap_or_default());
+            return match error.code() {
+                "UNAVAILABLE" | "OVERLOADED" => Answer::Refused(line),
+                "UNKNOWN" => Answer::Unknown,
+                _ => Answer::Nonsense(line),
+            };
+        }
+        Value::Array(parts) => match &parts[..] {
+            [verdict, reason, _] if word(verdict) == "aborted" => {
+                return Answer::Aborted(word(reason));
+            }
+            [verdict, values] if word(verdict) == "committed" => values,
+            _ => &reply,
+        },
+        _ => return Answer::Nonsense(format!("{reply:?}")),
+    };
+    let mut values = Vec::new();
+    flatten(body, &mut values)
+        .map_or_else(|| Answer::Nonsense(format!("{reply:?}")), |()| Answer::Values(values))
+}
+
+fn flatten(value: &Value, into: &mut Vec<i64>) -> Option<()> {
+    match value {
+        Value::Okay => {}
+        Value::Nil => into.push(0),
+        Value::Int(integer) => into.push(*integer),
+        Value::BulkString(digits) => into.push(str::from_utf8(digits).ok()?.parse().ok()?),
+        Value::Array(parts) => parts.iter().try_for_each(|part| flatten(part, into))?,
+        _ => return None,
+    }
+    Some(())
+}

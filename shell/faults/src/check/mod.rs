@@ -1,0 +1,158 @@
+//! Holds a history against the promises. It knows nothing of how Tallyport works.
+
+mod accounts;
+mod isolation;
+mod stock;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use crate::history::{Answer, Deed, Form, History, Moment, Op, Verb};
+
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+/// Further violations of a promise are counted and not shown.
+const SHOWN: usize = 3;
+
+/// The names are those of `docs/guarantees.md`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    Durable,
+    WholeReads,
+    FreshReads,
+    OneOutcome,
+    MinorityRefuses,
+    MajorityServes,
+    SettledInTime,
+    SharedLookups,
+    Serializable,
+    /// The same, in the opinion of `adya`.
+    Isolated,
+    ExactStock,
+    TrueReasons,
+    NoEffect,
+    Answered,
+    Recovers,
+    NoPanic,
+}
+
+/// How often each promise was put to the test, and where it failed.
+#[derive(Default)]
+pub struct Verdict(BTreeMap<Promise, (usize, Vec<String>)>);
+
+impl Verdict {
+    pub fn expect(&mut self, promise: Promise, holds: bool, evidence: impl FnOnce() -> String) {
+        let (checks, violations) = self.0.entry(promise).or_default();
+        *checks += 1;
+        violations.extend((!holds).then(evidence));
+    }
+
+    pub fn broken(&self) -> Vec<Promise> {
+        self.0
+            .iter()
+            .filter(|(_, (_, violations))| !violations.is_empty())
+            .map(|it| *it.0)
+            .collect()
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        for (promise, (checks, violations)) in &self.0 {
+            let name = format!("{promise:?}");
+            match violations.len() {
+                0 => writeln!(f, "  kept    {name:16} {checks} checks")?,
+                count => writeln!(f, "  BROKEN  {name:16} {count} of {checks} checks")?,
+            }
+            violations.iter().take(SHOWN).try_for_each(|it| writeln!(f, "      {it}"))?;
+        }
+        Ok(())
+    }
+}
+
+pub fn check(history: &History, verdict: &mut Verdict) {
+    for op in &history.ops {
+        answers(op, history, verdict);
+        if op.deed.writes() {
+            effects(op, verdict);
+        }
+    }
+    accounts::check(history, verdict);
+    stock::check(history, verdict);
+    isolation::check(history, verdict);
+}
+
+/// Each reply makes sense, and comes in time unless its node was away.
+fn answers(op: &Op, history: &History, verdict: &mut Verdict) {
+    for it in op.tries.iter().filter(|it| it.verb != Verb::Abandon && it.answer != Answer::Unsent) {
+        let excused = history.absences.as_ref().is_none_or(|absences| {
+            absences
+                .iter()
+                .any(|away| away.host == it.host && away.from <= it.ended && it.sent <= away.until)
+        });
+        let prompt = it.answer != Answer::Silence && it.ended - it.sent <= ANSWER_WITHIN;
+        let sensible = !matches!(it.answer, Answer::Nonsense(_));
+        verdict.expect(Promise::Answered, sensible && (prompt || excused), || {
+            format!("{it:?} of {:?}", op.deed)
+        });
+    }
+}
+
+/// What a client was told of a write agrees with itself, and with the marks that the write left.
+fn effects(op: &Op, verdict: &mut Verdict) {
+    let story = || format!("{op:?}");
+    let settled = op.settled().map(|it| &it.answer);
+    let mut finals = op.tries.iter().map(|it| &it.answer).filter(|it| it.is_final());
+    let at_most_once = op.marks.iter().all(|&mark| mark <= 1);
+    verdict.expect(
+        Promise::OneOutcome,
+        at_most_once && finals.all(|it| Some(it) == settled),
+        story,
+    );
+    verdict.expect(Promise::WholeReads, op.marks.iter().all(|&mark| mark == op.marks[0]), story);
+
+    match settled {
+        Some(Answer::Aborted(reason)) => {
+            verdict.expect(Promise::OneOutcome, !op.took_effect(), story);
+            verdict.expect(Promise::TrueReasons, could_abort(op, reason), story);
+        }
+        Some(_) => verdict.expect(Promise::Durable, op.marks.iter().all(|&mark| mark > 0), story),
+        None => {}
+    }
+    let mut sends = op.tries.iter().filter(|it| it.verb != Verb::Outcome);
+    if sends.all(|it| matches!(it.answer, Answer::Refused(_) | Answer::Unsent)) {
+        verdict.expect(Promise::NoEffect, !op.took_effect(), story);
+    }
+}
+
+fn could_abort(op: &Op, reason: &str) -> bool {
+    let form = match &op.deed {
+        Deed::Transfer(transfer) => &transfer.form,
+        _ => &Form::Txn,
+    };
+    match reason {
+        "fenced" => op.settled().is_some_and(|it| it.verb == Verb::Outcome),
+        "guard" => *form == Form::Txn,
+        "watch" => matches!(form, Form::Watched { .. }),
+        _ => false,
+    }
+}
+
+/// The highest value that a counter was known to have reached, by any moment.
+struct HighWater(Vec<(Moment, i64)>);
+
+impl HighWater {
+    fn new(sightings: impl Iterator<Item = (Moment, i64)>) -> HighWater {
+        let (mut sightings, mut highest): (Vec<_>, _) = (sightings.collect(), 0);
+        sightings.sort_unstable();
+        for (_, value) in &mut sightings {
+            highest = highest.max(*value);
+            *value = highest;
+        }
+        HighWater(sightings)
+    }
+
+    fn before(&self, moment: Moment) -> i64 {
+        self.0[..self.0.partition_point(|(at, _)| *at < moment)].last().map_or(0, |it| it.1)
+    }
+}

@@ -1,0 +1,306 @@
+//! Real node processes on this machine, and the means to hurt them. Nodes are numbered from zero.
+
+pub mod disk;
+mod network;
+
+use std::{
+    fs::{self, File},
+    net::TcpListener,
+    path::{Path, PathBuf},
+    process::{Child, Command},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use tallyport_client::{Client, Location};
+use tallyport_model::placement::Status;
+
+use crate::{
+    actor::Recorder,
+    economy::LANES,
+    history::{Absence, Moment},
+};
+use disk::Volume;
+use network::Network;
+
+pub const MEMORY_MIB: u64 = 512;
+const PORTS: std::ops::Range<u16> = 24_500..24_980;
+/// A node's ports are these far apart: for clients, for peers, and for its proxy.
+const MAX_NODES: u16 = 20;
+
+/// What a cluster needs that not every machine has.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Extra {
+    None,
+    Volumes,
+    FalseClocks,
+}
+
+pub struct Cluster {
+    pub recorder: Arc<Recorder>,
+    pub network: Arc<Network>,
+    pub volumes: Vec<Volume>,
+    pub absences: Vec<Absence>,
+    /// `None` for a node that is meant to be down.
+    processes: Vec<Option<Child>>,
+    binary: PathBuf,
+    dir: PathBuf,
+    extra: Extra,
+    first_port: u16,
+    _ports: File,
+}
+
+impl Extra {
+    /// What this machine lacks for it.
+    pub fn missing(self) -> Option<&'static str> {
+        match self {
+            Extra::Volumes
+                if !rustix::process::geteuid().is_root()
+                    || !Path::new("/dev/loop-control").exists() =>
+            {
+                Some("root and loop devices, to mount file systems")
+            }
+            Extra::FalseClocks if faketime().is_none() => Some("libfaketime"),
+            _ => None,
+        }
+    }
+}
+
+fn faketime() -> Option<PathBuf> {
+    let arch = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
+    let libraries = [&arch, "/usr/lib64", "/usr/lib"]
+        .map(|dir| Path::new(dir).join("faketime/libfaketimeMT.so.1"));
+    libraries.into_iter().find(|it| it.exists())
+}
+
+impl Cluster {
+    pub fn form(binary: &Path, dir: &Path, nodes: usize, extra: Extra) -> Result<Cluster> {
+        let (first_port, ports) = reserve_ports().context("no ports are free")?;
+        let mut cluster = Cluster {
+            recorder: Recorder::new(Vec::new()),
+            network: Arc::default(),
+            volumes: Vec::new(),
+            absences: Vec::new(),
+            processes: Vec::new(),
+            binary: binary.into(),
+            dir: dir.into(),
+            extra,
+            first_port,
+            _ports: ports,
+        };
+        (0..nodes).try_for_each(|_| cluster.add().map(drop))?;
+        cluster.command(0, &format!("init --nodes {nodes} --shards {LANES}"))?;
+        Ok(cluster)
+    }
+
+    /// Starts one more node, and returns its number.
+    pub fn add(&mut self) -> Result<usize> {
+        let node = self.processes.len();
+        anyhow::ensure!(node < MAX_NODES.into(), "a cluster has ports for {MAX_NODES} nodes");
+        if self.extra == Extra::Volumes {
+            self.volumes.push(Volume::mount(&self.home(node))?);
+        }
+        self.network.attach(&self.address(node, 2), self.address(node, 1))?;
+        self.set_clock(node, 0)?;
+        self.processes.push(None);
+        self.start(node)?;
+        self.recorder.hosts.write().unwrap().push(self.host(node));
+        Ok(node)
+    }
+
+    pub fn start(&mut self, node: usize) -> Result<()> {
+        let join: Vec<_> = (0..MAX_NODES.into())
+            .take(self.processes.len().max(3))
+            .map(|it| self.address(it, 2))
+            .collect();
+        let mut command = Command::new(&self.binary);
+        command.args(["node", "--threads", "2", "--memory", &format!("{MEMORY_MIB}MiB")]);
+        command.args(["--listen", &self.host(node), "--peer-listen", &self.address(node, 1)]);
+        command.args(["--peer-advertise", &self.address(node, 2), "--join", &join.join(",")]);
+        // As under `dev`, it dies with its parent, however that ends.
+        command.env("TALLYPORT_STARTED_BY_DEV", "1");
+        command.arg("--dir").arg(self.data(node));
+        command.stderr(File::options().create(true).append(true).open(self.log(node))?);
+        if let (Extra::FalseClocks, Some(library)) = (self.extra, faketime()) {
+            command.env("LD_PRELOAD", library).env("FAKETIME_TIMESTAMP_FILE", self.clock(node));
+            command.env("FAKETIME_CACHE_DURATION", "1").env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+        }
+        let child =
+            command.spawn().with_context(|| format!("running {}", self.binary.display()))?;
+        self.processes[node] = Some(child);
+        Ok(())
+    }
+
+    /// Sends all of these nodes the signal at once, and waits for them to end.
+    pub fn stop(&mut self, nodes: &[usize], signal: Signal) -> Result<()> {
+        for &node in nodes {
+            self.excuse(node);
+            self.signal(node, signal)?;
+        }
+        for &node in nodes {
+            self.processes[node].take().context("it is down")?.wait()?;
+        }
+        Ok(())
+    }
+
+    pub fn pause(&mut self, node: usize) -> Result<()> {
+        self.excuse(node);
+        self.signal(node, Signal::STOP)
+    }
+
+    pub fn signal(&self, node: usize, signal: Signal) -> Result<()> {
+        Ok(kill_process(
+            Pid::from_child(self.processes[node].as_ref().context("it is down")?),
+            signal,
+        )?)
+    }
+
+    pub fn decommission(&mut self, node: usize) -> Result<()> {
+        self.excuse(node);
+        self.command(self.others(&[node])[0], &format!("decommission {}", self.host(node)))?;
+        self.stop(&[node], Signal::TERM)
+    }
+
+    /// The node need not answer from now until [`Cluster::end_absences`].
+    pub fn excuse(&mut self, host: usize) {
+        self.absences.push(Absence { host, from: self.recorder.now(), until: Moment::MAX });
+    }
+
+    pub fn end_absences(&mut self) {
+        let (now, up) = (self.recorder.now(), self.up());
+        let back = self.absences.iter_mut().filter(|it| up.contains(&it.host));
+        back.for_each(|absence| absence.until = absence.until.min(now));
+    }
+
+    /// Sets a node's wall clock this far from the truth, within a second.
+    pub fn set_clock(&self, node: usize, hours: i32) -> Result<()> {
+        let draft = self.clock(node).with_extension("draft");
+        fs::write(&draft, format!("{hours:+}h\n"))?;
+        Ok(fs::rename(draft, self.clock(node))?)
+    }
+
+    pub fn up(&self) -> Vec<usize> {
+        self.others(&[])
+    }
+
+    /// The nodes that are up, but for these.
+    pub fn others(&self, these: &[usize]) -> Vec<usize> {
+        (0..self.processes.len())
+            .filter(|it| self.processes[*it].is_some() && !these.contains(it))
+            .collect()
+    }
+
+    /// For each node, what shows that it ended or panicked of its own accord.
+    pub fn accidents(&mut self) -> Vec<Option<String>> {
+        let nodes = 0..self.processes.len();
+        let accident = |node: usize| {
+            let log = fs::read_to_string(self.log(node)).unwrap_or_default();
+            let exit = self.processes[node].as_mut().and_then(|it| it.try_wait().ok()?);
+            let line =
+                log.lines().find(|it| it.contains("panicked")).or(exit.and(log.lines().last()));
+            line.map(|line| format!("node {node}: {line}"))
+        };
+        nodes.map(accident).collect()
+    }
+
+    pub fn status(&self, node: usize) -> Option<Status> {
+        let json: String = self.client(node).call(redis::cmd("TALLYPORT").arg("STATUS")).ok()?;
+        serde_json::from_str(&json).ok()
+    }
+
+    /// One line of a node's `INFO`.
+    pub fn fact(&self, node: usize, name: &str) -> Result<String> {
+        let info: String = self.client(node).call(&redis::cmd("INFO"))?;
+        let value = info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
+        Ok(value.with_context(|| format!("INFO has no {name}"))?.into())
+    }
+
+    /// The sum of a figure over the nodes that are up.
+    pub fn total(&self, name: &str) -> Result<u64> {
+        self.total_of(&self.up(), name)
+    }
+
+    pub fn total_of(&self, nodes: &[usize], name: &str) -> Result<u64> {
+        nodes.iter().map(|&node| Ok(self.fact(node, name)?.parse::<u64>()?)).sum()
+    }
+
+    /// The most memory that the node has ever had resident.
+    pub fn peak_mib(&self, node: usize) -> Option<u64> {
+        let status =
+            fs::read_to_string(format!("/proc/{}/status", self.processes[node].as_ref()?.id()))
+                .ok()?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+        Some(peak.trim_end_matches("kB").trim().parse::<u64>().ok()? / 1024)
+    }
+
+    /// A lane's leader and replicas.
+    pub fn locate(&self, lane: u32) -> Result<(Option<usize>, Vec<usize>)> {
+        let key = self.recorder.economy.key("any", lane, 0);
+        let Location { leader, replicas, .. } = self.client(self.up()[0]).locate(&key)?;
+        Ok((self.numbers(leader.as_slice()).pop(), self.numbers(&replicas)))
+    }
+
+    pub fn numbers(&self, hosts: &[String]) -> Vec<usize> {
+        (0..self.processes.len()).filter(|&node| hosts.contains(&self.host(node))).collect()
+    }
+
+    pub fn data(&self, node: usize) -> PathBuf {
+        self.home(node).join("data")
+    }
+
+    fn home(&self, node: usize) -> PathBuf {
+        self.dir.join(format!("node{node}"))
+    }
+
+    fn log(&self, node: usize) -> PathBuf {
+        self.home(node).with_extension("log")
+    }
+
+    fn clock(&self, node: usize) -> PathBuf {
+        self.home(node).with_extension("clock")
+    }
+
+    fn host(&self, node: usize) -> String {
+        self.address(node, 0)
+    }
+
+    fn address(&self, node: usize, kind: u16) -> String {
+        format!("127.0.0.1:{}", self.first_port + kind * MAX_NODES + node as u16)
+    }
+
+    fn client(&self, node: usize) -> Client {
+        Client::new([self.host(node)])
+    }
+
+    fn command(&self, node: usize, arguments: &str) -> Result<()> {
+        disk::run(
+            Command::new(&self.binary)
+                .args(arguments.split(' '))
+                .args(["--host", &self.host(node)]),
+        )
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // A process cannot die while its file system is frozen.
+        self.volumes.clear();
+        for mut child in self.processes.drain(..).flatten() {
+            _ = child.kill().and_then(|()| child.wait());
+        }
+        self.network.close();
+    }
+}
+
+/// A block of ports that no other harness is using, and the lock that says so.
+fn reserve_ports() -> Option<(u16, File)> {
+    PORTS.step_by((3 * MAX_NODES).into()).find_map(|first| {
+        let lock =
+            File::create(std::env::temp_dir().join(format!("tallyport-faults-{first}.lock")))
+                .ok()?;
+        lock.try_lock().ok()?;
+        let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+        (first..first + 3 * MAX_NODES).all(is_free).then_some((first, lock))
+    })
+}

@@ -1,0 +1,108 @@
+//! The wires between nodes. Each node advertises a proxy, so cutting them needs no privileges.
+//!
+//! A cut is silent, as a real one is: bytes wait, and arrive late if their connection outlives it.
+
+use std::{
+    collections::HashSet,
+    io::{self, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    sync::{
+        Arc, RwLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread::{self, sleep},
+    time::Duration,
+};
+
+#[derive(Default)]
+pub struct Network {
+    /// Each node's advertised address, in order.
+    proxies: RwLock<Vec<String>>,
+    /// Nothing passes from the first node of a pair to the second.
+    cuts: RwLock<HashSet<(usize, usize)>>,
+    delay: RwLock<Duration>,
+    closed: AtomicBool,
+}
+
+impl Network {
+    /// Passes connections to `proxy` on to the next node, which listens at `target`.
+    pub fn attach(self: &Arc<Self>, proxy: &str, target: String) -> io::Result<()> {
+        let (listener, network) = (TcpListener::bind(proxy)?, self.clone());
+        let node = self.proxies.read().unwrap().len();
+        self.proxies.write().unwrap().push(proxy.into());
+        thread::spawn(move || {
+            for caller in
+                listener.incoming().flatten().take_while(|_| !network.closed.load(Relaxed))
+            {
+                let (network, target) = (network.clone(), target.clone());
+                thread::spawn(move || network.connect(&caller, node, &target));
+            }
+        });
+        Ok(())
+    }
+
+    /// Stops what these nodes send to those, and not the reverse.
+    pub fn cut(&self, from: &[usize], to: &[usize]) {
+        let pairs = from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to)));
+        self.cuts.write().unwrap().extend(pairs);
+    }
+
+    pub fn separate(&self, these: &[usize], those: &[usize]) {
+        self.cut(these, those);
+        self.cut(those, these);
+    }
+
+    /// Holds everything for between once and twice this long.
+    pub fn slow(&self, delay: Duration) {
+        *self.delay.write().unwrap() = delay;
+    }
+
+    pub fn heal(&self) {
+        self.cuts.write().unwrap().clear();
+        self.slow(Duration::ZERO);
+    }
+
+    pub fn close(&self) {
+        self.heal();
+        self.closed.store(true, Relaxed);
+        // Each listener looks at the flag when someone calls.
+        self.proxies.read().unwrap().iter().for_each(|proxy| _ = TcpStream::connect(proxy));
+    }
+
+    fn connect(&self, caller: &TcpStream, to: usize, target: &str) -> io::Result<()> {
+        let from = self.identify(caller)?;
+        let callee = TcpStream::connect(target)?;
+        caller.set_nodelay(true)?;
+        callee.set_nodelay(true)?;
+        thread::scope(|scope| {
+            scope.spawn(|| self.pump(caller, &callee, (from, to)));
+            self.pump(&callee, caller, (to, from));
+        });
+        Ok(())
+    }
+
+    /// A node opens each connection with a greeting that holds its advertised address.
+    fn identify(&self, caller: &TcpStream) -> io::Result<usize> {
+        let mut greeting = [0; 128];
+        let length = caller.peek(&mut greeting)?;
+        let greeting = String::from_utf8_lossy(&greeting[..length]);
+        let named = self.proxies.read().unwrap().iter().position(|proxy| greeting.contains(proxy));
+        named.ok_or(io::ErrorKind::InvalidData.into())
+    }
+
+    fn pump(&self, mut source: &TcpStream, mut sink: &TcpStream, way: (usize, usize)) {
+        let mut buffer = vec![0; 1 << 20];
+        loop {
+            let length = source.read(&mut buffer).unwrap_or(0);
+            let delay = *self.delay.read().unwrap();
+            sleep(delay);
+            while self.cuts.read().unwrap().contains(&way) {
+                sleep(Duration::from_millis(10));
+            }
+            if length == 0 || sink.write_all(&buffer[..length]).is_err() {
+                _ = sink.shutdown(Shutdown::Both);
+                return;
+            }
+        }
+    }
+}
