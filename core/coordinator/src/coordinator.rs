@@ -15,6 +15,7 @@ use crate::{
     read::Read,
     routes::{Routes, Sent},
     seal::Seal,
+    survey::Surveying,
     write::Write,
 };
 
@@ -51,6 +52,7 @@ enum Task {
     Read(Read),
     Write(Write),
     Seal(Seal),
+    Survey(Surveying),
 }
 
 /// Where a task stands after it has done all that it can.
@@ -91,6 +93,10 @@ impl Coordinator {
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Request, clock: &mut Clock) {
+        self.begin(ticket, request, clock.now(), clock);
+    }
+
+    fn begin(&mut self, ticket: Ticket, request: Request, submitted: Instant, clock: &mut Clock) {
         let (shards, now) = (self.world.routes.shards(), clock.now());
         if shards == 0 {
             return self.world.answer(ticket, Answer::Unavailable);
@@ -103,9 +109,12 @@ impl Coordinator {
             Request::Write { steps, label } => Task::Write(Write::new(steps, label, shards, now)),
             Request::Abort { label, fault } => Task::Seal(Seal::abort(&label, fault, shards)),
             Request::Outcome { id } => Task::Seal(Seal::outcome(id, shards)),
+            Request::Survey(scope) => Task::Survey(Surveying::new(scope, shards)),
+            Request::Sequel { begun, request } => {
+                return self.begin(ticket, *request, begun, clock);
+            }
         };
-        let call =
-            self.calls.insert(Call { ticket, submitted: now, task, current: None, held: false });
+        let call = self.calls.insert(Call { ticket, submitted, task, current: None, held: false });
         self.drive(call, None, clock);
     }
 
@@ -132,6 +141,7 @@ impl Coordinator {
             ToCoordinator::Prepared { attempt, .. }
             | ToCoordinator::Decided { attempt, .. }
             | ToCoordinator::Sealed { call: attempt, .. }
+            | ToCoordinator::Surveyed { call: attempt, .. }
             | ToCoordinator::Read { call: attempt, .. } => {
                 routes.heard(shard, from.node, false, now);
                 if let Some(&call) = self.current.get(&attempt) {
@@ -212,6 +222,7 @@ impl Coordinator {
             (Some((shard, reply)), Task::Read(read)) => read.receive(shard, reply, world, clock),
             (Some((shard, reply)), Task::Write(write)) => write.receive(shard, reply, world, clock),
             (Some((_, reply)), Task::Seal(seal)) => seal.receive(reply, world, clock),
+            (Some((shard, reply)), Task::Survey(survey)) => survey.receive(shard, reply, world),
             (None, _) => None,
         };
         let answer = loop {
@@ -263,13 +274,14 @@ impl Task {
             Task::Read(read) => read.poll(late, world, clock),
             Task::Write(write) => write.poll(late, world, clock),
             Task::Seal(seal) => seal.poll(late, world, clock),
+            Task::Survey(survey) => survey.poll(late, world, clock),
         }
     }
 
     /// Gives up waiting for a leader.
     fn refuse(&mut self, world: &World) -> Progress {
         match self {
-            Task::Read(_) => Progress::Done(Answer::Unavailable),
+            Task::Read(_) | Task::Survey(_) => Progress::Done(Answer::Unavailable),
             Task::Write(write) => write.give_up(Answer::Unavailable, world),
             Task::Seal(seal) => Progress::Done(seal.give_up(Answer::Unavailable)),
         }
@@ -280,6 +292,7 @@ impl Task {
             Task::Read(read) => read.call,
             Task::Write(write) => write.attempt(),
             Task::Seal(seal) => seal.call,
+            Task::Survey(survey) => survey.call,
         }
     }
 }
@@ -316,7 +329,8 @@ impl World {
     fn answer(&mut self, ticket: Ticket, answer: Answer) {
         let counters = &mut self.counters;
         *match answer {
-            Answer::Snapshot { .. } => &mut counters.snapshots,
+            Answer::Snapshot { .. } | Answer::Survey(_) => &mut counters.snapshots,
+            Answer::Outdated => &mut counters.retries,
             Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,
             Answer::Final(Outcome::Aborted(_)) | Answer::IdReused => &mut counters.aborted,
             Answer::Unavailable | Answer::DiskFull => &mut counters.unavailable,

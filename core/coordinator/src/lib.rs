@@ -8,6 +8,7 @@
 //! | `write` | attempts: Prepare, Decide, and trying again |
 //! | `read` | a snapshot in one round or two |
 //! | `seal` | making a failure final, and `OUTCOME` |
+//! | `survey` | listing and counting keys |
 //! | `routes` | who leads each shard, and which shards have gone quiet |
 //! | `heat` | which keys are hot, and so make the best anchor |
 //! | `parts` | dividing steps among shards, and putting their outputs back in order |
@@ -18,6 +19,7 @@ mod parts;
 mod read;
 mod routes;
 mod seal;
+mod survey;
 mod write;
 
 use std::time::Duration;

@@ -7,7 +7,7 @@ use tallyport_model::{
     Clock, GroupId, Instant, Slot, Timestamp, probe,
     protocol::{Attempt, Contender, Decide, Done, Refusal, ToCoordinator, ToShard},
     request::{Answer, Label, Outcome},
-    step::{Op, Output, Step},
+    step::{Fault, Op, Output, Reason, Step},
 };
 
 use crate::{
@@ -240,6 +240,9 @@ impl Write {
         let fingerprint = self.label.as_ref().map(|label| label.fingerprint);
         Some(match (refusal, &self.label) {
             (Refusal::Settled(receipt), _) => Progress::Done(seal::answer(*receipt, fingerprint)),
+            (Refusal::Failed(Fault { reason: Reason::Outdated, .. }), _) => {
+                self.give_up(Answer::Outdated, world)
+            }
             (Refusal::Failed(fault), None) => {
                 Progress::Done(Answer::Final(Outcome::Aborted(fault)))
             }

@@ -16,6 +16,7 @@ pub mod request;
 pub mod rows;
 mod slot;
 pub mod step;
+pub mod survey;
 mod time;
 pub mod users;
 

@@ -15,6 +15,7 @@ use crate::{
     Blob, NodeId, Slot, Timestamp,
     request::{Label, Receipt},
     step::{Fault, Output, Step},
+    survey::{Scope, Survey},
 };
 
 /// One try at a transaction. Attempts sort by birth.
@@ -105,6 +106,11 @@ pub enum ToShard {
     },
     /// Do you lead? Asked of every replica of a shard that has gone quiet.
     Hail,
+    /// List or count keys. A shard that cannot just now says nothing.
+    Survey {
+        call: Attempt,
+        scope: Scope,
+    },
 }
 
 /// Commit the attempt: every participant has prepared.
@@ -175,6 +181,10 @@ pub enum ToCoordinator {
     /// The message reached a replica that does not lead, and was dropped.
     NotLeading {
         leader: Option<NodeId>,
+    },
+    Surveyed {
+        call: Attempt,
+        survey: Survey,
     },
 }
 

@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Timestamp,
+    Blob, Instant, Timestamp,
     step::{Fault, Output, Step},
+    survey::{Scope, Survey},
 };
 
 /// The most that a transaction with an ID may return, since it is kept for ever.
@@ -16,14 +17,29 @@ pub struct Ticket(pub u64);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Request {
-    /// Steps that write nothing, all run on one snapshot.
+    /// Steps all run on one snapshot. Writes are only rehearsed: later steps see them, and then
+    /// they are forgotten.
     Read(Vec<Step>),
     /// Steps that take effect together or not at all.
-    Write { steps: Vec<Step>, label: Option<Label> },
+    Write {
+        steps: Vec<Step>,
+        label: Option<Label>,
+    },
     /// Makes a failure found outside the shards final, unless the ID has an outcome already.
-    Abort { label: Label, fault: Fault },
+    Abort {
+        label: Label,
+        fault: Fault,
+    },
     /// The ID's outcome. An ID that has none is fenced, so that it never gets another.
-    Outcome { id: Blob },
+    Outcome {
+        id: Blob,
+    },
+    Survey(Scope),
+    /// One of several requests that serve one command, whose time has been running since `begun`.
+    Sequel {
+        begun: Instant,
+        request: Box<Request>,
+    },
 }
 
 /// The client's ID for a transaction, and what its receipt must remember.
@@ -40,7 +56,10 @@ pub struct Label {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Answer {
     /// One output for each answered step of a read.
-    Snapshot { at: Timestamp, outputs: Vec<Output> },
+    Snapshot {
+        at: Timestamp,
+        outputs: Vec<Output>,
+    },
     /// Durable, and the same for ever.
     Final(Outcome),
     /// The ID belongs to a transaction with another fingerprint.
@@ -53,6 +72,9 @@ pub enum Answer {
     Overloaded,
     /// It may or may not take effect.
     Unknown,
+    /// No effect: the steps were worked out from keys that have changed since.
+    Outdated,
+    Survey(Survey),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

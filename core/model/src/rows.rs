@@ -4,6 +4,8 @@
 //! storage engine and catch-up therefore know nothing of transactions. Row names are private to
 //! their group.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -74,10 +76,61 @@ pub enum Query {
     Row(Blob),
     /// Every row whose name starts like this, in order.
     Prefix(Blob),
+    Range(Box<Range>),
+}
+
+impl Query {
+    /// What an engine that holds these rows must answer.
+    pub fn answer(&self, rows: &BTreeMap<Blob, Blob>) -> Vec<Row> {
+        let row = |(name, value): (&Blob, &Blob)| Row { name: name.clone(), value: value.clone() };
+        let (prefix, from) = match self {
+            Query::Row(name) => return rows.get_key_value(name).map(row).into_iter().collect(),
+            Query::Prefix(prefix) => (prefix, prefix),
+            Query::Range(range) => (&range.prefix, &range.from),
+        };
+        let within = rows.range::<Blob, _>(from..).take_while(|(name, _)| name.starts_with(prefix));
+        let Query::Range(range) = self else { return within.map(row).collect() };
+        let mut page: Vec<Row> = Vec::new();
+        for found in within {
+            if Range::is_full(range.limit, &page) {
+                break;
+            }
+            if page.last().is_none_or(|last| !found.0.starts_with(&last.name)) {
+                page.push(row(found));
+            }
+        }
+        page
+    }
+}
+
+/// The first few rows from `from` on whose names start with `prefix`, in order. A row whose name
+/// extends that of the row returned before it is left out, as a hash's fields extend its head.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Range {
+    pub from: Blob,
+    /// Not empty, and the start of `from`.
+    pub prefix: Blob,
+    /// The answer ends with the row that makes it [full](Range::is_full).
+    pub limit: usize,
+}
+
+impl Range {
+    pub const MAX_BYTES: usize = 1 << 20;
+
+    /// Whether more rows may follow this answer.
+    pub fn is_full(limit: usize, rows: &[Row]) -> bool {
+        rows.len() >= limit || rows.iter().map(Row::size).sum::<usize>() >= Range::MAX_BYTES
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
     pub name: Blob,
     pub value: Blob,
+}
+
+impl Row {
+    pub fn size(&self) -> usize {
+        self.name.len() + self.value.len()
+    }
 }

@@ -1,7 +1,10 @@
 //! What a transaction does to one key. Every Redis command and `TXN` clause becomes a few steps.
 
+mod extra;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::extra::*;
 use crate::{Blob, Timestamp, codec};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,25 +34,52 @@ impl Step {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
     /// Fails with [`Reason::Guard`] unless the test holds.
-    Guard { field: Option<Blob>, test: Test },
+    Guard {
+        field: Option<Blob>,
+        test: Test,
+    },
     /// Fails with [`Reason::Watch`] if the key was written after the snapshot at `since`.
-    Watch { since: Timestamp },
+    Watch {
+        since: Timestamp,
+    },
     /// The value, or nil.
-    Get { field: Option<Blob> },
+    Get {
+        field: Option<Blob>,
+    },
     /// The key's string, or nil if it holds anything else.
     Peek,
     /// 1 or 0.
-    Exists { field: Option<Blob> },
+    Exists {
+        field: Option<Blob>,
+    },
     /// How many fields the hash has.
     Count,
     /// All of the hash's fields, in byte order.
     Fields,
-    /// 1 if the key or field is new, else 0. Setting a key replaces a value of any type.
-    Set { field: Option<Blob>, value: Blob },
+    /// 1 if the key or field is new, else 0. Setting a key replaces any value and its expiry.
+    Set {
+        field: Option<Blob>,
+        value: Blob,
+    },
     /// 1 if there was something to delete, else 0. A hash ends with its last field.
-    Delete { field: Option<Blob> },
+    Delete {
+        field: Option<Blob>,
+    },
     /// The sum. A missing value counts as 0.
-    Add { field: Option<Blob>, amount: i64 },
+    Add {
+        field: Option<Blob>,
+        amount: i64,
+    },
+    /// As `Watch`, on behalf of steps that were worked out from that snapshot. It fails with
+    /// [`Reason::Outdated`].
+    Unchanged {
+        since: Timestamp,
+    },
+    Look(Look),
+    Edit {
+        field: Option<Blob>,
+        edit: Box<Edit>,
+    },
 }
 
 impl Op {
@@ -60,13 +90,19 @@ impl Op {
             | Op::Exists { field }
             | Op::Set { field, .. }
             | Op::Delete { field }
-            | Op::Add { field, .. } => field.as_ref(),
-            Op::Watch { .. } | Op::Peek | Op::Count | Op::Fields => None,
+            | Op::Add { field, .. }
+            | Op::Edit { field, .. } => field.as_ref(),
+            Op::Watch { .. }
+            | Op::Unchanged { .. }
+            | Op::Peek
+            | Op::Count
+            | Op::Fields
+            | Op::Look(_) => None,
         }
     }
 
     pub fn writes(&self) -> bool {
-        matches!(self, Op::Set { .. } | Op::Delete { .. } | Op::Add { .. })
+        matches!(self, Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::Edit { .. })
     }
 }
 
@@ -154,6 +190,11 @@ pub enum Reason {
     Error,
     /// `OUTCOME` settled the ID before any transaction did.
     Fenced,
+    NotFloat,
+    /// An edit would make a string longer than [`MAX_VALUE_BYTES`].
+    TooLong,
+    /// An [`Op::Unchanged`] failed. This alone is never an outcome, and never uses up an ID.
+    Outdated,
 }
 
 /// A reason, and the [`Step::position`] at fault or 0.

@@ -4,6 +4,8 @@ use std::{ops, time::Duration};
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+use crate::step::UnixMillis;
+
 /// A reading of this process's monotonic clock, in nanoseconds. It means nothing to another node.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Instant(pub u64);
@@ -60,12 +62,24 @@ impl ops::Add<Duration> for Timestamp {
 pub struct Clock {
     now: Instant,
     reading: Timestamp,
+    /// The wall time when it was last told, and when that was.
+    wall: (Timestamp, Instant),
 }
 
 impl Clock {
     /// `wall` is only a first guess, and may be wrong by any amount.
     pub fn new(now: Instant, wall: Timestamp) -> Clock {
-        Clock { now, reading: wall.min(LATEST_START) }
+        Clock { now, reading: wall.min(LATEST_START), wall: (wall, now) }
+    }
+
+    /// The wall clock may jump either way. Only expiry heeds it.
+    pub fn set_wall(&mut self, now: Instant, wall: Timestamp) {
+        self.wall = (wall, now);
+    }
+
+    pub fn wall(&self) -> UnixMillis {
+        let (wall, told) = self.wall;
+        ((wall + (self.now - told)).0 / 1_000_000) as UnixMillis
     }
 
     /// Lets time pass.

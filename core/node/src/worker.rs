@@ -3,7 +3,7 @@
 use std::vec::Drain;
 
 use tallyport_model::{
-    Envelope, GroupId, Instant, Message, Place,
+    Envelope, GroupId, Instant, Message, Place, Timestamp,
     codec::Malformed,
     disk::{DiskEvent, Done, Recovered},
     protocol::ToCoordinator,
@@ -77,6 +77,11 @@ impl Worker {
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.around.post.clock.advance(now);
         self.take(input);
+    }
+
+    /// Tells the wall time, by which keys expire. It may jump either way.
+    pub fn set_wall(&mut self, now: Instant, wall: Timestamp) {
+        self.around.post.clock.set_wall(now, wall);
     }
 
     /// Does everything that the inputs and the time call for, with at most one log entry and one

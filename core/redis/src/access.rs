@@ -11,7 +11,7 @@ use std::{
 
 use tallyport_model::{
     request::Request,
-    step::{Op, Step},
+    step::{Edit, Op, Step},
     users::{DEFAULT_USER, KeyPattern, User, Users},
 };
 
@@ -132,7 +132,7 @@ impl Access {
         let login = || self.login.as_ref().ok_or(NOT_LOGGED_IN);
         match call {
             Call::Verify { .. } => Ok(()),
-            Call::Facts | Call::Locate(_) => Ok(login().map(drop)?),
+            Call::Facts | Call::Moment | Call::Locate(_) => Ok(login().map(drop)?),
             Call::Admin { .. } | Call::EditUsers(_) => self.require_admin(),
             Call::Request(_) if self.policy.provisional => Err(NOT_JOINED.into()),
             Call::Request(request) => self.examine_request(login()?, request),
@@ -158,6 +158,9 @@ impl Access {
                 steps.iter().try_for_each(|step| login.may_take(step))
             }
             Request::Abort { label, .. } => login.may_settle(&label.id),
+            Request::Survey(_) if reaches_all(&login.user, Right::Read) => Ok(()),
+            Request::Survey(_) => Err(login.lacks("list or count all keys")),
+            Request::Sequel { request, .. } => self.examine_request(login, request),
             Request::Outcome { id } => login.may_settle(id),
         }
     }
@@ -170,7 +173,12 @@ impl Login {
             return self.may(Right::Read, &step.key);
         }
         self.may(Right::Write, &step.key)?;
-        match step.op {
+        match &step.op {
+            Op::Edit { edit, .. }
+                if matches!(**edit, Edit::Store { .. } | Edit::Insert(_) | Edit::Remove(_)) =>
+            {
+                Ok(())
+            }
             Op::Set { .. } | Op::Delete { .. } => Ok(()),
             Op::Add { .. } if !step.answered => Ok(()),
             _ => self.may(Right::Read, &step.key),

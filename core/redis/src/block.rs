@@ -1,21 +1,27 @@
 //! What a connection gathers for its next `EXEC`: watches, and the commands queued since `MULTI`.
 //!
 //! Commands are compiled as they are queued, so a malformed one is refused at once and spoils the
-//! block before its ID is used.
+//! block before its ID is used. One that must ask something first is only checked then, and is
+//! compiled by an errand after `EXEC`.
+
+use std::mem;
 
 use tallyport_model::{
     Blob, Timestamp, codec,
-    request::{Label, MAX_RECEIPT_BYTES, Request},
+    request::{Label, MAX_RECEIPT_BYTES, Outcome, Request},
     step::{Fault, Op, Reason, Step},
 };
 
 use crate::{
+    client::{Awaited, Client},
     commands::Compile,
+    errand::Errand,
     error::{Limit, Result},
+    inquiry::DEFERRED,
     limits::MAX_CLAUSES,
-    outcome::BLOCK_POSITIONS,
+    outcome::{self, BLOCK_POSITIONS},
     plan::{Fingerprint, Plan},
-    resp::{Arguments, Size},
+    resp::{Arguments, KeptArguments, Size},
     shape::Shape,
 };
 
@@ -28,12 +34,23 @@ pub struct Block {
     /// A `WATCH` failed, so nobody can say that its keys are unchanged.
     pub watch_failed: bool,
     /// The watches, and then the commands.
-    plan: Plan,
-    shapes: Vec<Shape>,
+    pub plan: Plan,
+    pub shapes: Vec<Shape>,
+    pub deferred: Vec<Deferred>,
     id: Option<Blob>,
     /// Of the commands alone: a client that reconnects to resend a block has lost its watches.
     fingerprint: Fingerprint,
     size: Size,
+}
+
+/// A command whose steps and shape are not yet known.
+pub struct Deferred {
+    /// Counted from 1.
+    pub number: usize,
+    /// How many of the block's steps come before its own.
+    pub place: usize,
+    pub compile: Compile,
+    pub arguments: KeptArguments,
 }
 
 /// What `EXEC` comes to.
@@ -42,6 +59,22 @@ pub enum Exec {
     /// No command touches a key, and nothing need be remembered.
     Trivial(Vec<Shape>),
     WatchFailed,
+}
+
+impl Exec {
+    pub fn run(self, client: &mut Client) -> Result {
+        match self {
+            Exec::Ask(request, shapes) => client.request(request, Awaited::Exec(shapes)),
+            Exec::Trivial(shapes) => {
+                let outcome = Outcome::Committed { outputs: Vec::new(), memo: Default::default() };
+                outcome::reply_to_exec(&shapes, &outcome, &mut client.replies)
+            }
+            Exec::WatchFailed => {
+                client.replies.nil_array();
+                Ok(())
+            }
+        }
+    }
 }
 
 impl Block {
@@ -72,7 +105,14 @@ impl Block {
         }
         self.admit(arguments)?;
         self.plan.position = BLOCK_POSITIONS + self.shapes.len() as u32 + 1;
-        self.shapes.push(compile(arguments, &mut self.plan)?);
+        let place = self.plan.steps.len();
+        match compile(arguments, &mut self.plan) {
+            Err(error) if error == DEFERRED => {
+                self.plan.steps.truncate(place);
+                self.defer(compile, arguments);
+            }
+            shape => self.shapes.push(shape?),
+        }
         if self.id.is_some() {
             self.fingerprint.add(name);
             // Without the count, an argument could pass for the name of the next command.
@@ -82,31 +122,47 @@ impl Block {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<Exec> {
+    pub fn defer(&mut self, compile: Compile, arguments: Arguments) {
+        self.shapes.push(Shape::Ok);
+        let (number, place) = (self.shapes.len(), self.plan.steps.len());
+        self.deferred.push(Deferred { number, place, compile, arguments: arguments.keep() });
+    }
+
+    pub fn exec(mut self, client: &mut Client) -> Result {
         if self.spoiled {
             return Err("EXECABORT Transaction discarded because of previous errors.".into());
         }
-        let Block { plan: Plan { steps, .. }, shapes, .. } = self;
-        let label = self.id.map(|id| Label {
-            id,
-            fingerprint: self.fingerprint.0,
-            memo: Blob::new(&codec::encode(&shapes)),
-        });
+        if !self.deferred.is_empty() && !self.watch_failed {
+            return Errand::start(self, client);
+        }
+        let (steps, shapes) = (mem::take(&mut self.plan.steps), mem::take(&mut self.shapes));
+        self.conclude(steps, shapes).run(client)
+    }
+
+    pub fn label(&self, shapes: &[Shape]) -> Option<Label> {
+        let (id, fingerprint) = (self.id.clone()?, self.fingerprint.0);
+        Some(Label { id, fingerprint, memo: Blob::new(&codec::encode(shapes)) })
+    }
+
+    /// The block, now that all of its steps and shapes are known.
+    pub fn conclude(&self, steps: Vec<Step>, shapes: Vec<Shape>) -> Exec {
         let abort = |label, reason| Request::Abort { label, fault: Fault { reason, position: 0 } };
-        let only_reads = |step: &Step| !step.op.writes() && !matches!(step.op, Op::Watch { .. });
-        let request = match label {
+        let only_reads = |step: &Step| {
+            !step.op.writes() && !matches!(step.op, Op::Watch { .. } | Op::Unchanged { .. })
+        };
+        let request = match self.label(&shapes) {
             // Only the receipt can say whether an earlier copy committed, so even these must ask.
             Some(label) if self.watch_failed => abort(label, Reason::Watch),
             Some(label) if label.memo.len() > MAX_RECEIPT_BYTES => abort(label, Reason::TooLarge),
-            None if self.watch_failed => return Ok(Exec::WatchFailed),
-            None if steps.is_empty() => return Ok(Exec::Trivial(shapes)),
+            None if self.watch_failed => return Exec::WatchFailed,
+            None if steps.is_empty() => return Exec::Trivial(shapes),
             None if steps.iter().all(only_reads) => Request::Read(steps),
             label => Request::Write { steps, label },
         };
-        Ok(Exec::Ask(request, shapes))
+        Exec::Ask(request, shapes)
     }
 
     pub fn memory(&self) -> usize {
-        self.size.bytes + self.plan.steps.capacity() * size_of::<Step>()
+        self.size.bytes + self.plan.memory()
     }
 }

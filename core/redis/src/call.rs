@@ -1,7 +1,7 @@
 //! What a [`Session`](crate::Session) asks of its node, and what it is told in return.
 
 use tallyport_model::{
-    Blob,
+    Blob, Instant, Timestamp,
     request::{Answer, Request},
 };
 
@@ -23,6 +23,8 @@ pub enum Call {
     Verify { password: Password, hashes: Vec<String> },
     /// `ACL SETUSER` or `DELUSER`. Wants [`Response::UsersEdited`].
     EditUsers(UserEdit),
+    /// Wants [`Response::Moment`]. Only the commands that need the time ask for it.
+    Moment,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -39,6 +41,17 @@ pub enum Response {
     },
     /// Answers any call with this error line.
     Refused(String),
+    Moment(Moment),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Moment {
+    /// By the coordinator's monotonic clock.
+    pub now: Instant,
+    /// Nanoseconds since 1970.
+    pub wall: Timestamp,
+    /// Differs between calls that are answered at the same time, so that their dice do.
+    pub serial: u64,
 }
 
 /// Where a key lives. Nodes are named by their client addresses.

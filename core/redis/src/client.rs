@@ -13,6 +13,7 @@ use crate::{
         connection::{self, Attempt},
         server,
     },
+    errand::Errand,
     error::Result,
     outcome::{self, settled},
     resp::Replies,
@@ -46,6 +47,7 @@ pub enum Awaited {
     Outcome,
     Watch(Vec<Blob>),
     Exec(Vec<Shape>),
+    Errand(Box<Errand>),
     Locate,
     Admin,
     /// `INFO`, with the sections asked for.
@@ -89,6 +91,7 @@ impl Client {
             (Awaited::DeleteUsers, Response::UsersEdited { removed }) => {
                 replies.integer(removed as i64);
             }
+            (Awaited::Errand(errand), response) => errand.resume(response, self)?,
             (Awaited::Outcome, Response::Answer(answer)) => {
                 outcome::reply_to_id(&settled(answer)?, replies)?;
             }

@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 
 use crate::limits::{
-    MAX_ARGUMENTS, MAX_CLAUSES, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_REQUEST_BYTES, MAX_VALUE_BYTES,
+    MAX_ARGUMENTS, MAX_CLAUSES, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_LISTED_KEYS, MAX_REQUEST_BYTES,
+    MAX_VALUE_BYTES,
 };
 
 /// The text of an error reply, prefix included.
@@ -13,11 +14,18 @@ pub struct Error(pub Cow<'static, str>);
 pub type Result<T = ()> = std::result::Result<T, Error>;
 
 pub const NOT_INTEGER: &str = "ERR value is not an integer or out of range";
+pub const NOT_FLOAT: &str = "ERR value is not a valid float";
 pub const SYNTAX: &str = "ERR syntax error";
 
 impl Error {
     pub fn arity(command: &str) -> Error {
         format!("ERR wrong number of arguments for '{command}' command").into()
+    }
+
+    /// `EXEC`'s reply when this error, perhaps in a known command, ends its block.
+    pub fn aborting(self, command: Option<u32>) -> Error {
+        let culprit = command.map(|number| format!(" because of command {number}"));
+        format!("EXECABORT Transaction discarded{}: {}", culprit.unwrap_or_default(), self.0).into()
     }
 
     pub fn unknown_command(name: &[u8]) -> Error {
@@ -48,6 +56,8 @@ impl From<String> for Error {
 pub enum Limit {
     Key,
     Field,
+    Member,
+    Pattern,
     Name,
     Value,
     Request,
@@ -55,6 +65,7 @@ pub enum Limit {
     Clauses,
     Commands,
     Id,
+    Listing,
 }
 
 impl From<Limit> for Error {
@@ -62,6 +73,9 @@ impl From<Limit> for Error {
         let (fault, most, unit) = match limit {
             Limit::Key => ("key too large", MAX_KEY_BYTES >> 10, "KiB"),
             Limit::Field => ("field too large", MAX_KEY_BYTES >> 10, "KiB"),
+            Limit::Member => ("member too large", MAX_KEY_BYTES >> 10, "KiB"),
+            Limit::Pattern => ("pattern too large", MAX_KEY_BYTES >> 10, "KiB"),
+            Limit::Listing => ("too many keys, so use SCAN", MAX_LISTED_KEYS as usize, "keys"),
             Limit::Name => ("name too large", MAX_KEY_BYTES >> 10, "KiB"),
             Limit::Value => ("value too large", MAX_VALUE_BYTES >> 20, "MiB"),
             Limit::Request => ("request too large", MAX_REQUEST_BYTES >> 20, "MiB"),

@@ -14,8 +14,10 @@ mod block;
 mod call;
 mod client;
 mod commands;
+mod errand;
 mod error;
 mod glob;
+mod inquiry;
 pub mod limits;
 mod outcome;
 mod plan;
@@ -25,6 +27,6 @@ mod session;
 mod shape;
 
 pub use access::Policy;
-pub use call::{Call, Fact, Location, Response};
+pub use call::{Call, Fact, Location, Moment, Response};
 pub use rules::{Hasher, Password, Rule, UserEdit};
 pub use session::Session;

@@ -3,13 +3,17 @@
 /// A longer key or field is refused.
 pub const MAX_KEY_BYTES: usize = 4 << 10;
 /// A request with a longer argument is skipped and refused.
-pub const MAX_VALUE_BYTES: usize = 1 << 20;
+pub const MAX_VALUE_BYTES: usize = tallyport_model::step::MAX_VALUE_BYTES;
 /// A longer command, or block with its watches, is refused. Counted as sent.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// Likewise for arguments, since a step takes far more memory than a tiny key on the wire.
 pub const MAX_ARGUMENTS: usize = 250_000;
 /// A `TXN` with more clauses, or a block with more commands, is refused.
 pub const MAX_CLAUSES: usize = 1000;
+/// With more keys than this in the cluster, `KEYS` and `FLUSHALL` are refused.
+pub const MAX_LISTED_KEYS: u32 = 50_000;
+/// A scan with a greater `COUNT` is given this one.
+pub const MAX_SCAN_COUNT: u32 = 10_000;
 /// A longer transaction ID is refused.
 pub const MAX_ID_BYTES: usize = 128;
 /// A longer inline command ends the connection, as in Redis.

@@ -36,7 +36,10 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
         Answer::DiskFull => {
             "UNAVAILABLE disk full: a shard has no room for writes; this request had no effect, so send it again once space is freed"
         }
-        Answer::Overloaded => "OVERLOADED this request had no effect; back off and send it again",
+        Answer::Survey(_) => panic!("a survey has no outcome"),
+        Answer::Overloaded | Answer::Outdated => {
+            "OVERLOADED this request had no effect; back off and send it again"
+        }
         Answer::Unknown => {
             "UNKNOWN this request may or may not take effect; if it has an ID, send it again or ask OUTCOME"
         }
@@ -64,7 +67,7 @@ pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
                 Reason::TooLarge => "toolarge",
                 Reason::Watch => "watch",
                 Reason::Fenced => "fenced",
-                Reason::Error => "error",
+                Reason::Error | Reason::NotFloat | Reason::TooLong | Reason::Outdated => "error",
                 _ if command.is_some() => "error",
                 Reason::Guard => "guard",
                 Reason::Overflow => "overflow",
@@ -102,9 +105,7 @@ pub fn reply_to_exec(shapes: &[Shape], outcome: &Outcome, replies: &mut Replies)
         return Ok(());
     }
     let shape = command.and_then(|number| shapes.get(number as usize - 1)).unwrap_or(&Shape::Ok);
-    let culprit = command.map(|number| format!(" because of command {number}")).unwrap_or_default();
-    let error = shape.error(reason).0;
-    Err(format!("EXECABORT Transaction discarded{culprit}: {error}").into())
+    Err(shape.error(reason).aborting(command))
 }
 
 /// Which command of a block is at fault, counted from 1.

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     error::{Limit, Result},
+    inquiry::Inquiry,
     limits::{MAX_ID_BYTES, MAX_KEY_BYTES, MAX_REQUEST_BYTES},
 };
 
@@ -19,6 +20,8 @@ pub struct Plan {
     pub position: u32,
     /// A command names its key once, but each of its fields' steps carries a copy.
     pub key_bytes: usize,
+    /// Only while an errand compiles.
+    pub inquiry: Option<Box<Inquiry>>,
 }
 
 impl Plan {
@@ -30,6 +33,10 @@ impl Plan {
     /// Adds a step whose output the reply does not need.
     pub fn apply(&mut self, key: &[u8], op: Op) -> Result {
         self.push(key, op, false)
+    }
+
+    pub fn memory(&self) -> usize {
+        self.steps.capacity() * size_of::<Step>()
     }
 
     #[inline]

@@ -14,9 +14,12 @@ use tallyport_model::{
 use crate::{
     Call, Policy, Response,
     access::{Access, NOT_LOGGED_IN},
+    block::Block,
     client::{Awaited, Client},
-    commands::{self, Run, connection::FOR_STRANGERS},
+    commands::{self, Command, Run, connection::FOR_STRANGERS},
+    errand::Errand,
     error::{Error, Result},
+    inquiry::DEFERRED,
     limits::{
         FIRST_MERGE_WIDTH, MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_STALLED_INPUT_BYTES,
         MAX_STRANGER_BYTES, MAX_UNSENT_BYTES,
@@ -170,7 +173,11 @@ impl Session {
 
     /// The memory held for input, output and the next `EXEC`.
     pub fn buffered_bytes(&self) -> usize {
-        self.parser.memory() + self.client.replies.memory() + self.client.block.memory()
+        let errand = match &self.client.awaited {
+            Some(Awaited::Errand(errand)) => errand.memory(),
+            _ => 0,
+        };
+        self.parser.memory() + self.client.replies.memory() + self.client.block.memory() + errand
     }
 
     fn is_output_full(&self) -> bool {
@@ -190,7 +197,7 @@ impl Session {
         {
             let merged = plan.steps.len();
             let Ok(shape) = compile(words.skip(1), &mut plan) else {
-                // It is refused when its turn comes.
+                // It is refused, or sent on an errand, when its turn comes.
                 plan.steps.truncate(merged);
                 break;
             };
@@ -222,6 +229,17 @@ fn run(client: &mut Client, words: Arguments) -> Result<Option<Plan>> {
         return Err(NOT_LOGGED_IN.into());
     }
     let arguments = words.skip(1);
+    dispatch(client, command, arguments).or_else(|error| match command.run {
+        Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if error == DEFERRED => {
+            let mut lone = Block::default();
+            lone.defer(compile, arguments);
+            Errand::start(lone, client).map(|()| None)
+        }
+        _ => Err(error),
+    })
+}
+
+fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Result<Option<Plan>> {
     let mut plan = Plan { position: 1, ..Plan::default() };
     match command.run {
         Run::Control(handle) => handle(client, arguments)?,

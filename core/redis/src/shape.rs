@@ -7,13 +7,19 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob,
     request::MAX_RECEIPT_BYTES,
-    step::{Output, Pairs, Reason},
+    step::{self, Kind, Output, Reason, UnixMillis},
 };
 
 use crate::{
-    error::{Error, NOT_INTEGER},
-    resp::Replies,
+    commands::{Algebra, Lcs},
+    error::{Error, NOT_FLOAT, NOT_INTEGER},
+    glob,
+    limits::MAX_VALUE_BYTES,
+    resp::{Protocol, Replies},
 };
+
+/// What Redis calls each [`Kind`].
+pub const KIND_NAMES: [&str; 4] = ["none", "string", "hash", "set"];
 
 /// Receipts name these by number, so new ones go at the end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,12 +39,60 @@ pub enum Shape {
     Length,
     /// Part of a string, with both ends included. Negative ones count from its end.
     Substring(i64, i64),
-    /// A key's type, from whether it exists and then its string.
+    /// The name of a [`Kind`].
     Type,
     /// A hash's fields, their values, or both.
     FieldNames,
     FieldValues,
     Fields,
+    /// Replies that were known before the steps ran.
+    Nil,
+    Integer(i64),
+    /// Microseconds since 1970.
+    Time(u64),
+    /// `OK` for 1, and nil for 0.
+    Stored,
+    /// As `Value`, with other words for errors.
+    FloatSum {
+        of_field: bool,
+    },
+    /// One bit of a string.
+    Bit(u32),
+    Lcs(Lcs),
+    /// A key's expiry, counted from `origin` in units of this many milliseconds.
+    Expiry {
+        origin: UnixMillis,
+        unit: i64,
+    },
+    /// The one field of a sample, or nil.
+    FieldName,
+    /// A sample's fields, each with its value.
+    FieldPairs,
+    /// This many sets, combined.
+    Combined(Algebra, usize),
+    /// How many members this many sets share.
+    Shared {
+        sets: usize,
+        limit: u64,
+    },
+    /// A page of a hash or set, from its size and then a slice.
+    Slice {
+        kind: Kind,
+        from: u32,
+        count: u32,
+        pattern: Blob,
+    },
+    /// Those of the names that exist, or are of this kind. A scan also gives its next cursor.
+    Keys {
+        names: Vec<Blob>,
+        kind: Option<i64>,
+        next: Option<u32>,
+    },
+    /// A count of keys, and so many more that are each read.
+    Population {
+        others: u64,
+        read: usize,
+    },
 }
 
 impl Shape {
@@ -46,8 +100,14 @@ impl Shape {
     pub fn width(&self) -> usize {
         match self {
             Shape::Ok | Shape::Pong | Shape::Echo(_) => 0,
-            Shape::Values(count) | Shape::Total(count) => *count,
-            Shape::Type => 2,
+            Shape::Nil | Shape::Integer(_) | Shape::Time(_) => 0,
+            Shape::Values(count)
+            | Shape::Total(count)
+            | Shape::Combined(_, count)
+            | Shape::Shared { sets: count, .. }
+            | Shape::Population { read: count, .. } => *count,
+            Shape::Keys { names, .. } => names.len(),
+            Shape::Lcs(_) | Shape::Slice { .. } => 2,
             _ => 1,
         }
     }
@@ -61,31 +121,74 @@ impl Shape {
             Shape::Ok => replies.ok(),
             Shape::Pong => replies.status("PONG"),
             Shape::Echo(text) => replies.bulk(&**text),
-            Shape::Value | Shape::FieldSum | Shape::Fields => value(&outputs[0], replies),
+            Shape::Value | Shape::FieldSum | Shape::FloatSum { .. } | Shape::Fields => {
+                value(&outputs[0], replies)
+            }
             Shape::Values(count) => {
                 replies.array(*count);
                 outputs.iter().for_each(|output| value(output, replies));
             }
-            Shape::Total(_) => {
-                let ones = outputs.iter().filter(|output| **output == Output::Integer(1));
-                replies.integer(ones.count() as i64);
-            }
+            Shape::Total(_) => replies.integer(ones(outputs)),
             Shape::Length => replies.integer(text(&outputs[0]).len() as i64),
             Shape::Substring(first, last) => {
                 replies.bulk(substring(text(&outputs[0]), *first, *last));
             }
-            Shape::Type => replies.status(match outputs {
-                [Output::Integer(0), _] => "none",
-                [_, Output::Nil] => "hash",
-                _ => "string",
+            Shape::Type => {
+                replies.status(KIND_NAMES.get(integer(&outputs[0]) as usize).unwrap_or(&"none"))
+            }
+            Shape::FieldNames => list(pairs(&outputs[0]).map(|(name, _)| name), replies),
+            Shape::FieldValues => list(pairs(&outputs[0]).map(|(_, value)| value), replies),
+            Shape::Nil => replies.nil(),
+            Shape::Integer(integer) => replies.integer(*integer),
+            Shape::Time(micros) => {
+                list([micros / 1_000_000, micros % 1_000_000].iter().map(u64::to_string), replies);
+            }
+            Shape::Stored if integer(&outputs[0]) == 1 => replies.ok(),
+            Shape::Stored => replies.nil(),
+            Shape::Bit(offset) => {
+                let byte = text(&outputs[0]).get(*offset as usize / 8).unwrap_or(&0);
+                replies.integer((byte >> (7 - offset % 8) & 1).into());
+            }
+            Shape::Lcs(lcs) => lcs.reply(text(&outputs[0]), text(&outputs[1]), replies),
+            Shape::Expiry { origin, unit } => replies.integer(match integer(&outputs[0]) {
+                none @ ..0 => none,
+                at => (((at - origin).max(0) as u64 + *unit as u64 / 2) / *unit as u64) as i64,
             }),
-            Shape::FieldNames | Shape::FieldValues => {
-                let none = Pairs::default();
-                let pairs = if let Output::Fields(pairs) = &outputs[0] { pairs } else { &none };
-                replies.array(pairs.len());
-                for (name, value) in pairs.iter() {
-                    replies.bulk(if *self == Shape::FieldNames { name } else { value });
-                }
+            Shape::FieldName => {
+                replies.bulk_or_nil(pairs(&outputs[0]).next().map(|(name, _)| name))
+            }
+            Shape::FieldPairs if replies.protocol == Protocol::Resp2 => value(&outputs[0], replies),
+            Shape::FieldPairs => {
+                replies.array(pairs(&outputs[0]).count());
+                pairs(&outputs[0]).for_each(|(name, value)| list([name, value], replies));
+            }
+            Shape::Combined(algebra, _) => {
+                let members = algebra.of(outputs);
+                replies.set(members.len());
+                members.iter().for_each(|member| replies.bulk(member));
+            }
+            Shape::Shared { limit, .. } => {
+                replies.integer((Algebra::Inter.of(outputs).len() as u64).min(*limit) as i64);
+            }
+            Shape::Slice { kind, from, count, pattern } => {
+                let next = step::slice_end(*from, *count, integer(&outputs[0]) as u64);
+                cursor(next.unwrap_or(0), replies);
+                let fitting = pairs(&outputs[1]).filter(|(name, _)| glob::matches(pattern, name));
+                let width = if *kind == Kind::Set { 1 } else { 2 };
+                list(
+                    fitting.flat_map(|(name, value)| [name, value].into_iter().take(width)),
+                    replies,
+                );
+            }
+            Shape::Keys { names, kind, next } => {
+                next.iter().for_each(|&next| cursor(next, replies));
+                let is_wanted =
+                    |held| held != Kind::Missing as i64 && kind.is_none_or(|it| it == held);
+                let found = names.iter().zip(outputs).filter(|(_, held)| is_wanted(integer(held)));
+                list(found.map(|(name, _)| &**name), replies);
+            }
+            Shape::Population { others, .. } => {
+                replies.integer(ones(outputs).saturating_add_unsigned(*others));
             }
         }
     }
@@ -93,6 +196,9 @@ impl Shape {
     /// What Redis says when a command of this shape fails for this reason.
     pub fn error(&self, reason: Reason) -> Error {
         match reason {
+            Reason::WrongType if matches!(self, Shape::Lcs(_)) => {
+                "ERR The specified keys must contain string values".into()
+            }
             Reason::WrongType => {
                 "WRONGTYPE Operation against a key holding the wrong kind of value".into()
             }
@@ -100,6 +206,17 @@ impl Shape {
                 "ERR hash value is not an integer".into()
             }
             Reason::NotInteger => NOT_INTEGER.into(),
+            Reason::NotFloat if matches!(self, Shape::FloatSum { of_field: true }) => {
+                "ERR hash value is not a float".into()
+            }
+            Reason::NotFloat => NOT_FLOAT.into(),
+            Reason::Overflow if matches!(self, Shape::FloatSum { .. }) => {
+                "ERR increment would produce NaN or Infinity".into()
+            }
+            Reason::TooLong => {
+                let most = MAX_VALUE_BYTES >> 20;
+                format!("ERR string exceeds maximum allowed size: the limit is {most} MiB").into()
+            }
             Reason::Overflow => "ERR increment or decrement would overflow".into(),
             Reason::TooLarge => {
                 let most = MAX_RECEIPT_BYTES >> 10;
@@ -111,7 +228,10 @@ impl Shape {
                 .into()
             }
             Reason::Fenced => "ERR the ID was fenced by OUTCOME".into(),
-            Reason::Guard | Reason::Watch | Reason::Error => "ERR a condition did not hold".into(),
+            // The only guard that a Redis command makes is that a key exists.
+            Reason::Guard => "ERR no such key".into(),
+            Reason::Error => "ERR an argument was out of range, or a limit was passed".into(),
+            Reason::Watch | Reason::Outdated => "ERR a condition did not hold".into(),
         }
     }
 }
@@ -145,6 +265,31 @@ fn value(output: &Output, replies: &mut Replies) {
             pairs.iter().for_each(|(name, value)| replies.entry(name, value));
         }
     }
+}
+
+fn list(items: impl IntoIterator<Item: AsRef<[u8]>>, replies: &mut Replies) {
+    let items: Vec<_> = items.into_iter().collect();
+    replies.array(items.len());
+    items.iter().for_each(|item| replies.bulk(item));
+}
+
+/// To be followed by the page.
+fn cursor(next: u32, replies: &mut Replies) {
+    replies.array(2);
+    replies.bulk(next.to_string());
+}
+
+pub fn ones(outputs: &[Output]) -> i64 {
+    outputs.iter().filter(|output| **output == Output::Integer(1)).count() as i64
+}
+
+pub fn integer(output: &Output) -> i64 {
+    if let Output::Integer(integer) = output { *integer } else { 0 }
+}
+
+pub fn pairs(output: &Output) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let pairs = if let Output::Fields(pairs) = output { Some(pairs) } else { None };
+    pairs.into_iter().flat_map(|pairs| pairs.iter())
 }
 
 /// A missing string counts as an empty one.

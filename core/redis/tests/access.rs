@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
-use tallyport_model::request::{Answer, Request};
-use tallyport_redis::{Call, Hasher, Password, Policy, Response, Session};
+use tallyport_model::{
+    Instant, Timestamp,
+    request::{Answer, Request},
+};
+use tallyport_redis::{Call, Hasher, Moment, Password, Policy, Response, Session};
 
 /// A password's hash is itself.
 struct Transparent;
@@ -68,6 +71,9 @@ impl Rig {
             }
             Call::Admin { .. } => panic!("no user here may administer"),
             Call::Locate(_) => Response::Location(None),
+            Call::Moment => {
+                Response::Moment(Moment { now: Instant(0), wall: Timestamp(0), serial: 0 })
+            }
             Call::Facts => Response::Facts(Vec::new()),
         }
     }
@@ -107,6 +113,10 @@ fn reading_and_writing_are_separate_rights() {
         ("SET w:1 v", true),
         ("SET r:1 v", false),
         ("INCR w:1", false),
+        ("SETEX w:1 5 v", true),
+        ("SPOP w:1", false),
+        ("COPY w:1 w:2", false),
+        ("KEYS r:*", false),
         ("INCR a:both:both:b:x:x", true),
         ("INCR a:both:x", false),
         ("TXN id:1 ADD w:1 1 IF r:1 EXISTS", true),

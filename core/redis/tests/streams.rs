@@ -2,11 +2,12 @@
 
 use proptest::{collection::vec, prelude::*, sample::select};
 use tallyport_model::{
-    Blob, Timestamp,
+    Blob, Instant, Timestamp,
     request::{Answer, Outcome, Request},
     step::{Op, Output, Step, Test},
+    survey::Survey,
 };
-use tallyport_redis::{Call, Response, Session, limits::*};
+use tallyport_redis::{Call, Moment, Response, Session, limits::*};
 
 /// A session, a client that reads every reply, and a node on which each key holds its own name,
 /// except that `dead` is on a shard with no majority.
@@ -50,6 +51,9 @@ impl Rig {
                 Some(Call::Admin { verb, .. }) => Response::Admin(Err(verb)),
                 Some(Call::Verify { .. }) => Response::Verified(None),
                 Some(Call::EditUsers(_)) => Response::UsersEdited { removed: 0 },
+                Some(Call::Moment) => {
+                    Response::Moment(Moment { now: Instant(0), wall: Timestamp(0), serial: 0 })
+                }
                 Some(Call::Facts) => Response::Facts(vec![]),
             };
             self.session.respond(response);
@@ -63,7 +67,10 @@ impl Rig {
         };
         let answer = match &request {
             Request::Read(steps) => {
-                assert!(!steps.is_empty() && !steps.iter().any(|step| step.op.writes()));
+                assert!(
+                    !steps.is_empty()
+                        && !steps.iter().any(|step| step.op.writes() && step.answered)
+                );
                 self.widest_read = self.widest_read.max(steps.len());
                 if steps.iter().any(|step| *step.key == *b"dead") {
                     return Answer::Unavailable;
@@ -76,6 +83,10 @@ impl Rig {
             }
             Request::Abort { fault, .. } => Answer::Final(Outcome::Aborted(*fault)),
             Request::Outcome { .. } => Answer::Unknown,
+            Request::Survey(_) => {
+                Answer::Survey(Survey { names: vec!["a".into()], ..Survey::default() })
+            }
+            Request::Sequel { request, .. } => return self.answer((**request).clone()),
         };
         self.writes.push(request);
         answer
@@ -123,7 +134,9 @@ fn command() -> impl Strategy<Value = Vec<Vec<u8>>> {
     let name = one_of(
         "get get get mget hget hmget hgetall hkeys hlen type strlen getrange exists set mset del \
          incrby decrby hset hdel hincrby getdel txn txn outcome txid txid watch ping echo hello \
-         auth client select info config command locate tallyport nonsense",
+         auth client select info config command locate tallyport nonsense sadd spop sinter \
+         sintercard sunionstore smove srandmember sscan hscan hrandfield rename copy msetnx setex \
+         getex expire ttl scan keys dbsize randomkey flushall lcs setrange getbit memory time",
     );
     let word = prop_oneof![
         4 => one_of("a b dead 0 3 -1 9223372036854775807 -9223372036854775808 *"),

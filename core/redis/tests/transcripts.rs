@@ -11,11 +11,12 @@
 //! Every call and every byte of output must appear. Fingerprints are numbered as they turn up.
 
 use tallyport_model::{
-    Blob, HashMap, Timestamp,
+    Blob, HashMap, Instant, Timestamp,
     request::{Answer, Label, Outcome, Request},
     step::{Fault, Output, Reason, Step},
+    survey::{Cursor, Survey},
 };
-use tallyport_redis::{Call, Fact, Location, Response, Session};
+use tallyport_redis::{Call, Fact, Location, Moment, Response, Session};
 
 macro_rules! transcripts {
     ($($name:ident),*) => {$(
@@ -26,7 +27,7 @@ macro_rules! transcripts {
     )*};
 }
 
-transcripts!(blocks, commands, handshakes, ids, pipelines, txn, watches);
+transcripts!(blocks, commands, errands, handshakes, ids, pipelines, txn, watches);
 
 fn play(transcript: &str) {
     let (mut session, mut node, mut call) = (Session::new(7), Node::default(), None);
@@ -78,6 +79,10 @@ impl Node {
             Call::Request(Request::Outcome { id }) => {
                 format!("outcome {:?}", self.asked_about.insert(id))
             }
+            Call::Request(Request::Sequel { begun, request }) => {
+                format!("since {} {}", begun.0 / 1_000_000, self.show(Call::Request(*request)))
+            }
+            Call::Request(Request::Survey(scope)) => format!("survey {scope:?}"),
             other => format!("{other:?}"),
         };
         text.trim_end().replace('"', "")
@@ -106,6 +111,17 @@ impl Node {
                 let fault = Fault { reason: reason(why), position: position.parse().unwrap() };
                 Answer::Final(Outcome::Aborted(fault))
             }
+            ["moment", millis] => {
+                let nanos = millis.parse::<u64>().unwrap() * 1_000_000;
+                let (now, wall) = (Instant(nanos), Timestamp(nanos));
+                return Response::Moment(Moment { now, wall, serial: 0 });
+            }
+            ["survey", others, next, ref names @ ..] => Answer::Survey(Survey {
+                names: names.iter().map(|&name| name.into()).collect(),
+                others: others.parse().unwrap(),
+                next: next.parse().ok().map(Cursor),
+            }),
+            ["outdated"] => Answer::Outdated,
             ["reused"] => Answer::IdReused,
             ["unavailable"] => Answer::Unavailable,
             ["overloaded"] => Answer::Overloaded,
@@ -133,7 +149,8 @@ impl Node {
 fn show_steps(steps: &[Step]) -> String {
     let show = |Step { key, op, position, answered }: &Step| {
         let op = format!("{op:?}").replace("field: None", "").replace("Timestamp", "");
-        let noise = ["", "field", "Some", "value", "amount", "test", "since"];
+        let noise =
+            ["", "field", "Some", "value", "amount", "test", "since", "Edit", "edit", "Look"];
         let words = op.split(|letter: char| " {}():,".contains(letter));
         let words: Vec<_> = words.filter(|word| !noise.contains(word)).collect();
         format!("{position}:{key:?} {}{}", words.join(" "), if *answered { "*" } else { "" })

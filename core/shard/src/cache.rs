@@ -17,7 +17,8 @@ use tallyport_model::{
 use crate::{
     Effect,
     draft::Draft,
-    key::{Key, Part, Value},
+    expiry::Calendar,
+    key::{self, Key, Part, Traits, Value},
     layout::{self, Space},
     outbox::Outbox,
     plan::Stamp,
@@ -54,13 +55,17 @@ pub struct Cache {
     vanished: Timestamp,
     /// Where the search for something to evict goes on.
     hand: usize,
-    pub stored: u64,
+    /// How many keys exist, and those that were created in a batch that is not yet stored.
+    pub population: u64,
+    births: VecDeque<(u64, KeyId)>,
+    pub calendar: Calendar,
+    stored: u64,
     pub bytes: usize,
     pub budget: usize,
 }
 
 impl Cache {
-    pub fn new(highest_commit: Timestamp) -> Cache {
+    pub fn new(highest_commit: Timestamp, population: u64) -> Cache {
         Cache {
             keys: Slab::new(),
             data: HashMap::default(),
@@ -70,6 +75,9 @@ impl Cache {
             commits: VecDeque::new(),
             vanished: highest_commit,
             hand: 0,
+            population,
+            births: VecDeque::new(),
+            calendar: Calendar::unknown(),
             stored: 0,
             bytes: 0,
             budget: 16 << 20,
@@ -135,12 +143,13 @@ impl Cache {
             key.loads -= 1;
             match &part {
                 Part::Head => {
-                    let head = rows.pop().map(|row| codec::decode(&row.value)).transpose()?;
-                    let (version, value) = head.unwrap_or((vanished, Value::Missing));
+                    let head = rows.pop().map(|row| key::decode_head(&row.value)).transpose()?;
+                    let (version, value, traits) =
+                        head.unwrap_or((vanished, Value::Missing, Traits::default()));
                     if let (Space::Receipts, Some(receipt)) = (key.space, value.text()) {
                         codec::decode::<Receipt>(receipt)?;
                     }
-                    key.load_head(version, value);
+                    key.load_head(version, value, traits);
                 }
                 Part::Field(name) => key.load_field(name.clone(), rows.pop().map(|row| row.value)),
                 Part::AllFields => {
@@ -166,12 +175,40 @@ impl Cache {
         shared: impl Fn(Option<&Blob>) -> bool,
         outbox: &mut Outbox,
     ) {
+        self.keep_count(id, &draft, outbox.open_batch());
         let entries = self.change(id, |key| {
             key.pins += 1;
             key.certain_after = key.certain_after.max(stamp.certain_after);
             key.commit(draft, stamp.at, shared, outbox)
         });
         self.commits.push_back((stamp.now, id, entries));
+    }
+
+    fn keep_count(&mut self, id: KeyId, draft: &Draft, batch: u64) {
+        let key = &self.keys[id.0 as usize];
+        if let Some(at) = draft.traits.expires.filter(|_| draft.traits != key.traits) {
+            self.calendar.add(at.get(), batch);
+        }
+        match (key.space, &key.value, &draft.value) {
+            (Space::Receipts, ..) | (_, Value::Missing, Value::Missing) => {}
+            (_, Value::Missing, _) => {
+                self.population += 1;
+                self.births.push_back((batch, id));
+            }
+            (_, _, Value::Missing) => self.population = self.population.saturating_sub(1),
+            _ => {}
+        }
+    }
+
+    /// The keys that the engine may not have heard of.
+    pub fn newborn(&self) -> impl Iterator<Item = KeyId> {
+        self.births.iter().map(|(_, id)| *id)
+    }
+
+    pub fn note_stored(&mut self, batch: u64) {
+        self.stored = batch;
+        self.calendar.stored(batch);
+        self.births.drain(..self.births.partition_point(|(born_in, _)| *born_in <= batch));
     }
 
     pub fn has_history(&self) -> bool {

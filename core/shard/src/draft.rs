@@ -8,27 +8,37 @@ use tallyport_model::{
     step::{Op, Output, Pairs, Reason, Test},
 };
 
-use crate::key::{Key, Undo, Value};
+use crate::key::{Key, Traits, Undo, Value};
 
 pub struct Draft {
     pub value: Value,
+    pub traits: Traits,
     pub fields: BTreeMap<Blob, Option<Blob>>,
     pub written: bool,
 }
 
 impl Draft {
     pub fn of(key: &Key) -> Draft {
-        Draft { value: key.value.clone(), fields: BTreeMap::new(), written: false }
+        Draft {
+            value: key.value.clone(),
+            traits: key.traits,
+            fields: BTreeMap::new(),
+            written: false,
+        }
     }
 
     pub fn run(&mut self, key: &Key, op: &Op) -> Result<Output, Reason> {
         let field = op.field();
+        if self.traits.is_set && (field.is_some() || matches!(op, Op::Count | Op::Fields)) {
+            return Err(Reason::WrongType);
+        }
         let flag = |set: bool| Output::Integer(set.into());
         let text = |value: Option<&Blob>| value.cloned().map_or(Output::Nil, Output::Text);
         Ok(match op {
             Op::Guard { test, .. } if self.passes(key, field, test)? => Output::Nil,
             Op::Guard { .. } => return Err(Reason::Guard),
-            Op::Watch { since } if key.version <= *since => Output::Nil,
+            Op::Watch { since } | Op::Unchanged { since } if key.version <= *since => Output::Nil,
+            Op::Unchanged { .. } => return Err(Reason::Outdated),
             Op::Watch { .. } => return Err(Reason::Watch),
             Op::Get { .. } => text(self.get(key, field)?),
             Op::Peek => text(self.value.text()),
@@ -40,7 +50,7 @@ impl Draft {
             }
             Op::Set { value, .. } => {
                 let existed = self.exists(key, field)?;
-                self.set(key, field, Some(value.clone()));
+                self.replace(key, field, value.clone());
                 flag(!existed)
             }
             Op::Delete { .. } => {
@@ -55,6 +65,8 @@ impl Draft {
                 self.set(key, field, Some(sum.into()));
                 Output::Integer(sum)
             }
+            Op::Look(look) => self.look(key, look)?,
+            Op::Edit { edit, .. } => self.edit(key, field, edit)?,
         })
     }
 
@@ -72,6 +84,7 @@ impl Draft {
                 self.value = self.value.grown(-i64::from(*growth));
                 self.fields.insert(name.clone(), was.clone());
             }
+            Undo::Traits { was } => self.traits = *was,
             Undo::Added { field, amount } => {
                 // A field that is not loaded is one that this reader did not ask for.
                 if let Ok(Some(sum)) = self.get(key, field.as_ref()) {
@@ -95,7 +108,11 @@ impl Draft {
         })
     }
 
-    fn get<'a>(&'a self, key: &'a Key, field: Option<&Blob>) -> Result<Option<&'a Blob>, Reason> {
+    pub fn get<'a>(
+        &'a self,
+        key: &'a Key,
+        field: Option<&Blob>,
+    ) -> Result<Option<&'a Blob>, Reason> {
         match (&self.value, field) {
             (Value::Missing, _) => Ok(None),
             (Value::Text(text), None) => Ok(Some(text)),
@@ -106,7 +123,7 @@ impl Draft {
         }
     }
 
-    fn exists(&self, key: &Key, field: Option<&Blob>) -> Result<bool, Reason> {
+    pub fn exists(&self, key: &Key, field: Option<&Blob>) -> Result<bool, Reason> {
         match field {
             None => Ok(self.value != Value::Missing),
             Some(_) => Ok(self.get(key, field)?.is_some()),
@@ -117,7 +134,7 @@ impl Draft {
         self.get(key, field)?.map_or(Ok(0), |text| text.integer().ok_or(Reason::NotInteger))
     }
 
-    fn count(&self) -> Result<u64, Reason> {
+    pub fn count(&self) -> Result<u64, Reason> {
         match self.value {
             Value::Missing => Ok(0),
             Value::Hash { fields } => Ok(fields),
@@ -125,7 +142,7 @@ impl Draft {
         }
     }
 
-    fn pairs(&self, key: &Key) -> Pairs {
+    pub fn pairs(&self, key: &Key) -> Pairs {
         if self.fields.is_empty() {
             return key.fields().map(|(name, value)| (&**name, &**value)).collect();
         }
@@ -139,6 +156,14 @@ impl Draft {
         merged.into_iter().map(|(name, value)| (&**name, &**value)).collect()
     }
 
+    /// As [`Draft::set`], but a key starts afresh: it is no set, and does not expire.
+    pub fn replace(&mut self, key: &Key, field: Option<&Blob>, value: Blob) {
+        self.set(key, field, Some(value));
+        if field.is_none() {
+            self.traits = Traits::default();
+        }
+    }
+
     pub fn set(&mut self, key: &Key, field: Option<&Blob>, value: Option<Blob>) {
         self.written = true;
         if let Some(name) = field {
@@ -150,6 +175,9 @@ impl Draft {
                 self.fields = key.fields().map(|(name, _)| (name.clone(), None)).collect();
             }
             self.value = value.map_or(Value::Missing, Value::Text);
+        }
+        if let Value::Missing = self.value {
+            self.traits = Traits::default();
         }
     }
 }

@@ -3,10 +3,17 @@
 //! The engine keeps one version of a key. Older ones exist only here, as an undo log that a
 //! snapshot walks backwards.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    num::NonZeroI64,
+};
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Blob, Slot, Timestamp, rows::Change};
+use tallyport_model::{
+    Blob, Clock, Slot, Timestamp,
+    codec::{self, Malformed},
+    rows::Change,
+};
 
 use crate::{
     claim::Claims,
@@ -43,6 +50,27 @@ impl Value {
     }
 }
 
+/// What most keys lack, and a missing one always does. Their heads are stored without it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traits {
+    /// Its fields are the members of a set.
+    pub is_set: bool,
+    /// In wall time, as milliseconds since 1970.
+    pub expires: Option<NonZeroI64>,
+}
+
+impl Traits {
+    #[inline]
+    pub fn is_overdue(&self, clock: &Clock) -> bool {
+        self.expires.is_some_and(|at| at.get() < clock.wall())
+    }
+}
+
+pub fn decode_head(mut row: &[u8]) -> Result<(Timestamp, Value, Traits), Malformed> {
+    let (version, value) = codec::take(&mut row)?;
+    Ok((version, value, if row.is_empty() { Traits::default() } else { codec::decode(row)? }))
+}
+
 /// A part of a key that may have to be loaded.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Part {
@@ -57,6 +85,7 @@ pub struct Key {
     pub slot: Slot,
     loaded: bool,
     pub value: Value,
+    pub traits: Traits,
     /// The newest commit, or for a missing key something no older than its deletion.
     pub version: Timestamp,
     fields: BTreeMap<Blob, Field>,
@@ -105,6 +134,9 @@ pub enum Undo {
         field: Option<Blob>,
         amount: i64,
     },
+    Traits {
+        was: Traits,
+    },
 }
 
 impl Key {
@@ -115,6 +147,7 @@ impl Key {
             space,
             loaded: false,
             value: Value::Missing,
+            traits: Traits::default(),
             version: Timestamp(0),
             fields: BTreeMap::new(),
             complete: false,
@@ -168,9 +201,9 @@ impl Key {
         !self.history.is_empty()
     }
 
-    pub fn load_head(&mut self, version: Timestamp, value: Value) {
+    pub fn load_head(&mut self, version: Timestamp, value: Value, traits: Traits) {
         assert!(!self.loaded, "nothing writes a key, or loads it again, before it has a head");
-        self.loaded = true;
+        (self.loaded, self.traits) = (true, traits);
         self.complete = !matches!(value, Value::Hash { .. });
         (self.value, self.version, self.known_from) = (value, version, version);
     }
@@ -221,6 +254,9 @@ impl Key {
         self.written_in = outbox.open_batch();
         self.version = self.version.max(at);
 
+        if draft.traits != self.traits {
+            self.change_traits(draft.traits, at, &row, outbox);
+        }
         // A key is never a string and a hash at once, in either direction of the undo log.
         let text = draft.value.text();
         if let (Some(was), None) = (self.value.text(), text) {
@@ -254,12 +290,24 @@ impl Key {
         self.value = draft.value;
         match self.value {
             Value::Missing => outbox.log(Change::Delete { row: &row }),
-            _ => outbox.put(&row, &(self.version, &self.value)),
+            _ if self.traits == Traits::default() => outbox.put(&row, &(self.version, &self.value)),
+            _ => outbox.put(&row, &(self.version, &self.value, self.traits)),
         }
         if !self.complete && !matches!(self.value, Value::Hash { .. }) {
             self.mark_complete();
         }
         self.history.len() - history_before
+    }
+
+    fn change_traits(&mut self, traits: Traits, at: Timestamp, head: &[u8], outbox: &mut Outbox) {
+        let was = std::mem::replace(&mut self.traits, traits);
+        self.remember(at, Undo::Traits { was });
+        if let Some(old) = was.expires {
+            outbox.log(Change::Delete { row: &layout::expiry(old.get(), head) });
+        }
+        if let Some(new) = traits.expires {
+            outbox.log(Change::Create { row: &layout::expiry(new.get(), head), value: &[] });
+        }
     }
 
     /// Drops the oldest `count` entries of the history.
@@ -301,7 +349,7 @@ impl Past {
     fn bytes(&self) -> usize {
         let held = match &self.undo {
             Undo::Text { was } | Undo::Field { was, .. } => weigh(was.as_ref()),
-            Undo::Added { .. } => 0,
+            Undo::Added { .. } | Undo::Traits { .. } => 0,
         };
         size_of::<Past>() + held
     }

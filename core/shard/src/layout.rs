@@ -1,12 +1,14 @@
 //! The names of a shard's rows.
 //!
 //! ```text
-//! 0 0                        floor, ceiling and highest commit
-//! 0 1 attempt                an intent
-//! 0 2 number                 a page of the ledger
-//! 1 slot length key          a key's head: its version, and its string or its number of fields
-//! 1 slot length key 0 field  a field of a hash
-//! 2 slot length id           a receipt
+//! 0 0                          floor, ceiling, highest commit and the number of keys
+//! 0 1 attempt                  an intent
+//! 0 2 number                   a page of the ledger
+//! 1 cursor length key          a key's head: its version, its string or its number of fields,
+//!                              and its traits if it has any
+//! 1 cursor length key 0 field  a field of a hash, or a member of a set
+//! 2 cursor length id           a receipt
+//! 3 time head                  the key with that head expires then
 //! ```
 //!
 //! Everything under 0 is read once, on election. The rest is read when it is wanted.
@@ -16,12 +18,15 @@ use tallyport_model::{
     Slot, Timestamp,
     codec::Malformed,
     protocol::{Attempt, ToShard},
+    step::UnixMillis,
+    survey::Cursor,
 };
 
 pub type RowName = SmallVec<[u8; 96]>;
 
 pub const LEDGER: &[u8] = &[0];
 pub const MARKS: &[u8] = &[0, 0];
+pub const EXPIRIES: &[u8] = &[3];
 const INTENT: u8 = 1;
 const PAGE: u8 = 2;
 
@@ -75,7 +80,36 @@ pub fn can_name_keys_of(message: &ToShard) -> bool {
 }
 
 pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {
-    join(&[&[space as u8], &slot.0.to_be_bytes(), &(key.len() as u16).to_be_bytes(), key])
+    let [a, b, c, d] = Cursor::of(slot, key).0.to_be_bytes();
+    let [high, low] = (key.len() as u16).to_be_bytes();
+    join(&[&[space as u8, a, b, c, d, high, low], key])
+}
+
+pub fn parse_head(name: &[u8]) -> Result<(Cursor, &[u8]), Malformed> {
+    let (&[_, a, b, c, d, high, low], key) = name.split_first_chunk().ok_or(Malformed)?;
+    let is_head = key.len() == usize::from(u16::from_be_bytes([high, low]));
+    is_head.then_some((Cursor(u32::from_be_bytes([a, b, c, d])), key)).ok_or(Malformed)
+}
+
+/// What comes just before the heads of the keys at this cursor.
+pub fn heads_from(cursor: Cursor) -> RowName {
+    join(&[&[Space::Data as u8], &cursor.0.to_be_bytes()])
+}
+
+/// What comes just after a head and all of its fields.
+pub fn after(head: &[u8]) -> RowName {
+    join(&[head, &[1]])
+}
+
+/// `at` is never negative, so these sort by time.
+pub fn expiry(at: UnixMillis, head: &[u8]) -> RowName {
+    join(&[EXPIRIES, &at.to_be_bytes(), head])
+}
+
+pub fn parse_expiry(name: &[u8]) -> Result<(UnixMillis, &[u8]), Malformed> {
+    let rest = name.strip_prefix(EXPIRIES).and_then(|rest| rest.split_first_chunk());
+    let (at, head) = rest.ok_or(Malformed)?;
+    Ok((UnixMillis::from_be_bytes(*at), parse_head(head)?.1))
 }
 
 /// With an empty `field`, this is also what all of the key's fields start with.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, HashMap, Instant,
     codec::Malformed,
@@ -12,12 +13,14 @@ use tallyport_model::{
 
 use crate::{
     Counters, Effect, Report, Tuning,
-    cache::{self, Cache, KeyId, Sleeper},
+    cache::{self, Cache, KeyId, Sleeper, Sleepers},
+    expiry,
     layout::{self, LedgerRow},
     ledger::Ledger,
     outbox::Outbox,
     read::Reader,
     settle::Intent,
+    survey::{self, Listing},
     write::Job,
 };
 
@@ -31,6 +34,8 @@ pub struct Leader {
     pub(crate) jobs: HashMap<Attempt, Job>,
     /// Reads that wait for a load or for news of an intent.
     pub(crate) readers: HashMap<Attempt, Reader>,
+    /// Surveys that wait for the engine.
+    pub(crate) listings: Slab<Listing>,
     /// Keys whose waiters should look again.
     pub(crate) stirred: Vec<KeyId>,
     /// Jobs whose grace towards younger holders ends then.
@@ -73,12 +78,13 @@ impl Leader {
         clock.observe(ledger.marks().start());
         let mut leader = Leader {
             tuning,
-            cache: Cache::new(ledger.marks().highest_commit),
+            cache: Cache::new(ledger.marks().highest_commit, ledger.marks().population),
             ledger,
             outbox: Outbox::default(),
             intents: HashMap::default(),
             jobs: HashMap::default(),
             readers: HashMap::default(),
+            listings: Slab::new(),
             stirred: Vec::new(),
             wounds_due: VecDeque::new(),
             lookups_due: VecDeque::new(),
@@ -120,6 +126,7 @@ impl Leader {
                 self.answer_lookup(attempt, asker, at, serial, clock);
             }
             ToShard::Status { attempt, status } => self.learn(attempt, status, clock),
+            ToShard::Survey { call, scope } => self.survey(from, call, scope),
             ToShard::Hail => {
                 let message = ToCoordinator::Leading;
                 self.outbox.send_confirmed(0, Effect::Reply { to: from, message });
@@ -135,7 +142,12 @@ impl Leader {
         rows: Vec<Row>,
         clock: &mut Clock,
     ) -> Result<(), Malformed> {
-        for sleeper in self.cache.loaded(load, rows)? {
+        let sleepers = match load {
+            expiry::INDEX_LOAD => self.calendar_loaded(rows, clock).map(|()| Sleepers::new()),
+            survey::FIRST_LOAD.. => self.heads_loaded(load, rows).map(|()| Sleepers::new()),
+            _ => self.cache.loaded(load, rows),
+        };
+        for sleeper in sleepers? {
             match sleeper {
                 Sleeper::Job(attempt) => self.job_loaded(attempt, clock),
                 Sleeper::Reader(call) => self.reader_loaded(call, clock),
@@ -156,6 +168,7 @@ impl Leader {
             self.look_up(attempt, clock);
         }
         self.finish_postponed(clock);
+        self.look_at_calendar(clock);
         if self.next_sweep <= now {
             self.next_sweep = now + self.tuning.sweep;
             self.sweep_intents(clock);
@@ -181,7 +194,8 @@ impl Leader {
         let due = |queue: &VecDeque<(Instant, Attempt)>| queue.front().map(|(due, _)| *due);
         let sweep = (!idle).then_some(self.next_sweep);
         let at_once = (!self.postponed.is_empty() && !self.batch_is_full()).then_some(Instant(0));
-        [sweep, at_once, self.batch_due, due(&self.wounds_due), due(&self.lookups_due)]
+        let calendar = self.cache.calendar.deadline();
+        [sweep, at_once, calendar, self.batch_due, due(&self.wounds_due), due(&self.lookups_due)]
             .into_iter()
             .flatten()
             .min()
@@ -192,6 +206,7 @@ impl Leader {
     pub fn take_batch(&mut self, now: Instant) -> Option<Bytes> {
         if self.outbox.is_urgent() {
             self.batch_due = None;
+            self.ledger.note_population(self.cache.population);
             self.ledger.close_page(now, &self.tuning, &mut self.outbox);
             return Some(self.outbox.take_batch());
         }
@@ -213,7 +228,7 @@ impl Leader {
 
     /// Every batch up to this one can be read from the engine.
     pub fn stored(&mut self, batch: u64) {
-        self.cache.stored = batch;
+        self.cache.note_stored(batch);
     }
 
     /// A majority has confirmed every round up to this one.

@@ -24,6 +24,7 @@ use tallyport_model::{
 
 use crate::{
     Effect, Tuning,
+    expiry::REAPER,
     layout::{self, LedgerRow},
     outbox::Outbox,
 };
@@ -77,6 +78,8 @@ pub struct Marks {
     pub floor: Timestamp,
     ceiling: Timestamp,
     pub highest_commit: Timestamp,
+    /// How many keys the shard has.
+    pub population: u64,
 }
 
 impl Marks {
@@ -87,11 +90,16 @@ impl Marks {
 }
 
 /// The commits that a logged row records, for tools that follow a shard's log.
-pub fn commits_in(row: &[u8], mut value: &[u8]) -> Vec<(Attempt, Timestamp)> {
+pub fn commits_in(row: &[u8], value: &[u8]) -> Vec<(Attempt, Timestamp)> {
+    let requested = decisions_in(row, value).filter(|(attempt, _)| attempt.incarnation != REAPER);
+    requested.map(|(attempt, done)| (attempt, done.at)).collect()
+}
+
+pub fn decisions_in(row: &[u8], mut value: &[u8]) -> impl Iterator<Item = (Attempt, Done)> {
     let is_page = matches!(LedgerRow::parse(row), Ok(LedgerRow::Page(_)));
-    let lines = std::iter::from_fn(|| is_page.then(|| codec::take(&mut value).ok())?);
-    let commit = |(attempt, record): (_, Option<Record>)| Some((attempt, record?.result.ok()?.at));
-    lines.filter_map(commit).collect()
+    let lines = std::iter::from_fn(move || is_page.then(|| codec::take(&mut value).ok())?);
+    let commit = |(attempt, record): (_, Option<Record>)| Some((attempt, record?.result.ok()?));
+    lines.filter_map(commit)
 }
 
 struct Filed {
@@ -223,6 +231,10 @@ impl Ledger {
 
     pub fn note_commit(&mut self, at: Timestamp) {
         self.marks.highest_commit = self.marks.highest_commit.max(at);
+    }
+
+    pub fn note_population(&mut self, keys: u64) {
+        self.marks.population = keys;
     }
 
     /// Keeps the ceiling above a read at `at`. Returns the batch that the read must wait for.

@@ -12,13 +12,16 @@
 //! | `read` | snapshots, and readers that meet intents |
 //! | `claim`, `escrow` | who conflicts with whom, and which adds may share a counter |
 //! | `ledger` | status records, resolved attempts, the floor and the ceiling |
-//! | `key`, `draft`, `plan`, `cache` | values, their recent past, and what steps do to them |
+//! | `expiry`, `survey` | keys whose time has passed; listing and counting keys |
+//! | `key`, `draft`, `edit`, `plan`, `cache` | values, their recent past, and what steps do to them |
 //! | `outbox`, `layout` | the open log entry, held messages, and the names of rows |
 
 mod cache;
 mod claim;
 mod draft;
+mod edit;
 mod escrow;
+mod expiry;
 mod key;
 mod layout;
 mod leader;
@@ -27,10 +30,12 @@ mod outbox;
 mod plan;
 mod read;
 mod settle;
+mod survey;
 mod write;
 
 use std::time::Duration;
 
+pub use expiry::{expiries_in, expiry_of};
 pub use leader::Leader;
 pub use ledger::commits_in;
 use tallyport_model::{

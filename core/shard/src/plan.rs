@@ -13,6 +13,7 @@ use crate::{
     cache::{Cache, KeyId, Sleeper},
     claim::Want,
     draft::Draft,
+    edit,
     escrow::Escrow,
     key::Part,
     layout::Space,
@@ -22,7 +23,7 @@ use crate::{
 /// A request that names more fields of one hash than this claims the whole hash.
 const MAX_FIELD_CLAIMS: usize = 64;
 /// The most that one shard returns for one request, so that the reply fits in a message.
-const MAX_OUTPUT_BYTES: usize = 32 << 20;
+pub const MAX_OUTPUT_BYTES: usize = 32 << 20;
 /// The most that one request may change in one shard, so that its log entry fits in a message.
 const MAX_CHANGED_BYTES: usize = 32 << 20;
 
@@ -111,6 +112,7 @@ impl Plan {
             Op::Fields | Op::Set { field: None, .. } | Op::Delete { field: None } => {
                 Some((key, Part::AllFields))
             }
+            op @ (Op::Look(_) | Op::Edit { .. }) => Some((key, edit::part(op)?)),
             op => Some((key, Part::Field(op.field()?.clone()))),
         });
         parts.map(|(key, part)| usize::from(cache.load(key, part, sleeper, outbox))).sum()
@@ -180,15 +182,15 @@ impl Plan {
         let mut drafts: Drafts =
             self.keys.iter().map(|&key| cache[key].rewind(at)).collect::<Option<_>>()?;
         let mut size = 0;
-        let answered = self.steps.iter().zip(&self.places).filter(|(step, _)| step.answered);
-        let outputs = answered.map(|(step, &place)| {
+        let outputs = self.steps.iter().zip(&self.places).filter_map(|(step, &place)| {
             if size > MAX_OUTPUT_BYTES {
-                return Output::Failed(Reason::TooLarge);
+                return step.answered.then_some(Output::Failed(Reason::TooLarge));
             }
             let key = &cache[self.keys[place as usize]];
             let output = drafts[place as usize].run(key, &step.op).unwrap_or_else(Output::Failed);
             size += output.size();
-            if size > MAX_OUTPUT_BYTES { Output::Failed(Reason::TooLarge) } else { output }
+            let fits = size <= MAX_OUTPUT_BYTES;
+            step.answered.then_some(if fits { output } else { Output::Failed(Reason::TooLarge) })
         });
         Some(outputs.collect())
     }

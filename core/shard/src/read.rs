@@ -63,6 +63,9 @@ impl Leader {
     fn serve(&mut self, mut reader: Reader, clock: &mut Clock) {
         reader.loads =
             reader.plan.load(Sleeper::Reader(reader.call), &mut self.cache, &mut self.outbox);
+        if reader.loads == 0 {
+            reader.loads = self.clear_overdue(&reader.plan, Sleeper::Reader(reader.call), clock);
+        }
         if reader.loads == 0 && reader.serial.is_none() {
             clock.observe(reader.at);
             if reader.or_later {

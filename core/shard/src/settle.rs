@@ -28,7 +28,7 @@ pub struct Intent {
     /// This shard, as the anchor knows it.
     participant: Slot,
     plan: Plan,
-    wants: Wants,
+    pub wants: Wants,
     pub arrived: Instant,
     /// When its coordinator is presumed dead.
     suspect_at: Instant,

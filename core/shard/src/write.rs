@@ -1,11 +1,11 @@
-//! Prepare, Decide and Seal. Each is a *job* that needs all of its keys at once.
+//! Prepare, Decide, Seal and expiry. Each is a *job* that needs all of its keys at once.
 //!
 //! A job loads its keys, waits its turn, and runs. Waiting is by wound-wait: a job yields to older
 //! ones, and after a grace pushes any younger attempt that holds what it needs. Every lasting wait
 //! is therefore for somebody older, and there can be no deadlock.
 
 use tallyport_model::{
-    Address, Blob, Clock, Instant, Slot, probe,
+    Address, Blob, Clock, Instant, NodeId, Place, Slot, probe,
     protocol::{Attempt, Contender, Decide, Done, Refusal, ToCoordinator},
     request::{MAX_RECEIPT_BYTES, Outcome, Receipt},
     step::{Fault, Output, Reason, Step},
@@ -13,7 +13,7 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
-    cache::Sleeper,
+    cache::{Cache, Sleeper},
     claim::{Admission, Claim, Want},
     ledger::{OwedReceipt, Record},
     plan::{Plan, Stamp, Trial, Wants},
@@ -40,9 +40,32 @@ enum Task {
     Prepare(Contender, Slot),
     Decide(Box<Decide>),
     Seal(Option<Receipt>),
+    Expire,
 }
 
 impl Job {
+    fn new(
+        from: Address,
+        attempt: Attempt,
+        priority: Attempt,
+        task: Task,
+        plan: Plan,
+        arrived: Instant,
+    ) -> Job {
+        let (wants, loads, queued, wounds) = (plan.wants(), 0, false, false);
+        Job { from, attempt, priority, task, plan, wants, arrived, loads, queued, wounds }
+    }
+
+    /// A hash's expiry ends with its last field, so while it has one, writes to different fields
+    /// do not commute.
+    fn widen_claims(&mut self, cache: &Cache) {
+        for (id, want) in &mut self.wants {
+            if want.field.is_some() && cache[*id].traits.expires.is_some() {
+                (want.field, want.escrow) = (None, None);
+            }
+        }
+    }
+
     fn is_slow(&self, want: &Want) -> bool {
         matches!(self.task, Task::Prepare(..)) && want.writes && want.escrow.is_none()
     }
@@ -99,6 +122,13 @@ impl Leader {
         self.begin(from, call, call, Task::Seal(receipt), plan, clock);
     }
 
+    /// Nobody asked for this job, and nobody is told how it ends.
+    pub(crate) fn expire(&mut self, attempt: Attempt, plan: Plan, clock: &mut Clock) {
+        let (nobody, oldest) =
+            (Address { node: NodeId(0), place: Place::Agent }, Attempt::default());
+        self.advance(Job::new(nobody, attempt, oldest, Task::Expire, plan, clock.now()), clock);
+    }
+
     fn begin(
         &mut self,
         from: Address,
@@ -112,19 +142,7 @@ impl Leader {
             return plan.finish(&mut self.cache);
         }
         clock.observe(attempt.birth);
-        let (wants, arrived) = (plan.wants(), clock.now());
-        let job = Job {
-            from,
-            attempt,
-            priority,
-            task,
-            plan,
-            wants,
-            arrived,
-            loads: 0,
-            queued: false,
-            wounds: false,
-        };
+        let job = Job::new(from, attempt, priority, task, plan, clock.now());
         self.report_heat(&job);
         if self.jobs.len() >= self.tuning.max_parked || !self.has_room_to_log() {
             probe::reached("a shard is too busy to write");
@@ -165,14 +183,19 @@ impl Leader {
             return self.refuse(job, Refusal::TooOld, clock);
         }
         job.loads = job.plan.load(Sleeper::Job(job.attempt), &mut self.cache, &mut self.outbox);
+        let is_expiry = matches!(job.task, Task::Expire);
+        if job.loads == 0 && !is_expiry {
+            job.loads = self.clear_overdue(&job.plan, Sleeper::Job(job.attempt), clock);
+        }
         if job.loads > 0 {
             self.jobs.insert(job.attempt, job);
             return;
         }
+        job.widen_claims(&self.cache);
         if let Some(receipt) = job.plan.stored_receipt(&self.cache) {
             return self.refuse(job, Refusal::Settled(Box::new(receipt)), clock);
         }
-        if self.disk_is_full {
+        if self.disk_is_full && !is_expiry {
             return self.refuse(job, Refusal::DiskFull, clock);
         }
         let (mut waits, mut uncertain) = (false, Vec::new());
@@ -203,7 +226,7 @@ impl Leader {
 
     /// Asked again on every waking, since the floor may have risen meanwhile.
     fn is_too_old(&self, job: &Job) -> bool {
-        !matches!(job.task, Task::Seal(_)) && self.ledger.is_forgotten(job.attempt)
+        !matches!(job.task, Task::Seal(_) | Task::Expire) && self.ledger.is_forgotten(job.attempt)
     }
 
     fn wait(&mut self, mut job: Job, uncertain: &[usize], clock: &mut Clock) {
@@ -284,6 +307,7 @@ impl Leader {
                 plan.finish(&mut self.cache);
                 ToCoordinator::Decided { attempt, result }
             }
+            Task::Expire => return self.finish_expiry(attempt, plan, trial, &wants, clock),
             Task::Seal(Some(receipt)) => {
                 let stamp = self.stamp(clock);
                 plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
@@ -348,7 +372,7 @@ impl Leader {
         Ok(done)
     }
 
-    fn stamp(&self, clock: &mut Clock) -> Stamp {
+    pub(crate) fn stamp(&self, clock: &mut Clock) -> Stamp {
         Stamp { at: clock.issue(), now: clock.now(), certain_after: self.outbox.open_batch() }
     }
 
@@ -368,6 +392,7 @@ impl Leader {
                 let message = ToCoordinator::Decided { attempt, result: Err(refusal) };
                 self.outbox.send_after(self.outbox.open_batch(), reply(message));
             }
+            (Task::Expire, _) => {}
             (Task::Seal(_), refusal) => {
                 let result = match refusal {
                     Refusal::Settled(receipt) => Ok(Some(*receipt)),
@@ -394,7 +419,9 @@ impl Leader {
         }
         // With the receipt here and unclaimed, a failure can be made final in the same batch.
         let unclaimed = plan.receipt.is_some_and(|id| self.cache[id].claims.holders().is_empty());
-        if let (Refusal::Failed(fault), Some(label), true) = (&refusal, &decide.label, unclaimed) {
+        if let (Refusal::Failed(fault), Some(label), true) = (&refusal, &decide.label, unclaimed)
+            && fault.reason != Reason::Outdated
+        {
             let receipt =
                 Receipt { fingerprint: label.fingerprint, outcome: Outcome::Aborted(*fault) };
             let stamp = self.stamp(clock);

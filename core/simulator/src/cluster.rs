@@ -10,11 +10,12 @@ use std::{
 
 use tallyport_model::{
     Envelope, GroupId, Message, NodeId, Timestamp, codec,
-    disk::{DiskEvent, DiskRequest, Work},
+    disk::{DiskEvent, DiskRequest, EntryKind, Work},
     placement::{AdminAnswer, AdminRequest, Leading, Role, ShardMap},
     protocol::ToShard,
     request::{Request, Ticket},
     rows::{Change, Changes},
+    step::UnixMillis,
 };
 use tallyport_node::{Config, Effect, Input, Stop, Worker};
 use tallyport_placement::Identity;
@@ -70,6 +71,7 @@ pub struct Cluster {
     pub ambush: Option<Kind>,
     /// The newest that any node has.
     pub map: Option<Arc<ShardMap>>,
+    worst_wall_error: Duration,
     dice: Dice,
     packets: BTreeMap<(Time, u64), Packet>,
     serial: u64,
@@ -98,6 +100,7 @@ impl Cluster {
             notices: VecDeque::new(),
             ambush: None,
             map: None,
+            worst_wall_error: Duration::ZERO,
             packets: BTreeMap::new(),
             serial: 0,
             homes: BTreeMap::new(),
@@ -167,7 +170,8 @@ impl Cluster {
         let (dice, setup, machine) = (&mut self.dice, &self.setup, &mut self.machines[index]);
         let rate = (1000 + dice.between(-setup.drift, setup.drift)) as u64;
         let clock = LocalClock { origin: (1 << 40) + (dice.bits() >> 20), rate };
-        let wall = Timestamp(WALL_TIME + self.now.0) + dice.up_to(setup.skew);
+        let wall_error = dice.up_to(setup.skew);
+        let wall = wall_time(self.now) + wall_error;
         let workers = dice.pick(&setup.workers);
         let recovered = machine.disk.recover();
         let thread = |worker| {
@@ -189,6 +193,7 @@ impl Cluster {
         machine.process = Some(Process {
             threads: (0..workers).map(thread).collect(),
             clock,
+            wall_error,
             paused_until: self.now,
             map: None,
             callers: Default::default(),
@@ -309,6 +314,8 @@ impl Cluster {
         let thread = process.threads.iter_mut().min_by_key(|thread| thread.next_turn);
         let Thread { worker, inbox, next_turn, restless_turns } = thread.expect("there is one");
         let (now, had_input) = (process.clock.read(self.now), !inbox.is_empty());
+        self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
+        worker.set_wall(now, wall_time(self.now) + process.wall_error);
         inbox.drain(..).for_each(|input| worker.handle(now, input));
         worker.turn(now, &mut |group, query| disk.try_load(group, query));
         let effects: Vec<_> = worker.effects().collect();
@@ -366,7 +373,8 @@ impl Cluster {
                 {
                     self.history.elections.push((*group, self.now));
                 }
-                note_commits(&request, &mut self.history, self.now);
+                let wall = millis_of(wall_time(self.now) + self.worst_wall_error);
+                note_commits(&request, &mut self.history, wall, self.now);
                 machine.disk.submit(request, self.now);
             }
             Effect::Note(worker, note) => self.post(index, worker, Input::Note(note)),
@@ -443,19 +451,40 @@ impl Cluster {
     }
 }
 
-/// A checkpoint holds committed entries only, so the status records in it are facts.
-fn note_commits(request: &DiskRequest, history: &mut History, now: Time) {
-    if let DiskRequest::Replica { group, work: Work::Checkpoint { bodies, .. }, .. } = request
-        && *group != GroupId::MAP
-    {
-        for change in bodies.iter().flat_map(|body| Changes::decode(body)) {
-            if let Ok(Change::Put { row, value } | Change::Create { row, value }) = change {
-                for (attempt, at) in tallyport_shard::commits_in(row, value) {
-                    history.saw_commit(attempt, at, now);
-                }
+/// A checkpoint holds committed entries only, so the status records in it are facts. An append
+/// shows only when a key's expiry began.
+fn note_commits(request: &DiskRequest, history: &mut History, wall: UnixMillis, now: Time) {
+    let (bodies, is_fact): (Vec<_>, _) = match request {
+        DiskRequest::Replica { group: GroupId::MAP, .. } => return,
+        DiskRequest::Replica { work: Work::Checkpoint { bodies, .. }, .. } => {
+            (bodies.iter().collect(), true)
+        }
+        DiskRequest::Replica { work: Work::Append(append), .. } => {
+            let rows = append.entries.iter().filter(|entry| entry.kind == EntryKind::Rows);
+            (rows.map(|entry| &entry.body).collect(), false)
+        }
+        _ => return,
+    };
+    for change in bodies.into_iter().flat_map(|body| Changes::decode(body)) {
+        if let Ok(Change::Put { row, value } | Change::Create { row, value }) = change {
+            let mut commits = tallyport_shard::commits_in(row, value);
+            for (key, at) in tallyport_shard::expiries_in(row, value) {
+                commits.push((history.saw_expiry(&key, at, wall, now), at));
+            }
+            for (attempt, at) in commits.into_iter().filter(|_| is_fact) {
+                history.saw_commit(attempt, at, now);
             }
         }
     }
+}
+
+/// The true one. No machine's is behind it.
+pub fn wall_time(now: Time) -> Timestamp {
+    Timestamp(WALL_TIME + now.0)
+}
+
+pub fn millis_of(wall: Timestamp) -> UnixMillis {
+    (wall.0 / 1_000_000) as UnixMillis
 }
 
 pub fn client_address(index: usize) -> String {

@@ -90,6 +90,10 @@ impl Run {
         if self.dice.chance(0.3) {
             self.copy_disk(anyone);
         }
+        // Only expiry heeds the wall clock, so this comes on top of the fault and not instead.
+        if let Some(process) = &mut self.cluster.machines[anyone].process {
+            process.wall_error = self.dice.up_to(self.cluster.setup.skew);
+        }
         match self.dice.below(3) {
             0 => self.strike(fault, anyone),
             1 => {

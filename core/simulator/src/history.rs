@@ -3,16 +3,16 @@
 //! The order is only a witness. The checker believes none of it until replaying it explains every
 //! answer.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, hash::BuildHasher};
 
 use tallyport_model::{
     Blob, GroupId, HashMap, Timestamp,
     protocol::{Attempt, Decide},
     request::{Answer, Label, Request},
-    step::Step,
+    step::{Op, Step, UnixMillis},
 };
 
-use crate::dice::Time;
+use crate::{dice::Time, workload::step};
 
 /// Step positions count on from call to call, so that a position names its call too.
 const POSITIONS_PER_CALL: u32 = 1000;
@@ -23,13 +23,15 @@ pub struct Call {
     pub request: Request,
     pub sent: Time,
     pub heard: Option<(Time, Answer)>,
+    /// If no client sent it, but a shard deleted a key: the latest that any wall clock had shown.
+    pub expiry: Option<UnixMillis>,
 }
 
 impl Call {
     pub fn steps(&self) -> &[Step] {
         match &self.request {
             Request::Read(steps) | Request::Write { steps, .. } => steps,
-            Request::Abort { .. } | Request::Outcome { .. } => &[],
+            _ => &[],
         }
     }
 
@@ -37,7 +39,7 @@ impl Call {
         match &self.request {
             Request::Write { label, .. } => label.as_ref(),
             Request::Abort { label, .. } => Some(label),
-            Request::Read(_) | Request::Outcome { .. } => None,
+            _ => None,
         }
     }
 
@@ -93,9 +95,9 @@ impl History {
                 label.iter_mut().for_each(|label| label.memo = memo_of(call));
             }
             Request::Abort { fault, .. } => fault.position = first,
-            Request::Outcome { .. } => {}
+            _ => {}
         }
-        self.calls.push(Call { request, sent: now, heard: None });
+        self.calls.push(Call { request, sent: now, heard: None, expiry: None });
         call
     }
 
@@ -111,6 +113,26 @@ impl History {
             None => call_at(decide.steps[0].position),
         };
         self.attempts.insert(decide.contender.attempt, call);
+    }
+
+    /// A shard has proposed to expire a key, which counts as a call to delete it. Returns a name for
+    /// that attempt, since the shard's own is not unique among shards.
+    pub fn saw_expiry(
+        &mut self,
+        key: &Blob,
+        at: Timestamp,
+        wall: UnixMillis,
+        now: Time,
+    ) -> Attempt {
+        let incarnation = foldhash::fast::FixedState::default().hash_one(key);
+        let attempt = Attempt { birth: at, incarnation };
+        if !self.attempts.contains_key(&attempt) {
+            let steps = vec![step(key, Op::Delete { field: None })];
+            let call = self.send(Request::Write { steps, label: None }, now);
+            self.calls[call].expiry = Some(wall);
+            self.attempts.insert(attempt, call);
+        }
+        attempt
     }
 
     pub fn saw_commit(&mut self, attempt: Attempt, at: Timestamp, now: Time) {

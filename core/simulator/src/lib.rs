@@ -76,6 +76,9 @@ fn kind_of_answer(call: &Call) -> &'static str {
         Some(Answer::DiskFull) => "disk full",
         Some(Answer::Overloaded) => "overloaded",
         Some(Answer::Unknown) => "unknown",
+        Some(Answer::Outdated) => "outdated",
+        Some(Answer::Survey(_)) => "survey",
+        None if call.expiry.is_some() => "expiry",
         None => "node died",
     }
 }

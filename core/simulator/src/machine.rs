@@ -29,6 +29,8 @@ pub struct Machine {
 pub struct Process {
     pub threads: Vec<Thread>,
     pub clock: LocalClock,
+    /// How far ahead its wall clock is. This jumps.
+    pub wall_error: Duration,
     pub paused_until: Time,
     pub map: Option<Arc<ShardMap>>,
     /// Nodes whose addresses are known because they have been heard from.

@@ -12,7 +12,7 @@ use tallyport_node::Stop;
 
 use crate::{
     check,
-    cluster::{Cluster, Notice, client_address},
+    cluster::{Cluster, Notice, client_address, millis_of, wall_time},
     dice::{Dice, Time, millis, seconds},
     disk::Contents,
     faults::{Fault, Repair},
@@ -93,6 +93,7 @@ impl Run {
         }
         self.drill()?;
         self.recover()?;
+        self.await_expiries()?;
         self.audit()?;
         // Commits are witnessed at checkpoints, so the last must have time to reach one.
         self.pass(seconds(1))?;
@@ -175,6 +176,22 @@ impl Run {
         let whole = self.cluster.in_service().iter().all(has_joined);
         let well = whole && status.healthy && status.shards.moving == 0;
         Ok((!well).then(|| format!("{status:?}")))
+    }
+
+    /// Keys whose time has passed must go although nobody touches them.
+    fn await_expiries(&mut self) -> Verdict {
+        let wall = millis_of(wall_time(self.cluster.now));
+        self.eventually(|run| {
+            let mut leaders = run.cluster.leaders();
+            leaders.remove(&GroupId::MAP);
+            let machines = &run.cluster.machines;
+            let stored =
+                leaders.iter().filter_map(|(&group, (at, _))| machines[*at].disk.rows(group));
+            let overdue = stored.flat_map(|stored| &stored.rows).find(|(name, value)| {
+                tallyport_shard::expiry_of(name, value).is_some_and(|expires| expires < wall)
+            });
+            Ok(overdue.map(|(name, _)| format!("row {name:?} has not expired")))
+        })
     }
 
     /// Reads every key, asks after every ID, and commits something new.
@@ -304,6 +321,7 @@ impl Run {
         let playing = self.cluster.now < self.play_until;
         match action {
             Action::Crowd if playing => {
+                self.workload.wall = millis_of(wall_time(self.cluster.now));
                 let spread = millis(self.dice.pick(&[1, 10, 50]));
                 for _ in 0..=self.dice.below(crowd) {
                     let mut delay = self.dice.up_to(spread);

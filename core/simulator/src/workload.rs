@@ -3,12 +3,14 @@
 //! Each seed draws how many players there are, and so how hot the keys get, and a mix of plays.
 //! The plays need keep no invariant of their own, because the checker replays them exactly.
 
+mod extras;
+
 use std::collections::BTreeSet;
 
 use tallyport_model::{
     Blob,
     request::{Answer, Label, Request},
-    step::{Fault, Op, Reason, Step, Test},
+    step::{Fault, Look, Op, Reason, Step, Test, UnixMillis},
 };
 
 use crate::{dice::Dice, history::Call};
@@ -40,6 +42,9 @@ pub struct Workload {
     id_share: f64,
     twin_share: f64,
     watch_share: f64,
+    extra_share: f64,
+    /// The true time, by which keys are given their lifetimes.
+    pub wall: UnixMillis,
     serial: u64,
     keys: BTreeSet<Blob>,
 }
@@ -54,6 +59,8 @@ impl Workload {
             id_share: dice.pick(&[0.0, 0.5, 0.9]),
             twin_share: dice.pick(&[0.0, 0.1, 0.5]),
             watch_share: dice.pick(&[0.0, 0.1, 0.5]),
+            extra_share: dice.pick(&[0.0, 0.0, 0.2, 0.7]),
+            wall: 0,
             serial: 0,
             keys: BTreeSet::new(),
             dice,
@@ -72,6 +79,9 @@ impl Workload {
 
     /// One request, and those that race it from other nodes under the same ID.
     pub fn next(&mut self) -> Vec<Request> {
+        if self.dice.chance(self.extra_share) {
+            return vec![self.extra()];
+        }
         if self.dice.chance(self.read_share) {
             return vec![self.read()];
         }
@@ -96,7 +106,12 @@ impl Workload {
 
     /// What a client does next, having heard the call's answer or lost its connection.
     pub fn follow_up(&mut self, call: &Call) -> Option<Request> {
+        let renamed = call.steps().iter().find(|step| step.op == Op::Look(Look::Contents));
         match call.answer() {
+            Some(Answer::Snapshot { at, outputs }) if let Some(source) = renamed => {
+                Some(self.rename(&source.key, outputs, *at))
+            }
+            Some(Answer::Survey(survey)) => Some(self.listing(survey.next?)),
             Some(Answer::Snapshot { at, .. }) if self.dice.chance(self.watch_share) => {
                 let watch = |read: &Step| step(&read.key, Op::Watch { since: *at });
                 let mut steps: Vec<_> = call.steps().iter().take(2).map(watch).collect();
@@ -122,7 +137,8 @@ impl Workload {
 
     /// Reads that between them show all of every key that was ever used.
     pub fn audit(&self) -> Vec<Request> {
-        let whole = |key| [answered(key, Op::Peek), answered(key, Op::Fields)];
+        let looks = [Op::Peek, Op::Fields, Op::Look(Look::Members), Op::Look(Look::Expiry)];
+        let whole = |key| looks.clone().map(|op| answered(key, op));
         let steps: Vec<_> = self.keys.iter().flat_map(whole).collect();
         steps.chunks(200).map(|steps| Request::Read(steps.to_vec())).collect()
     }

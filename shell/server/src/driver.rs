@@ -9,13 +9,13 @@ use std::{io, sync::Arc, time::Duration};
 use mio::Events;
 use tallyport_model::{Envelope, Instant, disk::DiskRequest, placement::ShardMap, request::Ticket};
 use tallyport_node::{Effect, Input, Worker};
-use tallyport_redis::{Call, Location, Response};
+use tallyport_redis::{Call, Location, Moment, Response};
 
 use crate::{
     admin,
     clients::{self, Clients},
     door::Notice,
-    life::Shared,
+    life::{self, Shared},
     mailbox::{MAIL, Sleeper},
     metrics::{self, Tally},
     peers::{self, Guest, Lane, Peers, Resolved, Target},
@@ -120,6 +120,7 @@ impl Driver {
         loop {
             self.sleeper.sleep(self.time_to_spare(), &mut events, &mut mail);
             let now = self.post.node.now();
+            self.worker.set_wall(now, life::wall_time());
             for event in events.iter().filter(|event| event.token() != MAIL) {
                 if event.token().0 < peers::FIRST_TOKEN {
                     self.clients.note(event);
@@ -225,6 +226,9 @@ impl Driver {
                 Call::EditUsers(edit) => {
                     self.post.node.warden.edit(edit, self.post.answer_later(ticket));
                     continue;
+                }
+                Call::Moment => {
+                    Response::Moment(Moment { now, wall: life::wall_time(), serial: ticket.0 })
                 }
                 Call::Facts => Response::Facts(metrics::facts(&self.post.node)),
             };

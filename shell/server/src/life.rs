@@ -209,7 +209,6 @@ fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
     let mut tuning = node::Tuning::default();
     tuning.placement.dead_after = config.dead_after;
     tuning.replication.strict_recovery = config.strict_recovery;
-    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     node::Config {
         node: shared.roster.node,
         identity: Identity {
@@ -222,9 +221,13 @@ fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
         workers: config.threads,
         // The standard library keys its hashers from the operating system's entropy.
         seed: std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), index),
-        wall: Timestamp(0) + wall,
+        wall: wall_time(),
         memory,
         echo_local: false,
         tuning,
     }
+}
+
+pub fn wall_time() -> Timestamp {
+    Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

@@ -224,7 +224,7 @@ fn request(group: u32, work: Work) -> DiskRequest {
 }
 
 fn name(space: u8, slot: u16, key: &[u8]) -> Vec<u8> {
-    [&[space], &slot.to_be_bytes()[..], &(key.len() as u16).to_be_bytes(), key].concat()
+    [&[space], &slot.to_be_bytes()[..], &[0, 0], &(key.len() as u16).to_be_bytes(), key].concat()
 }
 
 fn key(player: u32, what: &str) -> Vec<u8> {

@@ -1,15 +1,19 @@
 //! Hashes. Each field is a step of its own, so commands on different fields do not conflict.
 
-use tallyport_model::{Blob, step::Op};
+use tallyport_model::{
+    Blob,
+    step::{self, Edit, Kind, Lifetime, Op},
+};
 
 use super::{
     Command, Keys,
     Run::{Read, Write},
+    scans, sets,
 };
 use crate::{
-    error::{Error, Result},
+    error::{Error, NOT_FLOAT, Result, SYNTAX},
     plan::Plan,
-    resp::{Arguments, integer},
+    resp::{Arguments, integer, is},
     shape::Shape,
 };
 
@@ -36,6 +40,19 @@ pub const COMMANDS: &[Command] = &[
         .doc("key", "Returns a hash's fields."),
     Command::new("hvals", 2, Keys::First, Read(|key, plan| whole(key, Shape::FieldValues, plan)))
         .doc("key", "Returns a hash's values."),
+    Command::new("hsetnx", 4, Keys::First, Write(hsetnx))
+        .doc("key field value", "Sets a field that does not exist."),
+    Command::new("hincrbyfloat", 4, Keys::First, Write(hincrbyfloat))
+        .doc("key field increment", "Adds to a floating-point number in a field."),
+    Command::new("hrandfield", -2, Keys::First, Read(hrandfield))
+        .doc("key [count [WITHVALUES]]", "Returns random fields."),
+    Command::new(
+        "hscan",
+        -3,
+        Keys::First,
+        Read(|words, plan| scans::slice(Kind::Hash, words, plan)),
+    )
+    .doc(scans::SLICE_SYNTAX, "Returns some of a hash's fields and values, and where to go on."),
 ];
 
 fn whole(arguments: Arguments, shape: Shape, plan: &mut Plan) -> Result<Shape> {
@@ -82,6 +99,35 @@ fn hincrby(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     let (field, amount) = (Some(Blob::new(&arguments[1])), integer(&arguments[2])?);
     plan.ask(&arguments[0], Op::Add { field, amount })?;
     Ok(Shape::FieldSum)
+}
+
+fn hsetnx(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let (value, lifetime) = (arguments[2].into(), Lifetime::Unchanged);
+    edit(arguments, Edit::Store { value, if_exists: Some(false), lifetime }, plan)?;
+    Ok(Shape::Value)
+}
+
+fn hincrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let amount = step::float(&arguments[2]).ok_or(NOT_FLOAT)?;
+    if amount.is_infinite() {
+        return Err("ERR value is NaN or Infinity".into());
+    }
+    edit(arguments, Edit::AddFloat { amount: amount.to_bits() }, plan)?;
+    Ok(Shape::FloatSum { of_field: true })
+}
+
+fn hrandfield(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    match arguments.get(2) {
+        None => sets::sample(Kind::Hash, arguments, plan),
+        Some(option) if is(option, "WITHVALUES") && arguments.len() == 3 => {
+            sets::sample(Kind::Hash, arguments, plan).map(|_| Shape::FieldPairs)
+        }
+        Some(_) => Err(SYNTAX.into()),
+    }
+}
+
+fn edit(arguments: Arguments, edit: Edit, plan: &mut Plan) -> Result {
+    plan.ask(&arguments[0], Op::Edit { field: Some(arguments[1].into()), edit: Box::new(edit) })
 }
 
 /// Asks the same of each field after the key, and counts them.

@@ -1,6 +1,6 @@
 //! `COMMAND`: the table, as Redis 7 would describe it.
 
-use super::{Command, Keys, Run, all, find, resolve, subcommand, syntax, txn};
+use super::{Command, Keys, Run, all, find, resolve, sets, subcommand, syntax, txn};
 use crate::{
     client::Client,
     error::{Error, Result},
@@ -51,13 +51,16 @@ fn describe(command: &Command, replies: &mut Replies) {
     replies.integer(command.arity);
     replies.statuses(match command.run {
         _ if command.keys == Keys::Clauses => &["write", "movablekeys", "no_multi"],
+        _ if command.keys == Keys::Counted => &["readonly", "movablekeys"],
         Run::Read(_) => &["readonly"],
         Run::Write(_) => &["write"],
         Run::Alone(_) => &["no_multi"],
         Run::Constant(_) | Run::Control(_) => &["fast"],
     });
     let first_last_and_step = match command.keys {
-        Keys::None | Keys::Clauses => [0, 0, 0],
+        Keys::None | Keys::Clauses | Keys::Counted => [0, 0, 0],
+        Keys::Second => [2, 2, 1],
+        Keys::FirstTwo => [1, 2, 1],
         Keys::First => [1, 1, 1],
         Keys::All => [1, -1, 1],
         Keys::EveryOther => [1, -1, 2],
@@ -90,6 +93,9 @@ fn getkeys(words: Arguments, replies: &mut Replies) -> Result {
     let keys: Vec<&[u8]> = match command.keys {
         Keys::None => return Err("ERR The command has no key arguments".into()),
         Keys::First => vec![&arguments[0]],
+        Keys::Second => arguments.get(1).into_iter().collect(),
+        Keys::FirstTwo => arguments.first(2).iter().collect(),
+        Keys::Counted => sets::counted(arguments)?.0.iter().collect(),
         Keys::All => arguments.iter().collect(),
         Keys::EveryOther => arguments.iter().step_by(2).collect(),
         Keys::Clauses => {

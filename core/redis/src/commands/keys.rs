@@ -1,12 +1,18 @@
 //! Commands on keys of any type.
 
-use tallyport_model::step::Op;
+use tallyport_model::step::{Conditions, Kind, Lifetime, Look, Op, Output, Test};
 
 use super::{
     Command, Keys,
     Run::{Read, Write},
+    expiry, sets,
 };
-use crate::{error::Result, plan::Plan, resp::Arguments, shape::Shape};
+use crate::{
+    error::{Error, Result, SYNTAX},
+    plan::Plan,
+    resp::{Arguments, integer, is},
+    shape::{self, Shape},
+};
 
 pub const COMMANDS: &[Command] = &[
     Command::new("del", -2, Keys::All, Write(del))
@@ -16,6 +22,19 @@ pub const COMMANDS: &[Command] = &[
         .doc("key...", "Counts the keys that exist."),
     Command::new("touch", -2, Keys::All, Read(exists)).doc("key...", "The same as EXISTS."),
     Command::new("type", 2, Keys::First, Read(type_of)).doc("key", "Returns a key's type."),
+    Command::new(
+        "rename",
+        3,
+        Keys::FirstTwo,
+        Write(|keys, plan| rename(true, keys, plan).map(|_| Shape::Ok)),
+    )
+    .doc("source destination", "Moves a key, with its expiry, over whatever was there."),
+    Command::new("renamenx", 3, Keys::FirstTwo, Write(|keys, plan| rename(false, keys, plan)))
+        .doc("source destination", "Moves a key, unless the destination exists."),
+    Command::new("copy", -3, Keys::FirstTwo, Write(copy))
+        .doc("source destination [DB index] [REPLACE]", "Copies a key, with its expiry."),
+    Command::new("memory", -2, Keys::Second, Read(memory))
+        .doc("USAGE key [SAMPLES count]", "Returns the bytes of a key's name and contents."),
 ];
 
 fn del(keys: Arguments, plan: &mut Plan) -> Result<Shape> {
@@ -29,7 +48,81 @@ pub fn exists(keys: Arguments, plan: &mut Plan) -> Result<Shape> {
 }
 
 fn type_of(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    exists(arguments, plan)?;
-    plan.ask(&arguments[0], Op::Peek)?;
+    plan.ask(&arguments[0], Op::Look(Look::Kind))?;
     Ok(Shape::Type)
+}
+
+fn memory(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    if !is(&arguments[0], "USAGE") {
+        return Err(Error::unknown_subcommand("MEMORY", &arguments[0]));
+    }
+    match arguments.len() {
+        1 => return Err(Error::arity("memory|usage")),
+        2 => {}
+        // Everything is weighed, however few samples are asked for.
+        4 if is(&arguments[2], "SAMPLES") => drop(integer(&arguments[3])?),
+        _ => return Err(SYNTAX.into()),
+    }
+    plan.ask(&arguments[1], Op::Look(Look::Weight))?;
+    Ok(Shape::Value)
+}
+
+fn rename(replace: bool, keys: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let (source, destination) = (&keys[0], &keys[1]);
+    let moved = duplicate(source, destination, replace && source != destination, plan)?;
+    plan.apply(source, Op::Guard { field: None, test: Test::Exists })?;
+    if moved {
+        plan.apply(source, Op::Delete { field: None })?;
+    }
+    Ok(Shape::Integer(moved.into()))
+}
+
+fn copy(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let (mut options, mut replace) = (arguments.skip(2).iter(), false);
+    while let Some(option) = options.next() {
+        if is(option, "REPLACE") {
+            replace = true;
+        } else if integer(options.next().filter(|_| is(option, "DB")).ok_or(SYNTAX)?)? != 0 {
+            return Err("ERR DB index is out of range".into());
+        }
+    }
+    if arguments[0] == arguments[1] {
+        return Err("ERR source and destination objects are the same".into());
+    }
+    Ok(Shape::Integer(duplicate(&arguments[0], &arguments[1], replace, plan)?.into()))
+}
+
+/// Returns whether there was something to copy, and room for it.
+fn duplicate(source: &[u8], destination: &[u8], replace: bool, plan: &mut Plan) -> Result<bool> {
+    let looks = [Look::Kind, Look::Expiry, Look::Contents];
+    let mut reads = Vec::from(looks.map(|look| (source, Op::Look(look))));
+    // A destination that is overwritten in any case may change meanwhile.
+    reads.extend((!replace).then_some((destination, Op::Exists { field: None })));
+    let found = plan.consult(reads)?;
+    let (kind, expires, contents) =
+        (shape::integer(&found[0]), shape::integer(&found[1]), &found[2]);
+    if kind == Kind::Missing as i64 || found.get(3) == Some(&Output::Integer(1)) {
+        return Ok(false);
+    }
+    let fields = shape::pairs(contents).count();
+    plan.afford(fields, fields * destination.len() + contents.size())?;
+    plan.apply(
+        destination,
+        match contents {
+            Output::Text(text) => Op::Set { field: None, value: text.clone() },
+            _ => Op::Delete { field: None },
+        },
+    )?;
+    for (name, value) in shape::pairs(contents) {
+        let op = if kind == Kind::Set as i64 {
+            sets::insert(name.into())
+        } else {
+            Op::Set { field: Some(name.into()), value: value.into() }
+        };
+        plan.apply(destination, op)?;
+    }
+    if expires >= 0 {
+        plan.apply(destination, expiry::change(Lifetime::Until(expires), Conditions::default()))?;
+    }
+    Ok(true)
 }

@@ -3,10 +3,14 @@
 
 mod acl;
 pub mod connection;
+mod expiry;
 mod hashes;
 mod introspection;
 mod keys;
+mod lcs;
+mod scans;
 pub mod server;
+mod sets;
 mod strings;
 mod syntax;
 mod transactions;
@@ -16,6 +20,7 @@ use std::sync::LazyLock;
 
 use tallyport_model::HashMap;
 
+pub use self::{lcs::Lcs, sets::Algebra};
 use crate::{
     client::Client,
     error::{Error, Result},
@@ -29,7 +34,10 @@ const FAMILIES: &[(&str, &[Command])] = &[
     ("transactions", transactions::COMMANDS),
     ("string", strings::COMMANDS),
     ("hash", hashes::COMMANDS),
+    ("set", sets::COMMANDS),
     ("generic", keys::COMMANDS),
+    ("generic", expiry::COMMANDS),
+    ("generic", scans::COMMANDS),
     ("connection", connection::COMMANDS),
     ("server", server::COMMANDS),
     ("server", acl::COMMANDS),
@@ -46,7 +54,8 @@ pub struct Command {
     summary: &'static str,
 }
 
-/// Adds a command's steps to a plan, and says how their outputs make its reply.
+/// Adds a command's steps to a plan, and says how their outputs make its reply. It checks its
+/// arguments before it [asks](crate::inquiry) anything, so that `MULTI` can refuse it at once.
 pub type Compile = fn(Arguments, &mut Plan) -> Result<Shape>;
 /// Writes one reply, makes one call, or fails having done neither.
 type Handle = fn(&mut Client, Arguments) -> Result;
@@ -54,7 +63,7 @@ type Handle = fn(&mut Client, Arguments) -> Result;
 /// The first three mean the same inside and outside `MULTI`.
 #[derive(Clone, Copy)]
 pub enum Run {
-    /// At least one step, and none that writes.
+    /// No step that writes, and at least one unless it asks something first.
     Read(Compile),
     Write(Compile),
     /// No steps.
@@ -70,8 +79,12 @@ pub enum Run {
 enum Keys {
     None,
     First,
+    Second,
+    FirstTwo,
     All,
     EveryOther,
+    /// As many as the first argument says.
+    Counted,
     /// Those that `TXN`'s clauses name.
     Clauses,
 }

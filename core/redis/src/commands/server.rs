@@ -4,22 +4,33 @@ use std::fmt::Write;
 
 use tallyport_model::Blob;
 
-use super::{Command, Keys, Run::Alone, introspection, subcommand};
+use super::{
+    Command, Keys,
+    Run::{Alone, Constant},
+    introspection, subcommand,
+};
 use crate::{
     Call, Fact, Location,
     client::{Awaited, Client},
-    error::{Error, Limit, Result},
+    error::{Error, Limit, Result, quote},
     glob,
     limits::MAX_KEY_BYTES,
+    plan::Plan,
     resp::{Arguments, Replies, is},
+    shape::Shape,
 };
 
 pub const COMMANDS: &[Command] = &[
     Command::new("locate", 2, Keys::First, Alone(locate))
         .doc("key", "Returns a key's shard, its leader and its replicas."),
     Command::new("info", -1, Keys::None, Alone(info)).doc("[section...]", "Describes this node."),
-    Command::new("config", -2, Keys::None, Alone(config))
-        .doc("GET pattern...", "Returns the Redis settings that clients ask about."),
+    Command::new("config", -2, Keys::None, Alone(config)).doc(
+        "(GET pattern... | SET (name value)...)",
+        "Returns the Redis settings that clients ask about.",
+    ),
+    Command::new("time", 1, Keys::None, Constant(time)).doc("", "Returns this node's wall time."),
+    Command::new("function", -2, Keys::None, Constant(function))
+        .doc("FLUSH [ASYNC | SYNC]", "Leaves no functions, since none can be loaded."),
     Command::new("command", -1, Keys::None, Alone(introspection::command)).doc(
         "[COUNT | LIST | INFO [name...] | DOCS [name...] | GETKEYS command [argument...]]",
         "Describes commands.",
@@ -51,6 +62,27 @@ const SETTINGS: [(&str, &str); 6] = [
     ("save", ""),
     ("timeout", "0"),
 ];
+
+/// Redis's choices of how to lay values out in memory. No reply depends on them, and Tallyport has
+/// one layout, so setting them is allowed and changes nothing. Changing anything else is refused.
+const LAYOUT_HINTS: [&str; 5] = [
+    "hash-max-listpack-entries",
+    "hash-max-listpack-value",
+    "hash-max-ziplist-entries",
+    "hash-max-ziplist-value",
+    "set-max-intset-entries",
+];
+
+fn time(_: Arguments, plan: &mut Plan) -> Result<Shape> {
+    Ok(Shape::Time(plan.moment()?.wall.0 / 1000))
+}
+
+fn function(arguments: Arguments, _: &mut Plan) -> Result<Shape> {
+    match is(&arguments[0], "FLUSH") {
+        true => Ok(Shape::Ok),
+        false => Err(Error::unknown_subcommand("FUNCTION", &arguments[0])),
+    }
+}
 
 fn locate(client: &mut Client, arguments: Arguments) -> Result {
     if arguments[0].len() > MAX_KEY_BYTES {
@@ -101,6 +133,19 @@ pub fn reply_to_info(wanted: &[Blob], facts: Vec<Fact>, replies: &mut Replies) {
 
 fn config(client: &mut Client, arguments: Arguments) -> Result {
     let (verb, patterns) = subcommand(arguments);
+    if verb == b"set" {
+        let pairs = patterns.pairs().filter(|_| !patterns.is_empty());
+        let is_a_change = |(name, value): &(&[u8], &[u8])| {
+            !LAYOUT_HINTS.iter().any(|hint| is(name, hint))
+                && !SETTINGS.iter().any(|setting| is(name, setting.0) && is(value, setting.1))
+        };
+        return match pairs.ok_or_else(|| Error::arity("config|set"))?.find(is_a_change) {
+            Some((name, _)) => {
+                Err(format!("ERR Tallyport does not support changing {}", quote(name)).into())
+            }
+            None => client.ok(),
+        };
+    }
     if verb != b"get" {
         return Err(Error::unknown_subcommand("CONFIG", &arguments[0]));
     }

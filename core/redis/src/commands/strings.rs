@@ -1,13 +1,15 @@
 //! Strings and counters.
 
-use tallyport_model::step::Op;
+use tallyport_model::step::{self, Conditions, Edit, Lifetime, Op, Output};
 
 use super::{
     Command, Keys,
     Run::{Read, Write},
+    expiry::{self, EX, PX, Unit},
+    lcs,
 };
 use crate::{
-    error::{Error, Result, SYNTAX},
+    error::{Error, NOT_FLOAT, Result, SYNTAX},
     plan::Plan,
     resp::{Arguments, integer, is},
     shape::Shape,
@@ -17,8 +19,11 @@ pub const COMMANDS: &[Command] = &[
     Command::new("get", 2, Keys::First, Read(get)).doc("key", "Returns a key's string."),
     Command::new("mget", -2, Keys::All, Read(mget))
         .doc("key...", "Returns several strings from one snapshot."),
-    Command::new("set", -3, Keys::First, Write(set))
-        .doc("key value [GET]", "Sets a key to a string, whatever it held."),
+    Command::new("set", -3, Keys::First, Write(set)).doc(
+        "key value [NX | XX] [GET] \
+         [EX seconds | PX milliseconds | EXAT seconds | PXAT milliseconds | KEEPTTL]",
+        "Sets a key to a string, whatever it held.",
+    ),
     Command::new("mset", -3, Keys::EveryOther, Write(mset))
         .doc("(key value)...", "Sets several keys at once."),
     Command::new("incr", 2, Keys::First, Write(|arguments, plan| add(arguments, 1, plan)))
@@ -34,9 +39,68 @@ pub const COMMANDS: &[Command] = &[
     Command::new("strlen", 2, Keys::First, Read(strlen)).doc("key", "Returns a string's length."),
     Command::new("getrange", 4, Keys::First, Read(getrange))
         .doc("key start end", "Returns part of a string."),
+    Command::new("substr", 4, Keys::First, Read(getrange))
+        .doc("key start end", "The same as GETRANGE."),
+    Command::new("setnx", 3, Keys::First, Write(setnx))
+        .doc("key value", "Sets a key that does not exist."),
+    Command::new("msetnx", -3, Keys::EveryOther, Write(msetnx))
+        .doc("(key value)...", "Sets several keys, if none of them exists."),
+    Command::new("setex", 4, Keys::First, Write(|words, plan| setex("setex", EX, words, plan)))
+        .doc("key seconds value", "Sets a key that expires after some seconds."),
+    Command::new("psetex", 4, Keys::First, Write(|words, plan| setex("psetex", PX, words, plan)))
+        .doc("key milliseconds value", "Sets a key that expires after some milliseconds."),
+    Command::new("getex", -2, Keys::First, Write(getex)).doc(
+        "key [EX seconds | PX milliseconds | EXAT seconds | PXAT milliseconds | PERSIST]",
+        "Returns a key's string, and changes its expiry.",
+    ),
+    Command::new("append", 3, Keys::First, Write(append))
+        .doc("key value", "Adds to the end of a string, and returns its length."),
+    Command::new("setrange", 4, Keys::First, Write(setrange))
+        .doc("key offset value", "Overwrites part of a string, and returns its length."),
+    Command::new("incrbyfloat", 3, Keys::First, Write(incrbyfloat))
+        .doc("key increment", "Adds to a floating-point number."),
+    Command::new("getbit", 3, Keys::First, Read(getbit))
+        .doc("key offset", "Returns one bit of a string."),
+    Command::new("setbit", 4, Keys::First, Write(setbit))
+        .doc("key offset bit", "Sets one bit of a string, and returns what it was."),
+    Command::new("lcs", -3, Keys::FirstTwo, Read(lcs::compile)).doc(
+        "key key [LEN | IDX] [MINMATCHLEN n] [WITHMATCHLEN]",
+        "Returns the longest subsequence that two strings share.",
+    ),
 ];
 
-const UNSUPPORTED_SET_OPTIONS: [&str; 7] = ["NX", "XX", "EX", "PX", "EXAT", "PXAT", "KEEPTTL"];
+/// What follows `SET`'s value or `GETEX`'s key.
+#[derive(Default)]
+struct Options<'a> {
+    if_exists: Option<bool>,
+    get: bool,
+    time: Option<(Unit, &'a [u8])>,
+    /// `KEEPTTL` or `PERSIST`, whichever the command has.
+    timeless: bool,
+}
+
+impl<'a> Options<'a> {
+    /// An option may be repeated, but not contradicted.
+    fn parse(words: Arguments<'a>, timeless: &str) -> Result<Options<'a>> {
+        let (mut options, mut words) = (Options::default(), words.iter());
+        while let Some(word) = words.next() {
+            let agrees = if let Some(unit) = Unit::named(word) {
+                let earlier = options.time.replace((unit, words.next().ok_or(SYNTAX)?));
+                earlier.is_none_or(|(earlier, _)| earlier == unit)
+            } else if is(word, "NX") || is(word, "XX") {
+                options.if_exists.replace(is(word, "XX")) != Some(is(word, "NX"))
+            } else {
+                options.get |= is(word, "GET");
+                options.timeless |= is(word, timeless);
+                is(word, "GET") || is(word, timeless)
+            };
+            if !agrees || options.timeless && options.time.is_some() {
+                return Err(SYNTAX.into());
+            }
+        }
+        Ok(options)
+    }
+}
 
 fn get(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     plan.ask(&arguments[0], Op::Get { field: None })?;
@@ -49,18 +113,58 @@ fn mget(keys: Arguments, plan: &mut Plan) -> Result<Shape> {
 }
 
 fn set(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    let options = arguments.skip(2);
-    if let Some(option) = options.iter().find(|option| !is(option, "GET")) {
-        return Err(match UNSUPPORTED_SET_OPTIONS.iter().find(|name| is(option, name)) {
-            Some(name) => format!("ERR Tallyport does not support SET's option {name}").into(),
-            None => SYNTAX.into(),
-        });
+    let (key, value) = (&arguments[0], &arguments[1]);
+    if arguments.len() == 2 {
+        return store(key, value, plan).map(|()| Shape::Ok);
     }
-    if !options.is_empty() {
-        return getset(arguments, plan);
+    let options = Options::parse(arguments.skip(2), "KEEPTTL")?;
+    let lifetime = match options.time {
+        Some((unit, amount)) => unit.positive("set", amount, plan)?,
+        None if options.timeless => Lifetime::Unchanged,
+        None => Lifetime::Forever,
+    };
+    let op = edit(Edit::Store { value: value.into(), if_exists: options.if_exists, lifetime });
+    if options.get {
+        get(arguments, plan)?;
+        return plan.apply(key, op).map(|()| Shape::Value);
     }
-    store(&arguments[0], &arguments[1], plan)?;
+    plan.ask(key, op).map(|()| Shape::Stored)
+}
+
+fn setnx(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let (value, lifetime) = (arguments[1].into(), Lifetime::Forever);
+    change(arguments, Edit::Store { value, if_exists: Some(false), lifetime }, plan)
+}
+
+fn setex(command: &str, unit: Unit, arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let (value, lifetime) = (arguments[2].into(), unit.positive(command, &arguments[1], plan)?);
+    plan.apply(&arguments[0], edit(Edit::Store { value, if_exists: None, lifetime }))?;
     Ok(Shape::Ok)
+}
+
+fn getex(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let options = Options::parse(arguments.skip(1), "PERSIST")?;
+    if options.get || options.if_exists.is_some() {
+        return Err(SYNTAX.into());
+    }
+    let shape = get(arguments, plan)?;
+    if let Some((unit, amount)) = options.time {
+        let lifetime = unit.positive("getex", amount, plan)?;
+        plan.apply(&arguments[0], expiry::change(lifetime, Conditions::default()))?;
+    } else if options.timeless {
+        plan.apply(&arguments[0], expiry::removal())?;
+    }
+    Ok(shape)
+}
+
+fn msetnx(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let pairs = arguments.pairs().ok_or_else(|| Error::arity("msetnx"))?;
+    let found = plan.consult(pairs.map(|(key, _)| (key, Op::Exists { field: None })).collect())?;
+    let all_new = !found.contains(&Output::Integer(1));
+    if all_new {
+        mset(arguments, plan)?;
+    }
+    Ok(Shape::Integer(all_new.into()))
 }
 
 fn mset(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
@@ -107,4 +211,50 @@ fn add(arguments: Arguments, amount: i64, plan: &mut Plan) -> Result<Shape> {
 
 fn store(key: &[u8], value: &[u8], plan: &mut Plan) -> Result {
     plan.apply(key, Op::Set { field: None, value: value.into() })
+}
+
+fn append(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    change(arguments, Edit::Splice { offset: None, text: arguments[1].into() }, plan)
+}
+
+fn setrange(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let offset = match integer(&arguments[1])? {
+        ..0 => return Err("ERR offset is out of range".into()),
+        offset => Some(offset.try_into().unwrap_or(u32::MAX)),
+    };
+    change(arguments, Edit::Splice { offset, text: arguments[2].into() }, plan)
+}
+
+fn incrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let amount = step::float(&arguments[1]).ok_or(NOT_FLOAT)?.to_bits();
+    change(arguments, Edit::AddFloat { amount }, plan)?;
+    Ok(Shape::FloatSum { of_field: false })
+}
+
+fn getbit(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    get(arguments, plan)?;
+    bit_offset(&arguments[1]).map(Shape::Bit)
+}
+
+fn setbit(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let offset = bit_offset(&arguments[1])?;
+    match &arguments[2] {
+        bit @ (b"0" | b"1") => change(arguments, Edit::SetBit { offset, bit: bit == b"1" }, plan),
+        _ => Err("ERR bit is not an integer or out of range".into()),
+    }
+}
+
+fn bit_offset(argument: &[u8]) -> Result<u32> {
+    let offset = integer(argument).ok().and_then(|offset| offset.try_into().ok());
+    Ok(offset.ok_or("ERR bit offset is not an integer or out of range")?)
+}
+
+/// Edits the first argument's key, and replies with the result.
+fn change(arguments: Arguments, change: Edit, plan: &mut Plan) -> Result<Shape> {
+    plan.ask(&arguments[0], edit(change))?;
+    Ok(Shape::Value)
+}
+
+fn edit(edit: Edit) -> Op {
+    Op::Edit { field: None, edit: Box::new(edit) }
 }

@@ -45,7 +45,10 @@ fn single(rest: &mut &'static str) -> Option<Argument> {
     (name, *rest) = rest.split_at(end);
     let kind = match name {
         "" => return None,
-        "key" => "key",
+        "key" | "source" | "destination" => "key",
+        "seconds" | "milliseconds" | "offset" | "count" | "cursor" | "numkeys" | "limit" => {
+            "integer"
+        }
         "n" | "index" | "start" | "end" | "protover" => "integer",
         _ if name.starts_with(char::is_uppercase) => "pure-token",
         _ => "string",

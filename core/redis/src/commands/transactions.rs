@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use tallyport_model::request::{Outcome, Request};
+use tallyport_model::request::Request;
 
 use super::{
     Command, Keys,
@@ -10,10 +10,9 @@ use super::{
     keys, txn,
 };
 use crate::{
-    block::{Block, Exec},
+    block::Block,
     client::{Awaited, Client},
     error::Result,
-    outcome,
     plan::{Plan, transaction_id},
     resp::Arguments,
     shape::Shape,
@@ -63,17 +62,7 @@ fn exec(client: &mut Client, _: Arguments) -> Result {
     if !client.block.open {
         return Err("ERR EXEC without MULTI".into());
     }
-    match mem::take(&mut client.block).finish()? {
-        Exec::Ask(request, shapes) => client.request(request, Awaited::Exec(shapes)),
-        Exec::Trivial(shapes) => {
-            let outcome = Outcome::Committed { outputs: Vec::new(), memo: Default::default() };
-            outcome::reply_to_exec(&shapes, &outcome, &mut client.replies)
-        }
-        Exec::WatchFailed => {
-            client.replies.nil_array();
-            Ok(())
-        }
-    }
+    mem::take(&mut client.block).exec(client)
 }
 
 fn discard(client: &mut Client, _: Arguments) -> Result {

@@ -33,6 +33,14 @@ impl<'a> Arguments<'a> {
         Arguments { spans: &self.spans[count..], ..self }
     }
 
+    pub fn first(self, count: usize) -> Arguments<'a> {
+        Arguments { spans: &self.spans[..count], ..self }
+    }
+
+    pub fn keep(self) -> KeptArguments {
+        KeptArguments { bytes: self.bytes.into(), spans: self.spans.into() }
+    }
+
     pub fn iter(self) -> impl ExactSizeIterator<Item = &'a [u8]> {
         self.spans.iter().map(move |span| &self.bytes[span.clone()])
     }
@@ -54,6 +62,18 @@ impl Index<usize> for Arguments<'_> {
 
     fn index(&self, index: usize) -> &[u8] {
         &self.bytes[self.spans[index].clone()]
+    }
+}
+
+/// A copy that outlives the buffer.
+pub struct KeptArguments {
+    bytes: Box<[u8]>,
+    spans: Box<[Range<usize>]>,
+}
+
+impl KeptArguments {
+    pub fn borrow(&self) -> Arguments<'_> {
+        Arguments { bytes: &self.bytes, spans: &self.spans }
     }
 }
 

@@ -100,9 +100,14 @@ impl Replies {
         }
     }
 
+    /// To be followed by `length` replies.
+    pub fn set(&mut self, length: usize) {
+        self.number(if self.protocol == Protocol::Resp2 { b'*' } else { b'~' }, length);
+    }
+
     /// A set of flags.
     pub fn statuses(&mut self, statuses: &[&'static str]) {
-        self.number(if self.protocol == Protocol::Resp2 { b'*' } else { b'~' }, statuses.len());
+        self.set(statuses.len());
         statuses.iter().for_each(|status| self.status(status));
     }
 

@@ -50,7 +50,7 @@ fn a_full_disk_refuses_new_writes_but_settles_and_reads() {
     let mut rig = Rig::new();
     let transfer = rig.prepare(TRANSFER);
     rig.shard('b').leader.refuse_writes(true);
-    assert_eq!([rig.run("SET b2 1"), rig.decide(&transfer)], ["Unavailable", "ok"]);
+    assert_eq!([rig.run("SET b2 1"), rig.decide(&transfer)], ["DiskFull", "ok"]);
     assert_eq!((rig.report('b').open_intents, &*rig.run("GET b")), (0, "11"));
     rig.shard('b').leader.refuse_writes(false);
     assert_eq!(rig.run("SET b2 1"), "ok");

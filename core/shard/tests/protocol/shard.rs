@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tallyport_model::{
     Blob, Clock,
-    rows::{Change, Changes, Query, Row},
+    rows::{Change, Changes, Row},
 };
 use tallyport_shard::{Effect, Leader, Tuning};
 
@@ -35,7 +35,7 @@ pub struct Shard {
 
 impl Shard {
     pub fn elect(rows: BTreeMap<Blob, Blob>, tuning: &Tuning, mut clock: Clock) -> Shard {
-        let (ledger, seed) = (query(&rows, &Leader::ledger_query()), clock.now().0);
+        let (ledger, seed) = (Leader::ledger_query().answer(&rows), clock.now().0);
         let leader = Leader::new(ledger, tuning.clone(), seed, &mut clock).expect("rows decode");
         let (stalls, log, loads) = Default::default();
         Shard { leader, clock, stalls, rows, log, committed: 0, stored: 0, rounds: 0, loads }
@@ -80,7 +80,7 @@ impl Shard {
         for effect in leader.effects() {
             busy = true;
             match effect {
-                Effect::Load { load, query: it } => self.loads.push((load, query(&self.rows, &it))),
+                Effect::Load { load, query } => self.loads.push((load, query.answer(&self.rows))),
                 message => messages.push(message),
             }
         }
@@ -102,7 +102,7 @@ impl Shard {
         let report = self.leader.report(self.clock.now());
         let left = report.open_intents + report.records + report.waiting + report.cached_bytes;
         assert_eq!(left, 0, "left over: {report:?}");
-        let ledger = query(&self.rows, &Leader::ledger_query());
+        let ledger = Leader::ledger_query().answer(&self.rows);
         assert!(ledger.len() <= 1, "more than the marks is left in {ledger:?}");
         assert_eq!(self.leader.deadline(), None, "an idle shard still wakes");
     }
@@ -116,17 +116,6 @@ fn apply(rows: &mut BTreeMap<Blob, Blob>, batch: &[u8]) {
             Change::Create { row, value } => {
                 assert_eq!(rows.insert(row.into(), value.into()), None, "{row:?} is not new");
             }
-        }
-    }
-}
-
-fn query(rows: &BTreeMap<Blob, Blob>, query: &Query) -> Vec<Row> {
-    let row = |(name, value): (&Blob, &Blob)| Row { name: name.clone(), value: value.clone() };
-    match query {
-        Query::Row(name) => rows.get_key_value(name).map(row).into_iter().collect(),
-        Query::Prefix(prefix) => {
-            let from = rows.range(prefix.clone()..);
-            from.take_while(|(name, _)| name.starts_with(prefix)).map(row).collect()
         }
     }
 }

@@ -4,6 +4,7 @@
 //! output, snapshot and reason for aborting is compared with the replay. Promises about time are
 //! checked while the cluster runs, in the drills.
 
+mod extras;
 mod sequential;
 #[cfg(test)]
 mod tests;
@@ -12,7 +13,8 @@ mod timeline;
 use tallyport_model::{
     Blob, HashMap, Slot, Timestamp,
     request::{Answer, Outcome, Request},
-    step::{Fault, Op, Output, Reason, Step},
+    step::{Edit, Fault, Lifetime, Op, Output, Reason, Step},
+    survey::{Cursor, Scope, Survey},
 };
 
 use self::{
@@ -81,7 +83,11 @@ impl<'a> Replay<'a> {
         let mut versions: HashMap<&Blob, Version> = HashMap::default();
         for step in call.steps() {
             let timeline = &self.keys[&step.key];
-            if let Op::Watch { since } = step.op {
+            if let Some(wall) = call.expiry {
+                let is_due = timeline.latest().expires().is_some_and(|expires| expires < wall);
+                ensure!(is_due, Durable, "{:?} expired at {at:?}, before its time", step.key);
+            }
+            if let Op::Watch { since } | Op::Unchanged { since } = step.op {
                 let change = timeline.later_than(since).first();
                 ensure!(
                     change.is_none(),
@@ -100,7 +106,11 @@ impl<'a> Replay<'a> {
                     timeline.later_than(Timestamp(0)).last()
                 ))
             })?;
-            let idle = matches!(step.op, Op::Delete { .. }) && output == Output::Integer(0);
+            let may_idle = match &step.op {
+                Op::Edit { edit, .. } => !matches!(**edit, Edit::Splice { .. }),
+                op => matches!(op, Op::Delete { .. }),
+            };
+            let idle = may_idle && output == Output::Integer(0);
             if step.op.writes() && !idle {
                 version.writes.push(step.op.clone());
             }
@@ -126,7 +136,10 @@ impl<'a> Replay<'a> {
                 self.check_snapshot(number, steps, *at, outputs)?;
                 self.check_recency(number, steps.iter(), *at)
             }
-            (Answer::Unavailable | Answer::DiskFull | Answer::Overloaded, _) => {
+            (Answer::Survey(survey), Request::Survey(scope)) => {
+                self.check_survey(number, *scope, survey, *heard)
+            }
+            (Answer::Unavailable | Answer::DiskFull | Answer::Overloaded | Answer::Outdated, _) => {
                 ensure!(
                     commit.is_none(),
                     NoEffect,
@@ -134,7 +147,8 @@ impl<'a> Replay<'a> {
                 );
                 Ok(())
             }
-            (Answer::Snapshot { .. }, _) | (_, Request::Read(_)) => {
+            (Answer::Snapshot { .. } | Answer::Survey(_), _)
+            | (_, Request::Read(_) | Request::Survey(_)) => {
                 Err(Promise::Answered.broken(format!("{answer:?} is no answer to call {number}")))
             }
             (Answer::Unknown, _) => Ok(()),
@@ -150,11 +164,11 @@ impl<'a> Replay<'a> {
         at: Timestamp,
         outputs: &[Output],
     ) -> Verdict {
-        let run = |step: &Step| {
-            let mut value = self.keys[&step.key].value_at(at).clone();
-            value.apply(&step.op).unwrap_or_else(Output::Failed)
-        };
-        let expected: Vec<_> = steps.iter().filter(|step| step.answered).map(run).collect();
+        let (mut values, mut expected) = (HashMap::default(), Vec::new());
+        for Step { key, op, answered, .. } in steps {
+            let value = values.entry(key).or_insert_with(|| self.keys[key].value_at(at).clone());
+            expected.extend(answered.then_some(value.apply(op).unwrap_or_else(Output::Failed)));
+        }
         ensure!(expected.len() == outputs.len(), WholeReads, "call {number} read {outputs:?}");
         let answered = steps.iter().filter(|step| step.answered);
         for ((step, expected), output) in answered.zip(&expected).zip(outputs) {
@@ -164,6 +178,27 @@ impl<'a> Replay<'a> {
                 "call {number} at {at:?} got {output:?} for {step:?}, and not {expected:?}"
             );
         }
+        Ok(())
+    }
+
+    /// Every key that existed throughout must be named or counted, and none counted that never did.
+    fn check_survey(&self, number: usize, scope: Scope, survey: &Survey, heard: Time) -> Verdict {
+        let (mut always, mut ever) = (Vec::new(), 0);
+        for (&key, timeline) in self.keys.iter().filter(|(key, _)| !survey.names.contains(key)) {
+            let seen = || timeline.seen_between(None, self.calls[number].sent, heard);
+            always.extend(seen().all(|value| *value != Value::Missing).then_some(key));
+            ever += usize::from(seen().any(|value| *value != Value::Missing));
+        }
+        let is_right = match scope {
+            Scope::Count => (always.len()..=ever).contains(&(survey.others as usize)),
+            Scope::Names { from, .. } => {
+                let page = from..survey.next.unwrap_or(Cursor(Cursor::LIMIT));
+                let is_on_page = |key: &Blob| page.contains(&Cursor::of(Slot::of(key), key));
+                always.retain(|key| is_on_page(key));
+                always.is_empty() && !page.is_empty() && survey.names.iter().all(is_on_page)
+            }
+        };
+        ensure!(is_right, FreshReads, "call {number} got {survey:?}, besides {always:?}");
         Ok(())
     }
 
@@ -282,9 +317,19 @@ impl<'a> Replay<'a> {
             let mut steps = call.steps().iter().filter(|step| shard_of(&step.key) == shard);
             let took_part = steps.clone().count() > 0 || call.id().map(shard_of) == Some(shard);
             let mut elections = self.history.elections.iter().filter(|(group, _)| *group == shard);
-            steps.any(|step| matches!(step.op, Op::Delete { .. }))
+            steps.any(|step| deletes(&step.op))
                 || took_part && elections.any(|(_, at)| (call.sent..=heard).contains(at))
         })
+    }
+}
+
+fn deletes(op: &Op) -> bool {
+    let Op::Edit { edit, .. } = op else { return matches!(op, Op::Delete { .. }) };
+    match **edit {
+        Edit::Store { lifetime, .. } | Edit::Expire { lifetime, .. } => {
+            matches!(lifetime, Lifetime::Over(_))
+        }
+        _ => matches!(**edit, Edit::Remove(_)),
     }
 }
 

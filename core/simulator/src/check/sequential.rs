@@ -1,10 +1,10 @@
 //! What each step means when nothing else is going on. It shares no code with the shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
     Blob,
-    step::{Op, Output, Reason, Test},
+    step::{Op, Output, Reason, Test, UnixMillis},
 };
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -13,16 +13,19 @@ pub enum Value {
     Missing,
     Text(Blob),
     Hash(BTreeMap<Blob, Blob>),
+    Set(BTreeSet<Blob>),
+    Expiring(Box<Value>, UnixMillis),
 }
 
 impl Value {
-    /// Watches depend on history, so they pass here and are judged by the caller.
-    pub fn apply(&mut self, op: &Op) -> Result<Output, Reason> {
+    /// The steps of a `TXN`, on a value that has been parted from its expiry.
+    pub fn apply_plain(&mut self, op: &Op) -> Result<Output, Reason> {
         let field = op.field();
         let truth = |holds| Output::Integer(i64::from(holds));
         let text = |text: Option<&Blob>| text.cloned().map_or(Output::Nil, Output::Text);
         Ok(match op {
-            Op::Watch { .. } => Output::Nil,
+            Op::Look(_) | Op::Edit { .. } => unreachable!("these are not plain"),
+            Op::Watch { .. } | Op::Unchanged { .. } => Output::Nil,
             Op::Guard { test, .. } if self.passes(field, test)? => Output::Nil,
             Op::Guard { .. } => return Err(Reason::Guard),
             Op::Get { .. } => text(self.get(field)?),
@@ -87,7 +90,7 @@ impl Value {
         let fields = match self {
             Value::Missing => None,
             Value::Hash(fields) => Some(fields),
-            Value::Text(_) => return Err(Reason::WrongType),
+            _ => return Err(Reason::WrongType),
         };
         Ok(fields.into_iter().flatten())
     }

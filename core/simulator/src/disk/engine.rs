@@ -27,12 +27,7 @@ pub struct Rows {
 
 impl Rows {
     pub fn load(&self, query: &Query) -> Vec<Row> {
-        let (Query::Row(start) | Query::Prefix(start)) = query;
-        let wanted = |(name, _): &(&Blob, _)| match query {
-            Query::Row(row) => *name == row,
-            Query::Prefix(prefix) => name.starts_with(prefix),
-        };
-        self.rows.range::<Blob, _>(start..).take_while(wanted).map(row).collect()
+        query.answer(&self.rows)
     }
 
     /// About `max_bytes` of the rows that follow `after`, and whether they are the last.

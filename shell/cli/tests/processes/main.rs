@@ -5,6 +5,7 @@
 mod bad_input;
 mod commands;
 mod crashes;
+mod keyspace;
 mod operating;
 mod rig;
 mod session;

@@ -152,7 +152,9 @@ impl Link {
 /// Whether dropping this leaves nothing half done: its coordinator just tries again.
 pub fn is_new_work(message: &Message) -> bool {
     match message {
-        Message::Shard(ToShard::Prepare { .. } | ToShard::Read { .. }) => true,
+        Message::Shard(ToShard::Prepare { .. } | ToShard::Read { .. } | ToShard::Survey { .. }) => {
+            true
+        }
         Message::Shard(ToShard::Decide(decide)) => decide.participants.is_empty(),
         _ => false,
     }

@@ -78,7 +78,7 @@ pub fn applied(group: GroupId) -> [u8; 3] {
 /// For the key of a hash's field, the part that all of that hash's fields share. Filters hold
 /// these, so reading a whole hash opens only the files that have some of it.
 pub fn stem(key: &[u8]) -> Option<&[u8]> {
-    let [ROW, _, _, 1, _, _, high, low, rest @ ..] = key else { return None };
+    let [ROW, _, _, 1, _, _, _, _, high, low, rest @ ..] = key else { return None };
     let header = key.len() - rest.len();
     key.get(..=header + usize::from(u16::from_be_bytes([*high, *low])))
 }

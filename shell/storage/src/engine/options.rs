@@ -94,7 +94,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     if family == Family::Data {
         options.set_prefix_extractor(SliceTransform::create(
             // Files record this name. Change it with `stem`, or their filters will hide rows.
-            "tallyport.stem",
+            "tallyport.stem.2",
             |key| stem(key).unwrap_or(key),
             Some(|key| stem(key).is_some()),
         ));

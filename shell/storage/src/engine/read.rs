@@ -6,7 +6,7 @@ use rocksdb::{ReadOptions, ReadTier, Snapshot};
 use tallyport_model::{
     Blob, GroupId, codec,
     disk::Applied,
-    rows::{Query, Row},
+    rows::{Query, Range, Row},
 };
 
 use super::{
@@ -65,6 +65,7 @@ impl Engine {
     pub fn try_load(&self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
         match query {
             Query::Row(name) => self.row(group, name, &self.without_io).ok(),
+            Query::Range(_) => None,
             Query::Prefix(prefix) if Family::of(prefix) == Family::Ledger => None,
             Query::Prefix(prefix) => self.scan_luck.attempt(|| {
                 let mut options = reading(ReadTier::BlockCache);
@@ -79,6 +80,7 @@ impl Engine {
     pub fn load(&self, group: GroupId, query: &Query) -> Result<Vec<Row>, Damage> {
         match query {
             Query::Row(name) => self.row(group, name, &ReadOptions::default()),
+            Query::Range(range) => self.range(group, range),
             // This one spans the families, which must be read at one moment.
             Query::Prefix(prefix) if prefix.is_empty() => {
                 Ok(self.read_view(&self.db.snapshot(), group, None, usize::MAX)?.0)
@@ -123,6 +125,31 @@ impl Engine {
         let family = self.family(Family::of(name));
         let value = self.db.get_pinned_cf_opt(family, keys::row(group, name), options)?;
         Ok(value.iter().map(|value| Row { name: name.clone(), value: Blob::new(value) }).collect())
+    }
+
+    fn range(&self, group: GroupId, range: &Range) -> Result<Vec<Row>, Damage> {
+        let mut options = ReadOptions::default();
+        options.set_total_order_seek(true);
+        options.set_iterate_upper_bound(keys::after_rows(group, &range.prefix));
+        let mut cursor =
+            self.db.raw_iterator_cf_opt(self.family(Family::of(&range.prefix)), options);
+        cursor.seek(keys::row(group, &range.from));
+        let (mut rows, mut bytes) = (Vec::<Row>::new(), 0);
+        while let Some((key, value)) = cursor.item() {
+            let name = &key[ROW_HEADER..];
+            if let Some(last) = rows.last().filter(|last| name.starts_with(&last.name)) {
+                cursor.seek(keys::after_rows(group, &last.name));
+                continue;
+            }
+            bytes += name.len() + value.len();
+            rows.push(Row { name: name.into(), value: value.into() });
+            if rows.len() >= range.limit || bytes >= Range::MAX_BYTES {
+                break;
+            }
+            cursor.next();
+        }
+        cursor.status()?;
+        Ok(rows)
     }
 
     fn scan_prefix(

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tallyport_model::{
     Blob, GroupId,
     disk::*,
-    rows::{Change, Query, Row},
+    rows::{Change, Query, Range, Row},
 };
 
 use crate::rig::*;
@@ -19,7 +19,7 @@ fn put<'a>(row: &'a [u8], value: &'a [u8]) -> Change<'a> {
 /// Short names from few bytes, so that they collide, nest, and fall in every family. Half start as
 /// a hash's fields do, and so meet the filters of stems.
 fn some_name(random: &mut fastrand::Rng) -> Vec<u8> {
-    let mut name = if random.bool() { vec![1, 0, 0, 0, 1] } else { Vec::new() };
+    let mut name = if random.bool() { vec![1, 0, 0, 0, 0, 0, 1] } else { Vec::new() };
     name.extend((0..random.usize(..5)).map(|_| [0, 1, 2, 255][random.usize(..4)]));
     name
 }
@@ -59,6 +59,15 @@ fn random_checkpoints_read_back_like_a_map() {
                 let matching = model.iter().filter(|(found, _)| found.starts_with(&name));
                 let mut expected: Vec<_> = matching.map(|(name, value)| row(name, value)).collect();
                 assert_eq!(rig.load(group, Query::Prefix(Blob::new(&name))), expected);
+                if let Some(prefix) = name.get(..1).map(Blob::new) {
+                    let rest =
+                        model.range(name.clone()..).filter(|(it, _)| it.starts_with(&prefix));
+                    let mut page: Vec<_> = rest.map(|(name, value)| row(name, value)).collect();
+                    page.dedup_by(|row, before| row.name.starts_with(&before.name));
+                    page.truncate(3);
+                    let range = Box::new(Range { from: Blob::new(&name), prefix, limit: 3 });
+                    assert_eq!(rig.load(group, Query::Range(range)), page);
+                }
                 expected.retain(|row| *row.name == name);
                 assert_eq!(rig.load(group, Query::Row(Blob::new(&name))), expected);
             }

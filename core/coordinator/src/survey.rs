@@ -1,0 +1,73 @@
+//! A survey: names from one shard after another, or a count from all of them at once.
+
+use tallyport_model::{
+    Clock, GroupId,
+    protocol::{Attempt, ToCoordinator, ToShard},
+    request::Answer,
+    survey::{Scope, Survey},
+};
+
+use crate::{
+    coordinator::{Progress, World},
+    routes::Sent,
+};
+
+pub struct Surveying {
+    /// What is still wanted.
+    scope: Scope,
+    /// The name of the round in flight, and the shards that have yet to answer it.
+    pub call: Option<Attempt>,
+    awaited: Vec<(GroupId, Option<Sent>)>,
+    found: Survey,
+}
+
+impl Surveying {
+    pub fn new(scope: Scope, shards: u16) -> Surveying {
+        let awaited = match scope {
+            Scope::Names { from, .. } => vec![(from.shard(shards), None)],
+            Scope::Count => (0..shards).map(|shard| (GroupId(shard), None)).collect(),
+        };
+        Surveying { scope, call: None, awaited, found: Survey::default() }
+    }
+
+    pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
+        let now = clock.now();
+        let shards = self.awaited.iter().map(|(shard, _)| *shard);
+        if let Some(shard) = shards.filter(|&shard| !world.reach(shard, now)).min() {
+            return Progress::Held(shard);
+        }
+        if late {
+            return Progress::Done(Answer::Overloaded);
+        }
+        let call = *self.call.get_or_insert_with(|| world.name(clock));
+        for (shard, sent) in &mut self.awaited {
+            if world.is_due(*shard, *sent, now) {
+                *sent = world.send(*shard, ToShard::Survey { call, scope: self.scope }, now);
+            }
+        }
+        Progress::Waiting
+    }
+
+    pub fn receive(
+        &mut self,
+        shard: GroupId,
+        reply: ToCoordinator,
+        world: &World,
+    ) -> Option<Progress> {
+        let ToCoordinator::Surveyed { survey, .. } = reply else { return None };
+        self.awaited.swap_remove(self.awaited.iter().position(|(asked, _)| *asked == shard)?);
+        if let Scope::Names { from, count } = &mut self.scope {
+            let shards = world.routes.shards();
+            self.found.next = survey.next.or_else(|| from.next_shard(shards));
+            *count = count.saturating_sub(survey.names.len() as u32);
+            if let Some(next) = self.found.next.filter(|_| *count > 0) {
+                (*from, self.call) = (next, None);
+                self.awaited.push((next.shard(shards), None));
+            }
+        }
+        self.found.others = self.found.others.saturating_add(survey.others);
+        self.found.names.extend(survey.names);
+        let found = &mut self.found;
+        self.awaited.is_empty().then(|| Progress::Done(Answer::Survey(std::mem::take(found))))
+    }
+}

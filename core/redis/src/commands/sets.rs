@@ -1,0 +1,235 @@
+//! Sets. Those that combine sets read them all from one snapshot.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    Blob,
+    step::{Edit, Kind, Look, Op, Output},
+};
+
+use super::{
+    Command, Keys,
+    Run::{Read, Write},
+    scans,
+};
+use crate::{
+    error::{Limit, Result, SYNTAX},
+    limits::MAX_KEY_BYTES,
+    plan::Plan,
+    resp::{Arguments, integer, is},
+    shape::{Shape, pairs},
+};
+
+const STORE: &str = "destination key...";
+
+pub const COMMANDS: &[Command] = &[
+    Command::new(
+        "sadd",
+        -3,
+        Keys::First,
+        Write(|words, plan| each(insert, words, plan).map(Shape::Total)),
+    )
+    .doc("key member...", "Adds members, and counts the new ones."),
+    Command::new(
+        "srem",
+        -3,
+        Keys::First,
+        Write(|words, plan| each(remove, words, plan).map(Shape::Total)),
+    )
+    .doc("key member...", "Removes members, and counts those that were there."),
+    Command::new(
+        "sismember",
+        3,
+        Keys::First,
+        Read(|words, plan| each(test, words, plan).map(Shape::Total)),
+    )
+    .doc("key member", "Says whether a set has a member."),
+    Command::new(
+        "smismember",
+        -3,
+        Keys::First,
+        Read(|words, plan| each(test, words, plan).map(Shape::Values)),
+    )
+    .doc("key member...", "Says which of several members a set has."),
+    Command::new("scard", 2, Keys::First, Read(scard)).doc("key", "Counts a set's members."),
+    Command::new("smembers", 2, Keys::First, Read(|key, plan| combine(Algebra::Union, key, plan)))
+        .doc("key", "Returns a set's members."),
+    Command::new("srandmember", -2, Keys::First, Read(srandmember))
+        .doc("key [count]", "Returns random members."),
+    Command::new("spop", -2, Keys::First, Write(spop))
+        .doc("key [count]", "Removes and returns random members."),
+    Command::new("smove", 4, Keys::FirstTwo, Write(smove))
+        .doc("source destination member", "Moves a member from one set to another."),
+    Command::new(
+        "sscan",
+        -3,
+        Keys::First,
+        Read(|words, plan| scans::slice(Kind::Set, words, plan)),
+    )
+    .doc(scans::SLICE_SYNTAX, "Returns some of a set's members, and where to go on."),
+    Command::new("sunion", -2, Keys::All, Read(|keys, plan| combine(Algebra::Union, keys, plan)))
+        .doc("key...", "Returns what is in any of the sets."),
+    Command::new("sinter", -2, Keys::All, Read(|keys, plan| combine(Algebra::Inter, keys, plan)))
+        .doc("key...", "Returns what is in all of the sets."),
+    Command::new("sdiff", -2, Keys::All, Read(|keys, plan| combine(Algebra::Diff, keys, plan)))
+        .doc("key...", "Returns what is in the first set and no other."),
+    Command::new("sintercard", -3, Keys::Counted, Read(sintercard))
+        .doc("numkeys key... [LIMIT limit]", "Counts what is in all of the sets."),
+    Command::new(
+        "sunionstore",
+        -3,
+        Keys::All,
+        Write(|keys, plan| store(Algebra::Union, keys, plan)),
+    )
+    .doc(STORE, "Stores what SUNION would return."),
+    Command::new(
+        "sinterstore",
+        -3,
+        Keys::All,
+        Write(|keys, plan| store(Algebra::Inter, keys, plan)),
+    )
+    .doc(STORE, "Stores what SINTER would return."),
+    Command::new("sdiffstore", -3, Keys::All, Write(|keys, plan| store(Algebra::Diff, keys, plan)))
+        .doc(STORE, "Stores what SDIFF would return."),
+];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Algebra {
+    Union,
+    Inter,
+    Diff,
+}
+
+impl Algebra {
+    pub fn of(self, sets: &[Output]) -> BTreeSet<&[u8]> {
+        let mut sets = sets.iter().map(|set| pairs(set).map(|(member, _)| member).collect());
+        let mut result: BTreeSet<_> = sets.next().unwrap_or_default();
+        for set in sets {
+            match self {
+                Algebra::Union => result.extend(set),
+                Algebra::Inter => result.retain(|member| set.contains(member)),
+                Algebra::Diff => set.iter().for_each(|member| _ = result.remove(member)),
+            }
+        }
+        result
+    }
+}
+
+pub fn insert(member: Blob) -> Op {
+    Op::Edit { field: None, edit: Box::new(Edit::Insert(member)) }
+}
+
+fn remove(member: Blob) -> Op {
+    Op::Edit { field: None, edit: Box::new(Edit::Remove(member)) }
+}
+
+fn test(member: Blob) -> Op {
+    Op::Look(Look::IsMember(member))
+}
+
+fn member(bytes: &[u8]) -> Result<Blob> {
+    if bytes.len() > MAX_KEY_BYTES { Err(Limit::Member.into()) } else { Ok(bytes.into()) }
+}
+
+/// Asks the same of each member after the key, and counts them.
+fn each(op: fn(Blob) -> Op, arguments: Arguments, plan: &mut Plan) -> Result<usize> {
+    let members = arguments.skip(1);
+    members.iter().try_for_each(|bytes| plan.ask(&arguments[0], op(member(bytes)?)))?;
+    Ok(members.len())
+}
+
+fn scard(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    plan.ask(&arguments[0], Op::Look(Look::Cardinality))?;
+    Ok(Shape::Value)
+}
+
+fn srandmember(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    if arguments.len() > 2 {
+        return Err(SYNTAX.into());
+    }
+    sample(Kind::Set, arguments, plan)
+}
+
+/// From a key and perhaps a count, for a set or a hash.
+pub fn sample(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let count = arguments.get(1).map(integer).transpose()?;
+    if count.is_some_and(|count| count < -i64::from(i32::MAX)) {
+        return Err("ERR value is out of range".into());
+    }
+    let look = Look::Sample { kind, count: count.unwrap_or(1), seed: plan.seed()? };
+    plan.ask(&arguments[0], Op::Look(look))?;
+    Ok(if count.is_some() { Shape::FieldNames } else { Shape::FieldName })
+}
+
+fn spop(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let (count, shape) = match arguments.len() {
+        1 => (1, Shape::FieldName),
+        2 => {
+            let count =
+                natural(&arguments[1]).ok_or("ERR value is out of range, must be positive")?;
+            (count, Shape::Combined(Algebra::Union, 1))
+        }
+        _ => return Err(SYNTAX.into()),
+    };
+    let edit = Box::new(Edit::Pop { count, seed: plan.seed()? });
+    plan.ask(&arguments[0], Op::Edit { field: None, edit })?;
+    Ok(shape)
+}
+
+fn smove(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let (source, destination, member) = (&arguments[0], &arguments[1], member(&arguments[2])?);
+    let exists = Op::Exists { field: None };
+    let found = plan.consult(vec![(source, exists), (source, test(member.clone()))])?;
+    let [exists, is_member] = [0, 1].map(|place| found[place] == Output::Integer(1));
+    if is_member && source != destination {
+        plan.apply(source, remove(member.clone()))?;
+        plan.apply(destination, insert(member))?;
+    } else if exists {
+        // Nothing moves, but a destination of the wrong type is still an error.
+        plan.apply(destination, Op::Look(Look::Cardinality))?;
+    }
+    Ok(Shape::Integer(is_member.into()))
+}
+
+fn combine(algebra: Algebra, keys: Arguments, plan: &mut Plan) -> Result<Shape> {
+    keys.iter().try_for_each(|key| plan.ask(key, Op::Look(Look::Members)))?;
+    Ok(Shape::Combined(algebra, keys.len()))
+}
+
+/// The keys after `numkeys`, and what follows them.
+pub fn counted(arguments: Arguments) -> Result<(Arguments, Arguments)> {
+    let count = natural(&arguments[0]).filter(|&count| count > 0);
+    let count = count.ok_or("ERR numkeys should be greater than 0")? as usize;
+    if count >= arguments.len() {
+        return Err("ERR Number of keys can't be greater than number of args".into());
+    }
+    Ok((arguments.skip(1).first(count), arguments.skip(1 + count)))
+}
+
+fn sintercard(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let ((keys, options), mut limit) = (counted(arguments)?, 0);
+    for (option, value) in options.pairs().ok_or(SYNTAX)? {
+        if !is(option, "LIMIT") {
+            return Err(SYNTAX.into());
+        }
+        limit = natural(value).ok_or("ERR LIMIT can't be negative")?;
+    }
+    combine(Algebra::Inter, keys, plan)?;
+    Ok(Shape::Shared { sets: keys.len(), limit: if limit == 0 { u64::MAX } else { limit } })
+}
+
+fn store(algebra: Algebra, arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let (destination, sources) = (&arguments[0], arguments.skip(1));
+    let sets = plan.consult(sources.iter().map(|key| (key, Op::Look(Look::Members))).collect())?;
+    let members = algebra.of(&sets);
+    let bytes = members.iter().map(|member| destination.len() + member.len()).sum();
+    plan.afford(members.len(), bytes)?;
+    plan.apply(destination, Op::Delete { field: None })?;
+    members.iter().try_for_each(|&member| plan.apply(destination, insert(member.into())))?;
+    Ok(Shape::Integer(members.len() as i64))
+}
+
+fn natural(argument: &[u8]) -> Option<u64> {
+    integer(argument).ok()?.try_into().ok()
+}

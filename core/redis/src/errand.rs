@@ -1,0 +1,144 @@
+//! Runs a command, or a block, whose steps cannot be known from its arguments alone.
+//!
+//! The commands are compiled in order, and whatever one [asks](crate::inquiry) is found out before
+//! the next begins. Then all the steps go as one request, which commits only if no key that was
+//! consulted has changed. If one has, nothing happened and the errand starts again. All of its
+//! requests share one deadline.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Instant, probe,
+    request::{Answer, Request},
+    step::{Fault, Op, Reason},
+};
+
+use crate::{
+    Call, Response,
+    block::{Block, Exec},
+    client::{Awaited, Client},
+    error::{Error, Result},
+    inquiry::Inquiry,
+    outcome::{BLOCK_POSITIONS, settled},
+    plan::Plan,
+    shape::Shape,
+};
+
+/// After this long it does not start again, so that its last try has the time to finish.
+const PATIENCE: Duration = Duration::from_millis(1500);
+
+pub struct Errand {
+    /// A command outside `MULTI` is a block that is not open.
+    block: Block,
+    begun: Option<Instant>,
+    plan: Plan,
+    /// How many of the block's deferred commands, and of its other steps, are in the plan.
+    done: usize,
+    copied: usize,
+    /// Once the last request has been made, what its answer is for.
+    ending: Option<Awaited>,
+}
+
+impl Errand {
+    pub fn start(block: Block, client: &mut Client) -> Result {
+        let errand =
+            Errand { block, begun: None, plan: Plan::default(), done: 0, copied: 0, ending: None };
+        client.call(Call::Moment, Awaited::Errand(Box::new(errand)))
+    }
+
+    pub fn resume(mut self: Box<Self>, response: Response, client: &mut Client) -> Result {
+        match (response, self.ending.take()) {
+            (Response::Moment(moment), _) => {
+                if moment.now - *self.begun.get_or_insert(moment.now) > PATIENCE {
+                    return settled(Answer::Overloaded).map(drop);
+                }
+                let inquiry = Some(Box::new(Inquiry::new(moment)));
+                (self.plan, self.done, self.copied) = (Plan { inquiry, ..Plan::default() }, 0, 0);
+            }
+            (Response::Answer(Answer::Outdated), _) => {
+                probe::reached("an errand starts again");
+                return client.call(Call::Moment, Awaited::Errand(self));
+            }
+            (response, Some(ending)) => return client.resume(ending, response),
+            (Response::Answer(answer @ (Answer::Snapshot { .. } | Answer::Survey(_))), None) => {
+                self.inquiry().tell(answer);
+            }
+            (Response::Answer(refusal), None) => return settled(refusal).map(drop),
+            (response, None) => panic!("{response:?} does not answer an errand"),
+        }
+        self.proceed(client)
+    }
+
+    pub fn memory(&self) -> usize {
+        self.block.memory() + self.plan.memory()
+    }
+
+    fn proceed(mut self: Box<Self>, client: &mut Client) -> Result {
+        while let Some(command) = self.block.deferred.get(self.done) {
+            self.plan.steps.extend_from_slice(&self.block.plan.steps[self.copied..command.place]);
+            let (before, number) = (self.plan.steps.len(), command.number);
+            (self.copied, self.plan.position) = (command.place, BLOCK_POSITIONS + number as u32);
+            let key_bytes = self.plan.key_bytes;
+            match (command.compile)(command.arguments.borrow(), &mut self.plan) {
+                Ok(shape) => self.block.shapes[number - 1] = shape,
+                Err(error) => {
+                    self.plan.steps.truncate(before);
+                    self.plan.key_bytes = key_bytes;
+                    return match self.inquiry().take_question() {
+                        Some(question) => self.ask(question, None, client),
+                        None => self.fail(number, error, client),
+                    };
+                }
+            }
+            self.inquiry().next_command();
+            self.done += 1;
+        }
+        let mut steps = std::mem::take(&mut self.plan.steps);
+        steps.extend_from_slice(&self.block.plan.steps[self.copied..]);
+        // A lone command that does nothing took effect when it read.
+        if !self.block.open && steps.iter().all(|step| matches!(step.op, Op::Unchanged { .. })) {
+            steps.clear();
+        }
+        match self.block.conclude(steps, self.block.shapes.clone()) {
+            Exec::Ask(request, shapes) if self.block.open => {
+                self.ask(request, Some(Awaited::Exec(shapes)), client)
+            }
+            Exec::Ask(request, mut shapes) => {
+                self.ask(request, Some(Awaited::Write(shapes.remove(0))), client)
+            }
+            Exec::Trivial(shapes) if !self.block.open => {
+                shapes[0].reply(&[], &mut client.replies);
+                Ok(())
+            }
+            exec => exec.run(client),
+        }
+    }
+
+    /// A command has refused to go on. Under an ID, that must be made final.
+    fn fail(self: Box<Self>, number: usize, error: Error, client: &mut Client) -> Result {
+        let fault = Fault { reason: Reason::Error, position: self.plan.position };
+        match self.block.label(&[]) {
+            Some(label) => {
+                let ending = Awaited::Exec(Vec::<Shape>::new());
+                self.ask(Request::Abort { label, fault }, Some(ending), client)
+            }
+            None if self.block.open => Err(error.aborting(Some(number as u32))),
+            None => Err(error),
+        }
+    }
+
+    fn ask(
+        mut self: Box<Self>,
+        request: Request,
+        ending: Option<Awaited>,
+        client: &mut Client,
+    ) -> Result {
+        let begun = self.begun.expect("the moment is asked first");
+        self.ending = ending;
+        client.request(Request::Sequel { begun, request: Box::new(request) }, Awaited::Errand(self))
+    }
+
+    fn inquiry(&mut self) -> &mut Inquiry {
+        self.plan.inquiry.as_mut().expect("the moment is asked first")
+    }
+}

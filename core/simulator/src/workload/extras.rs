@@ -1,0 +1,144 @@
+//! Plays for what Redis's commands add: sets, keys that expire, writes that are worked out from a
+//! snapshot, and surveys. They share their keys with the economy, so that the two collide.
+
+use std::sync::LazyLock;
+
+use tallyport_model::{
+    Blob, Slot, Timestamp,
+    request::Request,
+    step::{Conditions, Edit, Lifetime, Look, Op, Output, Step},
+    survey::{Cursor, Scope},
+};
+
+use super::{Workload, answered, set, step};
+
+/// Keys that share a cursor, so that a listing cannot stop between them.
+static NAMESAKES: LazyLock<Vec<Blob>> = LazyLock::new(|| {
+    let keys = (0..).map(|number| Blob::from(format!("flag{number}:{{0}}").as_str()));
+    keys.filter(|key| Cursor::of(Slot(0), key) == Cursor(0)).take(3).collect()
+});
+
+impl Workload {
+    pub(super) fn extra(&mut self) -> Request {
+        match self.dice.below(14) {
+            12 | 13 => self.swap_fields(),
+            0 => Request::Survey(Scope::Count),
+            1 => self.listing(Cursor(0)),
+            2 | 3 => {
+                // A rename begins, perhaps in a block that has already written the key.
+                let key = self.fleeting_key();
+                let rehearsed = self.dice.chance(0.3).then(|| step(&key, self.edit(&key).op));
+                let looks = [Look::Contents, Look::Kind, Look::Expiry];
+                let looks = looks.map(|look| answered(&key, Op::Look(look)));
+                Request::Read(rehearsed.into_iter().chain(looks).collect())
+            }
+            4 | 5 => Request::Read((0..=self.dice.below(3)).map(|_| self.look()).collect()),
+            _ => {
+                let any_step = |_| {
+                    let key = self.fleeting_key();
+                    if self.dice.chance(0.2) { self.look() } else { self.edit(&key) }
+                };
+                let steps = [(); 3].map(any_step)[..=self.dice.below(3)].to_vec();
+                self.write(steps)
+            }
+        }
+    }
+
+    /// Hashes that keep losing their last field, and with it their expiry, as they gain another.
+    fn swap_fields(&mut self) -> Request {
+        let (purse, field) = (self.key("purse", 0), Some(self.dice.pick(&["gold", "gems"]).into()));
+        let (lifetime, only) = (Lifetime::Until(self.wall + 100_000_000), Conditions::default());
+        let op = match self.dice.below(5) {
+            0 => whole(Edit::Expire { lifetime, only }),
+            1 | 2 => Op::Delete { field },
+            _ => Op::Set { field, value: self.fresh_value() },
+        };
+        let elsewhere = set(&self.owned("flag"), None, self.fresh_value());
+        self.write(vec![answered(&purse, op), elsewhere])
+    }
+
+    pub(super) fn listing(&mut self, from: Cursor) -> Request {
+        Request::Survey(Scope::Names { from, count: self.dice.pick(&[1, 3, 1000]) })
+    }
+
+    /// Moves what a snapshot found in `source` to another key, unless it has changed since.
+    pub(super) fn rename(&mut self, source: &Blob, found: &[Output], since: Timestamp) -> Request {
+        let destination = self.fleeting_key();
+        let mut steps = vec![step(source, Op::Unchanged { since })];
+        steps.extend([source, &destination].map(|key| step(key, Op::Delete { field: None })));
+        match found {
+            [Output::Text(text), ..] => steps.push(set(&destination, None, text.clone())),
+            [Output::Fields(pairs), ..] => steps.extend(pairs.iter().map(|pair| match pair {
+                (member, []) => step(&destination, whole(Edit::Insert(member.into()))),
+                (name, value) => set(&destination, Some(name.into()), value.into()),
+            })),
+            _ => {}
+        }
+        if let [_, _, Output::Integer(at @ 0..)] = found {
+            let (lifetime, only) = (Lifetime::Until(*at), Conditions::default());
+            steps.push(step(&destination, whole(Edit::Expire { lifetime, only })));
+        }
+        self.write(steps)
+    }
+
+    fn fleeting_key(&mut self) -> Blob {
+        let namesake = self.dice.pick(&NAMESAKES);
+        match self.dice.below(10) {
+            0 => {
+                self.keys.insert(namesake.clone());
+                namesake
+            }
+            1..=3 => self.owned("guild"),
+            _ => self.any_key(),
+        }
+    }
+
+    fn look(&mut self) -> Step {
+        let (key, member) = (self.fleeting_key(), self.member());
+        let looks =
+            [Look::IsMember(member), Look::Members, Look::Cardinality, Look::Kind, Look::Expiry];
+        let is_set = key.starts_with(b"guild") || self.dice.chance(0.05);
+        answered(&key, Op::Look(self.dice.pick(&looks[if is_set { 0 } else { 3 }..])))
+    }
+
+    fn edit(&mut self, key: &Blob) -> Step {
+        let is_set = key.starts_with(b"guild") || key.starts_with(b"junk") && self.dice.chance(0.5);
+        let (field, value) = (self.field_for(key), self.fresh_value());
+        let [if_exists, expiring, later] =
+            [(); 3].map(|()| self.dice.pick(&[None, None, None, Some(true), Some(false)]));
+        let lifetime = self.lifetime();
+        let op = match self.dice.below(6) {
+            0 | 1 => whole(Edit::Expire { lifetime, only: Conditions { expiring, later } }),
+            2 | 3 if is_set => whole(Edit::Insert(self.member())),
+            _ if is_set => whole(Edit::Remove(self.member())),
+            2 | 3 if field.is_some() => Op::Delete { field },
+            2 if !key.starts_with(b"wallet") => {
+                whole(Edit::Splice { offset: None, text: "1".into() })
+            }
+            _ => {
+                let lifetime = if field.is_some() { Lifetime::Unchanged } else { lifetime };
+                Op::Edit { field, edit: Box::new(Edit::Store { value, if_exists, lifetime }) }
+            }
+        };
+        answered(key, op)
+    }
+
+    fn lifetime(&mut self) -> Lifetime {
+        let longest = self.dice.pick(&[10, 300, 3000, 30_000]);
+        let at = self.wall + self.dice.between(0, longest);
+        match self.dice.below(10) {
+            0 => Lifetime::Forever,
+            1 => Lifetime::Unchanged,
+            2 => Lifetime::Over(self.wall),
+            _ => Lifetime::Until(at),
+        }
+    }
+
+    fn member(&mut self) -> Blob {
+        self.item().expect("there are items")
+    }
+}
+
+fn whole(edit: Edit) -> Op {
+    Op::Edit { field: None, edit: Box::new(edit) }
+}
