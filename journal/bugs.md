@@ -158,12 +158,13 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 | a reply with too few outputs | panic while dealing them to the commands | they are counted first, and the client hears `UNKNOWN` |
 | a hash reply that claims 2^63 fields | overflow in the RESP writer | the count is bounded by the bytes |
 | a newer map with fewer shards | index out of bounds in the routes | it is not adopted |
+| a map that says a node has left, and then one that does not | the worker spun on a deadline that had passed | it leaves all the same |
 | a stored map that names unknown nodes, or no shards | panic in the planner or the routes | the node stops with "cannot read" |
 | a ledger page that repeats a record | failed assertion on election | the same |
 
 ## A late report from a lost disk evicted its successor
 
-- **Symptom.** Simulator, 1 seed in about 20,000: a node that had just joined with a good disk was told to wipe it. It held nothing yet,
+- **Symptom.** Simulator, 4 seeds of about 21,000: a node that had just joined with a good disk was told to wipe it. It held nothing yet,
   and the check had been relaxed to excuse that.
 - **Cause.** An address belongs to whoever speaks from it. The lost disk's last report arrived 1.5 s late, while the newcomer was quiet.
 - **Fix.** A speaker takes an address only with a report from after the other node joined. The check is strict again.

@@ -216,11 +216,12 @@ impl Agent {
         }
         if let Some(map) = self.keeper.published() {
             self.roll_calls.tick(map, now, &mut self.out);
-            if keeper::has_left(map, self.out.me.id)
-                && now >= *self.exit_at.get_or_insert(now + FAREWELL)
-            {
-                self.stop(Stop::Removed);
+            if keeper::has_left(map, self.out.me.id) {
+                self.exit_at.get_or_insert(now + FAREWELL);
             }
+        }
+        if self.exit_at.is_some_and(|at| now >= at) {
+            self.stop(Stop::Removed);
         }
     }
 
