@@ -31,12 +31,13 @@ Commits are replayed in timestamp order on a sequential model that shares no cod
 match exactly. A reason for aborting must hold on some value that the request could have met between being sent and being answered.
 
 One reason is allowed to be untrue. `WATCH` on a *missing* key may fail although only some other key changed, because a
-shard keeps no tombstones. The first version of the check forbade that and failed 12 of the first 200 seeds. A watch still may
+shard keeps no tombstones. The first version of the check forbade that and failed 12 of the first 200 seeds. The excuse holds only if
+the key's own shard has since deleted something, or has committed something and then changed leaders. A watch still may
 never miss a change, nor fail falsely on a key that exists.
 
 ## Can the checks fail?
 
-Each rule was taken out in turn, by hand. The figure is how many of 1,000 seeds then failed.
+[invariants.md](invariants.md) has the current table. At first each rule was taken out in turn by hand. The figure is how many of 1,000 seeds then failed.
 
 | rule taken out | seeds | mostly as |
 |---|---|---|
@@ -89,7 +90,7 @@ Wrong guesses in the simulator itself, each of which failed a right system:
 - It could stop before the last commit had reached a checkpoint, and called that commit lost.
 - It gave joining nodes only addresses that were being decommissioned, and stopped asking for a decommission before hearing "done".
 - It resent a write every 250 ms for ever. With `floor_lag` shrunk to 10 ms, each try waited for the last one's intent and so grew
-  too old. Clients in the calm now back off.
+  too old. Backing off hid that, and stretched the limit on recovery, so it was taken out again: see [invariants.md](invariants.md).
 
 Any change to the core moves every run, so a seed that stops failing proves nothing. Check a fix on the commit that failed, and
 give the bug a test of its own.

@@ -95,8 +95,6 @@ impl Run {
         self.recover()?;
         self.await_expiries()?;
         self.audit()?;
-        // Commits are witnessed at checkpoints, so the last must have time to reach one.
-        self.pass(seconds(1))?;
         self.await_tidiness()?;
         check::check(&self.cluster.history)
     }
@@ -215,7 +213,12 @@ impl Run {
 
     /// No intents, no status records, and the same rows on every replica.
     fn await_tidiness(&mut self) -> Verdict {
+        // Commits are witnessed at checkpoints, so the last must have time to reach one.
+        let witnessed = self.cluster.now + seconds(1);
         self.eventually(|run| {
+            if run.cluster.now < witnessed {
+                return Ok(Some("the last commit may not be in a checkpoint".into()));
+            }
             let (cluster, leaders) = (&run.cluster, run.cluster.leaders());
             let processes = cluster.machines.iter().filter_map(|machine| machine.process.as_ref());
             let threads = processes.flat_map(|process| &process.threads);
