@@ -1,0 +1,213 @@
+# Can the checks fail?
+
+    scripts/mutants                  every rule; about ten minutes on six cores
+    scripts/mutants ceiling wound    only these
+    scripts/mutants --check          only that each edit still applies
+
+## The problem
+
+Most of the commit protocol's rules matter only in a race, and code without them passes every ordinary test. So a test that passes
+says little until it has been seen to fail. `scripts/mutants` takes each rule in [`mutants.toml`](../scripts/mutants.toml) out of a
+scratch copy, runs that crate's tests and the simulator, and counts what fails. It first checks that nothing fails with nothing taken out.
+
+| option | what became of it |
+|---|---|
+| Take rules out by hand | Done first, in [simulator.md](simulator.md) and [old-disks.md](old-disks.md). It cannot be repeated after a change. |
+| A switch in the code for each rule | Argued. It needs no rebuild, but ships the means to lose money, and clutters the lines that matter most. |
+| Mutate every operator, as `cargo-mutants` does | Argued. It would make thousands of builds, and its results would name lines and not rules. |
+| **One named substitution for each rule** | Built. It ignores spacing, and stops with an error unless it matches exactly once. |
+
+## What it showed
+
+A test of its own crate fails for each of the 76 rules. The simulator, in 300 seeds, notices 43. What it misses is of three sorts:
+rules that cost only time or memory when broken, rules of `init` and of old disks that need a fault which it rarely or never makes, and a few
+races too narrow for 300 seeds. So both layers are needed. The stories in `core/shard/tests/protocol` run real leaders and coordinators
+with no Raft, in about a second, and each ends with a check for leaked intents, records, waiters and memory.
+
+Five rules at first had no test that failed:
+
+- `confirm_leader` and `lookup_confirmed` each had a story that passed for the wrong reason. The reader's clock had seen the
+  successor's commit, so the deposed leader needed a new ceiling, and could not log one.
+- `history_ends` had a story in which the second round hid the missing versions.
+- `blank_replica` and `strict_waits` had none.
+
+Two rules of the design have nothing to take out, because what they guard is not built: the horizon behind `EXPIRED` (receipts are kept
+for ever), and that a pinned snapshot is taken at the highest shard clock. Raft's own rules and the checksums belong to libraries.
+
+## The rules
+
+The figures are from before sets and expiry were added. A dash means that the simulator does not run that code.
+
+**1. An attempt takes effect at most once.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `prepare_once` | a Prepare that comes after its Resolve is ignored | `a_prepare_that_comes_again_after_its_resolve_is_ignored` | 2 | 24 |
+| `decide_once` | a Decide obeys an existing record | `a_decide_that_comes_again_obeys_the_record` | 5 | 246 |
+| `refusal_logged` | a refused Decide leaves a record | `a_refused_decide_stays_refused_when_its_guard_comes_true` | 1 | 17 |
+| `push_logged` | a push leaves a record | `a_decide_that_comes_after_a_push_commits_nothing` | 4 | 164 |
+| `anchor_floor` | an anchor refuses attempts born below its floor | `an_anchor_refuses_a_decide_that_it_has_forgotten` | 4 | 62 |
+| `participant_floor` | so does a participant | `a_participant_refuses_a_prepare_that_it_has_forgotten` | 2 | 2 |
+| `checkpoint_floor` | a successor keeps the floor | `a_successor_keeps_the_floor` | 2 | 6 |
+| `receipt_claimed` | an ID is claimed like a key | `a_fence_waits_for_an_attempt_that_has_claimed_the_id` | 1 | 49 |
+
+**2. A missing status record is not an answer.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `keep_record` | a commit's record stays until every participant has resolved | `a_record_outlives_the_floor_until_every_participant_has_resolved` | 2 | 57 |
+| `record_beats_floor` | a record that exists wins over the floor | `a_record_outlives_the_floor_until_every_participant_has_resolved` | 1 | 17 |
+| `too_old_is_doubt` | a coordinator concludes nothing from "too old" | `too_old_leaves_a_coordinator_without_an_id_in_doubt` | 1 | 21 |
+| `too_old_logged` | a participant acts on "too old" only through its log | `too_old_aborts_an_intent_only_through_the_log` | 1 | 0 |
+
+**3. "Undecided" has limits.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `undecided_arrival` | "undecided" serves only readers that came before the lookup | `undecided_is_no_answer_for_a_reader_that_came_after_the_lookup` | 1 | 27 |
+| `undecided_serial` | and only if it answers this lookup | `an_old_undecided_is_no_answer_to_a_new_lookup` | 1 | 3 |
+| `undecided_timestamp` | and the anchor then commits only above the reader | `an_undecided_attempt_commits_above_the_reader_that_passed_it` | 1 | 3 |
+| `lookup_ceiling` | and so does the anchor's successor | `an_anchors_successor_honours_its_lookups` | 1 | 0 |
+| `lookup_confirmed` | only a confirmed leader says it | `a_deposed_anchor_does_not_say_undecided` | 1 | 0 |
+
+**4. Guards and watches hold their keys.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `guard_intent` | a key that is only guarded or watched gets an intent | `a_key_that_is_only_guarded_or_watched_is_held_too` | 1 | 89 |
+| `watch_eviction` | WATCH notices a deleted key that has left the cache | `a_watch_notices_a_key_that_came_and_went_though_nothing_of_it_is_left` | 1 | 3 |
+| `watch_election` | or that an earlier leader deleted | `a_watch_notices_a_key_that_came_and_went_though_nothing_of_it_is_left` | 1 | 5 |
+| `escrow_holders` | a shared add keeps pending guards true | `an_add_waits_rather_than_break_a_pending_guard` | 2 | 4 |
+| `anchor_escrow` | so does the anchor's own add | `an_add_waits_rather_than_break_a_pending_guard` | 1 | 31 |
+| `field_meets_key` | a field conflicts with its whole key | `different_fields_do_not_conflict_but_the_whole_hash_does` | 1 | 135 |
+
+**5. A failed guard is a read.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `guard_confirmed` | a failed guard needs a confirmed leader | `a_deposed_leader_fails_no_guard` | 1 | 1 |
+| `guard_committed` | and committed state | `no_guard_fails_on_a_write_that_may_yet_be_lost` | 1 | 2 |
+
+**6. A new leader starts after the old one.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `own_term` | a leader commits an entry of its own term before it serves | `a_disk_that_looks_restored_loses_no_commit` | 4 | 50 |
+| `ceiling` | a successor starts above the read ceiling | `a_successor_commits_above_what_its_predecessor_read` | 2 | 4 |
+| `above_commits` | and above every commit | `a_successor_commits_above_its_predecessors_commits` | 1 | 0 |
+
+**7. A shard without a majority poisons no other.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `fresh_shards` | no Prepare leaves until every shard has been heard from | `a_transaction_for_a_lost_shard_takes_no_keys_on_the_others` | 2 | 0 |
+| `fresh_anchor` | no Decide goes to an anchor that has gone quiet | `no_decide_goes_to_an_anchor_that_has_gone_quiet` | 1 | 0 |
+| `let_go` | keys are not held while a silent participant is waited for | `keys_are_let_go_while_a_silent_participant_is_waited_for` | 4 | 0 |
+| `stuck_keys` | keys held for a lost anchor are refused at once | `keys_held_for_a_lost_anchor_are_refused_at_once_and_the_rest_are_served` | 1 | 0 |
+| `suspicion` | an intent is pushed though nobody wants its keys | `a_dead_coordinators_attempt_is_settled_unasked_though_its_anchor_dies_too` | 9 | 86 |
+
+**8. One cluster, and old disks.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `other_cluster` | frames from another cluster are refused | `nothing_reaches_another_cluster_or_an_addresss_new_owner` | 1 | – |
+| `init_silent` | init waits for every known peer | `init_waits_for_enough_nodes_and_for_every_known_peer` | 3 | 0 |
+| `init_member` | init is refused by a member | `racing_inits_crashes_and_lost_messages_never_make_two_clusters` | 1 | 0 |
+| `init_claims` | init commits only once every node has granted its claim | `racing_inits_crashes_and_lost_messages_never_make_two_clusters` | 1 | 0 |
+| `blank_replica` | a replica with no log does not vote | `a_replica_that_has_never_had_a_log_does_not_vote` | 1 | 0 |
+| `old_mark` | old disk: the planner remembers a higher mark | `an_old_disk_is_found_out_even_by_a_later_planner` | 1 | 0 |
+| `old_testimony` | old disk: a leader remembers an entry that it lacks | `a_leader_proves_a_disk_old` | 1 | 3 |
+| `old_heartbeat` | old disk: a heartbeat shows the same | `a_heartbeat_proves_a_disk_old_when_the_inquiry_goes_unheard` | 1 | 0 |
+| `silent_at_first` | a restarted replica is silent until cleared | `a_restarted_replica_votes_in_no_term_that_has_begun` | 5 | 1 |
+| `cleared_by_leader` | a current leader's word clears it | `a_restored_disk_is_cleared_though_the_voters_that_it_lists_are_gone` | 1 | 0 |
+| `cleared_by_all` | so does the word of all the others | `a_whole_group_restarts_within_a_second` | 3 | 1 |
+| `restored_waits` | a disk that looks restored waits for a missing witness | `a_restored_disk_waits_for_the_only_witness` | 2 | 2 |
+| `strict_waits` | so does any disk, under strict recovery | `under_strict_recovery_even_a_disk_that_looks_right_waits` | 1 | 0 |
+| `ordinary_restart` | any other takes part after a short wait | `one_dead_and_one_restarted_replica_do_not_stop_the_group` | 8 | 79 |
+| `witnessed_log` | it supports no log worse than a witness's | `a_disk_that_looks_restored_loses_no_commit` | 2 | 0 |
+
+**9. A bad disk stops its replica.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `failed_sync` | a failed sync is never answered | `after_a_failed_sync_nothing_is_acknowledged_and_the_disk_never_opens_again` | 1 | – |
+| `torn_tail` | damage to acknowledged writes is not taken for a torn tail | `a_bad_write_with_a_good_one_after_it_is_damage` | 5 | – |
+
+**10. A load replaces nothing newer.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `stale_load` | a loaded field does not replace one written meanwhile | `a_slow_load_does_not_replace_fields_that_were_written_meanwhile` | 2 | 177 |
+| `evict_stored` | a key stays until the engine has its last write | `a_key_stays_in_memory_until_the_engine_has_its_last_write` | 1 | 64 |
+| `shed_stored` | so does a field | `a_busy_hash_sheds_fields_but_none_that_the_engine_is_behind_on` | 1 | 0 |
+
+**11. Every queue has a cap.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `cap_requests` | a coordinator's requests are capped | `a_full_coordinator_refuses_at_once` | 1 | 0 |
+| `cap_held` | so are those that wait for a leader | `only_so_many_requests_wait_for_a_lost_shard_and_they_crowd_out_no_others` | 1 | 0 |
+| `cap_writes` | so are a shard's parked writes | `a_shard_parks_only_so_many_writes_and_reads` | 1 | 0 |
+| `cap_reads` | and reads | `a_shard_parks_only_so_many_writes_and_reads` | 1 | 0 |
+| `cap_queue` | and each key's waiters | `a_keys_queue_is_capped` | 1 | 0 |
+| `cap_pushes` | and each sweep's pushes | `a_new_leader_pushes_what_it_inherits_a_few_at_a_time` | 1 | 0 |
+| `cap_entry` | and the Resolves in one log entry | `resolves_that_arrive_together_make_no_entry_too_large_to_send` | 1 | 0 |
+| `settling_not_shed` | settling goes on while new writes are refused | `a_full_disk_refuses_new_writes_but_settles_and_reads` | 1 | 0 |
+
+**Nothing leaves before the log has it.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `hold_replies` | Prepared and Decided wait for the log | `a_participant_says_prepared_only_once_its_log_has_the_intent` | 4 | 147 |
+| `hold_resolve` | so does Resolve | `nobody_hears_of_a_commit_before_the_anchors_log_has_it` | 2 | 36 |
+| `hold_resolved` | so does Resolved | `a_participant_says_resolved_only_once_its_log_has_the_writes` | 1 | 17 |
+| `hold_status` | so does a record's status | `a_push_is_answered_only_once_the_log_has_the_abort` | 3 | 20 |
+| `hold_reads` | so does a read of a fresh write | `a_read_shows_no_write_that_may_yet_be_lost` | 2 | 14 |
+
+**Snapshots.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `confirm_leader` | a leader confirms that it leads before it answers a read | `a_deposed_leader_answers_no_read` | 1 | 9 |
+| `read_raises_clock` | a read raises the shard's clock | `what_prepares_after_a_read_commits_above_it` | 3 | 5 |
+| `above_participants` | a commit is above every participant's clock | `what_prepares_after_a_read_commits_above_it` | 2 | 3 |
+| `second_round` | a read goes again at the newest commit reported | `a_slow_clock_reads_again_and_sees_what_was_acknowledged` | 9 | 39 |
+| `late_intents_count` | a reader looks up intents born after its timestamp too | `an_intent_from_the_future_is_looked_up_like_any_other` | 1 | 1 |
+| `history_ends` | a read below the oldest version starts again | `a_second_round_that_outlives_the_old_versions_starts_again` | 1 | 60 |
+
+**Wound-wait.**
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `wound` | an older waiter pushes a younger holder | `of_two_that_each_hold_what_the_other_wants_the_older_goes_first` | 1 | 0 |
+| `wait` | a younger waiter pushes nobody | `a_younger_writer_waits_and_wounds_nobody` | 5 | 0 |
+| `yield_to_waiters` | a request yields to older waiters | `a_stream_of_sharers_does_not_starve_an_older_writer` | 2 | 0 |
+| `wake_behind` | a waiter that leaves wakes those behind it | `a_waiter_that_gives_up_lets_those_behind_it_through` | 1 | 0 |
+
+## Fuzzing
+
+`core/simulator/src/fuzz` feeds a live one-node cluster Redis commands and raw bytes, forged peer messages, and restarts on garbled rows
+and records. It forges messages with a serde deserializer that makes values up, so a new message is covered the day that it is added.
+A panic, a worker that spins, or holding over 256 MiB fails it. Each build runs 2,000 seeded inputs, and `fuzz/` gives the same function to
+libFuzzer. What it found is in [bugs.md](bugs.md).
+
+libFuzzer ran only 30 to 50 inputs a second on a busy machine, since each forms a cluster and lives for seconds. In about 27,000 inputs it
+found nothing that seeded inputs had not. Frames, log files and Raft messages between live replicas are garbled by their own crates' tests.
+
+A peer that lies is not tolerated, only survived: it can make answers wrong, or stop the cluster with a timestamp just under the limit.
+Peers must be authenticated.
+
+## Changes to fault tests, checked afterwards
+
+When a fault test is itself wrong, what replaces it must be as strict. Each such change was read again by someone who had not made it.
+
+| change | verdict |
+|---|---|
+| The simulator waits a second for the last commit to reach a checkpoint | The test was wrong, and `Durable` is unchanged. The second now counts against the limit on recovery. |
+| `WATCH` on a missing key may fail falsely | Weakened: any commit anywhere excused it. Now only a deletion, or a commit and an election, on that key's shard. |
+| A node with a good disk may wipe it if it holds nothing | Weakened, and it hid a real bug. Undone, and the bug is fixed. |
+| Clusters founded on one or two nodes lose no disks and have no drills | Weakened for those that have grown. They have both again once every group has three voters. |
+| Clients in the calm back off | Weakened: a lighter load, and up to 75 seconds for a limit of 60. Undone. |
+| A joining node gets two addresses, both of members | An address that is decommissioned does strand a joiner, but one address went untested. It gets one again, and is restarted if a node retires before it has joined. |
+| A decommission is asked for until it is done, and only of members | As strict. |
+| Placement's `form()` first waits for the planner's first map | As strict: the same ten seconds, and one more condition. |
