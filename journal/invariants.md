@@ -1,6 +1,6 @@
 # Can the checks fail?
 
-    scripts/mutants                  every rule; about ten minutes on six cores
+    scripts/mutants                  every rule; it took nine minutes with --jobs 6 --seeds 300
     scripts/mutants ceiling wound    only these
     scripts/mutants --check          only that each edit still applies
 
@@ -191,7 +191,7 @@ and records. It forges messages with a serde deserializer that makes values up, 
 A panic, a worker that spins, or holding over 256 MiB fails it. Each build runs 2,000 seeded inputs, and `fuzz/` gives the same function to
 libFuzzer. What it found is in [bugs.md](bugs.md).
 
-libFuzzer ran only 30 to 50 inputs a second on a busy machine, since each forms a cluster and lives for seconds. In about 27,000 inputs it
+libFuzzer ran only 30 to 50 inputs a second on a busy machine, since each forms a cluster and lives for seconds. In over 30,000 inputs it
 found nothing that seeded inputs had not. Frames, log files and Raft messages between live replicas are garbled by their own crates' tests.
 
 A peer that lies is not tolerated, only survived: it can make answers wrong, or stop the cluster with a timestamp just under the limit.
@@ -211,3 +211,6 @@ When a fault test is itself wrong, what replaces it must be as strict. Each such
 | A joining node gets two addresses, both of members | An address that is decommissioned does strand a joiner, but one address went untested. It gets one again, and is restarted if a node retires before it has joined. |
 | A decommission is asked for until it is done, and only of members | As strict. |
 | Placement's `form()` first waits for the planner's first map | As strict: the same ten seconds, and one more condition. |
+
+With all of that restored and the bug fixed, seeds 0 to 15,000 passed. The livelock that backing off had hidden needs a `floor_lag` of
+10 ms, far below any request's life. It did not recur, and nothing was changed to prevent it, so it may.
