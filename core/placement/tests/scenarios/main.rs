@@ -7,3 +7,4 @@ mod healing;
 mod large;
 mod rig;
 mod status;
+mod users;

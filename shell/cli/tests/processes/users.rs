@@ -136,13 +136,14 @@ fn trades_logins_and_revocations_go_on_through_a_flood_of_guesses() {
             for trade in 0..TRADES {
                 admin.expect(&format!("TXN t{trade} ADD a 1 ADD b -1"), "[committed []]");
                 Session::admin(&cluster, 0).expect("ACL DELUSER nobody", ":0");
+                // Counted in guesses and not in seconds: a trade that queued behind them would
+                // see one from each guesser.
+                assert!(guesses.load(Relaxed) - before < GUESSERS * TRADES / 2);
             }
-            guesses.load(Relaxed) - before
         });
-        let meanwhile = work.join();
+        let outcome = work.join();
         over.store(true, Relaxed);
-        // Counted in guesses and not in seconds: a trade that queued behind them would see one from each.
-        assert!(meanwhile.unwrap() < GUESSERS * TRADES / 2);
+        outcome.unwrap();
     });
 }
 

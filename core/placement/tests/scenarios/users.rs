@@ -1,0 +1,39 @@
+//! The table of users rides on the map.
+
+use std::sync::Arc;
+
+use tallyport_model::{GroupId, placement::AdminRequest, users::Users};
+
+use crate::rig::{Rig, seconds};
+
+fn table(edition: u64, name: &str) -> Arc<Users> {
+    Arc::new(Users { edition, by_name: [(name.to_owned(), Arc::default())].into() })
+}
+
+fn propose(rig: &mut Rig, node: usize, users: Arc<Users>) {
+    rig.submit(node, AdminRequest::ProposeUsers(users));
+    rig.run(seconds(2));
+}
+
+#[test]
+fn only_the_next_edition_is_taken_and_it_outlives_its_planner() {
+    let mut rig = Rig::formed(5);
+    propose(&mut rig, 4, table(1, "ann"));
+    propose(&mut rig, 3, table(1, "rival"));
+    propose(&mut rig, 3, table(3, "hasty"));
+    assert_eq!(rig.map().users, table(1, "ann"));
+
+    let planner = rig.leader_of(GroupId::MAP).unwrap();
+    let survivor = (planner + 1) % 5;
+    rig.kill(planner);
+    rig.run(seconds(10));
+    propose(&mut rig, survivor, table(1, "late"));
+    assert_eq!(rig.map().users, table(1, "ann"));
+    propose(&mut rig, survivor, table(2, "bob"));
+
+    rig.start(planner);
+    rig.add();
+    rig.await_rest(seconds(60));
+    let held = rig.nodes.iter().map(|node| &node.view.as_ref().unwrap().map.users);
+    assert!(held.eq(&vec![table(2, "bob"); 6]));
+}
