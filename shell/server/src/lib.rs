@@ -137,3 +137,11 @@ pub fn once_released<T, E>(
         }
     }
 }
+
+/// Lets the threads that trade go ahead of the calling one.
+fn give_way(niceness: i32) {
+    // Elsewhere it would slow the whole process.
+    if cfg!(target_os = "linux") {
+        _ = rustix::process::nice(niceness);
+    }
+}

@@ -18,6 +18,8 @@ const MAX_ARRIVALS: usize = 4096;
 const SHAKE_WITHIN: Duration = Duration::from_secs(10);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+/// On a core that a worker wants too, handshakes get about a quarter.
+const NICENESS: i32 = 5;
 
 /// A client that the door has counted in.
 pub struct Arrival {
@@ -29,6 +31,7 @@ pub struct Arrival {
 
 /// Runs until it is mailed `None`.
 pub fn run(node: &Shared, mut sleeper: Sleeper<Option<Arrival>>) {
+    crate::give_way(NICENESS);
     let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
     let mut arrivals = Slab::<Arrival>::new();
     let turn_away = |arrival: &Arrival| {

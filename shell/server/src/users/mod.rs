@@ -30,6 +30,8 @@ const MAX_LOGINS_WAITING: usize = 4096;
 const MAX_EDITS_WAITING: usize = 64;
 /// So are those that have waited this long, which leaves time to answer within 3 seconds.
 const STALE_AFTER: Duration = Duration::from_secs(2);
+/// On a core that a worker wants too, hashing gets about a tenth.
+const NICENESS: i32 = 10;
 const OVERLOADED: &str = "OVERLOADED too many logins or changes to users are waiting";
 
 pub type Answer = Box<dyn FnOnce(Response) + Send>;
@@ -138,7 +140,10 @@ impl<T: Send + 'static> Queue<T> {
         work: impl Fn(T, Instant) -> Response + Send + 'static,
     ) -> io::Result<Queue<T>> {
         let (sender, jobs) = mpsc::sync_channel::<(T, Instant, Answer)>(cap);
-        let serve = move || jobs.iter().for_each(|(job, since, answer)| answer(work(job, since)));
+        let serve = move || {
+            crate::give_way(NICENESS);
+            jobs.iter().for_each(|(job, since, answer)| answer(work(job, since)));
+        };
         std::thread::Builder::new().name(name.into()).spawn(serve)?;
         Ok(Queue(sender))
     }
