@@ -73,6 +73,18 @@ impl Cluster {
         command
     }
 
+    /// The nanoseconds for which a node's threads have run, of those whose names begin so.
+    pub fn cpu_time(&self, node: usize, name: &str) -> u64 {
+        let pid = self.nodes[node].pid.expect("it is up").as_raw_nonzero();
+        let time = |thread: PathBuf| -> Option<u64> {
+            let read = |file| fs::read_to_string(thread.join(file)).ok();
+            read("comm").filter(|own| own.starts_with(name))?;
+            read("schedstat")?.split(' ').next()?.parse().ok()
+        };
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        threads.filter_map(|thread| time(thread.path())).sum()
+    }
+
     /// Adds to the command line with which the node is next restarted.
     pub fn add_flags(&mut self, node: usize, flags: &str) {
         self.nodes[node].command += &format!(" {flags}");

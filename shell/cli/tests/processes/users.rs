@@ -1,7 +1,7 @@
 //! Users in a real cluster: made on one node, known on all, revoked at once, and never forgotten.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread,
 };
 
@@ -115,36 +115,26 @@ fn a_node_restarted_alone_knows_the_users_and_not_the_first_password() {
 
 #[test]
 fn trades_logins_and_revocations_go_on_through_a_flood_of_guesses() {
-    const GUESSERS: usize = 150;
-    const TRADES: usize = 20;
+    const HASHES: usize = 100;
     let cluster = Cluster::start_secure(1);
     let mut admin = Session::admin(&cluster, 0);
-    let (over, guesses) = (AtomicBool::new(false), AtomicUsize::new(0));
+    let (before, hashed) = (cluster.cpu_time(0, "worker"), AtomicUsize::new(0));
+    let guess = || {
+        let reply = Session::stranger(&cluster, 0).send("AUTH admin guess");
+        let was_hashed = reply.starts_with("-WRONGPASS");
+        assert!(was_hashed || reply.starts_with("-OVERLOADED"), "{reply}");
+        (hashed.fetch_add(was_hashed.into(), Relaxed) >= HASHES).then_some(())
+    };
     thread::scope(|scope| {
-        for _ in 0..GUESSERS {
-            scope.spawn(|| {
-                while !over.load(Relaxed) {
-                    let reply = Session::stranger(&cluster, 0).send("AUTH admin guess");
-                    assert!(reply.starts_with("-WRONGPASS") || reply.starts_with("-OVERLOADED"));
-                    guesses.fetch_add(1, Relaxed);
-                }
-            });
+        (0..50).for_each(|_| _ = scope.spawn(|| eventually("enough guesses", guess)));
+        eventually("the flood", || (hashed.load(Relaxed) > 0).then_some(()));
+        for trade in 0..10 {
+            admin.expect(&format!("TXN t{trade} ADD a 1 ADD b -1"), "[committed []]");
+            Session::admin(&cluster, 0).expect("ACL DELUSER nobody", ":0");
         }
-        eventually("the flood", || (guesses.load(Relaxed) > 10).then_some(()));
-        let work = scope.spawn(|| {
-            let before = guesses.load(Relaxed);
-            for trade in 0..TRADES {
-                admin.expect(&format!("TXN t{trade} ADD a 1 ADD b -1"), "[committed []]");
-                Session::admin(&cluster, 0).expect("ACL DELUSER nobody", ":0");
-                // Counted in guesses and not in seconds: a trade that queued behind them would
-                // see one from each guesser.
-                assert!(guesses.load(Relaxed) - before < GUESSERS * TRADES / 2);
-            }
-        });
-        let outcome = work.join();
-        over.store(true, Relaxed);
-        outcome.unwrap();
     });
+    // Judged by where the CPU went, which is the same on a busy machine.
+    assert!(cluster.cpu_time(0, "worker") - before < cluster.cpu_time(0, "passwords"));
 }
 
 #[test]
