@@ -3,6 +3,7 @@
 #   BINARY       the tallyport binary (default: the release build)
 #   DIR          where the scratch directory is made (default: the temporary directory)
 #   PORT         client ports are PORT, PORT+1, ...; peer ports start at PORT+50
+#   HTTP_PORT    consoles are at HTTP_PORT, HTTP_PORT+1, ... (default: none)
 #   NODES        how many (default 3)
 #   SHARDS       how many (default: as `tallyport init` chooses)
 #   SECURE       if set, every connection uses TLS and clients log in
@@ -36,7 +37,7 @@ start_node() {
   # shellcheck disable=SC2086
   "${node_prefix[@]}" "$BINARY" node --dir "$scratch/node$1" --listen "127.0.0.1:$((PORT + $1))" \
     --peer-listen "127.0.0.1:$((PORT + 50 + $1))" --join "$peers" ${NODE_FLAGS:-} \
-    >>"$scratch/node$1.log" 2>&1 &
+    ${HTTP_PORT:+--http "127.0.0.1:$((HTTP_PORT + $1))"} >>"$scratch/node$1.log" 2>&1 &
   pids[$1]=$!
 }
 

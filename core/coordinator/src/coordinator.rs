@@ -109,6 +109,7 @@ impl Coordinator {
             Request::Write { steps, label } => Task::Write(Write::new(steps, label, shards, now)),
             Request::Abort { label, fault } => Task::Seal(Seal::abort(&label, fault, shards)),
             Request::Outcome { id } => Task::Seal(Seal::outcome(id, shards)),
+            Request::Peek { id } => Task::Seal(Seal::peek(id, shards)),
             Request::Survey(scope) => Task::Survey(Surveying::new(scope, shards)),
             Request::Sequel { begun, request } => {
                 return self.begin(ticket, *request, begun, clock);
@@ -261,6 +262,10 @@ impl Coordinator {
         }
         if let Some(answer) = answer {
             self.held -= usize::from(call.held);
+            match call.task {
+                Task::Read(_) | Task::Survey(_) => world.counters.read_latency.record(age),
+                Task::Write(_) | Task::Seal(_) => world.counters.write_latency.record(age),
+            }
             world.answer(call.ticket, answer);
             self.calls.remove(place);
         }
@@ -328,8 +333,13 @@ impl World {
 
     fn answer(&mut self, ticket: Ticket, answer: Answer) {
         let counters = &mut self.counters;
+        if let Answer::Snapshot { outputs, .. } = &answer {
+            counters.values_read += outputs.len() as u64;
+        }
         *match answer {
-            Answer::Snapshot { .. } | Answer::Survey(_) => &mut counters.snapshots,
+            Answer::Snapshot { .. } | Answer::Survey(_) | Answer::NoOutcome => {
+                &mut counters.snapshots
+            }
             Answer::Outdated => &mut counters.retries,
             Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,
             Answer::Final(Outcome::Aborted(_)) | Answer::IdReused => &mut counters.aborted,

@@ -11,10 +11,12 @@
 //! | `survey` | listing and counting keys |
 //! | `routes` | who leads each shard, and which shards have gone quiet |
 //! | `heat` | which keys are hot, and so make the best anchor |
+//! | `latency` | how long answers took |
 //! | `parts` | dividing steps among shards, and putting their outputs back in order |
 
 mod coordinator;
 mod heat;
+mod latency;
 mod parts;
 mod read;
 mod routes;
@@ -25,6 +27,7 @@ mod write;
 use std::time::Duration;
 
 pub use coordinator::Coordinator;
+pub use latency::Latency;
 use tallyport_model::{
     Address, GroupId, NodeId,
     protocol::ToShard,
@@ -102,6 +105,8 @@ pub struct Counters {
     pub committed: u64,
     pub aborted: u64,
     pub snapshots: u64,
+    /// In all those snapshots. One may serve a whole pipeline of commands.
+    pub values_read: u64,
     /// Answers that are not final.
     pub unavailable: u64,
     pub overloaded: u64,
@@ -109,4 +114,7 @@ pub struct Counters {
     /// Attempts after a transaction's first, and rounds after a read's first.
     pub retries: u64,
     pub rereads: u64,
+    /// From a request's arrival to its answer, whatever that was.
+    pub read_latency: Latency,
+    pub write_latency: Latency,
 }

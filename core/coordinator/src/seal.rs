@@ -35,6 +35,8 @@ enum Purpose {
     Abort(Fault),
     /// Look, and fence the ID if it still has no receipt a moment later.
     Outcome,
+    /// Only look.
+    Peek,
     /// Look, in case a twin has committed, and otherwise give this answer.
     Consult(Answer),
 }
@@ -50,6 +52,10 @@ impl Seal {
 
     pub fn outcome(id: Blob, shards: u16) -> Seal {
         Seal::new(id, None, Purpose::Outcome, shards)
+    }
+
+    pub fn peek(id: Blob, shards: u16) -> Seal {
+        Seal::new(id, None, Purpose::Peek, shards)
     }
 
     fn new(id: Blob, fingerprint: Option<u64>, purpose: Purpose, shards: u16) -> Seal {
@@ -85,7 +91,7 @@ impl Seal {
                     let fingerprint = self.fingerprint.unwrap_or_default();
                     Some(Receipt { fingerprint, outcome: Outcome::Aborted(fault) })
                 }
-                Purpose::Outcome | Purpose::Consult(_) => None,
+                Purpose::Outcome | Purpose::Peek | Purpose::Consult(_) => None,
             };
             self.doubt |= receipt.is_some();
             let call = *self.call.get_or_insert_with(|| world.name(clock));
@@ -112,6 +118,7 @@ impl Seal {
             (Err(Refusal::Blocked), _) | (_, Purpose::Consult(_)) => {
                 return Some(Progress::Done(self.give_up(Answer::Unavailable)));
             }
+            (Ok(None), Purpose::Peek) => return Some(Progress::Done(Answer::NoOutcome)),
             (Ok(None), Purpose::Outcome) => {
                 probe::reached("OUTCOME sets out to fence an ID");
                 self.purpose = Purpose::Abort(FENCED);
@@ -128,7 +135,7 @@ impl Seal {
         match &self.purpose {
             _ if self.doubt => Answer::Unknown,
             Purpose::Consult(otherwise) => otherwise.clone(),
-            Purpose::Abort(_) | Purpose::Outcome => error,
+            Purpose::Abort(_) | Purpose::Outcome | Purpose::Peek => error,
         }
     }
 }

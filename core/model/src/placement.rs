@@ -6,8 +6,10 @@ mod map;
 use std::{sync::Arc, time::Duration};
 
 pub use admin::{
-    AdminAnswer, AdminRequest, Formed, IntentStatus, MapStatus, NodeStatus, ShardStatus, Status,
+    AdminAnswer, AdminRequest, Condition, Formed, IntentStatus, MapStatus, NodeStatus, Overview,
+    ShardDetail, ShardStatus, Status,
 };
+use bytes::Bytes;
 pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
 use serde::{Deserialize, Serialize};
 
@@ -17,74 +19,43 @@ use crate::{ClusterId, GroupId, NodeId, ReplicaId, disk::Membership, users::User
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Message {
     /// From a node that has no map, or cannot find the planner with the one it has.
-    Hello {
-        profile: Profile,
-        holds: Option<(ClusterId, u64)>,
-    },
+    Hello { profile: Profile, holds: Option<(ClusterId, u64)> },
     /// To the address of a silent member: whoever is there now may know of nobody to greet.
     Invite,
     /// A member passes a stranger's greeting on to the planner.
-    Sponsor {
-        cluster: ClusterId,
-        profile: Profile,
-    },
+    Sponsor { cluster: ClusterId, profile: Profile },
 
     /// `init` asks who is at this address.
-    Canvass {
-        attempt: ClusterId,
-        address: String,
-    },
+    Canvass { attempt: ClusterId, address: String },
     /// The answer, with every peer address that the node knows of.
-    Canvassed {
-        attempt: ClusterId,
-        address: String,
-        node: Candidate,
-        peers: Vec<String>,
-    },
+    Canvassed { attempt: ClusterId, address: String, node: Candidate, peers: Vec<String> },
     /// `init` claims a node, provided that its claim is still the one that the canvass found.
-    Claim {
-        claim: Claim,
-        replacing: Option<ClusterId>,
-    },
+    Claim { claim: Claim, replacing: Option<ClusterId> },
     /// Granted only once durable.
-    Claimed {
-        attempt: ClusterId,
-        granted: bool,
-    },
+    Claimed { attempt: ClusterId, granted: bool },
     /// The first map, which each founder passes on to a few more.
     Founded(Arc<ShardMap>),
 
     /// To the planner, regularly.
     Report(Report),
     /// The planner's answer: what has changed since the reported version, usually nothing.
-    Changes {
-        cluster: ClusterId,
-        deltas: Vec<Arc<Delta>>,
-    },
+    Changes { cluster: ClusterId, deltas: Vec<Arc<Delta>> },
     /// For a node too far behind for deltas.
     Map(Arc<ShardMap>),
     /// The planner remembers this disk further on than this process found it.
-    OldDisk {
-        incarnation: u64,
-    },
+    OldDisk { incarnation: u64 },
     /// Asks the planner to empty a node.
-    Decommission {
-        cluster: ClusterId,
-        node: NodeId,
-    },
+    Decommission { cluster: ClusterId, node: NodeId },
     /// Asks the planner to take this table, if it is the next edition.
-    ProposeUsers {
-        cluster: ClusterId,
-        users: Arc<Users>,
-    },
+    ProposeUsers { cluster: ClusterId, users: Arc<Users> },
 
     /// `status` asks every node for a report.
-    RollCall {
-        call: u64,
-    },
+    RollCall { call: u64 },
     Present {
         call: u64,
         report: Report,
+        /// How the node is doing, in its shell's own words.
+        vitals: Bytes,
     },
 }
 

@@ -34,6 +34,10 @@ pub enum Request {
     Outcome {
         id: Blob,
     },
+    /// The ID's outcome, if it has one. It changes nothing.
+    Peek {
+        id: Blob,
+    },
     Survey(Scope),
     /// One of several requests that serve one command, whose time has been running since `begun`.
     Sequel {
@@ -64,6 +68,8 @@ pub enum Answer {
     Final(Outcome),
     /// The ID belongs to a transaction with another fingerprint.
     IdReused,
+    /// Only to a [`Request::Peek`]: the ID had no outcome, and may yet get any.
+    NoOutcome,
     /// No effect: a shard that the request needs has no majority.
     Unavailable,
     /// No effect: a shard that the request would write to has run out of space.

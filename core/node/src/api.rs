@@ -2,9 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use tallyport_coordinator as coordinator;
 use tallyport_model::{
-    Envelope, GroupId, NodeId, ReplicaId, Timestamp,
+    Blob, Envelope, GroupId, NodeId, ReplicaId, Timestamp,
     disk::{DiskEvent, DiskRequest},
     placement::{AdminAnswer, AdminRequest, Leading, ShardMap},
     request::{Answer, Request, Ticket},
@@ -72,6 +73,8 @@ pub enum Input {
     Disk(DiskEvent),
     /// What a sibling emitted as [`Effect::Note`].
     Note(Note),
+    /// For worker 0 only: what the node says of itself in any [`AdminAnswer::Overview`].
+    Vitals(Bytes),
     /// For worker 0 only: take no more requests, finish those under way, hand over every
     /// leadership, and then emit [`Stop::Drained`].
     Drain,
@@ -127,6 +130,11 @@ pub struct Location {
 pub struct Report {
     pub counters: Counters,
     pub disk_full: bool,
+    /// It was told to drain, and turns requests away.
+    pub draining: bool,
+    pub requests_in_flight: usize,
+    /// The hottest first, each with its exclusive requests a second across the cluster.
+    pub hot_keys: Vec<(Blob, u32)>,
     /// In order of group.
     pub replicas: Vec<ReplicaState>,
 }
@@ -135,6 +143,7 @@ pub struct Report {
 pub struct ReplicaState {
     pub group: GroupId,
     pub replica: ReplicaId,
+    pub knows_leader: bool,
     /// Only while it leads and serves.
     pub leading: Option<Leading>,
     /// Likewise, and never for the map's group.

@@ -56,6 +56,10 @@ impl Desk {
         self.closed = true;
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.closed
+    }
+
     pub fn is_finished(&self) -> bool {
         self.closed && self.coordinator.in_flight() == 0
     }
@@ -103,8 +107,8 @@ impl Desk {
         }
     }
 
-    pub fn counters(&self) -> coordinator::Counters {
-        self.coordinator.counters()
+    pub fn coordinator(&self) -> &Coordinator {
+        &self.coordinator
     }
 
     pub fn shard_of(&self, key: &[u8]) -> Option<GroupId> {

@@ -28,4 +28,6 @@ pub use api::{
     Config, Counters, Effect, Input, Location, QuickLoad, ReplicaState, Report, Stop, Tuning,
 };
 pub use note::Note;
+pub use tallyport_coordinator::Latency;
+pub use tallyport_shard::Counters as ShardCounters;
 pub use worker::Worker;

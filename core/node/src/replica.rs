@@ -238,7 +238,8 @@ impl Replica {
             }
             leading
         });
-        ReplicaState { group: self.group, replica: self.id(), leading, shard }
+        let knows_leader = self.leader().is_some();
+        ReplicaState { group: self.group, replica: self.id(), knows_leader, leading, shard }
     }
 }
 

@@ -137,8 +137,11 @@ impl Worker {
     pub fn report(&self) -> Report {
         let Surroundings { post, desk, .. } = &self.around;
         Report {
-            counters: Counters { answers: desk.counters(), ..post.counters },
+            counters: Counters { answers: desk.coordinator().counters(), ..post.counters },
             disk_full: self.roster.is_disk_full(),
+            draining: desk.is_closed(),
+            requests_in_flight: desk.coordinator().in_flight(),
+            hot_keys: desk.coordinator().hot_keys(post.now()),
             replicas: self.roster.iter().map(|replica| replica.state(post.now())).collect(),
         }
     }
@@ -185,6 +188,7 @@ impl Worker {
                 let (steward, post) = around.steward();
                 steward.hear(worker, news, post);
             }
+            Input::Vitals(vitals) => around.agent().set_vitals(vitals),
             Input::Drain => {
                 let limit = around.tuning.drain_limit;
                 let (steward, post) = around.steward();

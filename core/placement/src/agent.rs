@@ -45,6 +45,7 @@ pub struct Agent {
     greeter: Greeter,
     reporter: Reporter,
     roll_calls: RollCalls,
+    vitals: Bytes,
     init: Option<Init>,
     /// An `init` that is answered once its map is durable.
     founded_for: Option<Ticket>,
@@ -73,6 +74,7 @@ impl Agent {
             greeter: Greeter::new(join, tuning.greet_every, now),
             reporter: Reporter::new(rng.u64(..), workers, disk.mark, tuning.report_every, now),
             roll_calls: RollCalls::new(tuning.roll_call, rng.u64(..), now),
+            vitals: Bytes::new(),
             init: None,
             founded_for: None,
             planner: None,
@@ -96,11 +98,11 @@ impl Agent {
     pub fn admin(&mut self, ticket: Ticket, request: AdminRequest, now: Instant) {
         match request {
             AdminRequest::Init { nodes, shards } => self.start_init(ticket, (nodes, shards), now),
-            AdminRequest::Status if self.keeper.published().is_some() => {
-                self.roll_calls.request(ticket, &mut self.out);
+            AdminRequest::Status | AdminRequest::Overview if self.keeper.published().is_some() => {
+                self.roll_calls.request(ticket, request, &mut self.out);
             }
-            AdminRequest::Status => {
-                self.out.answer(ticket, AdminAnswer::Status(Box::new(status::unformed())))
+            AdminRequest::Status | AdminRequest::Overview => {
+                self.out.answer(ticket, status::answer(&request, &status::unformed()));
             }
             AdminRequest::Decommission { node } => {
                 let answer = self.decommission(&node);
@@ -138,6 +140,11 @@ impl Agent {
     pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
         self.reporter.observe(worker, replicas);
         self.tick(now);
+    }
+
+    /// What to add to this node's answer to a roll call from now on. The agent never reads it.
+    pub fn set_vitals(&mut self, vitals: Bytes) {
+        self.vitals = vitals;
     }
 
     /// A replica is damaged and has been stopped. It leaves the view, and the planner replaces it.
@@ -258,10 +265,13 @@ impl Agent {
             Message::OldDisk { .. } => {}
             Message::RollCall { call } => {
                 if let Some(report) = self.reporter.report(self.keeper.record(), &self.out.me) {
-                    self.out.send(from, Message::Present { call, report });
+                    let vitals = self.vitals.clone();
+                    self.out.send(from, Message::Present { call, report, vitals });
                 }
             }
-            Message::Present { call, report } => self.roll_calls.present(call, report, now),
+            Message::Present { call, report, vitals } => {
+                self.roll_calls.present(call, report, vitals, now);
+            }
             Message::Report(_)
             | Message::Sponsor { .. }
             | Message::Decommission { .. }
@@ -413,7 +423,7 @@ impl Agent {
 
     fn decommission(&mut self, name: &str) -> AdminAnswer {
         let Some(map) = self.keeper.published() else {
-            return AdminAnswer::Refused(status::unformed().verdict);
+            return AdminAnswer::Refused(status::unformed().status.verdict);
         };
         let named = map.members.values().filter(|member| member.profile.client == name);
         let Some(member) = named.min_by_key(|member| member.role != Role::Active) else {

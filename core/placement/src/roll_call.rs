@@ -5,13 +5,17 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use tallyport_model::{
-    Instant, NodeId,
-    placement::{AdminAnswer, Message, Report, Role, ShardMap},
+    Instant,
+    placement::{AdminAnswer, AdminRequest, Message, Report, Role, ShardMap},
     request::Ticket,
 };
 
-use crate::{outbox::Outbox, status};
+use crate::{
+    outbox::Outbox,
+    status::{self, Roll},
+};
 
 /// Further requests are refused.
 const MAX_WAITING: usize = 1024;
@@ -24,17 +28,16 @@ const LARGE_CLUSTER: u32 = 1000;
 
 pub(crate) struct RollCalls {
     patience: Duration,
-    waiting: Vec<Ticket>,
+    waiting: Vec<(Ticket, AdminRequest)>,
     calls: BTreeMap<u64, Call>,
     last_call: u64,
     next_call_at: Instant,
 }
 
 struct Call {
-    tickets: Vec<Ticket>,
+    tickets: Vec<(Ticket, AdminRequest)>,
     map: Arc<ShardMap>,
-    /// `None` for a node that has not answered.
-    reports: BTreeMap<NodeId, Option<Report>>,
+    reports: Roll,
     silent: usize,
     asks: u32,
     ask_at: Instant,
@@ -52,20 +55,20 @@ impl RollCalls {
         }
     }
 
-    pub fn request(&mut self, ticket: Ticket, out: &mut Outbox) {
+    pub fn request(&mut self, ticket: Ticket, request: AdminRequest, out: &mut Outbox) {
         if self.waiting.len() < MAX_WAITING {
-            self.waiting.push(ticket);
+            self.waiting.push((ticket, request));
         } else {
             out.answer(ticket, AdminAnswer::Refused("too many status requests; try again".into()));
         }
     }
 
-    pub fn present(&mut self, number: u64, report: Report, now: Instant) {
+    pub fn present(&mut self, number: u64, report: Report, vitals: Bytes, now: Instant) {
         if let Some(call) = self.calls.get_mut(&number)
             && report.cluster == call.map.cluster
             && let Some(slot @ None) = call.reports.get_mut(&report.profile.id)
         {
-            *slot = Some(report);
+            *slot = Some((report, vitals));
             call.silent -= 1;
             if call.silent == 0 {
                 (call.asks, call.ask_at) = (ASKS, now);
@@ -88,9 +91,9 @@ impl RollCalls {
                 return true;
             }
             if call.asks == ASKS {
-                let status = Box::new(status::judge(&call.map, &call.reports));
-                for &ticket in &call.tickets {
-                    out.answer(ticket, AdminAnswer::Status(status.clone()));
+                let overview = status::judge(&call.map, &call.reports);
+                for (ticket, request) in &call.tickets {
+                    out.answer(*ticket, status::answer(request, &overview));
                 }
                 return false;
             }

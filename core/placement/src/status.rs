@@ -3,14 +3,30 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use tallyport_model::{
     GroupId, HashMap, HashSet, NodeId, ReplicaId,
-    placement::{Leading, NodeStatus, Report, Role, ShardMap, Status},
+    placement::{
+        AdminAnswer, AdminRequest, Condition, IntentStatus, Leading, NodeStatus, Overview, Report,
+        Role, ShardDetail, ShardMap, Status,
+    },
 };
 
-pub(crate) fn unformed() -> Status {
+/// Each node's report and vitals, or `None` if it has not answered.
+pub(crate) type Roll = BTreeMap<NodeId, Option<(Report, Bytes)>>;
+
+/// Answers a request for a status or an overview.
+pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer {
+    match request {
+        AdminRequest::Overview => AdminAnswer::Overview(Box::new(overview.clone())),
+        _ => AdminAnswer::Status(Box::new(overview.status.clone())),
+    }
+}
+
+pub(crate) fn unformed() -> Overview {
     let verdict = "NO CLUSTER: this node is in none yet; run `tallyport init`, or check --join";
-    Status { verdict: verdict.into(), ..Status::default() }
+    let status = Status { verdict: verdict.into(), ..Status::default() };
+    Overview { status, ..Overview::default() }
 }
 
 /// What the nodes that answered say that they run.
@@ -55,53 +71,62 @@ impl<'a> Census<'a> {
     }
 }
 
-pub(crate) fn judge(map: &ShardMap, reports: &BTreeMap<NodeId, Option<Report>>) -> Status {
-    let census = Census::take(reports.values().flatten());
+pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
+    let census = Census::take(roll.values().flatten().map(|(report, _)| report));
     let cluster = Some(format!("{:016x}", map.cluster.0));
     let mut status = Status { cluster, tolerates: usize::MAX, ..Status::default() };
-    let mut held: HashMap<NodeId, usize> = HashMap::default();
-    let mut led: HashMap<NodeId, usize> = HashMap::default();
 
-    for (&group, assignment) in map.groups.range(..GroupId::MAP) {
-        status.shards.total += 1;
-        map.nodes_of(group).into_iter().for_each(|node| *held.entry(node).or_default() += 1);
-        let Some((leader, leading)) = census.leader(group) else {
-            status.shards.unavailable += 1;
-            status.shards.under_replicated += 1;
-            status.tolerates = 0;
-            continue;
-        };
-        *led.entry(leader).or_default() += 1;
-        let sound = census.sound_voters(group, leading);
-        let majority = leading.membership.voters.len() / 2 + 1;
-        status.tolerates = status.tolerates.min(sound.saturating_sub(majority));
-        status.shards.under_replicated += usize::from(sound < assignment.target.len());
-        let moving = !assignment.leaving.is_empty() || !assignment.is_met_by(&leading.membership);
-        status.shards.moving += usize::from(moving);
-        status.intents.open = status.intents.open.saturating_add(leading.open_intents);
-        status.intents.oldest_ms =
-            status.intents.oldest_ms.max(leading.oldest_intent.as_millis() as u64);
-    }
-
-    for (id, report) in reports {
-        let member = &map.members[id];
-        // Its address now names its successor.
-        if member.role == Role::Replaced && report.is_none() {
-            continue;
-        }
+    let mut listed: Vec<_> = roll.iter().map(|(id, said)| (&map.members[id], said)).collect();
+    // A replaced node's address now names its successor.
+    listed.retain(|(member, said)| member.role != Role::Replaced || said.is_some());
+    listed.sort_by_key(|(member, _)| (member.profile.client.len(), &member.profile.client));
+    let (mut places, mut vitals) = (HashMap::default(), Vec::new());
+    for (member, said) in listed {
+        places.insert(member.profile.id, status.nodes.len());
+        vitals.push(said.as_ref().map(|(_, vitals)| vitals.clone()).unwrap_or_default());
         status.nodes.push(NodeStatus {
             addr: member.profile.client.clone(),
-            up: report.is_some(),
-            replicas: held.get(id).copied().unwrap_or(0),
-            leaders: led.get(id).copied().unwrap_or(0),
-            id: format!("{id:?}"),
+            up: said.is_some(),
+            replicas: 0,
+            leaders: 0,
+            id: format!("{:?}", member.profile.id),
             zone: member.profile.zone.clone(),
             threads: member.profile.workers,
             role: member.role,
-            draining: report.as_ref().is_some_and(|report| report.draining),
+            draining: said.as_ref().is_some_and(|(report, _)| report.draining),
         });
     }
-    status.nodes.sort_by(|a, b| (a.addr.len(), &a.addr).cmp(&(b.addr.len(), &b.addr)));
+
+    let mut shards = Vec::new();
+    for (&group, assignment) in map.groups.range(..GroupId::MAP) {
+        let place = |node: &NodeId| places.get(node).copied();
+        let mut shard = ShardDetail {
+            condition: Condition::Unavailable,
+            leader: None,
+            replicas: map.nodes_of(group).iter().filter_map(place).collect(),
+            requests: 0,
+            intents: IntentStatus::default(),
+        };
+        let mut spare = 0;
+        if let Some((leader, leading)) = census.leader(group) {
+            let sound = census.sound_voters(group, leading);
+            spare = sound.saturating_sub(leading.membership.voters.len() / 2 + 1);
+            let moving =
+                !assignment.leaving.is_empty() || !assignment.is_met_by(&leading.membership);
+            status.shards.moving += usize::from(moving);
+            shard.condition = match (sound < assignment.target.len(), moving) {
+                (true, _) => Condition::Short,
+                (false, true) => Condition::Moving,
+                (false, false) => Condition::Sound,
+            };
+            (shard.leader, shard.requests) = (place(&leader), leading.requests);
+            let oldest_ms = leading.oldest_intent.as_millis() as u64;
+            shard.intents = IntentStatus { open: leading.open_intents, oldest_ms };
+        }
+        status.tolerates = status.tolerates.min(spare);
+        count(&shard, &mut status);
+        shards.push(shard);
+    }
 
     let name = |node| Some(map.profile(node)?.client.clone());
     let planner = census.leader(GroupId::MAP);
@@ -113,7 +138,18 @@ pub(crate) fn judge(map: &ShardMap, reports: &BTreeMap<NodeId, Option<Report>>) 
     });
     status.healthy = status.shards.under_replicated == 0 && map_is_whole;
     status.verdict = verdict(&status, map_is_whole);
-    status
+    Overview { status, vitals, shards }
+}
+
+fn count(shard: &ShardDetail, Status { shards, nodes, intents, .. }: &mut Status) {
+    let unavailable = shard.condition == Condition::Unavailable;
+    shards.total += 1;
+    shards.unavailable += usize::from(unavailable);
+    shards.under_replicated += usize::from(unavailable || shard.condition == Condition::Short);
+    shard.replicas.iter().for_each(|&node| nodes[node].replicas += 1);
+    shard.leader.iter().for_each(|&node| nodes[node].leaders += 1);
+    intents.open = intents.open.saturating_add(shard.intents.open);
+    intents.oldest_ms = intents.oldest_ms.max(shard.intents.oldest_ms);
 }
 
 fn verdict(status: &Status, map_is_whole: bool) -> String {

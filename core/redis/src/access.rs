@@ -162,6 +162,7 @@ impl Access {
             Request::Survey(_) => Err(login.lacks("list or count all keys")),
             Request::Sequel { request, .. } => self.examine_request(login, request),
             Request::Outcome { id } => login.may_settle(id),
+            Request::Peek { id } => login.may(Right::Read, id),
         }
     }
 }

@@ -43,7 +43,7 @@ pub struct Client {
 pub enum Awaited {
     Reads,
     Write(Shape),
-    /// `TXN` or `OUTCOME`.
+    /// `TXN`, `OUTCOME` or `PEEK`.
     Outcome,
     Watch(Vec<Blob>),
     Exec(Vec<Shape>),
@@ -92,6 +92,7 @@ impl Client {
                 replies.integer(removed as i64);
             }
             (Awaited::Errand(errand), response) => errand.resume(response, self)?,
+            (Awaited::Outcome, Response::Answer(Answer::NoOutcome)) => replies.nil_array(),
             (Awaited::Outcome, Response::Answer(answer)) => {
                 outcome::reply_to_id(&settled(answer)?, replies)?;
             }

@@ -28,5 +28,6 @@ mod shape;
 
 pub use access::Policy;
 pub use call::{Call, Fact, Location, Moment, Response};
+pub use outcome::explain;
 pub use rules::{Hasher, Password, Rule, UserEdit};
 pub use session::Session;

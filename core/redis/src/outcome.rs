@@ -30,6 +30,7 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
             return Ok(Outcome::Committed { outputs, memo: Default::default() });
         }
         Answer::IdReused => "IDREUSED this ID belongs to a different transaction",
+        Answer::NoOutcome => unreachable!("only PEEK is told so, and it replies nil"),
         Answer::Unavailable => {
             "UNAVAILABLE a shard cannot serve; this request had no effect, so send it again later"
         }
@@ -60,24 +61,31 @@ pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
             reply_to_each(&shapes, outputs, replies);
         }
         Outcome::Aborted(fault) => {
-            let command = command_at_fault(fault);
+            let (reason, clause) = explain(fault);
             replies.array(3);
             replies.bulk("aborted");
-            replies.bulk(match fault.reason {
-                Reason::TooLarge => "toolarge",
-                Reason::Watch => "watch",
-                Reason::Fenced => "fenced",
-                Reason::Error | Reason::NotFloat | Reason::TooLong | Reason::Outdated => "error",
-                _ if command.is_some() => "error",
-                Reason::Guard => "guard",
-                Reason::Overflow => "overflow",
-                Reason::NotInteger => "notinteger",
-                Reason::WrongType => "wrongtype",
-            });
-            replies.integer(command.unwrap_or(fault.position).into());
+            replies.bulk(reason);
+            replies.integer(clause.into());
         }
     }
     Ok(())
+}
+
+/// Why a transaction aborted, as clients are told, and the clause or command at fault.
+pub fn explain(fault: &Fault) -> (&'static str, u32) {
+    let command = command_at_fault(fault);
+    let reason = match fault.reason {
+        Reason::TooLarge => "toolarge",
+        Reason::Watch => "watch",
+        Reason::Fenced => "fenced",
+        Reason::Error | Reason::NotFloat | Reason::TooLong | Reason::Outdated => "error",
+        _ if command.is_some() => "error",
+        Reason::Guard => "guard",
+        Reason::Overflow => "overflow",
+        Reason::NotInteger => "notinteger",
+        Reason::WrongType => "wrongtype",
+    };
+    (reason, command.unwrap_or(fault.position))
 }
 
 /// The reply to `EXEC`, for a block whose commands have these shapes.

@@ -83,6 +83,7 @@ impl Rig {
             }
             Request::Abort { fault, .. } => Answer::Final(Outcome::Aborted(*fault)),
             Request::Outcome { .. } => Answer::Unknown,
+            Request::Peek { .. } => Answer::NoOutcome,
             Request::Survey(_) => {
                 Answer::Survey(Survey { names: vec!["a".into()], ..Survey::default() })
             }

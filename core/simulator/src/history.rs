@@ -45,7 +45,7 @@ impl Call {
 
     pub fn id(&self) -> Option<&Blob> {
         match &self.request {
-            Request::Outcome { id } => Some(id),
+            Request::Outcome { id } | Request::Peek { id } => Some(id),
             _ => self.label().map(|label| &label.id),
         }
     }

@@ -72,6 +72,7 @@ fn kind_of_answer(call: &Call) -> &'static str {
         Some(Answer::Final(Outcome::Committed { .. })) => "committed",
         Some(Answer::Final(Outcome::Aborted(_))) => "aborted",
         Some(Answer::IdReused) => "ID reused",
+        Some(Answer::NoOutcome) => "no outcome",
         Some(Answer::Unavailable) => "unavailable",
         Some(Answer::DiskFull) => "disk full",
         Some(Answer::Overloaded) => "overloaded",

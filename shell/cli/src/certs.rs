@@ -23,7 +23,8 @@ pub const AUTHORITY: &str = "ca.crt";
 pub const ADMIN_PASSWORD: &str = "admin.password";
 const AUTHORITY_KEY: &str = "ca.key";
 const ADMIN_HASH: &str = "admin.hash";
-const LOOPBACK: &str = "localhost,127.0.0.1,::1";
+/// The last is where `dev` serves its consoles.
+const LOOPBACK: &str = "localhost,127.0.0.1,::1,127.0.0.3";
 const LASTS: &str = "730days";
 
 const PUBLIC: u32 = 0o644;

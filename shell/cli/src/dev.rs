@@ -36,8 +36,11 @@ use crate::{
 /// A node listens for peers on its *client* port at this other loopback address, so clusters whose
 /// client ports do not collide cannot collide at all, nor with an outgoing connection's port.
 const PEER_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
-/// Where there is only one loopback address, peer ports are this far from client ports.
+/// Likewise for its console.
+const HTTP_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 3);
+/// Where there is only one loopback address, those ports are this far from client ports.
 const PEER_PORT_OFFSET: u16 = 10_000;
+const HTTP_PORT_OFFSET: u16 = 20_000;
 /// Set for a node that `dev` started.
 const STARTED_BY_DEV: &str = "TALLYPORT_STARTED_BY_DEV";
 
@@ -63,6 +66,9 @@ pub struct Args {
     /// The first node's client port; the others follow it
     #[arg(long, default_value_t = 6379, value_parser = value_parser!(u16).range(1..))]
     port: u16,
+    /// The first node's port for its console and metrics [default: its client port, on 127.0.0.3]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    http_port: Option<u16>,
     /// Worker threads for each node [default: its share of the cores, up to 4]
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_THREADS))]
     threads: Option<u16>,
@@ -106,7 +112,13 @@ pub fn run(args: Args) -> Result<()> {
         sleep(ASK_EVERY);
     }
     drop(progress);
-    say(format!("ready: {} nodes; try `{}`; Ctrl-C stops them", plan.nodes, plan.way_in()));
+    let scheme = if plan.security.is_some() { "https" } else { "http" };
+    say(format!(
+        "ready: {} nodes; try `{}` or the console at {scheme}://{}/; Ctrl-C stops them",
+        plan.nodes,
+        plan.way_in(),
+        plan.http_address(0)
+    ));
 
     while !stopped() {
         for (Node { number, restart, .. }, how) in nodes.reap() {
@@ -151,6 +163,10 @@ impl Plan {
             args.port.checked_add(nodes - 1).is_some(),
             "choose a lower --port for {nodes} nodes"
         );
+        ensure!(
+            args.http_port.is_none_or(|port| port.checked_add(nodes - 1).is_some()),
+            "choose a lower --http-port for {nodes} nodes"
+        );
         let has_peer_host = TcpListener::bind((PEER_HOST, 0)).is_ok();
         let security =
             args.secure.then(|| certs::for_loopback(&args.dir.join(CERTS))).transpose()?;
@@ -184,11 +200,22 @@ impl Plan {
     }
 
     fn peer_address(&self, index: u16) -> String {
+        self.beside_client_address(index, PEER_HOST, PEER_PORT_OFFSET)
+    }
+
+    fn http_address(&self, index: u16) -> String {
+        match self.args.http_port {
+            Some(port) => format!("{}:{}", Ipv4Addr::LOCALHOST, port + index),
+            None => self.beside_client_address(index, HTTP_HOST, HTTP_PORT_OFFSET),
+        }
+    }
+
+    fn beside_client_address(&self, index: u16, host: Ipv4Addr, offset: u16) -> String {
         let port = self.args.port + index;
         if self.has_peer_host {
-            return format!("{PEER_HOST}:{port}");
+            return format!("{host}:{port}");
         }
-        let port = port.checked_add(PEER_PORT_OFFSET).unwrap_or_else(|| port - PEER_PORT_OFFSET);
+        let port = port.checked_add(offset).unwrap_or_else(|| port - offset);
         format!("{}:{port}", Ipv4Addr::LOCALHOST)
     }
 
@@ -203,6 +230,7 @@ impl Plan {
         let options = [
             ("--listen", Some(self.client_address(index))),
             ("--peer-listen", Some(self.peer_address(index))),
+            ("--http", Some(self.http_address(index))),
             ("--join", Some(seeds.join(","))),
             ("--threads", Some(threads.map_or(share, usize::from).to_string())),
             ("--memory", Some(format!("{}MiB", memory.0 >> 20))),

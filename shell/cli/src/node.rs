@@ -43,7 +43,7 @@ pub struct Args {
     /// The address at which other nodes reach this one [default: --peer-listen]
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     peer_advertise: Option<String>,
-    /// Serve /health and /metrics here
+    /// Serve the console, /metrics, /health and /ready here
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     http: Option<String>,
     /// Worker threads [default: one for each core, up to 16]
@@ -61,6 +61,9 @@ pub struct Args {
     /// After a restart, stay silent until peers confirm that this disk was not rolled back
     #[arg(long)]
     strict_recovery: bool,
+    /// How log lines are written, on standard error
+    #[arg(long, value_enum, default_value_t = LogFormat::Text)]
+    log_format: LogFormat,
     /// Refuse writes that have no ID, since a resend would repeat them
     #[arg(long)]
     require_ids: bool,
@@ -75,6 +78,13 @@ pub struct Args {
     insecure: bool,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    /// One object a line
+    Json,
+}
+
 pub fn run(args: Args) -> Result<()> {
     ensure!(args.memory >= LEAST_MEMORY, "--memory must be at least {LEAST_MEMORY}");
     ensure!(
@@ -84,15 +94,7 @@ pub fn run(args: Args) -> Result<()> {
     let security =
         args.certs.map(|own| certs::load(&own, args.require_client_certs)).transpose()?;
     crate::dev::die_with_dev();
-    let filter =
-        EnvFilter::try_from_env("TALLYPORT_LOG").unwrap_or_else(|_| "warn,tallyport=info".into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_target(false)
-        .log_internal_errors(false)
-        .init();
+    start_logging(args.log_format);
     tallyport_server::run(&Config {
         dir: args.dir,
         advertise: args.advertise.unwrap_or_else(|| args.listen.clone()),
@@ -110,4 +112,17 @@ pub fn run(args: Args) -> Result<()> {
         insecure: args.insecure,
         require_ids: args.require_ids,
     })
+}
+
+fn start_logging(format: LogFormat) {
+    let filter = EnvFilter::try_from_env("TALLYPORT_LOG");
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(filter.unwrap_or_else(|_| "warn,tallyport=info".into()))
+        .with_writer(std::io::stderr)
+        .with_target(false)
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
 }

@@ -29,9 +29,10 @@ use tallyport_tls::NodeTls;
 use crate::{
     Config, Security,
     driver::Mail,
-    http::Http,
+    http,
     life::Shared,
     mailbox::{Mailbox, Sleeper},
+    monitor::Monitor,
     once_released,
     peers::{self, Stranger},
     porter::Arrival,
@@ -70,7 +71,7 @@ pub struct Door {
     notices: VecDeque<Notice>,
     client_port: TcpListener,
     peer_port: TcpListener,
-    http: Option<Http>,
+    monitor: Option<Arc<Monitor>>,
     strangers: Slab<(Stranger, Instant)>,
     max_strangers: usize,
     max_clients: usize,
@@ -99,7 +100,9 @@ impl Door {
         Ok(Door {
             client_port: port("--listen", &config.listen, CLIENT_PORT)?,
             peer_port: port("--peer-listen", &config.peer_listen, PEER_PORT)?,
-            http: http.map(|listener| Http::serve(listener?, config.tls().cloned())).transpose()?,
+            monitor: http
+                .map(|listener| http::serve(listener?, config.tls().cloned()))
+                .transpose()?,
             sleeper,
             notices: VecDeque::new(),
             strangers: Slab::new(),
@@ -116,8 +119,8 @@ impl Door {
 
     /// Lets go of a node whose workers have exited, and of what they had to say. Signals stand.
     pub fn forget_workers(&mut self) {
-        if let Some(http) = &self.http {
-            http.describe(Weak::new());
+        if let Some(monitor) = &self.monitor {
+            monitor.describe(Weak::new());
         }
         let is_signal = |notice: &Notice| matches!(notice, Notice::Terminate | Notice::Interrupt);
         self.notices.retain(is_signal);
@@ -125,14 +128,14 @@ impl Door {
     }
 
     /// Lets connections in until there is a notice, or until `deadline`.
-    pub fn serve(&mut self, node: &Arc<Shared>, deadline: Option<Instant>) -> Option<Notice> {
-        if let Some(http) = &self.http {
-            http.describe(Arc::downgrade(node));
+    pub fn serve(&mut self, node: &Arc<Shared>, deadline: Instant) -> Option<Notice> {
+        if let Some(monitor) = &self.monitor {
+            monitor.describe(Arc::downgrade(node));
         }
         let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
-        while self.notices.is_empty() && deadline.is_none_or(|deadline| Instant::now() < deadline) {
-            let has_timers = self.stalled || !self.strangers.is_empty() || deadline.is_some();
-            let limit = if has_timers { RETRY_AFTER } else { Duration::from_secs(3600) };
+        while self.notices.is_empty() && Instant::now() < deadline {
+            let has_timers = self.stalled || !self.strangers.is_empty();
+            let limit = if has_timers { RETRY_AFTER } else { deadline - Instant::now() };
             self.sleeper.sleep(limit, &mut events, &mut mail);
             self.notices.extend(mail.drain(..));
 

@@ -17,7 +17,7 @@ use crate::{
     door::Notice,
     life::{self, Shared},
     mailbox::{MAIL, Sleeper},
-    metrics::{self, Tally},
+    monitor::{self, Heard, Meter},
     peers::{self, Guest, Lane, Peers, Resolved, Target},
     socket::Socket,
     users,
@@ -31,7 +31,6 @@ const EVENTS_PER_TURN: usize = 1024;
 /// envelope is. All other mail is bounded by its senders.
 const BUSY_MAILBOX: usize = 1 << 16;
 const FULL_MAILBOX: usize = 1 << 18;
-const TALLY_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 pub enum Mail {
@@ -58,7 +57,7 @@ pub struct Driver {
     post: Post,
     scratch: Vec<u8>,
     winding_down: bool,
-    next_tally: Instant,
+    meter: Meter,
 }
 
 /// Takes a turn's output to wherever it is going.
@@ -105,7 +104,7 @@ impl Driver {
             sleeper,
             scratch: vec![0; SCRATCH],
             winding_down: false,
-            next_tally: Instant(0),
+            meter: Meter::default(),
         })
     }
 
@@ -176,11 +175,8 @@ impl Driver {
             self.winding_down = false;
             self.post.node.door.post(Notice::WoundDown);
         }
-        if now >= self.next_tally {
-            self.next_tally = now + TALLY_EVERY;
-            let tally = Tally::of(&self.worker.report());
-            *self.post.node.tallies[usize::from(self.post.index)].lock().expect("no panic") = tally;
-        }
+        let tally = &self.post.node.tallies[usize::from(self.post.index)];
+        self.meter.publish_if_due(&self.worker, tally, now);
     }
 
     fn read_peers(&mut self, now: Instant) {
@@ -230,7 +226,7 @@ impl Driver {
                 Call::Moment => {
                     Response::Moment(Moment { now, wall: life::wall_time(), serial: ticket.0 })
                 }
-                Call::Facts => Response::Facts(metrics::facts(&self.post.node)),
+                Call::Facts => Response::Facts(monitor::facts(&self.post.node)),
             };
             self.clients.respond(ticket, response);
         }
@@ -241,6 +237,12 @@ impl Driver {
 impl Post {
     fn carry_out(&mut self, effect: Effect, clients: &mut Clients, now: Instant) {
         match effect {
+            Effect::Answer(ticket, answer) if clients::is_inquiry(ticket) => {
+                self.node.inquiries.answer(ticket, Heard::Answer(answer));
+            }
+            Effect::Admin(ticket, answer) if clients::is_inquiry(ticket) => {
+                self.node.inquiries.answer(ticket, Heard::Admin(answer));
+            }
             Effect::Answer(ticket, answer) => clients.respond(ticket, Response::Answer(answer)),
             Effect::Admin(ticket, answer) => {
                 let response = Box::new(Response::Admin(Ok(admin::render(&answer))));

@@ -16,7 +16,7 @@ mod driver;
 mod http;
 mod life;
 mod mailbox;
-mod metrics;
+mod monitor;
 mod peers;
 mod porter;
 mod socket;

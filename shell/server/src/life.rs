@@ -17,7 +17,7 @@ use crate::{
     door::{Door, Notice},
     driver::{Driver, Mail},
     mailbox::{Mailbox, Sleeper},
-    metrics::Tally,
+    monitor::{self, Inquiries, Tally},
     once_released,
     peers::Roster,
     porter::{self, Arrival},
@@ -46,6 +46,7 @@ pub struct Shared {
     pub door: Arc<Mailbox<Notice>>,
     pub porter: Arc<Mailbox<Option<Arrival>>>,
     pub warden: Arc<Warden>,
+    pub inquiries: Inquiries,
     /// These two have an entry for each worker.
     pub mailboxes: Vec<Arc<Mailbox<Mail>>>,
     pub tallies: Vec<Mutex<Tally>>,
@@ -96,6 +97,7 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
         door: door.mailbox(),
         porter: porter.mailbox(),
         warden: Arc::new(Warden::start(config, mailboxes.clone())?),
+        inquiries: Inquiries::default(),
         tallies: mailboxes.iter().map(|_| Mutex::default()).collect(),
         mailboxes,
     });
@@ -140,7 +142,7 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
 fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
     let mut draining = false;
     let stop = loop {
-        match door.serve(shared, None) {
+        match door.serve(shared, Instant::now() + monitor::VITALS_EVERY) {
             Some(Notice::Terminate) if !draining => {
                 tracing::info!("handing over leadership before stopping");
                 shared.mailbox(0).post(Mail::Input(Input::Drain));
@@ -156,12 +158,13 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
                     tracing::warn!("the disk will be doubted again at the next start: {error}");
                 }
             }
-            Some(Notice::Terminate | Notice::WoundDown) | None => {}
+            Some(Notice::Terminate | Notice::WoundDown) => {}
+            None => monitor::take_vitals(shared),
         }
     };
 
     let deadline = Instant::now() + REDIRECT_FOR;
-    while let Some(notice) = door.serve(shared, Some(deadline)) {
+    while let Some(notice) = door.serve(shared, deadline) {
         if matches!(notice, Notice::Interrupt) {
             return Ending::Interrupted;
         }
@@ -171,7 +174,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
     let deadline = Instant::now() + ANSWER_WITHIN;
     let mut busy = shared.config.threads;
     while busy > 0 {
-        match door.serve(shared, Some(deadline)) {
+        match door.serve(shared, deadline) {
             Some(Notice::WoundDown) => busy -= 1,
             Some(Notice::Interrupt) | None => break,
             Some(Notice::Terminate | Notice::Cleared | Notice::Stop(_)) => {}

@@ -2,6 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Role;
@@ -15,6 +16,8 @@ pub enum AdminRequest {
         shards: Option<u16>,
     },
     Status,
+    /// The status, with the details that the console draws.
+    Overview,
     /// Empties the node with this client address. Asking again does no harm and shows progress.
     Decommission {
         node: String,
@@ -28,6 +31,7 @@ pub enum AdminAnswer {
     /// The cluster exists. Its shards serve once they have elected leaders, as `Status` shows.
     Formed(Formed),
     Status(Box<Status>),
+    Overview(Box<Overview>),
     /// The node holds nothing and has left.
     Decommissioned,
     /// Not done yet, for this reason: send the same request again.
@@ -111,4 +115,36 @@ pub struct MapStatus {
     pub leader: Option<String>,
     /// The client addresses of the nodes that hold the map's group.
     pub replicas: Vec<String>,
+}
+
+/// A [`Status`], and what it was made from.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overview {
+    pub status: Status,
+    /// For each of `status.nodes`, what it said of itself. Empty if it said nothing.
+    pub vitals: Vec<Bytes>,
+    /// In order of shard.
+    pub shards: Vec<ShardDetail>,
+}
+
+/// One shard. Nodes are named by their places in [`Status::nodes`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardDetail {
+    pub condition: Condition,
+    pub leader: Option<usize>,
+    pub replicas: Vec<usize>,
+    /// Served since its leader was elected.
+    pub requests: u64,
+    pub intents: IntentStatus,
+}
+
+/// The worst that can be said of a shard.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Condition {
+    Sound,
+    Moving,
+    /// A replica is missing or behind.
+    Short,
+    Unavailable,
 }

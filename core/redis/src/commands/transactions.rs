@@ -1,4 +1,4 @@
-//! Transactions: Tallyport's own `TXN`, `OUTCOME` and `TXID`, and Redis's `MULTI` and `WATCH`.
+//! Transactions: Tallyport's own `TXN`, `OUTCOME`, `PEEK` and `TXID`, and Redis's `MULTI` and `WATCH`.
 
 use std::mem;
 
@@ -23,6 +23,8 @@ pub const COMMANDS: &[Command] = &[
         .doc(txn::SYNTAX, "Runs guards, writes and reads atomically, and at most once for an ID."),
     Command::new("outcome", 2, Keys::None, Alone(ask_outcome))
         .doc("id", "Returns an ID's final reply, fencing the ID if it has none."),
+    Command::new("peek", 2, Keys::None, Alone(peek))
+        .doc("id", "Returns an ID's final reply, or nil if it has none yet. Changes nothing."),
     Command::new("multi", 1, Keys::None, Control(multi)).doc("", "Starts a block of commands."),
     Command::new("txid", 2, Keys::None, Control(txid))
         .doc("id", "Gives a block an ID, so that it takes effect at most once."),
@@ -41,6 +43,10 @@ fn run_txn(client: &mut Client, arguments: Arguments) -> Result {
 
 fn ask_outcome(client: &mut Client, arguments: Arguments) -> Result {
     client.request(Request::Outcome { id: transaction_id(&arguments[0])? }, Awaited::Outcome)
+}
+
+fn peek(client: &mut Client, arguments: Arguments) -> Result {
+    client.request(Request::Peek { id: transaction_id(&arguments[0])? }, Awaited::Outcome)
 }
 
 fn multi(client: &mut Client, _: Arguments) -> Result {

@@ -147,7 +147,7 @@ impl<'a> Replay<'a> {
                 );
                 Ok(())
             }
-            (Answer::Snapshot { .. } | Answer::Survey(_), _)
+            (Answer::Snapshot { .. } | Answer::Survey(_) | Answer::NoOutcome, _)
             | (_, Request::Read(_) | Request::Survey(_)) => {
                 Err(Promise::Answered.broken(format!("{answer:?} is no answer to call {number}")))
             }

@@ -137,9 +137,8 @@ fn only_a_node_with_the_clusters_certificate_can_join() {
 fn web_pages_need_a_user_and_only_health_is_open() {
     let mut cluster = Cluster::start_secure(1);
     Session::admin(&cluster, 0).expect("ACL SETUSER scraper on >sesame", "OK");
-    let address = cluster.spare_address(0);
+    let address = cluster.host(0).replace("127.0.0.1", "127.0.0.3");
     cluster.kill(&[0]);
-    cluster.add_flags(0, &format!("--http {address}"));
     cluster.restart(0);
     let tls = showing(&cluster, None);
     let status = |path: &str, login: &str| {
@@ -150,12 +149,14 @@ fn web_pages_need_a_user_and_only_health_is_open() {
             reply.split(' ').nth(1)?.parse::<u16>().ok().filter(|&status| status != 503)
         })
     };
-    assert_eq!(status("/health", ""), 200);
+    assert_eq!((status("/health", ""), status("/ready", "")), (200, 200));
     for login in ["", "default:", "scraper:wrong", "nobody:sesame"] {
         assert_eq!(status("/metrics", login), 401, "{login}");
     }
     assert_eq!(status("/metrics", "scraper:sesame"), 200);
-    assert_eq!(status("/no-such-page", "scraper:sesame"), 401);
+    for page in ["/", "/api/overview", "/api/transaction?id=a", "/no-such-page"] {
+        assert_eq!(status(page, "scraper:sesame"), 401, "{page}");
+    }
     assert_eq!(status("/no-such-page", &format!("admin:{}", admin_password(&cluster))), 404);
 
     let (mut plain, mut reply) = (TcpStream::connect(&address).unwrap(), Vec::new());

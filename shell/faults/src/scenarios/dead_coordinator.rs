@@ -51,7 +51,7 @@ fn play(stage: &mut Stage, readers: usize, leads_anchor: bool) -> Result<()> {
     for client in &mut clients {
         client.once(look(guild, &lanes));
     }
-    let lookups_before = stage.cluster.total("lookups")?;
+    let lookups_before = stage.cluster.total("total_lookups")?;
     stage.cluster.network.cut(&others, &[victim]);
     let sent = stage.note(format!("{TRANSACTIONS} transactions go to node {victim}"));
     for (client, guild) in clients.iter_mut().zip(guild..) {
@@ -87,7 +87,7 @@ fn play(stage: &mut Stage, readers: usize, leads_anchor: bool) -> Result<()> {
     let last = tries.iter().map(|it| it.ended - killed).max().context("no readers")?;
     let (median, longest) = (waits[readers / 2], waits[readers - 1]);
     stage.note(format!("readers waited {median:.2?} at the median and {longest:.2?} at most; the last was done {last:.2?} after the kill"));
-    let lookups = stage.cluster.total("lookups")?.saturating_sub(lookups_before);
+    let lookups = stage.cluster.total("total_lookups")?.saturating_sub(lookups_before);
     stage.note(format!(
         "{lookups} status lookups served {} reads of a shard",
         readers * PARTICIPANTS

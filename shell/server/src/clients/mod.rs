@@ -34,6 +34,17 @@ pub fn worker_of(ticket: Ticket) -> u16 {
     u16::from((ticket.0 >> KEY_BITS) as u8)
 }
 
+/// The key in a ticket that the console holds. No node has so many connections.
+const INQUIRY_KEY: u64 = (1 << KEY_BITS) - 1;
+
+pub fn ticket_for_inquiry(number: u64) -> Ticket {
+    Ticket(number << 8 << KEY_BITS | INQUIRY_KEY)
+}
+
+pub fn is_inquiry(ticket: Ticket) -> bool {
+    ticket.0 & INQUIRY_KEY == INQUIRY_KEY
+}
+
 /// What all of a node's clients hold between them.
 pub struct ClientLoad {
     /// For each worker. The door counts a connection in, and its worker counts it out.

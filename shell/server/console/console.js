@@ -1,0 +1,240 @@
+// Asks this node for the cluster's overview, again and again while the page is visible, and shows it.
+
+import { bar, chart, el, mosaic, table } from "./draw.js";
+
+/** How many overviews the charts reach back. */
+const HISTORY = 60;
+/** With more nodes than this, all are drawn as squares and only a few get a row. */
+const MOST_ROWS = 12;
+const FEW_ROWS = 5;
+/** An intent is normally gone in milliseconds, and is pushed after a second. */
+const OLD_INTENT_MS = 1000;
+
+const $ = (id) => document.getElementById(id);
+const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const count = (n) => (n < 1e5 ? Math.round(n).toLocaleString("en") : compact.format(n));
+const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+const short = (n) => Number(n.toPrecision(2));
+const time = (ms) => (ms === null ? "–" : ms < 1000 ? `${short(ms)} ms` : `${short(ms / 1000)} s`);
+const most = (items, measure) => items.reduce((best, item) => Math.max(best, measure(item)), 0);
+function bytes(n) {
+  const power = Math.floor(Math.log2(n || 1) / 10);
+  return `${short(n / 1024 ** power)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
+}
+
+/** Each has a title, a format, and lines of a name, a tone and a reading. The first is the headline. */
+const CHARTS = [
+  ["Commits a second", count, [["", "good", (r) => r.committed], ["aborted", "dim", (r) => r.aborted]]],
+  ["Values read a second", count, [["", "moving", (r) => r.values_read]]],
+  ["Write latency, p99", time, [["", "violet", (r) => r.write_ms.p99], ["read p99", "moving", (r) => r.read_ms.p99]]],
+  ["Errors a second", count, [["", "bad", (r) => r.errors], ["waited for a key", "warn", (r) => r.conflicts]]],
+];
+const NODE_TONES = { down: "bad", "disk full": "bad", draining: "warn", leaving: "moving", up: "good" };
+const SHARD_TONES = { unavailable: "bad", short: "warn", moving: "moving", sound: "good" };
+const SHARD_WORDS = { unavailable: "unavailable", short: "short of a replica", moving: "moving", sound: "sound" };
+
+const history = [];
+let latest;
+
+function showVerdict(tone, word, sentence, margin) {
+  $("verdict").className = tone;
+  [$("word").textContent, $("sentence").textContent, $("margin").textContent] = [word, sentence, margin];
+  document.title = `${word} · Tallyport`;
+}
+
+function showStatus({ status }) {
+  const [, word, sentence] = status.verdict.match(/(.*?): (.*)/);
+  const serves = status.cluster && !status.shards.unavailable;
+  const margin = status.tolerates
+    ? `Can lose any ${plural(status.tolerates, "node")}`
+    : "One more failure could stop a shard";
+  const tone = status.healthy ? "good" : serves ? "warn" : "bad";
+  showVerdict(tone, word[0] + word.slice(1).toLowerCase(), sentence, serves ? margin : "");
+  $("cluster").textContent = status.cluster ? `cluster ${status.cluster}` : "";
+}
+
+function showCharts({ rates, refresh_ms }) {
+  const span = Math.ceil((HISTORY * refresh_ms) / 60e3) * 60e3;
+  const dot = (tone, text) => el("span", `dot ${tone === "dim" ? "plain" : tone}`, text);
+  CHARTS.forEach(([, format, lines], index) => {
+    const [, reading, canvas] = $("charts").children[index].children;
+    const others = lines.slice(1).map(([name, tone, read]) => dot(tone, `${format(read(rates))} ${name}`));
+    reading.replaceChildren(el("b", "", format(lines[0][2](rates))), el("span", "legend", ...others));
+    const points = (read) =>
+      history.map((past) => [1 - (history.at(-1).at - past.at) / span, past.rates ? read(past.rates) : null]);
+    const drawn = lines.map(([, tone, read]) => ({ tone, points: points(read).filter(([x]) => x > -0.1) }));
+    chart(canvas, drawn, format, `last ${span / 60e3} min`);
+  });
+}
+
+/** How many there are in each state, leaving out the states that none is in. */
+function legend(element, tones, states, words = {}) {
+  const entry = ([state, tone]) => {
+    const total = states.filter((each) => each === state).length;
+    return total ? [el("span", `dot ${tone}`, `${count(total)} ${words[state] ?? state}`)] : [];
+  };
+  element.replaceChildren(...Object.entries(tones).flatMap(entry));
+}
+
+function stateOf(node, vitals) {
+  if (!node.up) return "down";
+  if (vitals?.disk.full) return "disk full";
+  if (node.draining) return "draining";
+  return node.role === "active" ? "up" : "leaving";
+}
+
+function showNodes({ status, vitals, shards }) {
+  const nodes = status.nodes.map((node, index) => {
+    return { ...node, vitals: vitals[index], state: stateOf(node, vitals[index]), load: 0 };
+  });
+  shards.filter((shard) => shard.leader !== null).forEach((shard) => (nodes[shard.leader].load += shard.rate));
+  const [busiest, many] = [most(nodes, (node) => node.load), nodes.length > MOST_ROWS];
+  $("node-count").textContent = count(nodes.length);
+  legend($("node-legend"), NODE_TONES, nodes.map((node) => node.state));
+  showZones(many ? nodes : [], busiest);
+
+  const worstFirst = (node) => Object.keys(NODE_TONES).indexOf(node.state);
+  const ranked = nodes.toSorted((a, b) => worstFirst(a) - worstFirst(b) || b.load - a.load);
+  const headings = ["Address", "Zone", "Leads", "Holds", "Shard requests/s", "Commits/s", "Write p99", "Clients", "Disk used", "Free"];
+  const row = ({ addr, zone, state, leaders, replicas, load, vitals }) => [
+    el("span", `dot mono ${NODE_TONES[state]}`, addr, el("span", "toned", state === "up" ? "" : ` ${state}`)),
+    zone || "–",
+    leaders,
+    replicas,
+    bar(count(load), load / busiest, "good"),
+    ...(vitals
+      ? [count(vitals.rates.committed), time(vitals.rates.write_ms.p99), count(vitals.clients), bytes(vitals.disk.used), bytes(vitals.disk.free)]
+      : Array(5).fill("–")),
+  ];
+  table($("nodes"), many && "Those in trouble, then the busiest", headings, (many ? ranked.slice(0, FEW_ROWS) : nodes).map(row));
+}
+
+function showZones(nodes, busiest) {
+  const zones = [...new Set(nodes.map((node) => node.zone))].sort();
+  if ($("zones").children.length !== zones.length) {
+    $("zones").replaceChildren(...zones.map(() => el("div", "", el("h3", ""))));
+  }
+  const cell = ({ addr, state, leaders, replicas, load, vitals }) => ({
+    tone: NODE_TONES[state],
+    load: load / busiest,
+    describe: () => [
+      `${addr}: ${state}`,
+      `leads ${leaders} of its ${plural(replicas, "shard")}, at ${count(load)} requests/s`,
+      vitals && `${count(vitals.rates.committed)} commits/s, p99 ${time(vitals.rates.write_ms.p99)}`,
+      vitals && `${plural(vitals.clients, "client")}, ${bytes(vitals.disk.free)} of disk free`,
+    ],
+  });
+  zones.forEach((zone, index) => {
+    const [panel, members] = [$("zones").children[index], nodes.filter((node) => node.zone === zone)];
+    panel.firstChild.replaceChildren(zone && `${zone} `, el("span", "dim", plural(members.length, "node")));
+    mosaic(panel, members.map(cell), Math.min(110, 30 + nodes.length / 3));
+  });
+}
+
+function showShards({ status, shards }) {
+  const name = (node) => status.nodes[node].addr + (status.nodes[node].up ? "" : " (down)");
+  const busiest = most(shards, (shard) => shard.rate);
+  const cell = ({ condition, leader, replicas, rate, intents }, number) => ({
+    tone: SHARD_TONES[condition],
+    load: rate / busiest,
+    label: number,
+    describe: () => [
+      `Shard ${number}: ${SHARD_WORDS[condition]}`,
+      leader !== null && `${count(rate)} requests/s, ${plural(intents.open, "open intent")}`,
+      ...replicas.map((node) => name(node) + (node === leader ? " leads" : "")),
+    ],
+  });
+  $("shard-count").textContent = `${count(shards.length)} · bolder is busier`;
+  legend($("shard-legend"), SHARD_TONES, shards.map((shard) => shard.condition), SHARD_WORDS);
+  mosaic($("shards"), shards.map(cell), 170);
+}
+
+function showContention({ status, shards, hot_keys }) {
+  const hot = ({ key, shard, heat }) => [
+    Object.assign(el("span", "mono", key), { title: key }),
+    shard,
+    bar(count(heat), heat / hot_keys[0].heat, "warn"),
+  ];
+  table($("hot-keys"), !hot_keys.length && "No key is contended.", ["Key", "Shard", "Rate"], hot_keys.map(hot));
+
+  const holders = shards.map(({ intents }, shard) => ({ shard, ...intents })).filter(({ open }) => open);
+  const oldest = holders.sort((a, b) => b.oldest_ms - a.oldest_ms).slice(0, 3);
+  const age = (ms) => el("span", ms >= OLD_INTENT_MS ? "toned bad" : "", time(ms));
+  const rows = oldest.map(({ shard, open, oldest_ms }) => [shard, count(open), age(oldest_ms)]);
+  $("intent-count").textContent = `${count(status.intents.open)} on ${plural(holders.length, "shard")}`;
+  const unseen = status.shards.unavailable && "Unavailable shards cannot say what they hold.";
+  table($("intents"), unseen || (!rows.length && "None."), ["Shard", "Open", "Oldest"], rows);
+}
+
+function show() {
+  if (latest) [showStatus, showCharts, showNodes, showShards, showContention].forEach((part) => part(latest));
+}
+
+/** A shard reports only a count, which starts again with each leader, so its rate is found here. */
+function remember(overview) {
+  overview.at = performance.now();
+  overview.shards.forEach((shard, number) => {
+    const before = latest?.shards[number];
+    const served = before?.leader === shard.leader ? shard.requests - before.requests : 0;
+    const elapsed = overview.taken_ms - latest?.taken_ms;
+    shard.rate = elapsed > 0 ? (Math.max(0, served) * 1000) / elapsed : (before?.rate ?? 0);
+  });
+  history.push({ at: overview.at, rates: overview.rates });
+  latest = overview;
+}
+
+async function ask(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(8000), cache: "no-store" });
+  if (!response.ok) throw new Error((await response.text()).trim());
+  return response.json();
+}
+
+async function refresh() {
+  const began = performance.now();
+  const overview = document.hidden ? null : await ask("api/overview").catch((error) => error);
+  const lost = overview instanceof Error;
+  setTimeout(refresh, began + (latest?.refresh_ms ?? 0) + 100 - performance.now() + (lost ? 500 : 0));
+  history.splice(0, history.length - 2 * HISTORY);
+  if (!overview || lost) history.push({ at: began });
+  if (!overview) return;
+
+  document.querySelector("main").classList.toggle("stale", lost);
+  $("contact").className = `dot ${lost ? "bad" : "good"}`;
+  $("contact").textContent = lost ? "retrying" : "live";
+  if (lost) {
+    const advice = "This node does not answer, though the cluster may be well. Every node serves this page.";
+    return showVerdict("plain", "No contact", advice, overview.message);
+  }
+  remember(overview);
+  show();
+}
+
+function describeOutcome({ outcome, values, reason, clause }) {
+  const heading = (tone, word) => el("strong", `dot toned ${tone}`, word);
+  if (outcome === "committed") {
+    const value = (text, index) => el("span", "mono", `${index + 1}) ${text ?? "(nil)"}`);
+    return [heading("good", "Committed"), "All of it happened.", ...values.map(value)];
+  }
+  if (outcome === "aborted") {
+    const where = clause ? ` at clause ${clause}` : "";
+    return [heading("bad", "Aborted"), `None of it happened or ever will: ${reason}${where}.`];
+  }
+  return [heading("plain", "No outcome yet"), "It has not arrived, or is under way, and may still commit."];
+}
+
+$("look-up").onsubmit = async (event) => {
+  event.preventDefault();
+  const id = $("id").value;
+  $("found").replaceChildren("Looking…");
+  const found = await ask(`api/transaction?id=${encodeURIComponent(id)}`).then(describeOutcome, (error) => {
+    return [el("strong", "dot toned warn", "Cannot tell"), error.message];
+  });
+  // A slow answer must not appear under a later question.
+  if (id === $("id").value) $("found").replaceChildren(...found);
+};
+$("id").oninput = () => $("found").replaceChildren();
+
+const card = ([title]) => el("div", "card chart", el("h2", "", title), el("div", "reading"), el("canvas", ""));
+$("charts").append(...CHARTS.map(card));
+onresize = () => document.querySelector("main.stale") || show();
+refresh();

@@ -1,0 +1,145 @@
+//! The console's two questions, answered in JSON. The page itself is in `console/`.
+//!
+//! An overview costs one roll call, however many are watching, and nothing while nobody is.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use serde_json::{Value, json};
+use tallyport_model::{
+    Blob, Slot, codec,
+    placement::{AdminAnswer, AdminRequest, Overview},
+    request::{Answer, Outcome, Request},
+    step::Output,
+};
+use tallyport_node::{Input, Latency};
+use tallyport_redis::limits::MAX_ID_BYTES;
+
+use super::{
+    Monitor, found,
+    inquiries::{Heard, ask},
+    meter::{Pulse, Vitals},
+};
+use crate::web::Reply;
+
+const JSON: &str = "application/json";
+/// An overview is reused for this long, and for longer in a larger cluster, where it costs more.
+const FRESH_FOR: Duration = Duration::from_millis(900);
+const FRESH_FOR_EACH_NODE: Duration = Duration::from_millis(4);
+
+pub fn overview(monitor: &Monitor) -> Result<Reply, Reply> {
+    let mut last = monitor.overview.lock().expect("a panic stops the node");
+    if let Some((page, _)) = last.as_ref().filter(|(_, expires)| Instant::now() < *expires) {
+        return Ok(found(JSON, page));
+    }
+    let asked = Instant::now();
+    let Heard::Admin(AdminAnswer::Overview(overview)) =
+        ask(monitor, |ticket| Input::Admin(ticket, AdminRequest::Overview))?
+    else {
+        return Err(Reply::text(503, "the node is too busy to ask the others\n"));
+    };
+    let lasts = FRESH_FOR + FRESH_FOR_EACH_NODE * overview.status.nodes.len() as u32;
+    let page = describe(&overview, lasts).to_string();
+    *last = Some((page.clone(), asked + lasts));
+    Ok(found(JSON, page))
+}
+
+fn describe(Overview { status, vitals, shards }: &Overview, lasts: Duration) -> Value {
+    let mut total = Pulse::default();
+    let vitals: Vec<_> = (vitals.iter())
+        .map(|vitals| {
+            // A node of another release may say it differently. It is then shown without.
+            let vitals: Vitals = codec::decode(vitals).ok()?;
+            total.add(&vitals.pulse);
+            Some(json!({
+                "rates": rates(&vitals.pulse),
+                "clients": vitals.clients,
+                "uptime_seconds": vitals.uptime_seconds,
+                "disk": {"used": vitals.disk_used, "free": vitals.disk_free, "full": vitals.disk_full},
+            }))
+        })
+        .collect();
+    let hot_key = |(key, heat): &(Blob, u32)| {
+        let shard = Slot::of(key).shard(shards.len() as u16).0;
+        json!({"key": text(key), "heat": heat, "shard": shard})
+    };
+    json!({
+        "refresh_ms": lasts.as_millis() as u64,
+        "taken_ms": SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        "status": status,
+        "rates": rates(&total),
+        "hot_keys": total.hot_keys.iter().map(hot_key).collect::<Vec<_>>(),
+        "vitals": vitals,
+        "shards": shards,
+    })
+}
+
+fn rates(pulse: &Pulse) -> Value {
+    let latency = |counts| json!({"p50": percentile(counts, 0.5), "p99": percentile(counts, 0.99)});
+    json!({
+        "committed": pulse.committed.round(),
+        "aborted": pulse.aborted.round(),
+        "values_read": pulse.values_read.round(),
+        "errors": pulse.errors.round(),
+        "conflicts": pulse.conflicts.round(),
+        "read_ms": latency(&pulse.read_latency),
+        "write_ms": latency(&pulse.write_latency),
+    })
+}
+
+/// In milliseconds, rounded up to its bucket's ceiling. `None` if there were no requests.
+fn percentile(counts: &[u64], share: f64) -> Option<f64> {
+    let mut wanted = counts.iter().map(|&count| count as f64).sum::<f64>() * share;
+    let bucket = counts.iter().take(Latency::BUCKETS).position(|&count| {
+        wanted -= count as f64;
+        count > 0 && wanted <= 0.0
+    });
+    Some(Latency::ceiling(bucket?) as f64 / 1e3)
+}
+
+/// Looks an ID up without fencing it.
+pub fn transaction(monitor: &Monitor, query: &str) -> Result<Reply, Reply> {
+    let id = query.strip_prefix("id=").map(|id| percent_encoding::percent_decode_str(id).collect());
+    let id: Vec<u8> = id.unwrap_or_default();
+    if !(1..=MAX_ID_BYTES).contains(&id.len()) {
+        return Err(Reply::text(400, format!("an ID is 1 to {MAX_ID_BYTES} bytes\n")));
+    }
+    let peek = Request::Peek { id: Blob::new(&id) };
+    let outcome = match ask(monitor, |ticket| Input::Request(ticket, peek))? {
+        Heard::Answer(Answer::NoOutcome) => json!({"outcome": null}),
+        Heard::Answer(Answer::Final(Outcome::Committed { outputs, .. })) => {
+            json!({"outcome": "committed", "values": outputs.iter().map(value).collect::<Vec<_>>()})
+        }
+        Heard::Answer(Answer::Final(Outcome::Aborted(fault))) => {
+            let (reason, clause) = tallyport_redis::explain(&fault);
+            json!({"outcome": "aborted", "reason": reason, "clause": clause})
+        }
+        _ => return Err(Reply::text(503, "the shard that holds this ID cannot answer now\n")),
+    };
+    Ok(found(JSON, outcome.to_string()))
+}
+
+fn value(output: &Output) -> Value {
+    match output {
+        Output::Text(bytes) => text(bytes).into(),
+        Output::Integer(number) => number.to_string().into(),
+        Output::Nil => Value::Null,
+        other => format!("({} bytes; PEEK shows them)", other.size()).into(),
+    }
+}
+
+fn text(bytes: &[u8]) -> String {
+    str::from_utf8(bytes).map_or_else(|_| bytes.escape_ascii().to_string(), str::to_owned)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_percentile_is_the_ceiling_of_the_bucket_that_it_falls_in() {
+        let counts = [0, 98, 0, 1, 1];
+        assert_eq!(percentile(&counts, 0.5), Some(0.096));
+        assert_eq!(percentile(&counts, 0.99), Some(0.128));
+        assert_eq!(percentile(&[0, 0], 0.5), None);
+    }
+}

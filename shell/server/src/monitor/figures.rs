@@ -1,0 +1,108 @@
+//! What a node says about itself, for `INFO` and `/metrics`. Reading it disturbs no worker, and it
+//! is at most a moment old. docs/monitoring.md says what each figure means.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tallyport_node::Latency;
+use tallyport_redis::Fact;
+
+use super::meter::{Tally, tallies};
+use crate::life::Shared;
+
+/// Every figure, under its heading in `INFO`. Names that begin with `total_` only rise.
+fn figures(node: &Shared, tallies: &[Tally]) -> Vec<(&'static str, &'static str, u64)> {
+    let sum = |figure: fn(&Tally) -> u64| tallies.iter().map(figure).sum();
+    let max = |figure: fn(&Tally) -> u64| tallies.iter().map(figure).max().unwrap_or(0);
+    let disk = node.disk.usage();
+    vec![
+        ("Server", "uptime_in_seconds", node.born.elapsed().as_secs()),
+        ("Server", "worker_threads", node.config.threads.into()),
+        ("Clients", "connected_clients", node.clients.total_connections() as u64),
+        ("Clients", "requests_in_flight", sum(|tally| tally.in_flight)),
+        ("Memory", "maxmemory", node.config.memory as u64),
+        ("Memory", "client_buffer_bytes", node.clients.buffered.load(Relaxed) as u64),
+        ("Memory", "cache_bytes", sum(|tally| tally.cached_bytes)),
+        ("Memory", "storage_memory_bytes", disk.memory_bytes),
+        ("Disk", "log_bytes", disk.log_bytes),
+        ("Disk", "engine_bytes", disk.engine_bytes),
+        ("Disk", "free_bytes", disk.free_bytes),
+        ("Disk", "disk_full", max(|tally| tally.disk_full.into())),
+        ("Disk", "total_syncs", disk.syncs),
+        ("Disk", "total_log_entries", sum(|tally| tally.counters.entries)),
+        ("Disk", "total_log_entry_bytes", sum(|tally| tally.counters.entry_bytes)),
+        ("Disk", "total_quick_loads", sum(|tally| tally.counters.quick_loads)),
+        ("Disk", "total_slow_loads", sum(|tally| tally.counters.slow_loads)),
+        ("Shards", "replicas", sum(|tally| tally.replicas)),
+        ("Shards", "leaderless_replicas", sum(|tally| tally.leaderless)),
+        ("Shards", "leaders", sum(|tally| tally.leaders)),
+        ("Shards", "leaders_short_of_a_replica", sum(|tally| tally.lagging)),
+        ("Shards", "open_intents", sum(|tally| tally.open_intents)),
+        ("Shards", "oldest_intent_ms", max(|tally| tally.oldest_intent.as_millis() as u64)),
+        ("Shards", "requests_waiting_for_keys", sum(|tally| tally.waiting)),
+        ("Shards", "total_conflicts", sum(|tally| tally.conflicts)),
+        ("Shards", "total_pushes", sum(|tally| tally.pushes)),
+        ("Shards", "total_lookups", sum(|tally| tally.lookups)),
+        ("Shards", "total_elections_won", sum(|tally| tally.counters.elections_won)),
+        ("Stats", "total_reads", sum(|tally| tally.counters.answers.snapshots)),
+        ("Stats", "total_values_read", sum(|tally| tally.counters.answers.values_read)),
+        ("Stats", "total_committed", sum(|tally| tally.counters.answers.committed)),
+        ("Stats", "total_aborted", sum(|tally| tally.counters.answers.aborted)),
+        ("Stats", "total_unavailable", sum(|tally| tally.counters.answers.unavailable)),
+        ("Stats", "total_overloaded", sum(|tally| tally.counters.answers.overloaded)),
+        ("Stats", "total_unknown", sum(|tally| tally.counters.answers.unknown)),
+        ("Stats", "total_retries", sum(|tally| tally.counters.answers.retries)),
+        ("Stats", "total_rereads", sum(|tally| tally.counters.answers.rereads)),
+        ("Stats", "total_turns", sum(|tally| tally.counters.turns)),
+        ("Stats", "total_envelopes_sent", sum(|tally| tally.counters.sent)),
+    ]
+}
+
+pub fn facts(node: &Shared) -> Vec<Fact> {
+    let port = node.config.advertise.rsplit(':').next().unwrap_or_default();
+    let mut facts = vec![
+        Fact { section: "Server", name: "process_id", value: std::process::id().to_string() },
+        Fact { section: "Server", name: "tcp_port", value: port.to_owned() },
+        Fact { section: "Server", name: "node_id", value: format!("{:?}", node.roster.node) },
+    ];
+    let figures = figures(node, &tallies(node)).into_iter();
+    facts.extend(figures.map(|(section, name, value)| Fact {
+        section,
+        name,
+        value: value.to_string(),
+    }));
+    facts
+}
+
+/// The same figures and the latencies, in Prometheus's text format.
+pub fn prometheus(node: &Shared) -> String {
+    let tallies = tallies(node);
+    let mut text: String = figures(node, &tallies).into_iter().map(metric).collect();
+    let answers = || tallies.iter().map(|tally| &tally.counters.answers);
+    text += &histogram("read", answers().map(|it| &it.read_latency).collect());
+    text += &histogram("write", answers().map(|it| &it.write_latency).collect());
+    text
+}
+
+fn metric((_, name, value): (&str, &str, u64)) -> String {
+    let (name, kind, value) = match (name.strip_prefix("total_"), name.strip_suffix("_ms")) {
+        (Some(counted), _) => (format!("{counted}_total"), "counter", value as f64),
+        (_, Some(timed)) => (format!("{timed}_seconds"), "gauge", value as f64 / 1e3),
+        _ => (name.to_owned(), "gauge", value as f64),
+    };
+    format!("# TYPE tallyport_{name} {kind}\ntallyport_{name} {value}\n")
+}
+
+/// Every other bucket is left out, since a server pays for each series on each node.
+fn histogram(kind: &str, parts: Vec<&Latency>) -> String {
+    let name = format!("tallyport_{kind}_duration_seconds");
+    let (mut text, mut count) = (format!("# TYPE {name} histogram\n"), 0);
+    for bucket in 0..Latency::BUCKETS {
+        count += parts.iter().map(|part| part.counts[bucket]).sum::<u64>();
+        if bucket % 2 == 1 && bucket < Latency::BUCKETS - 1 {
+            let ceiling = Latency::ceiling(bucket) as f64 / 1e6;
+            text += &format!("{name}_bucket{{le=\"{ceiling}\"}} {count}\n");
+        }
+    }
+    let sum = parts.iter().map(|part| part.total_micros).sum::<u64>() as f64 / 1e6;
+    format!("{text}{name}_bucket{{le=\"+Inf\"}} {count}\n{name}_sum {sum}\n{name}_count {count}\n")
+}
