@@ -26,6 +26,7 @@ test: setup
 	cargo test --release --locked --workspace
 	cargo build --release --locked
 	$(FAULTS) mixed lost-majority
+	scripts/test-clients
 
 setup:
 	@scripts/setup

@@ -97,6 +97,11 @@ impl Client {
         self.insist(redis::cmd("OUTCOME").arg(id))
     }
 
+    /// The outcome of an ID if it has one. It fences nothing, so after `None` it may yet commit.
+    pub fn peek(&mut self, id: &str) -> Result<Option<Outcome>, Error> {
+        self.insist(redis::cmd("PEEK").arg(id))
+    }
+
     pub fn locate(&mut self, key: &str) -> Result<Location, Error> {
         let (shard, leader, replicas) = self.insist(redis::cmd("LOCATE").arg(key))?;
         Ok(Location { shard, leader, replicas })

@@ -3,6 +3,7 @@
 //! Each test has a cluster of its own. None asserts a speed: waits are long, and end as soon as they can.
 
 mod bad_input;
+mod client;
 mod commands;
 mod crashes;
 mod keyspace;

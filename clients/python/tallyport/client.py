@@ -1,0 +1,97 @@
+"""Talks to whichever node answers. A command is sent again only if that is harmless."""
+
+from __future__ import annotations
+
+import random
+import time
+from collections.abc import Iterable
+
+import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
+
+from .transaction import Outcome, Transaction, Value
+
+NOT_FINAL = ("UNAVAILABLE", "OVERLOADED", "UNKNOWN")
+BACKOFF_MIN, BACKOFF_MAX = 0.005, 0.5
+DEFAULTS = {
+    "socket_connect_timeout": 1,
+    # A node that is running answers within 3 seconds.
+    "socket_timeout": 5,
+    # Left to itself, redis-py resends every command, with or without an ID, to the same node.
+    "retry": Retry(NoBackoff(), 0),
+}
+
+
+class Unsettled(redis.RedisError):
+    """No final answer came in time. Run the same transaction again, or ask for its outcome."""
+
+
+class Client:
+    """A client for one cluster, which threads may share. It connects when it is first used.
+
+    `hosts` are the "HOST:PORT" client addresses of any of the nodes, and are tried in order.
+    `patience` is how many seconds to go on resending. Other options, such as `username`,
+    `password`, `ssl` and `decode_responses`, are passed to `redis.Redis`.
+    """
+
+    def __init__(self, hosts: Iterable[str], patience: float = 30, **options):
+        addresses = [host.rpartition(":") for host in hosts]
+        if not addresses or not all(host and port.isdigit() for host, _, port in addresses):
+            raise ValueError('hosts is a list of at least one "HOST:PORT"')
+        options = DEFAULTS | options
+        self._nodes = [redis.Redis(host.strip("[]"), int(port), **options) for host, _, port in addresses]
+        self._current = 0
+        self._patience = patience
+
+    @property
+    def redis(self) -> redis.Redis:
+        """redis-py's client for the node in use, for any other command. It never resends."""
+        return self._nodes[self._current]
+
+    def run(self, transaction: Transaction) -> Outcome:
+        """Runs a transaction exactly once, however often it has to be sent."""
+        return Outcome.from_reply(self.insist(*transaction.command()))
+
+    def outcome(self, id: str) -> Outcome:
+        """The final outcome of an ID. One that has none yet is fenced, and can then never commit."""
+        return Outcome.from_reply(self.insist("OUTCOME", id))
+
+    def peek(self, id: str) -> Outcome | None:
+        """The outcome of an ID if it has one. It fences nothing, so after None it may yet commit."""
+        reply = self.insist("PEEK", id)
+        return reply and Outcome.from_reply(reply)
+
+    def insist(self, *command: Value):
+        """Sends a command that is harmless to repeat, such as a read, until its answer is final."""
+        deadline, backoff = time.monotonic() + self._patience, BACKOFF_MIN
+        while True:
+            current = self._current
+            try:
+                return self._nodes[current].execute_command(*command)
+            except redis.RedisError as error:
+                if is_final(error):
+                    raise
+                self._current = (current + 1) % len(self._nodes)
+                if time.monotonic() + backoff > deadline:
+                    raise Unsettled(f"no final answer to {command[0]}: {error}") from error
+            time.sleep(random.uniform(backoff / 2, backoff))
+            backoff = min(BACKOFF_MAX, backoff * 2)
+
+    def close(self) -> None:
+        for node in self._nodes:
+            node.close()
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *_) -> None:
+        self.close()
+
+
+def is_final(error: redis.RedisError) -> bool:
+    # redis-py counts a wrong password as a connection error.
+    if isinstance(error, redis.AuthenticationError):
+        return True
+    lost = isinstance(error, (redis.ConnectionError, redis.TimeoutError))
+    return not lost and not str(error).startswith(NOT_FINAL)

@@ -1,0 +1,122 @@
+"""A real cluster, and a proxy that loses a reply. Waits are long, and end as soon as they can."""
+
+import fcntl
+import os
+import re
+import shlex
+import signal
+import socket
+import socketserver
+import subprocess
+import tempfile
+import threading
+import time
+import urllib.error
+import urllib.request
+from contextlib import ExitStack, suppress
+
+import redis
+
+PATIENCE = 120
+BINARY, BUILT = os.environ["BINARY"], os.environ["BUILT"]
+# Below the range that outgoing connections draw from, so that none is taken while its node is down.
+PORTS = range(24400, 24500, 10)
+
+
+def eventually(attempt):
+    deadline = time.monotonic() + PATIENCE
+    while not (result := attempt()):
+        assert time.monotonic() < deadline, "gave up waiting"
+        time.sleep(0.05)
+    return result
+
+
+def is_open(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+class Cluster(ExitStack):
+    """Three nodes, started by `tallyport dev`."""
+
+    def __init__(self):
+        super().__init__()
+        first = eventually(lambda: next(filter(self._claim, PORTS), None))
+        self.ports = [first, first + 1, first + 2]
+        self.hosts = [f"127.0.0.1:{port}" for port in self.ports]
+        self.dir = self.enter_context(tempfile.TemporaryDirectory(prefix="tallyport-test."))
+        options = f"--port {first} --http-port {first + 5} --threads 2 --memory 256MiB".split()
+        dev = self.start([BINARY, "dev", "--dir", self.dir, *options], stdout=subprocess.PIPE, text=True)
+        lines = [dev.stdout.readline() for _ in range(4)]
+        nodes = [re.match(r"node \d pid (\d+) at \S+ restart: (.*)", line) for line in lines[:3]]
+        self.pids = [int(node[1]) for node in nodes]
+        self.commands = [shlex.split(node[2]) for node in nodes]
+        self.consoles = [f"http://127.0.0.1:{port + 5}/" for port in self.ports]
+        assert lines[3].startswith("ready") and self.consoles[0] in lines[3]
+        self.redis = self.enter_context(redis.Redis("127.0.0.1", first, decode_responses=True))
+
+    def start(self, command, **options):
+        """Starts a process that ends with the cluster."""
+        process = self.enter_context(subprocess.Popen(command, **options))
+        self.callback(process.send_signal, signal.SIGINT)
+        return process
+
+    def kill(self, node):
+        os.kill(self.pids[node], signal.SIGKILL)
+        eventually(lambda: not is_open(self.ports[node]))
+
+    def get(self, path, node=0):
+        try:
+            with urllib.request.urlopen(self.consoles[node] + path, timeout=PATIENCE) as response:
+                return response.status, response.read().decode()
+        except urllib.error.HTTPError as response:
+            return response.status, response.read().decode()
+
+    def _claim(self, port):
+        lock = self.enter_context(open(f"{tempfile.gettempdir()}/tallyport-test-{port}.lock", "w"))
+        with suppress(BlockingIOError):
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return not any(map(is_open, range(port, port + PORTS.step)))
+
+
+class Proxy(socketserver.ThreadingTCPServer):
+    """Lets the first `command` run, throws its reply away, and hangs up. All else passes."""
+
+    daemon_threads = True
+
+    def __init__(self, upstream, command):
+        super().__init__(("127.0.0.1", 0), None)
+        self.port, self.upstream = self.server_address[1], upstream
+        self.marker = f"\r\n{command}\r\n".encode()
+        self.copies = 0
+        self.dropped = b""
+        threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
+
+    def __exit__(self, *_):
+        self.shutdown()
+        self.server_close()
+
+    def finish_request(self, client, _):
+        dropping = threading.Event()
+
+        def carry_replies():
+            with suppress(OSError):
+                while replies := node.recv(65536):
+                    if dropping.is_set():
+                        self.dropped += replies
+                    else:
+                        client.sendall(replies)
+                client.shutdown(socket.SHUT_WR)
+
+        with socket.create_connection(("127.0.0.1", self.upstream)) as node, suppress(OSError):
+            carrier = threading.Thread(target=carry_replies, daemon=True)
+            carrier.start()
+            while not dropping.is_set() and (requests := client.recv(65536)):
+                if self.marker in requests.upper():
+                    self.copies += 1
+                    if self.copies == 1:
+                        dropping.set()
+                node.sendall(requests)
+            # A node answers all that it was sent before it closes its own end.
+            node.shutdown(socket.SHUT_WR)
+            carrier.join()

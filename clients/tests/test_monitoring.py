@@ -1,0 +1,62 @@
+"""Metrics as Prometheus's own parser reads them, probes, and logs."""
+
+import json
+import re
+import subprocess
+from pathlib import Path
+
+from prometheus_client.parser import text_string_to_metric_families
+
+from rig import eventually
+
+
+def scrape(cluster):
+    families = list(text_string_to_metric_families(cluster.get("metrics")[1]))
+    assert all(family.type != "unknown" for family in families)
+    return [sample for family in families for sample in family.samples]
+
+
+def test_metrics_count_exactly_what_happened(own_cluster):
+    for number in range(30):
+        own_cluster.redis.execute_command("TXN", number, "IF", "n", "LT", 20, "ADD", "n", 1)
+    for _ in range(5):
+        own_cluster.redis.mget("n", "m")
+
+    def counts():
+        found = {sample.name.removeprefix("tallyport_"): sample.value for sample in scrape(own_cluster)}
+        return found["reads_total"] >= 5 and found
+
+    found = eventually(counts)
+    assert (found["committed_total"], found["aborted_total"], found["reads_total"]) == (20, 10, 5)
+    assert (found["write_duration_seconds_count"], found["read_duration_seconds_count"]) == (30, 5)
+    assert found["values_read_total"] == 10
+    assert found["write_duration_seconds_sum"] > 0 and found["syncs_total"] > 0
+    buckets = [it for it in scrape(own_cluster) if it.name == "tallyport_write_duration_seconds_bucket"]
+    for series in ([it.value for it in buckets], [float(it.labels["le"]) for it in buckets]):
+        assert series == sorted(series)
+    assert buckets[-1].value == 30
+
+
+def test_the_guide_names_every_metric(cluster):
+    guide = (Path(__file__).parents[2] / "docs/monitoring.md").read_text()
+    names = {re.sub("^tallyport_|_(bucket|sum|count)$", "", sample.name) for sample in scrape(cluster)}
+    assert {name for name in names if f"`{name}`" not in guide} == set()
+
+
+def test_a_node_left_alone_is_healthy_but_not_ready(own_cluster):
+    eventually(lambda: own_cluster.get("ready") == (200, "ok\n"))
+    own_cluster.kill(1)
+    own_cluster.kill(2)
+    eventually(lambda: own_cluster.get("ready") == (503, "in touch with no leader\n"))
+    assert own_cluster.get("health") == (200, "ok\n")
+    assert own_cluster.get("api/transaction?id=any")[0] == 503
+
+    node = own_cluster.start([*own_cluster.commands[1], "--log-format", "json"], stderr=subprocess.PIPE)
+    started = next(line for line in map(json.loads, node.stderr) if line["message"] == "started")
+    assert (started["level"], started["clients"]) == ("INFO", own_cluster.hosts[1])
+    eventually(lambda: own_cluster.get("ready")[0] == 200)
+
+
+def test_bad_questions_are_refused(cluster):
+    paths = ["api/transaction", "api/transaction?id=", f"api/transaction?id={'x' * 129}", "../etc/passwd"]
+    assert [cluster.get(path)[0] for path in paths] == [400, 400, 400, 404]

@@ -1,0 +1,97 @@
+"""The Python package and its example."""
+
+import subprocess
+import sys
+import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import redis
+from tallyport import Client, Outcome, Transaction, Unsettled
+
+from rig import BUILT, PATIENCE, Proxy, eventually
+
+
+def payment():
+    return Transaction.near("{ann}").add("coins:{ann}", -1).add("coins:{bob}", 1)
+
+
+def test_an_id_lives_beside_its_key_and_fits_the_limit():
+    assert Transaction.near("wallet:{ann}").id.startswith("{ann}")
+    assert Transaction.near("stock").id.startswith("{stock}")
+    assert len(Transaction.near("k" * 90).id) == 128
+    assert uuid.UUID(Transaction.near("é" * 46).id).version == 7
+    assert len({Transaction.near("stock").id for _ in range(1000)}) == 1000
+
+
+@pytest.mark.parametrize("options", [{}, {"protocol": 2, "decode_responses": True}], ids=["bytes", "text"])
+def test_every_clause_and_every_kind_of_ending(cluster, options):
+    every = Transaction.near("n").set("n", 5).add("n", 2).hset("h", "f", "x").hadd("h", "g", 3)
+    for test, value in [(">", 6), (">=", 7), ("<=", 7), ("<", 8), ("==", 7), ("!=", 8), ("exists", None)]:
+        every = every.require("n", test, value)
+    every = every.hdel("h", "f").require_field("h", "f", "absent").get("n").hget("h", "g")
+    every = every.delete("n").delete("h").get("n")
+    committed = Outcome(True, ("7", "3", None) if options else (b"7", b"3", None))
+    with Client(cluster.hosts, **options) as client:
+        assert client.peek(every.id) is None
+        assert client.run(every) == client.peek(every.id) == client.outcome(every.id) == committed
+        with pytest.raises(redis.ResponseError, match="IDREUSED"):
+            client.run(every.get("n"))
+
+        refused = client.run(Transaction.near("n").get("n").require("n", ">", 0))
+        assert refused == Outcome(False, (), "guard", 2) and not refused
+        late = payment()
+        assert client.outcome(late.id) == client.run(late) == Outcome(False, (), "fenced", 0)
+
+
+def test_a_lost_reply_is_fetched_from_the_next_node(cluster):
+    with Proxy(cluster.ports[0], "TXN") as proxy:
+        client = Client([f"127.0.0.1:{proxy.port}", cluster.hosts[1]])
+        assert client.run(Transaction.near("once").add("once", 1).get("once")).values == (b"1",)
+        assert proxy.copies == 1 and b"committed" in proxy.dropped
+
+
+def test_each_payment_happens_once_though_the_node_in_use_is_killed(own_cluster):
+    client, paid, done = Client(own_cluster.hosts, patience=PATIENCE), [], threading.Event()
+
+    def pay():
+        while not done.is_set():
+            paid.append(client.run(payment()))
+
+    def await_payments():
+        goal = len(paid) + 100
+        eventually(lambda: len(paid) >= goal)
+
+    with ThreadPoolExecutor(8) as pool:
+        payers = [pool.submit(pay) for _ in range(8)]
+        try:
+            await_payments()
+            own_cluster.kill(0)
+            await_payments()
+        finally:
+            done.set()
+    assert all(payer.result() is None for payer in payers) and all(paid)
+    assert list(map(int, client.insist("MGET", "coins:{ann}", "coins:{bob}"))) == [-len(paid), len(paid)]
+
+
+def test_without_a_majority_it_gives_up_and_can_carry_on_later(own_cluster):
+    own_cluster.kill(1)
+    own_cluster.kill(2)
+    pending = payment().get("coins:{bob}")
+    with pytest.raises(Unsettled):
+        Client(own_cluster.hosts[:1], patience=0.1).run(pending)
+    own_cluster.start(own_cluster.commands[1], stderr=subprocess.DEVNULL)
+    assert Client(own_cluster.hosts, patience=PATIENCE).run(pending).values == (b"1",)
+
+
+def test_the_example_shop(cluster):
+    shop = [sys.executable, f"{BUILT}/python/examples/shop.py", *cluster.hosts]
+    assert subprocess.check_output(shop, text=True, timeout=PATIENCE).splitlines() == [
+        "50 players hold 5000 coins",
+        "Ann buys Bob's sword: done",
+        "Ann buys it again: no, guard at clause 4",
+        "48 players race for Bob's listed shield: 1 wins",
+        "48 players race for 5 crowns: serial numbers [1, 2, 3, 4, 5]",
+        "the players and the treasury hold 5000 coins",
+    ]

@@ -1,0 +1,15 @@
+# Sourced by the scripts that install what they need.
+
+has() { command -v "$1" >/dev/null; }
+
+# Installs these Debian packages, or says how to and exits.
+install_packages() {
+  local as_root=()
+  if ((EUID != 0)); then
+    has sudo || { echo "As root, run: apt-get update && apt-get install $*" >&2; exit 1; }
+    as_root=(sudo)
+  fi
+  echo "Installing $*"
+  "${as_root[@]}" apt-get update -qq
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$@"
+}
