@@ -39,19 +39,20 @@ def is_open(port):
 class Cluster(ExitStack):
     """Three nodes, started by `tallyport dev`."""
 
-    def __init__(self):
+    def __init__(self, secure=False):
         super().__init__()
         first = eventually(lambda: next(filter(self._claim, PORTS), None))
         self.ports = [first, first + 1, first + 2]
         self.hosts = [f"127.0.0.1:{port}" for port in self.ports]
         self.dir = self.enter_context(tempfile.TemporaryDirectory(prefix="tallyport-test."))
         options = f"--port {first} --http-port {first + 5} --threads 2 --memory 256MiB".split()
+        options += ["--secure"] if secure else []
         dev = self.start([BINARY, "dev", "--dir", self.dir, *options], stdout=subprocess.PIPE, text=True)
         lines = [dev.stdout.readline() for _ in range(4)]
         nodes = [re.match(r"node \d pid (\d+) at \S+ restart: (.*)", line) for line in lines[:3]]
         self.pids = [int(node[1]) for node in nodes]
         self.commands = [shlex.split(node[2]) for node in nodes]
-        self.consoles = [f"http://127.0.0.1:{port + 5}/" for port in self.ports]
+        self.consoles = [f"{'https' if secure else 'http'}://127.0.0.1:{port + 5}/" for port in self.ports]
         assert lines[3].startswith("ready") and self.consoles[0] in lines[3]
         self.redis = self.enter_context(redis.Redis("127.0.0.1", first, decode_responses=True))
 

@@ -6,12 +6,14 @@ import re
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
+import redis
 from playwright.sync_api import expect, sync_playwright
 from tallyport import Client, Transaction
 
-from rig import PATIENCE
+from rig import PATIENCE, Cluster
 
 QUIET = ["--disable-quic", "--disable-background-networking", "--disable-component-update"]
 HOSTILE = "<img src=x onerror=alert(1)>"
@@ -97,6 +99,22 @@ def test_it_follows_a_cluster_down(own_cluster, page):
     own_cluster.kill(0)
     expect(page.locator("#word")).to_have_text("No contact")
     capture(page, "no-contact")
+
+
+def test_it_works_behind_tls_and_a_login_as_the_python_client_does(browser):
+    with Cluster(secure=True) as cluster:
+        password = Path(cluster.dir, "certs/admin.password").read_text().strip()
+        tls = {"ssl": True, "ssl_ca_certs": f"{cluster.dir}/certs/ca.crt", "username": "admin"}
+        order = Transaction.near("secret").set("secret", 1)
+        with pytest.raises(redis.AuthenticationError):
+            Client(cluster.hosts, password="wrong", **tls).run(order)
+        assert Client(cluster.hosts, password=password, **tls).run(order).committed
+
+        login = {"username": "admin", "password": password}
+        with browser.new_page(ignore_https_errors=True, http_credentials=login) as page:
+            page.goto(cluster.consoles[0])
+            expect(page.locator("#word")).to_have_text("Healthy")
+            expect(look_up(page, order.id)).to_contain_text("Committed")
 
 
 def inflate(overview, size, shards, down):
