@@ -169,3 +169,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** An address belongs to whoever speaks from it. The lost disk's last report arrived 1.5 s late, while the newcomer was quiet.
 - **Fix.** A speaker takes an address only with a report from after the other node joined. The check is strict again.
 - **Test.** Placement's `a_late_report_from_a_lost_disk_does_not_evict_its_successor`.
+
+## The console showed a sixtieth of the reads
+
+- **Symptom:** 320 reads a second on the page, while the load generator counted 20,000.
+- **Cause:** it counted snapshots, and a session merges a pipeline's reads into one.
+- **Fix:** the coordinator also counts the values read, and the console shows those.
+- **Guarded by:** `test_metrics_count_exactly_what_happened` in `clients/tests`.
