@@ -172,7 +172,7 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 
 ## The console showed a sixtieth of the reads
 
-- **Symptom:** 320 reads a second on the page, while the load generator counted 20,000.
-- **Cause:** it counted snapshots, and a session merges a pipeline's reads into one.
-- **Fix:** the coordinator also counts the values read, and the console shows those.
-- **Guarded by:** `test_metrics_count_exactly_what_happened` in `clients/tests`.
+- **Symptom.** 320 reads a second on the page, while the load generator counted 20,000.
+- **Cause.** It counted snapshots, and a session merges a pipeline's reads into one.
+- **Fix.** The coordinator also counts the values read, and the console shows those.
+- **Test.** `test_metrics_count_exactly_what_happened` in `clients/tests`.

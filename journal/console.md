@@ -45,7 +45,8 @@ The look-up is a new request, `PEEK`, which is the first half of `OUTCOME`'s sea
 ## What looking at it showed
 
 - Under load it said **320 reads a second while the generator counted 20,000**. It was counting snapshots, and one
-  snapshot serves a whole pipeline. It now counts the values read. No test had noticed, since none pipelined.
+  snapshot serves a whole pipeline. It now counts the values read: in a later run it showed 11,756, and the generator 10,084
+  and 11,197 commands in the seconds around. Its read p99 was then 330 ms against the generator's 307 and 311.
 - With every shard unavailable it said "Every transaction is settled", because no leader had reported an intent. It now says that it cannot tell.
 - With 16,384 shards as 3-pixel squares with gaps, the page was 1,182 pixels tall and the 92 shards in trouble were hard to pick out.
   Tiny squares now touch, sound ones are dimmed, and 1,000 nodes fit a 1080-line screen. That scene is a real overview with its nodes copied, not 1,000 processes.
