@@ -176,3 +176,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** It counted snapshots, and a session merges a pipeline's reads into one.
 - **Fix.** The coordinator also counts the values read, and the console shows those.
 - **Test.** `test_metrics_count_exactly_what_happened` in `clients/tests`.
+
+## `status` could not reach a busy secure node
+
+- **Symptom.** On an overloaded machine, `tallyport status` over TLS said "Connection timed out" of a node that was up.
+- **Cause.** The client's second for connecting also had to cover the TLS handshake, which needs the node's own CPU.
+- **Fix.** With TLS, connecting gets as long as a reply does.
+- **Test.** `a_user_reaches_only_its_own_keys_and_no_admin_command` found it, and does so only under such load.

@@ -165,7 +165,10 @@ impl Client {
 
     fn open(&self) -> RedisResult<Connection> {
         let dialler = self.credentials.dialler(&self.hosts[self.current])?;
-        let mut connection = dialler.get_connection_with_timeout(CONNECT_TIMEOUT)?;
+        // The kernel accepts a connection, but a TLS handshake waits for the node, as a reply does.
+        let uses_tls = self.credentials.authority.is_some();
+        let limit = if uses_tls { self.reply_timeout } else { CONNECT_TIMEOUT };
+        let mut connection = dialler.get_connection_with_timeout(limit)?;
         connection.set_read_timeout(Some(self.reply_timeout))?;
         connection.set_write_timeout(Some(self.reply_timeout))?;
         if let Some(login) = &self.credentials.login {
