@@ -208,7 +208,7 @@ impl Cache {
     pub fn note_stored(&mut self, batch: u64) {
         self.stored = batch;
         self.calendar.stored(batch);
-        self.births.drain(..self.births.partition_point(|(born_in, _)| *born_in <= batch));
+        while self.births.pop_front_if(|(born_in, _)| *born_in <= batch).is_some() {}
     }
 
     pub fn has_history(&self) -> bool {

@@ -87,6 +87,11 @@ impl Leader {
         sleeper: Sleeper,
         clock: &mut Clock,
     ) -> usize {
+        let Calendar { earliest, loading, .. } = self.cache.calendar;
+        if earliest.is_none() && !loading { 0 } else { self.find_overdue(plan, sleeper, clock) }
+    }
+
+    fn find_overdue(&mut self, plan: &Plan, sleeper: Sleeper, clock: &mut Clock) -> usize {
         let mut loads = 0;
         for id in plan.keys() {
             if !self.cache[id].traits.is_overdue(clock) {

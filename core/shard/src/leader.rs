@@ -194,11 +194,17 @@ impl Leader {
         let due = |queue: &VecDeque<(Instant, Attempt)>| queue.front().map(|(due, _)| *due);
         let sweep = (!idle).then_some(self.next_sweep);
         let at_once = (!self.postponed.is_empty() && !self.batch_is_full()).then_some(Instant(0));
-        let calendar = self.cache.calendar.deadline();
-        [sweep, at_once, calendar, self.batch_due, due(&self.wounds_due), due(&self.lookups_due)]
-            .into_iter()
-            .flatten()
-            .min()
+        let (calendar, never) = (self.cache.calendar.deadline(), Instant(u64::MAX));
+        let dues = [
+            sweep,
+            at_once,
+            calendar,
+            self.batch_due,
+            due(&self.wounds_due),
+            due(&self.lookups_due),
+        ];
+        let first = dues.iter().fold(never, |first, due| first.min(due.unwrap_or(never)));
+        (first != never).then_some(first)
     }
 
     /// The next log entry, if it is time for one. Changes that nobody waits for, such as
