@@ -183,3 +183,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** The client's second for connecting also had to cover the TLS handshake, which needs the node's own CPU.
 - **Fix.** With TLS, connecting gets as long as a reply does.
 - **Test.** `a_user_reaches_only_its_own_keys_and_no_admin_command` found it, and does so only under such load.
+
+## `EXPIRETIME` rounded the latest times down
+
+- **Symptom.** `scripts/redis-compare`: for a key that expires at the greatest 64-bit millisecond, one second less than Redis.
+- **Cause.** The half second that rounds to the nearest was added with saturation.
+- **Fix.** It is added without a sign, where it cannot overflow.
+- **Test.** `scripts/redis-compare`, which draws that time.

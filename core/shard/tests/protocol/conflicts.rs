@@ -166,3 +166,15 @@ fn a_hot_key_becomes_the_anchor_and_takes_no_more_intents() {
     assert_eq!(rig.run("SET a4 1, SET b 3"), "ok");
     assert_eq!(rig.report('b').counters.prepares, before);
 }
+
+/// Deleting the last field ends the expiry too, so it matters which of the two comes first.
+#[test]
+fn the_fields_of_an_expiring_hash_take_turns() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("SET bag.sword 1, EXPIRE bag"), "ok");
+    let removal = rig.prepare("ADD a 1, DEL bag.sword");
+    let addition = rig.send("SET bag.shield 1");
+    assert_eq!(rig.report('b').waiting, 1);
+    assert_eq!([rig.decide(&removal), rig.wait(addition)], ["ok", "ok"]);
+    assert_eq!(rig.run("ALL bag, TTL bag"), "1-fields integer(-1)");
+}

@@ -1,12 +1,12 @@
 //! Requests and answers as short lines of text.
 //!
 //! `ID b7, IF b GE 1, ADD b -1, SET c.sword +3` is a transaction whose receipt lives on shard `b`,
-//! and which sets a field of the hash `c`. A line that starts with `GET` or `ALL` is a snapshot.
+//! and which sets a field of the hash `c`. A line that starts with `GET`, `ALL` or `TTL` is a snapshot.
 
 use tallyport_model::{
     Blob, Slot, Timestamp,
     request::{Answer, Label, Outcome, Request},
-    step::{Op, Output, Step, Test},
+    step::{Conditions, Edit, Lifetime, Look, Op, Output, Step, Test},
 };
 
 pub const SHARDS: u16 = 9;
@@ -46,10 +46,15 @@ pub fn request(line: &str, watched: Timestamp) -> Request {
             ("IF", ["EQ", value]) => Op::Guard { field, test: Test::Equal((*value).into()) },
             ("SET", [value]) => Op::Set { field, value: (*value).into() },
             ("ADD", [amount]) => Op::Add { field, amount: integer(amount) },
+            ("TTL", []) => Op::Look(Look::Expiry),
+            ("EXPIRE", []) => {
+                let (lifetime, only) = (Lifetime::Until(i64::MAX), Conditions::default());
+                Op::Edit { field, edit: Box::new(Edit::Expire { lifetime, only }) }
+            }
             ("DEL", []) => Op::Delete { field },
             _ => panic!("what is {clause:?}?"),
         };
-        let answered = matches!(op, Op::Get { .. } | Op::Fields);
+        let answered = matches!(op, Op::Get { .. } | Op::Fields | Op::Look(_));
         steps.push(Step { key: key(name), op, position: steps.len() as u32 + 1, answered });
     }
     if steps[0].answered { Request::Read(steps) } else { Request::Write { steps, label } }

@@ -1,0 +1,63 @@
+# Expiry
+
+**Problem.** Redis treats a key as gone the moment the clock passes its time. With replicas and clocks that
+jump, that lets a key come back: a leader with a fast clock says "missing", fails, and its successor says
+"here". A listing that expired in one trade could be sold in the next. The options below were argued,
+not built, unless they have numbers.
+
+## When is a key gone?
+
+| option | why not |
+|---|---|
+| Compare with the clock on each read | The key returns when the clock or the leader changes, and an intent's replay could differ from its trial. |
+| Compare with the snapshot's timestamp | Consistent, and no writes. But those timestamps only rise and spread to every node, so one clock that was a year fast for a second would expire a year of keys, and shorten every later lifetime. |
+| **Log a delete first** | Chosen. It costs a write for each expired key, and the first reader waits for one round of consensus. |
+
+The delete is an ordinary job with the oldest priority. It waits for the intents on its key and nothing
+overtakes it, so a rate limiter's counter that always has adds pending still expires. Steps carry only
+absolute times, fixed by the node that took the command, so replays need no clock.
+
+## Keys that nobody touches
+
+Redis samples the expiring keys in its memory. Here they may not fit in memory, and a new leader starts
+with none. So each has a row in an index by time, written in the same batch as its head. A leader keeps one
+number, the earliest time, and reads 256 rows when that is due. A shard with no expiring keys reads the index once, on election, and
+sets no timer. A key with no expiry stores nothing extra.
+
+## What was not obvious
+
+- **Fields stop commuting.** Deleting a hash's last field ends its expiry. So "delete the last field" and "add another", which may
+  otherwise be applied in either order, give different results. While a hash has an expiry, claims on its
+  fields widen to the whole key.
+- **A set's members claim the whole key**, since otherwise `SADD` and `HSET` on a missing key could both prepare.
+- **The earliest time must allow for the engine's lag.** A row in a batch that is not yet stored is invisible to the
+  read that resets it.
+
+## Evidence
+
+The simulator gives keys lifetimes and makes wall clocks jump by up to five hours. It finds each expiry in the log, and replays it as
+a delete that must not be early by every clock. Overdue keys must go untouched. Each rule was then taken out in turn:
+
+| rule taken out | failing seeds, of at most 500 |
+|---|---|
+| the job checks again that its key is due | 164 |
+| nothing sees the key gone before the delete commits | 4 |
+| a new leader reads the index | 67 |
+| the earliest time allows for unstored batches | 34 |
+| a snapshot undoes changes to a key's kind and expiry | 11 |
+| an expiring hash's fields are claimed together | 0 |
+
+The simulator missed the last, even with a play written for it, so it has a story of its own,
+`the_fields_of_an_expiring_hash_take_turns`.
+
+## Cost when unused
+
+Instructions in the leader and the coordinator, counted by callgrind on the protocol tests' rig, before and after sets, expiry and scans
+together: 3,000 two-shard trades took 227.0 and then 230.0 million (+1.3%), and 6,000 reads 101.8 and then 102.9 million (+1.1%). Raft,
+storage, parsing and sockets are not counted. The first version cost 9% and 18% there, nearly all in `deadline` and `stored`, which
+the rig calls far more often than a node does; making `deadline` cheaper than it had been offsets part of what is left.
+
+## Known limit
+
+A hash too large to delete in one log entry (32 MiB) does not expire, and its leader tries again ten times a second.
+Deleting it in pieces needs a head that disowns its fields.
