@@ -1,7 +1,8 @@
 //! Which replica each group should prefer as its leader.
 //!
 //! A preference leaves a node that is down or going at once. Otherwise it moves only if that evens
-//! out the worker threads, by the shards' weights, and then one at a time for each node.
+//! out the worker threads, by the shards' weights, and then one at a time for each node, and never
+//! while the cluster is working off the backlog of a failure.
 
 use std::{collections::VecDeque, iter};
 
@@ -29,13 +30,14 @@ pub(super) fn choose(survey: &mut Survey, ledger: &mut Ledger) -> Vec<GroupId> {
     let weight: u32 = led.values().flatten().map(|&group| survey.fleet.weight(group)).sum();
     let fair_share = weight.div_ceil(workers.max(1) as u32);
 
+    let is_shaken = survey.has_just_lost_a_node();
     let (mut involved, mut changed) = (HashSet::default(), Vec::new());
     for group in groups {
         let map = ledger.draft();
         let from = preferred(map, group);
         let handovers = if survey.is_unfit(group, from) {
             Vec::from_iter(successor(survey, map, group))
-        } else if group == GroupId::MAP || involved.contains(&from.node()) {
+        } else if group == GroupId::MAP || is_shaken || involved.contains(&from.node()) {
             continue;
         } else if let Some(handover) = improvement(survey, map, group, &involved) {
             vec![handover]

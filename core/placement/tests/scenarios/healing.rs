@@ -17,6 +17,20 @@ fn a_short_absence_moves_leaders_but_no_replicas() {
 }
 
 #[test]
+fn no_healthy_leader_is_moved_just_after_a_failure() {
+    for victim in 0..5 {
+        let mut rig = Rig::formed(5);
+        let leaders =
+            |rig: &Rig| (0..20).map(|shard| rig.leader_of(GroupId(shard))).collect::<Vec<_>>();
+        let before = leaders(&rig);
+        rig.kill(victim);
+        rig.run(seconds(9));
+        let mut pairs = before.into_iter().zip(leaders(&rig));
+        assert!(pairs.all(|(before, after)| before == after || before == Some(victim)));
+    }
+}
+
+#[test]
 fn a_dead_planners_replicas_are_rebuilt_and_it_gets_a_share_when_it_returns() {
     let mut rig = Rig::formed(5);
     let planner = rig.leader_of(GroupId::MAP).unwrap();

@@ -38,27 +38,38 @@ pub fn full(stage: &mut Stage) -> Result<()> {
     sleep(Duration::from_secs(3));
     stage.expect_service(&lanes, &all, filled);
 
-    stage.cluster.volumes.iter().try_for_each(Volume::fill)?;
-    stage.note("no disk has a free block");
     let guild = stage.fresh_guilds(1);
-    for &lane in &lanes {
-        stage.wait_for(Promise::TrueReasons, "a refusal that names the full disk", |stage| {
-            let answer = stage.actor(lane as usize).once(payment(guild, &[lane])).answer;
-            matches!(answer, Answer::Refused(line) if line.starts_with("UNAVAILABLE disk full"))
-                .then_some(())
-        })?;
-    }
-    stage.note("every shard answers writes with UNAVAILABLE disk full");
-    sleep(Duration::from_secs(5));
+    fill_all(stage, guild)?;
     let read = stage.actor(0).once(look(guild, &lanes));
     let served = matches!(read.answer, Answer::Values(_));
     stage.verdict.expect(Promise::MajorityServes, served, || {
         format!("a full disk stopped a read: {read:?}")
     });
 
+    stage.note(
+        "reads are served; now take the ballast that the nodes gave up, so that their logs stop",
+    );
+    fill_all(stage, guild)?;
+
     stage.cluster.volumes.iter().try_for_each(Volume::make_room)?;
     let freed = stage.note("space returns");
     stage.expect_service(&lanes, &all, freed);
+    Ok(())
+}
+
+fn fill_all(stage: &mut Stage, guild: u32) -> Result<()> {
+    stage.cluster.volumes.iter().try_for_each(Volume::fill)?;
+    stage.note("no disk has a free block");
+    for pause in [Duration::ZERO, Duration::from_secs(8)] {
+        sleep(pause);
+        for lane in all_lanes() {
+            stage.wait_for(Promise::TrueReasons, "a refusal that names the full disk", |stage| {
+                let answer = stage.actor(lane as usize).once(payment(guild, &[lane])).answer;
+                matches!(answer, Answer::Refused(line) if line.starts_with("UNAVAILABLE disk full")).then_some(())
+            })?;
+        }
+        stage.note("every shard answers writes with UNAVAILABLE disk full");
+    }
     Ok(())
 }
 

@@ -35,7 +35,7 @@ pub fn play(stage: &mut Stage) -> Result<()> {
             stage.verdict.expect(Promise::MinorityRefuses, refused, || format!("{it:?}"));
         }
         stage.note(format!(
-            "reads and writes of lost shards are refused within {:.0?}",
+            "reads and writes of lost shards are refused within {:.2?}",
             longest(&tries)
         ));
         Ok(())
