@@ -114,13 +114,15 @@ impl Replica {
     }
 
     pub fn serve(&mut self, from: Address, message: ToShard, around: &mut Surroundings) {
+        // Replicas that cannot write at all cannot keep a leader either, so they speak for themselves.
+        if self.raft.is_full()
+            && matches!(message, ToShard::Hail | ToShard::Prepare { .. } | ToShard::Decide(_))
+            && (self.has_won() || self.leader().is_none())
+        {
+            let warning = Message::Coordinator(ToCoordinator::DiskFull);
+            around.post.send(Place::Group(self.group), from, warning);
+        }
         if let Some(leader) = self.office.leader_mut() {
-            let is_writer =
-                matches!(message, ToShard::Hail | ToShard::Prepare { .. } | ToShard::Decide(_));
-            if is_writer && self.raft.is_full() {
-                let warning = Message::Coordinator(ToCoordinator::DiskFull);
-                around.post.send(Place::Group(self.group), from, warning);
-            }
             leader.receive(from, message, &mut around.post.clock);
         } else if !self.has_won() {
             turn_away(self.group, self.leader(), from, message, &mut around.post);

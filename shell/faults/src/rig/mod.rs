@@ -9,6 +9,7 @@ use std::{
     path::{Path, PathBuf},
     process::{Child, Command},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -232,6 +233,22 @@ impl Cluster {
                 .ok()?;
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
         Some(peak.trim_end_matches("kB").trim().parse::<u64>().ok()? / 1024)
+    }
+
+    /// How long these nodes' threads have run, and how long they have waited for a core.
+    pub fn cpu(&self, nodes: &[usize]) -> [Duration; 2] {
+        let processes = nodes.iter().filter_map(|&node| self.processes[node].as_ref());
+        let threads = processes
+            .flat_map(|it| fs::read_dir(format!("/proc/{}/task", it.id())))
+            .flatten()
+            .flatten();
+        let lines: Vec<_> =
+            threads.flat_map(|it| fs::read_to_string(it.path().join("schedstat"))).collect();
+        [0, 1].map(|column| {
+            let figures =
+                lines.iter().filter_map(|line| line.split(' ').nth(column)?.parse::<u64>().ok());
+            Duration::from_nanos(figures.sum())
+        })
     }
 
     /// A lane's leader and replicas.

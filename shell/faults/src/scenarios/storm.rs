@@ -76,6 +76,8 @@ pub fn play(stage: &mut Stage) -> Result<()> {
         "a node's peak memory went from {memory_before} to {} MiB, of {MEMORY_MIB}",
         memory(stage)
     ));
+    let [ran, waited] = stage.cluster.cpu(&others);
+    stage.note(format!("the nodes' threads ran for {ran:.1?}, and waited {waited:.1?} for a core"));
     tabulate(steady, &storm, &hit, silent, stage.pace.rate);
     stage.cluster.start(victim)
 }
