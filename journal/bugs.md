@@ -190,3 +190,27 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** The half second that rounds to the nearest was added with saturation.
 - **Fix.** It is added without a sign, where it cannot overflow.
 - **Test.** `scripts/redis-compare`, which draws that time.
+
+## A full disk was refused as a lost majority, or not named at all
+
+- **Symptom.** Fault harness, `full-disk`: with real file systems filled, writes got a plain `UNAVAILABLE`, and the log said nothing.
+  Giving the refusal a name of its own did not help: in 90 seconds no client ever saw it.
+- **Cause.** Three things. A Decide is refused by a logged record, which a full disk cannot write. The ballast that should have left room
+  was laid only after the log's first stride (24 MiB there), so a young node had none. And replicas that cannot write at all lose their leader.
+- **Fix.** A leader, or a replica that knows none, tells coordinators `DiskFull` without logging anything, and they refuse for it, which also
+  keeps retries from eating the reserve. The ballast is laid after 1 MiB. The node logs when its disk fills and when it has room again.
+- **Test.** `full-disk`, which also takes the space that the ballast gives up.
+
+## A damaged replica was rebuilt in silence
+
+- **Symptom.** Fault harness, `bad-disks`: a bit was flipped in a node's log, the cluster became healthy, and nothing showed that it had been noticed.
+- **Cause.** Damage that only one replica meets rebuilds only that replica, and that path logged nothing. An operator would never learn of a failing device.
+- **Fix.** A warning that names the shard and the fault.
+- **Test.** `mixed` flips single bits and checks the repair. Nothing checks the warning.
+
+## Balancing moved healthy leaders in the middle of a failover
+
+- **Symptom.** Fault harness, `failover-storm`: 7 or 8 elections for 4 lost leaders.
+- **Cause.** Two seconds after a death the planner counted the successors, found them uneven, and handed over *other* shards, at the height of the backlog.
+- **Fix.** No hand-over for balance until 9 seconds after a node is found to be down. The storm then has 4 elections.
+- **Test.** Placement's `no_healthy_leader_is_moved_just_after_a_failure`.

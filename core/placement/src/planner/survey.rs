@@ -98,7 +98,7 @@ impl<'a> Survey<'a> {
     pub fn has_just_lost_a_node(&self) -> bool {
         let tuning = &self.fleet.tuning;
         let lately = tuning.down_after..tuning.down_after + 3 * tuning.settle_for;
-        self.seats.iter().any(|seat| lately.contains(&seat.silence))
+        self.seats.iter().any(|seat| seat.role == Role::Active && lately.contains(&seat.silence))
     }
 
     pub fn is_lost(&self, group: GroupId, replica: ReplicaId) -> bool {
