@@ -214,3 +214,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Two seconds after a death the planner counted the successors, found them uneven, and handed over *other* shards, at the height of the backlog.
 - **Fix.** No hand-over for balance until 9 seconds after a node is found to be down. The storm then has 4 elections.
 - **Test.** Placement's `no_healthy_leader_is_moved_just_after_a_failure`.
+
+## A slow leader was given up, which made it slower
+
+- **Symptom.** Fault harness, `failover-storm` on a machine short of CPU: thousands of replies after more than 3 seconds, and 11 elections for 4 lost leaders.
+- **Cause.** Turns grew longer than the coordinators' fixed timeouts, so they abandoned work that was merely queued, and sent it again.
+- **Fix.** More patience for a leader that was wrongly given up, and a deadline that leaves more slack. The figures are in [failover-storm.md](failover-storm.md).
+- **Test.** `failover-storm`, but only where CPU is short.

@@ -52,8 +52,16 @@ for a core, so the times are upper bounds. It has not been measured on a quiet m
 - **The planner joined in.** Earlier runs had 7 and 8 elections: it evened out leaders two seconds after the death. It now waits ([bugs.md](bugs.md)).
 - **The first harness measured itself.** With a thread for each of 15,000 clients, only 3,420 trades were in flight at the kill, and recovery took 4.8 s.
   The crowd is now one thread.
-- **Starved of CPU, the storm feeds itself, and this is not fixed.** In two runs of five the scenario failed `Answered`: about 4% of replies took more than
-  3 seconds, and the victim's shards needed 5.4 and 11.8 s. In the one that was profiled, each worker thread had run for 0.6 s and waited 8 s for a core.
-  No function of Tallyport's took more than 4% of the time. At such a pace a turn outlasts the 350 ms after which a coordinator gives up a leader and the
-  500 ms after which it abandons a Prepare, so work is probably done several times over, and heartbeats come late (11 elections in the worse run).
-  Every answer was still right. Timeouts that grow with a shard's observed delay are the next thing to try.
+- **Starved of CPU, the storm fed itself.** Two runs of five failed `Answered`: about 4% of replies took more than 3 seconds, and the victim's shards needed
+  5.4 and 11.8 s. Every answer was still right. In the one that was profiled, each worker thread had run for 0.6 s and waited 8 s for a core, and no function of
+  Tallyport's took more than 4% of the time. At that pace a turn outlasts the 350 ms after which a coordinator gives up a leader and the 500 ms after which it
+  abandons a Prepare, so the work was done again. Now a leader that was given up and then answers gets three times the patience for 5 seconds.
+  Two runs of each, side by side, each confined to four of the busy cores:
+
+  | | CPU for the same trades | elections | of 12,000, resent | last shard commits |
+  |---|---|---|---|---|
+  | fixed timeouts | 12.5 s, 11.8 s | 12, 13 | 11,988, 10,688 | 9.0 s, 4.4 s |
+  | more patience after a false alarm | 7.7 s, 9.1 s | 4, 4 | 6,188, 9,416 | 4.2 s, 5.1 s |
+
+  The next full run had one late reply in 79,367, at 3.01 s, so the coordinator's deadline went from 2.5 to 2.25 s. A thread that is kept off the CPU for
+  longer than the remaining 750 ms will still break that promise. The timeline above is from before these two changes.

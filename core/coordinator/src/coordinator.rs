@@ -327,7 +327,8 @@ impl World {
     /// Whether a message has yet to be sent, or will probably never be answered.
     pub fn is_due(&self, shard: GroupId, sent: Option<Sent>, now: Instant) -> bool {
         sent.is_none_or(|sent| {
-            now - sent.at >= self.tuning.resend || self.routes.went_astray(shard, sent)
+            self.routes.is_overdue(shard, sent, self.tuning.resend, now)
+                || self.routes.went_astray(shard, sent)
         })
     }
 

@@ -50,7 +50,8 @@ pub enum Effect {
 /// None of these bears on safety.
 #[derive(Debug, Clone)]
 pub struct Tuning {
-    /// Every request is answered within this, and one sweep.
+    /// Every request is answered within this, and one sweep. The rest of the promised 3 seconds is
+    /// for a busy thread to get round to reading the request and writing the reply.
     pub deadline: Duration,
     /// How long a request waits for a shard to find a leader. An election takes less.
     pub leaderless: Duration,
@@ -82,7 +83,7 @@ impl Default for Tuning {
     fn default() -> Tuning {
         let ms = Duration::from_millis;
         Tuning {
-            deadline: ms(2500),
+            deadline: ms(2250),
             leaderless: ms(2000),
             resend: ms(500),
             quiet: ms(100),

@@ -12,6 +12,10 @@ use crate::{Directory, Effect, Tuning};
 
 /// Hailing stops when nobody has wanted the shard for this long.
 const INTEREST: Duration = Duration::from_secs(10);
+/// A leader that was given up and then answers is slow, not dead. Giving it up again, and redoing
+/// the work sent to it, would make it slower, so for a while it gets this many times the patience.
+const SLACK: u32 = 3;
+const SLACK_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Routes {
@@ -33,6 +37,9 @@ struct Route {
     /// When it was first and last hailed.
     hailed: Option<(Instant, Instant)>,
     watched: bool,
+    /// The leader that was last given up for its silence.
+    suspect: Option<NodeId>,
+    slow_until: Instant,
     /// Until when its disks are taken to be full.
     full_until: Instant,
 }
@@ -97,6 +104,11 @@ impl Routes {
         self.routes[usize::from(shard.0)].epoch != sent.epoch
     }
 
+    /// Whether the message has waited longer than this shard's leader should need.
+    pub fn is_overdue(&self, shard: GroupId, sent: Sent, patience: Duration, now: Instant) -> bool {
+        now - sent.at >= self.routes[usize::from(shard.0)].stretch(patience, now)
+    }
+
     /// How long the shard has been hailed in vain.
     pub fn silence(&self, shard: GroupId, now: Instant) -> Duration {
         self.routes[usize::from(shard.0)].hailed.map_or(Duration::ZERO, |(first, _)| now - first)
@@ -106,6 +118,9 @@ impl Routes {
     pub fn heard(&mut self, shard: GroupId, node: NodeId, hail_answered: bool, now: Instant) {
         let route = &mut self.routes[usize::from(shard.0)];
         if hail_answered && route.leader != Some(node) {
+            if route.suspect.take() == Some(node) {
+                route.slow_until = now + SLACK_FOR;
+            }
             route.leader = Some(node);
             route.epoch = route.epoch.wrapping_add(1);
         }
@@ -156,8 +171,12 @@ impl Routes {
             self.watched.push(shard);
             let due = match route.hailed {
                 None => now - asked >= tuning.quiet,
-                Some((first, _)) if route.leader.is_some() && now - first >= tuning.unanswered => {
+                Some((first, _))
+                    if route.leader.is_some()
+                        && now - first >= route.stretch(tuning.unanswered, now) =>
+                {
                     probe::reached("a silent leader is given up");
+                    route.suspect = route.leader;
                     route.give_up();
                     true
                 }
@@ -198,6 +217,10 @@ impl Routes {
 }
 
 impl Route {
+    fn stretch(&self, patience: Duration, now: Instant) -> Duration {
+        if now < self.slow_until { patience * SLACK } else { patience }
+    }
+
     fn give_up(&mut self) {
         self.leader = None;
         self.epoch = self.epoch.wrapping_add(1);
