@@ -54,7 +54,7 @@ Reads in a row merge into one request of about 128 steps at most. Three things c
 - *One dead shard would fail them all.* After `UNAVAILABLE` they go again singly. The session keeps their bytes and rewinds
   the parser, so the common case copies no steps.
 - *They could be too large together.* Those go again singly too.
-- *The retry takes time.* The first version retried after any refusal. That was wrong: a read that has used its 2.5 s and is tried
+- *The retry takes time.* The first version retried after any refusal. That was wrong: a read that has used its whole deadline and is tried
   again can miss the 3 s in which a reply is due. A lost shard is refused quickly the second time, but an overloaded one is not, so
   `OVERLOADED` now answers them all. An `UNAVAILABLE` that comes late, followed by a slow retry, can still overrun.
 
