@@ -221,3 +221,12 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Turns grew longer than the coordinators' fixed timeouts, so they abandoned work that was merely queued, and sent it again.
 - **Fix.** More patience for a leader that was wrongly given up, and a deadline that leaves more slack. The figures are in [failover-storm.md](failover-storm.md).
 - **Test.** `failover-storm`, but only where CPU is short.
+
+## A restored disk did not wait for a witness that it had never heard of
+
+- **Symptom.** Simulator, a seed that a change of timing brought to light: two logs committed different entries at one index.
+- **Cause.** A disk was restored to a time before the third replica joined. Every voter that *it* listed answered, so it took part, and elected
+  a log that lacked what it had committed with the newcomer.
+- **Fix.** Every witness now names its voters, and those named by the one with the best log must answer too. A promotion that no witness yet
+  knows to be committed could still slip through; no seed has shown that.
+- **Test.** Replication's `a_restored_disk_waits_for_a_witness_that_joined_after_it_was_copied`.

@@ -115,6 +115,6 @@ pub struct Testimony {
     pub electable: bool,
     /// From a leader: the last entry that the inquirer accepted. Its term is zero if forgotten.
     pub accepted: Option<Position>,
-    /// From a leader: who votes now. The inquirer's disk may list replicas that are long gone.
+    /// Who votes now. The inquirer's disk may list replicas that are long gone, and lack new ones.
     pub membership: Option<Box<Membership>>,
 }

@@ -42,8 +42,8 @@ struct Statement {
     last: Position,
     electable: bool,
     fit: bool,
-    /// From a leader: its membership.
-    leads: Option<Box<Membership>>,
+    leads: bool,
+    membership: Option<Box<Membership>>,
     heard_at: Instant,
 }
 
@@ -141,7 +141,7 @@ impl Group {
     pub(crate) fn testify(&mut self, inquirer: ReplicaId, nonce: u64) {
         let progress = self.peers().find(|(peer, _)| peer.id == inquirer);
         let accepted = progress.map(|(_, progress)| self.position(progress.matched));
-        let membership = accepted.map(|_| Box::new(self.membership.clone()));
+        let membership = Some(Box::new(self.membership.clone()));
         let (last, electable) = (self.last(), self.is_electable());
         let testimony = Testimony { last, electable, accepted, membership };
         self.send(inquirer, Body::Testify { nonce, testimony });
@@ -165,10 +165,11 @@ impl Group {
             return self.condemn_disk();
         }
         let last = slot.as_ref().map_or(last, |earlier| earlier.last.min(last));
-        let leads = membership.filter(|membership| members::is_well_formed(membership));
-        let mut voters: Vec<_> = leads.iter().flat_map(|it| members::voters(it)).collect();
-        let fit = health == Health::Fit;
-        *slot = Some(Statement { term, last, electable, fit, leads, heard_at: self.age });
+        let membership = membership.filter(|membership| members::is_well_formed(membership));
+        let mut voters: Vec<_> = membership.iter().flat_map(|it| members::voters(it)).collect();
+        let (fit, leads) = (health == Health::Fit, accepted.is_some());
+        *slot =
+            Some(Statement { term, last, electable, fit, leads, membership, heard_at: self.age });
         voters.retain(|&voter| voter != self.replica);
         voters.into_iter().for_each(|voter| self.note_witness(voter));
         self.break_silence_if_cleared();
@@ -182,10 +183,17 @@ impl Group {
         let statements = || inquiry.witnesses.values().flatten();
         let term = statements().map(|statement| statement.term).fold(self.raft.term, u64::max);
         let answered = |id| inquiry.witnesses.get(&id).is_some_and(Option::is_some);
-        let all_answered =
-            members::voters(&self.membership).all(|id| id == self.replica || answered(id));
+        // Our only witness may have joined in the time that our disk has forgotten.
+        let best_informed = statements().filter(|it| it.last > last).max_by_key(|it| it.last);
+        let theirs = best_informed.and_then(|it| it.membership.as_deref());
+        let all_answered = theirs
+            .into_iter()
+            .chain([&self.membership])
+            .flat_map(members::voters)
+            .all(|id| id == self.replica || answered(id));
         // A leader is known to be current only if a majority without us knows of no later term.
-        let mut leaders = statements().filter(|it| it.term == term).flat_map(|it| &it.leads);
+        let mut leaders =
+            statements().filter(|it| it.term == term && it.leads).flat_map(|it| &it.membership);
         let leader_answered = leaders.any(|membership| members::is_quorum(membership, answered));
         let gave_up = !inquiry.cautious && self.age - Instant(0) >= self.tuning.restart_patience;
         if !all_answered && !leader_answered {

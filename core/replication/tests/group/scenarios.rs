@@ -351,6 +351,24 @@ fn a_restored_disk_waits_for_the_only_witness() {
 }
 
 #[test]
+fn a_restored_disk_waits_for_a_witness_that_joined_after_it_was_copied() {
+    let mut rig = Rig::new();
+    let copy = rig.nodes[2].disk.clone();
+    rig.set_target(&[1, 2, 3], Some(3));
+    rig.within(5000, |rig| rig.is_settled() && rig.leader() == Some(3));
+    rig.write(1);
+    rig.isolate(1);
+    rig.write(5);
+    rig.kill(3);
+    rig.cuts.clear();
+    rig.restore(2, copy, true);
+    rig.run(10_000);
+    assert!(rig.report(2).silent);
+    rig.restart(3);
+    rig.within(3000, |rig| rig.is_settled());
+}
+
+#[test]
 fn under_strict_recovery_even_a_disk_that_looks_right_waits() {
     let mut rig = rig_with_one_dead_witness(false);
     rig.tuning.strict_recovery = true;
