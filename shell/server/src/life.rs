@@ -185,25 +185,15 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
 
 fn deliver_to(mailboxes: Vec<Arc<Mailbox<Mail>>>) -> impl Fn(usize, Vec<DiskEvent>) + Send + Sync {
     move |worker, events| {
-        events.iter().for_each(|event| tell_operator(worker, event));
+        events.iter().for_each(warn_of_damage);
         let mail = events.into_iter().map(|event| Mail::Input(Input::Disk(event)));
         mailboxes[worker].post_with(|waiting| waiting.extend(mail));
     }
 }
 
-fn tell_operator(worker: usize, event: &DiskEvent) {
-    match event {
-        // Every worker hears of space.
-        DiskEvent::Space { full: true } if worker == 0 => {
-            tracing::warn!("the disk is full; free some space, and writes will resume");
-        }
-        DiskEvent::Space { full: false } if worker == 0 => {
-            tracing::info!("the disk has room again")
-        }
-        DiskEvent::Damaged { group: Some(group), detail } => {
-            tracing::warn!("a replica of {group:?} is damaged, and will be rebuilt: {detail}");
-        }
-        _ => {}
+fn warn_of_damage(event: &DiskEvent) {
+    if let DiskEvent::Damaged { group: Some(group), detail } = event {
+        tracing::warn!("a replica of {group:?} is damaged, and will be rebuilt: {detail}");
     }
 }
 
