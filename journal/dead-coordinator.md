@@ -35,6 +35,7 @@ eight keys, and nobody asks about the other 19. The figures are from one machine
 
 Every reader got the right answer, and none was refused. Over all the runs that counted intents this way, the last was gone 1.07 to 1.54 s after
 the kill, against a promise of 5 s and an aim of 2 s. In a run with more CPU to spare, 5,000 readers were done at 0.61 s and the intents went at 1.25 s.
+In another the machine was so busy that they finished only with the cleanup, at 1.44 s. So the scenario does not assert that readers come first.
 
 Lookups are bounded by intents and round trips, and not by readers: there is at most one in flight for an intent. They still rose sixfold with
 ten times the readers, because the larger crowd took longer to arrive. When the anchor has lost its leader, readers do wait, for the
