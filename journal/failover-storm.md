@@ -14,38 +14,30 @@ shards while it waits. A leader pushes at most 1,024 overdue intents a sweep, an
 whether or not earlier ones are answered. A wave of 2,000 trades for the victim's four shards crosses a network slowed by 20 to 40 ms, so that
 they are caught at every step. Then the victim falls silent (time 0), 10,000 more are sent, and it is killed.
 
-All figures are from one machine with a load average near 125 on 20 cores. In this run the nodes' threads ran for 10 s and waited 91 s
-for a core, so the times are upper bounds. It has not been measured on a quiet machine.
+The machine was shared: in this run the nodes' threads ran for 24 s and waited 14 s for a core.
 
 | seconds | steady commits a second: other shards | the victim's shards | of offered | storm commits a second | |
 |---|---|---|---|---|---|
-| −0.50 | 948 | 652 | 107% | | |
-| −0.25 | 324 | 312 | 42% | | the slow network, and the first wave |
-| 0.00 | 376 | 16 | 26% | | silence |
-| 0.25 | 1,424 | 4 | 95% | | killed at 0.44, with 12,570 in flight |
-| 0.50 | 1,104 | 0 | 74% | | |
-| 0.75 | 772 | 0 | 51% | | |
-| 1.00 | 704 | 0 | 47% | | |
-| 1.25 | 408 | 132 | 36% | 2,660 | commits resume |
-| 1.50 | 248 | 508 | 50% | 7,576 | |
-| 1.75 | 620 | 688 | 87% | 6,412 | |
-| 2.00 | 852 | 964 | 121% | 8,044 | above 90% |
-| 2.25 | 840 | 1,112 | 130% | 7,184 | |
-| 2.50 | 816 | 1,556 | 158% | 3,740 | |
-| 2.75 | 1,140 | 2,152 | 219% | 8,028 | |
-| 3.00 | 1,668 | 2,008 | 245% | 4,356 | the storm is worked off |
-| 3.25 | 128 | 108 | 16% | | a pause on all shards, not explained |
-| 3.50 | 1,492 | 1,388 | 192% | | |
-| 3.75 | 880 | 580 | 97% | | steady from here |
+| −0.50 | 884 | 624 | 101% | | |
+| −0.25 | 412 | 372 | 52% | | the slow network, and the first wave |
+| 0.00 | 1,072 | 0 | 71% | 24 | silence; killed at 0.23, with 12,292 in flight |
+| 0.25 | 956 | 0 | 64% | 72 | |
+| 0.50 | 852 | 0 | 57% | | |
+| 0.75 | 792 | 0 | 53% | | |
+| 1.00 | 656 | 340 | 66% | 7,684 | commits resume |
+| 1.25 | 864 | 2,728 | 239% | 26,092 | above 90% from here on |
+| 1.50 | 904 | 1,828 | 182% | 13,040 | |
+| 1.75 | 864 | 864 | 115% | 1,088 | the storm is worked off |
+| 2.00 | 772 | 716 | 99% | | |
 
-| aim | measured |
-|---|---|
-| each transaction gets one outcome | all, by resend, `OUTCOME` and an audit after killing every node; 3,251 of the storm's 12,000 needed a resend |
-| commits resume within 2 s | the first within 1.5 s; a write sent to each of the four shards *behind* the backlog took up to 2.35 s |
-| back to 90% within 5 s | at 2.0 s, and for good at 3.5 s |
-| the new leaders stay | 4 elections for 4 shards |
-| memory is bounded | a node's peak went from 68 to 222 MiB, with `--memory` at 512 |
-| other shards carry on | they never stopped, but fell to a third for a quarter of a second while sharing threads with the backlog |
+| aim | this run | with a load average of 125 on 20 cores (ran 11 s, waited 112 s) |
+|---|---|---|
+| each transaction gets one outcome | all; 0 of 12,000 needed a resend | all; 8,473 needed a resend |
+| commits resume within 2 s | the first within 1.25 s, and a probe of every shard by 1.75 s | the first within 1.75 s, the last probe at 6.45 s |
+| back to 90% within 5 s | at 1.25 s | not for good until 5.5 s |
+| the new leaders stay | 4 elections for 4 shards | the same |
+| memory is bounded (`--memory` is 512 MiB) | a node's peak went from 66 to 219 MiB | from 67 to 217 MiB |
+| other shards carry on | never below 656 of about 850 a second after the silence | down to 116 |
 
 ## What went wrong
 
@@ -64,4 +56,4 @@ for a core, so the times are upper bounds. It has not been measured on a quiet m
   | more patience after a false alarm | 7.7 s, 9.1 s | 4, 4 | 6,188, 9,416 | 4.2 s, 5.1 s |
 
   The next full run had one late reply in 79,367, at 3.01 s, so the coordinator's deadline went from 2.5 to 2.25 s. A thread that is kept off the CPU for
-  longer than the remaining 750 ms will still break that promise. The timeline above is from before these two changes.
+  longer than the remaining 750 ms will still break that promise.
