@@ -95,9 +95,9 @@ pub struct Options {
     /// drop: every purchase also pays one shared account
     #[arg(long, help_heading = "Traffic")]
     pub fee: bool,
-    /// drop: buy two products at once
-    #[arg(long, help_heading = "Traffic")]
-    pub bundle: bool,
+    /// drop: buy two products at once, or this many
+    #[arg(long, help_heading = "Traffic", value_name = "N", num_args = 0..=1, default_missing_value = "2", value_parser = value_parser!(u8).range(1..=8))]
+    pub bundle: Option<u8>,
 
     /// Connections for transactions, one at a time on each; also swap's workers [default: 512; swap: 128]
     #[arg(long, help_heading = "Connections", value_parser = value_parser!(u32).range(1..))]

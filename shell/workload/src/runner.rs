@@ -143,7 +143,7 @@ fn describe(cluster: &Cluster, options: &Options, kinds: &[Kind], threads: usize
         (options.even, "even"),
         (options.numbered, "numbered"),
         (options.fee, "fee"),
-        (options.bundle, "bundle"),
+        (options.bundle.is_some(), &format!("bundle {}", options.bundle.unwrap_or(1))),
     ];
     parts.extend(variants.iter().filter(|(chosen, _)| *chosen).map(|(_, name)| name.to_string()));
     parts.join(", ")

@@ -49,7 +49,7 @@ impl Economy for ItemDrop {
             products: Popularity::new(PRODUCT, PRODUCTS, if options.even { 0.0 } else { 1.0 }),
             numbered: options.numbered,
             fee: if options.fee { FEE } else { 0 },
-            basket: if options.bundle { 2 } else { 1 },
+            basket: options.bundle.map_or(1, usize::from),
         }
     }
 
