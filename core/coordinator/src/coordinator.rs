@@ -4,20 +4,25 @@ use std::{sync::Arc, time::Duration};
 
 use slab::Slab;
 use tallyport_model::{
-    Address, Blob, Clock, GroupId, HashMap, Instant, NodeId, Place, Slot,
+    Address, Blob, Clock, GroupId, HashMap, Instant, NodeId, Place, Slot, probe,
     protocol::{Attempt, ToCoordinator, ToShard},
     request::{Answer, Outcome, Request, Ticket},
 };
 
 use crate::{
     Counters, Directory, Effect, Tuning,
+    gate::{Gate, Gates, Pass},
     heat::Heat,
+    lobby::{Guest, Lobby},
     read::Read,
     routes::{Routes, Sent},
     seal::Seal,
     survey::Surveying,
-    write::Write,
+    write::{self, Write},
 };
+
+/// Smaller requests are bounded well enough by their number, and are never refused for their size.
+const SMALL_REQUEST: usize = 4 << 10;
 
 pub struct Coordinator {
     world: World,
@@ -26,6 +31,10 @@ pub struct Coordinator {
     current: HashMap<Attempt, usize>,
     /// How many calls wait for a leader.
     held: usize,
+    lobby: Lobby,
+    gates: Gates,
+    /// The bytes in all the requests that are not small.
+    bulk: usize,
     next_sweep: Instant,
 }
 
@@ -46,6 +55,11 @@ struct Call {
     task: Task,
     current: Option<Attempt>,
     held: bool,
+    pass: Option<Pass>,
+    /// While it counts as at work: since when, and for how much.
+    working: Option<(Instant, usize)>,
+    /// Its part of [`Coordinator::bulk`].
+    bulk: usize,
 }
 
 enum Task {
@@ -61,6 +75,8 @@ pub enum Progress {
     Waiting,
     /// It waits for this shard to be heard from.
     Held(GroupId),
+    /// It is to be polled again once this gate has admitted this much weight.
+    Gated(Gate, usize),
     /// Its outcome is to be settled with the receipt's shard.
     Sealing(Box<Seal>),
     Done(Answer),
@@ -83,6 +99,9 @@ impl Coordinator {
             calls: Slab::new(),
             current: HashMap::default(),
             held: 0,
+            lobby: Lobby::default(),
+            gates: Gates::default(),
+            bulk: 0,
             next_sweep: Instant(0),
         }
     }
@@ -93,17 +112,45 @@ impl Coordinator {
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Request, clock: &mut Clock) {
-        self.begin(ticket, request, clock.now(), clock);
-    }
-
-    fn begin(&mut self, ticket: Ticket, request: Request, submitted: Instant, clock: &mut Clock) {
-        let (shards, now) = (self.world.routes.shards(), clock.now());
-        if shards == 0 {
+        let tuning = &self.world.tuning;
+        if self.world.routes.shards() == 0 {
             return self.world.answer(ticket, Answer::Unavailable);
         }
-        if self.calls.len() >= self.world.tuning.max_requests {
+        let bulk = bulk_of(&request);
+        let too_large = bulk > 0 && self.bulk > 0 && self.bulk + bulk > tuning.max_request_bytes;
+        if too_large || self.in_flight() >= tuning.max_requests {
             return self.world.answer(ticket, Answer::Overloaded);
         }
+        self.bulk += bulk;
+        let guest = Guest { ticket, request, bulk, arrived: clock.now() };
+        match guest.request {
+            // Its deadline is too near for it to wait.
+            Request::Sequel { begun, .. } if guest.arrived - begun >= tuning.burst => {
+                self.begin(guest, clock);
+            }
+            _ => self.lobby.waiting.push_back(guest),
+        }
+        self.let_in(clock);
+    }
+
+    /// Starts whatever there is now room for, at the gates and then from the lobby.
+    fn let_in(&mut self, clock: &mut Clock) {
+        loop {
+            if let Some(place) = self.gates.next_admitted() {
+                self.calls[place].pass.as_mut().expect("it stands in line").admitted = true;
+                self.drive(place, None, clock);
+            } else if let Some(guest) = self.lobby.admit(&self.world.tuning) {
+                self.begin(guest, clock);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn begin(&mut self, guest: Guest, clock: &mut Clock) {
+        let effort = guest.effort();
+        let Guest { ticket, request, bulk, arrived: submitted } = guest;
+        let (shards, now) = (self.world.routes.shards(), clock.now());
         let task = match request {
             Request::Read(steps) => Task::Read(Read::new(steps, shards)),
             Request::Write { steps, label } => Task::Write(Write::new(steps, label, shards, now)),
@@ -112,10 +159,14 @@ impl Coordinator {
             Request::Peek { id } => Task::Seal(Seal::peek(id, shards)),
             Request::Survey(scope) => Task::Survey(Surveying::new(scope, shards)),
             Request::Sequel { begun, request } => {
-                return self.begin(ticket, *request, begun, clock);
+                return self
+                    .begin(Guest { ticket, request: *request, bulk, arrived: begun }, clock);
             }
         };
-        let call = self.calls.insert(Call { ticket, submitted, task, current: None, held: false });
+        let (current, pass, working) = (None, None, Some((now, effort)));
+        let call = Call { ticket, submitted, task, current, held: false, pass, working, bulk };
+        let call = self.calls.insert(call);
+        self.lobby.working += effort;
         self.drive(call, None, clock);
     }
 
@@ -147,6 +198,7 @@ impl Coordinator {
                 routes.heard(shard, from.node, false, now);
                 if let Some(&call) = self.current.get(&attempt) {
                     self.drive(call, Some((shard, message)), clock);
+                    self.let_in(clock);
                 }
             }
         }
@@ -163,8 +215,10 @@ impl Coordinator {
 
         // Held calls go oldest first and only so many at once, so as not to swamp a new leader.
         let mut allowance = tuning.ramp;
-        let mut calls: Vec<_> =
-            self.calls.iter().map(|(at, call)| (call.held, call.submitted, at)).collect();
+        let stirs =
+            |call: &Call| !call.is_in_line() || now - call.submitted >= tuning.gate_patience;
+        let calls = self.calls.iter().filter(|(_, call)| stirs(call));
+        let mut calls: Vec<_> = calls.map(|(at, call)| (call.held, call.submitted, at)).collect();
         if self.held > 0 {
             calls.sort_unstable();
         }
@@ -177,6 +231,17 @@ impl Coordinator {
                 allowance = allowance.saturating_sub(1);
             }
         }
+        while let Some(guest) = self.lobby.shed(&self.world.tuning, now) {
+            probe::reached("a request is shed in the lobby");
+            let counters = &mut self.world.counters;
+            match guest.is_read() {
+                true => counters.read_latency.record(now - guest.arrived),
+                false => counters.write_latency.record(now - guest.arrived),
+            }
+            self.bulk -= guest.bulk;
+            self.world.answer(guest.ticket, Answer::Overloaded);
+        }
+        self.let_in(clock);
     }
 
     /// When [`Coordinator::tick`] is next needed.
@@ -207,7 +272,7 @@ impl Coordinator {
     }
 
     pub fn in_flight(&self) -> usize {
-        self.calls.len()
+        self.calls.len() + self.lobby.waiting.len()
     }
 
     /// The keys that shards have lately called hot, hottest first, with their requests a second.
@@ -218,7 +283,7 @@ impl Coordinator {
     /// Hands a call its reply, if there is one, and lets it do all that it can.
     fn drive(&mut self, place: usize, reply: Option<(GroupId, ToCoordinator)>, clock: &mut Clock) {
         let (call, world) = (&mut self.calls[place], &mut self.world);
-        let age = clock.now() - call.submitted;
+        let (now, age) = (clock.now(), clock.now() - call.submitted);
         let mut progress = match (reply, &mut call.task) {
             (Some((shard, reply)), Task::Read(read)) => read.receive(shard, reply, world, clock),
             (Some((shard, reply)), Task::Write(write)) => write.receive(shard, reply, world, clock),
@@ -226,14 +291,37 @@ impl Coordinator {
             (Some((shard, reply)), Task::Survey(survey)) => survey.receive(shard, reply, world),
             (None, _) => None,
         };
+        if call.is_in_line() {
+            // Only a sweep comes here, when the call's patience is at an end.
+            progress = Some(call.task.shed(world));
+        }
         let answer = loop {
             let late = age >= world.tuning.deadline;
-            match progress.take().unwrap_or_else(|| call.task.poll(late, world, clock)) {
+            let admitted = call.pass.as_ref().is_some_and(|pass| pass.admitted);
+            let next =
+                progress.take().unwrap_or_else(|| call.task.poll(late, admitted, world, clock));
+            if !matches!(next, Progress::Held(_)) {
+                self.held -= usize::from(std::mem::take(&mut call.held));
+            }
+            // A call keeps its place at a gate only while it is using what the gate guards.
+            if let Some(pass) = call.pass.take_if(|_| !matches!(next, Progress::Waiting)) {
+                self.gates.leave(place, pass, now);
+            }
+            match next {
                 Progress::Done(answer) => break Some(answer),
                 Progress::Sealing(seal) => call.task = Task::Seal(*seal),
-                Progress::Waiting => {
-                    self.held -= usize::from(std::mem::take(&mut call.held));
-                    break None;
+                Progress::Waiting => break None,
+                Progress::Gated(gate, weight) => {
+                    if age < world.tuning.gate_patience {
+                        call.pass = self.gates.join(place, (gate, weight), &world.tuning, now);
+                    }
+                    if call.is_in_line() {
+                        probe::reached("a call waits at a gate");
+                        break None;
+                    } else if call.pass.is_none() {
+                        probe::reached("a call is turned away at a gate");
+                        progress = Some(call.task.shed(world));
+                    }
                 }
                 Progress::Held(shard) => {
                     // Even a shard that has long been silent gets one hail's chance to be back.
@@ -260,24 +348,50 @@ impl Coordinator {
             self.current.extend(current.map(|attempt| (attempt, place)));
             call.current = current;
         }
+        let idle = answer.is_some() || call.held || call.is_in_line();
+        let stopped = call.working.take_if(|(since, _)| idle || now - *since >= world.tuning.spell);
+        self.lobby.working -= stopped.map_or(0, |(_, effort)| effort);
         if let Some(answer) = answer {
-            self.held -= usize::from(call.held);
             match call.task {
                 Task::Read(_) | Task::Survey(_) => world.counters.read_latency.record(age),
                 Task::Write(_) | Task::Seal(_) => world.counters.write_latency.record(age),
             }
+            self.bulk -= call.bulk;
             world.answer(call.ticket, answer);
             self.calls.remove(place);
         }
     }
 }
 
+fn bulk_of(request: &Request) -> usize {
+    let bytes = match request {
+        Request::Read(steps) | Request::Write { steps, .. } => {
+            size_of_val(&steps[..]) + write::weigh(steps)
+        }
+        Request::Sequel { request, .. } => bulk_of(request),
+        _ => 0,
+    };
+    if bytes > SMALL_REQUEST { bytes } else { 0 }
+}
+
+impl Call {
+    fn is_in_line(&self) -> bool {
+        self.pass.as_ref().is_some_and(|pass| !pass.admitted)
+    }
+}
+
 impl Task {
     /// `late` means that the deadline has passed, and the task must end or be held.
-    fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
+    fn poll(
+        &mut self,
+        late: bool,
+        admitted: bool,
+        world: &mut World,
+        clock: &mut Clock,
+    ) -> Progress {
         match self {
-            Task::Read(read) => read.poll(late, world, clock),
-            Task::Write(write) => write.poll(late, world, clock),
+            Task::Read(read) => read.poll(late, admitted, world, clock),
+            Task::Write(write) => write.poll(late, admitted, world, clock),
             Task::Seal(seal) => seal.poll(late, world, clock),
             Task::Survey(survey) => survey.poll(late, world, clock),
         }
@@ -289,6 +403,14 @@ impl Task {
             Task::Read(_) | Task::Survey(_) => Progress::Done(Answer::Unavailable),
             Task::Write(write) => write.give_up(Answer::Unavailable, world),
             Task::Seal(seal) => Progress::Done(seal.give_up(Answer::Unavailable)),
+        }
+    }
+
+    /// Gives up waiting at a gate.
+    fn shed(&self, world: &World) -> Progress {
+        match self {
+            Task::Write(write) => write.shed(world),
+            _ => Progress::Done(Answer::Overloaded),
         }
     }
 

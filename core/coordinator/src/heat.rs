@@ -28,11 +28,17 @@ impl Heat {
         }
     }
 
-    /// The heat of the hottest key that these steps need exclusively, or 0.
-    pub fn of(&self, steps: &[Step], now: Instant, lasts: Duration) -> u32 {
+    /// The hottest key that these steps need exclusively, and its heat.
+    pub fn of<'a>(
+        &self,
+        steps: &'a [Step],
+        now: Instant,
+        lasts: Duration,
+    ) -> Option<(&'a Step, u32)> {
         let exclusive = steps.iter().filter(|step| !step.commutes());
-        let reports = exclusive.filter_map(|step| self.keys.get(&step.key));
-        reports.filter(|(_, said)| now - *said < lasts).map(|(heat, _)| *heat).max().unwrap_or(0)
+        let reports = exclusive.filter_map(|step| Some((step, *self.keys.get(&step.key)?)));
+        let current = reports.filter(|(_, (_, said))| now - *said < lasts);
+        current.map(|(step, (heat, _))| (step, heat)).max_by_key(|(_, heat)| *heat)
     }
 
     /// The hottest keys first.

@@ -12,11 +12,15 @@
 //! | `routes` | who leads each shard, and which shards have gone quiet |
 //! | `heat` | which keys are hot, and so make the best anchor |
 //! | `latency` | how long answers took |
+//! | `gate` | lines for hot keys and for large messages |
+//! | `lobby` | how much work is let in at once, and what happens to the rest |
 //! | `parts` | dividing steps among shards, and putting their outputs back in order |
 
 mod coordinator;
+mod gate;
 mod heat;
 mod latency;
+mod lobby;
 mod parts;
 mod read;
 mod routes;
@@ -47,6 +51,17 @@ pub enum Effect {
     Answer { ticket: Ticket, answer: Answer },
 }
 
+/// When an attempt prepares on the shards of its hot keys.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Order {
+    /// With all the others.
+    Together,
+    /// One after another, the first with the cold keys.
+    InTurn,
+    /// One after another, once the cold keys are held.
+    ColdFirst,
+}
+
 /// None of these bears on safety.
 #[derive(Debug, Clone)]
 pub struct Tuning {
@@ -71,8 +86,32 @@ pub struct Tuning {
     pub heat: Duration,
     /// How often all of the above are looked at.
     pub sweep: Duration,
+    pub order: Order,
+    /// A key is taken after another if it is this many times hotter. Otherwise the order is that of
+    /// their shards, on which all coordinators agree.
+    pub margin: u32,
+    /// How many attempts may be under way for one hot key that each must hold alone.
+    pub key_gate: usize,
+    /// A write that is larger than this is bulky.
+    pub bulky: usize,
+    /// How many bytes of bulky writes may be under way, and how many of bulky replies.
+    pub bulk_gate: usize,
+    /// How long a call waits at a gate.
+    pub gate_patience: Duration,
+    /// A line that is shorter than this turns nobody away, however slowly it has been moving.
+    pub short_line: usize,
+    /// How many transactions may be at work, or their worth in reads. Further requests wait in the lobby.
+    pub window: usize,
+    /// A call that takes longer than this is waiting for something, and is no longer at work.
+    pub spell: Duration,
+    /// How long a request waits in the lobby during overload.
+    pub lobby_wait: Duration,
+    /// How long a longer wait than that is taken for a burst, and not for overload.
+    pub burst: Duration,
     /// Further requests are answered `Overloaded`.
     pub max_requests: usize,
+    /// So are further large requests, when they would together be larger than this.
+    pub max_request_bytes: usize,
     /// Further requests for leaderless shards are answered `Unavailable`.
     pub max_held: usize,
     /// How many held requests one sweep releases to a new leader.
@@ -93,7 +132,19 @@ impl Default for Tuning {
             outcome_grace: ms(100),
             heat: ms(3000),
             sweep: ms(10),
+            order: Order::InTurn,
+            margin: 2,
+            key_gate: 2,
+            bulky: 128 << 10,
+            bulk_gate: 2 << 20,
+            gate_patience: ms(2000),
+            short_line: 64,
+            window: 640,
+            spell: ms(100),
+            lobby_wait: ms(100),
+            burst: ms(1000),
             max_requests: 16_384,
+            max_request_bytes: 64 << 20,
             max_held: 4096,
             ramp: 256,
         }

@@ -13,6 +13,7 @@ use tallyport_model::{
 
 use crate::{
     coordinator::{Progress, World},
+    gate::Gate,
     parts::Parts,
 };
 
@@ -25,22 +26,45 @@ pub struct Read {
     newest: Timestamp,
     /// Whether a shard no longer had the versions at `at`.
     too_old: bool,
+    /// Roughly how large the replies are, once a shard has said that they need room.
+    bulk: Option<usize>,
 }
 
 impl Read {
     pub fn new(steps: Vec<Step>, shards: u16) -> Read {
         let (parts, zero) = (Parts::divide(steps, shards), Timestamp(0));
-        Read { parts, call: None, at: zero, first_round: true, newest: zero, too_old: false }
+        Read {
+            parts,
+            call: None,
+            at: zero,
+            first_round: true,
+            newest: zero,
+            too_old: false,
+            bulk: None,
+        }
     }
 
-    pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
+    pub fn poll(
+        &mut self,
+        late: bool,
+        admitted: bool,
+        world: &mut World,
+        clock: &mut Clock,
+    ) -> Progress {
         let now = clock.now();
+        if self.bulk.is_some() && !admitted {
+            (self.call, self.first_round, self.too_old) = (None, true, false);
+            self.parts.reset();
+        }
         let mut missing = self.parts.parts.iter().filter(|part| part.outputs.is_none());
         if let Some(part) = missing.find(|part| !world.reach(part.shard, now)) {
             return Progress::Held(part.shard);
         }
         if late {
             return Progress::Done(Answer::Overloaded);
+        }
+        if let Some(bytes) = self.bulk.filter(|_| !admitted) {
+            return Progress::Gated(Gate::BulkyReads, bytes);
         }
         let call = *self.call.get_or_insert_with(|| {
             let call = world.name(clock);
@@ -53,8 +77,8 @@ impl Read {
         let or_later = self.first_round && self.parts.parts.len() == 1;
         for part in self.parts.parts.iter_mut().filter(|part| part.outputs.is_none()) {
             if world.is_due(part.shard, part.sent, now) {
-                let message =
-                    ToShard::Read { call, at: self.at, or_later, steps: part.steps.clone() };
+                let (bulky, steps) = (self.bulk.is_some(), part.steps.clone());
+                let message = ToShard::Read { call, at: self.at, or_later, bulky, steps };
                 part.sent = world.send(part.shard, message, now);
             }
         }
@@ -73,6 +97,11 @@ impl Read {
             self.parts.find(shard).filter(|&place| self.parts.parts[place].outputs.is_none())?;
         let reading = match result {
             Ok(reading) => reading,
+            Err(Refusal::Bulky { bytes }) if self.bulk.is_none() => {
+                let missing = self.parts.parts.iter().filter(|part| part.outputs.is_none());
+                self.bulk = Some(bytes as usize * missing.count());
+                return None;
+            }
             Err(Refusal::Blocked) => return Some(Progress::Done(Answer::Unavailable)),
             Err(_) => return Some(Progress::Done(Answer::Overloaded)),
         };

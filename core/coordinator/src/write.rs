@@ -2,16 +2,21 @@
 //!
 //! Until its Decide is sent, an attempt is the coordinator's to abandon. From then on only the
 //! anchor's status record ends it, and without that the answer is `Unknown`.
+//!
+//! Hot keys are taken last, and in one order: the hottest is the anchor, and is never held at all.
 
+use smallvec::SmallVec;
 use tallyport_model::{
     Clock, GroupId, Instant, Slot, Timestamp, probe,
     protocol::{Attempt, Contender, Decide, Done, Refusal, ToCoordinator, ToShard},
     request::{Answer, Label, Outcome},
-    step::{Fault, Op, Output, Reason, Step},
+    step::{Edit, Fault, Op, Output, Reason, Step},
 };
 
 use crate::{
+    Order,
     coordinator::{Progress, World},
+    gate::Gate,
     parts::{Part, Parts},
     seal::{self, Seal},
 };
@@ -25,6 +30,9 @@ pub struct Write {
     /// The part that holds the receipt.
     receipt: Option<usize>,
     anchor: usize,
+    /// The participants with hot keys that have yet to be asked. The last goes next.
+    hot: SmallVec<[usize; 2]>,
+    bytes: usize,
     phase: Phase,
     submitted: Instant,
     first_birth: Option<Timestamp>,
@@ -46,6 +54,7 @@ enum Phase {
 
 impl Write {
     pub fn new(steps: Vec<Step>, label: Option<Label>, shards: u16, now: Instant) -> Write {
+        let bytes = weigh(&steps);
         let mut parts = Parts::divide(steps, shards);
         let receipt = label.as_ref().map(|label| parts.place(Slot::of(&label.id), shards));
         let phase = Phase::Resting { until: now };
@@ -54,6 +63,8 @@ impl Write {
             label,
             receipt,
             anchor: 0,
+            hot: SmallVec::new(),
+            bytes,
             phase,
             submitted: now,
             first_birth: None,
@@ -69,13 +80,20 @@ impl Write {
         }
     }
 
-    pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
+    /// `admitted` means that it has passed a gate.
+    pub fn poll(
+        &mut self,
+        late: bool,
+        admitted: bool,
+        world: &mut World,
+        clock: &mut Clock,
+    ) -> Progress {
         let now = clock.now();
         if let Phase::Preparing { .. } = self.phase {
             // Never wait for a shard that may have no leader while holding keys on the others.
             let lost =
                 |part: &Part| part.outputs.is_none() && world.is_due(part.shard, part.sent, now);
-            if late || self.participants().any(lost) {
+            if late || self.asked().any(lost) {
                 probe::reached("a Prepare goes unanswered");
                 self.abandon(world, now);
             }
@@ -96,8 +114,25 @@ impl Write {
                 return self.give_up(Answer::Overloaded, world);
             }
             if now >= until {
-                self.prepare(world, clock);
+                self.arrange(world, now);
+                if !admitted && let Some((gate, weight)) = self.gate(world, now) {
+                    return Progress::Gated(gate, weight);
+                }
+                self.begin(world, clock);
             }
+        }
+        if let Phase::Preparing { contender, .. } = self.phase
+            && let Some(&next) = self.hot.last()
+            && self.asked().all(|part| part.outputs.is_some())
+        {
+            let shard = self.parts.parts[next].shard;
+            if !world.reach_fresh(shard, now) {
+                self.abandon(world, now);
+                return Progress::Held(shard);
+            }
+            probe::reached("a hot key is prepared in its turn");
+            self.hot.pop();
+            self.prepare(next, contender, world, now);
         }
         if let Phase::Preparing { contender, above } = self.phase
             && self.participants().all(|part| part.outputs.is_some())
@@ -128,42 +163,77 @@ impl Write {
         parts.filter(|(place, _)| *place != self.anchor).map(|(_, part)| part)
     }
 
-    /// The anchor takes no intents, so it is the shard with the hottest key, or failing that the
-    /// one whose intents would cost most to log.
-    fn choose_anchor(&self, world: &World, now: Instant) -> usize {
-        let merit = |&place: &usize| {
-            let steps = &self.parts.parts[place].steps;
-            let weight = |step: &Step| match &step.op {
-                Op::Set { value, .. } => step.key.len() + value.len(),
-                _ => step.key.len(),
-            };
-            let receipt = if self.receipt == Some(place) { RECEIPT_WEIGHT } else { 0 };
-            (
-                world.heat.of(steps, now, world.tuning.heat),
-                receipt + steps.iter().map(weight).sum::<usize>(),
-            )
-        };
-        (0..self.parts.parts.len()).max_by_key(merit).expect("a write has a part")
+    fn is_asked(&self, place: usize) -> bool {
+        place != self.anchor && !self.hot.contains(&place)
     }
 
-    fn prepare(&mut self, world: &mut World, clock: &mut Clock) {
-        let (attempt, now) = (world.name(clock), clock.now());
+    /// The participants whose turn to prepare has come.
+    fn asked(&self) -> impl Iterator<Item = &Part> {
+        let parts = self.parts.parts.iter().enumerate();
+        parts.filter(|(place, _)| self.is_asked(*place)).map(|(_, part)| part)
+    }
+
+    /// The anchor takes no intents, so it is the shard with the hottest key, or failing that the
+    /// one whose intents would cost most to log.
+    fn arrange(&mut self, world: &World, now: Instant) {
+        let parts = &self.parts.parts;
+        let rank = |(place, part): (usize, &Part)| {
+            let (_, heat) = world.heat.of(&part.steps, now, world.tuning.heat)?;
+            Some((u64::from(heat), part.shard, place))
+        };
+        let mut hot: SmallVec<[_; 4]> = parts.iter().enumerate().filter_map(rank).collect();
+        let hottest = hot.iter().map(|(heat, ..)| *heat).max().unwrap_or(0);
+        let rivals = |heat| heat * u64::from(world.tuning.margin) >= hottest;
+        hot.sort_unstable_by_key(|&(heat, shard, _)| (rivals(heat), shard));
+        let cost = |&place: &usize| {
+            let receipt = if self.receipt == Some(place) { RECEIPT_WEIGHT } else { 0 };
+            receipt + weigh(&parts[place].steps)
+        };
+        let last = hot.pop().map(|(.., place)| place);
+        self.anchor =
+            last.or_else(|| (0..parts.len()).max_by_key(cost)).expect("a write has a part");
+        self.hot = hot.iter().rev().map(|(.., place)| *place).collect();
+    }
+
+    /// Where to wait, holding nothing, before an attempt begins. Attempts that all write a hot
+    /// key as participants can only go one at a time, so more than a few gain nothing.
+    fn gate(&self, world: &World, now: Instant) -> Option<(Gate, usize)> {
+        if self.bytes > world.tuning.bulky {
+            return Some((Gate::BulkyWrites, self.bytes));
+        }
+        let steps = &self.parts.parts[*self.hot.first()?].steps;
+        let (Step { key, op, .. }, _) = world.heat.of(steps, now, world.tuning.heat)?;
+        let writes = |it: &Step| it.op.writes() && it.key == *key && it.op.field() == op.field();
+        steps.iter().any(writes).then(|| (Gate::Key(key.clone(), op.field().cloned()), 1))
+    }
+
+    fn begin(&mut self, world: &mut World, clock: &mut Clock) {
+        let attempt = world.name(clock);
         world.counters.retries += u64::from(self.first_birth.is_some());
-        self.anchor = self.choose_anchor(world, now);
         let contender = Contender {
             attempt,
             first_birth: *self.first_birth.get_or_insert(attempt.birth),
             anchor: self.parts.parts[self.anchor].slot,
         };
-        for (place, part) in self.parts.parts.iter_mut().enumerate() {
-            if place != self.anchor {
-                let label = self.label.as_ref().filter(|_| self.receipt == Some(place));
-                let (steps, id) = (part.steps.clone(), label.map(|label| label.id.clone()));
-                let message = ToShard::Prepare { contender, participant: part.slot, steps, id };
-                part.sent = world.send(part.shard, message, now);
+        match world.tuning.order {
+            Order::Together => self.hot.clear(),
+            Order::InTurn => drop(self.hot.pop()),
+            Order::ColdFirst => {}
+        }
+        for place in 0..self.parts.parts.len() {
+            if self.is_asked(place) {
+                self.prepare(place, contender, world, clock.now());
             }
         }
         self.phase = Phase::Preparing { contender, above: attempt.birth };
+    }
+
+    fn prepare(&mut self, place: usize, contender: Contender, world: &mut World, now: Instant) {
+        let part = &mut self.parts.parts[place];
+        let label = self.label.as_ref().filter(|_| self.receipt == Some(place));
+        let (steps, id) = (part.steps.clone(), label.map(|label| label.id.clone()));
+        let message = ToShard::Prepare { contender, participant: part.slot, steps, id };
+        part.sent = world.send(part.shard, message, now);
     }
 
     /// All of the Decide but its steps, which stay with their part.
@@ -260,7 +330,7 @@ impl Write {
                 self.phase = Phase::Resting { until: now + pause * world.random.u32(8..24) / 16 };
                 return None;
             }
-            (Refusal::Wounded | Refusal::TooOld, _) => return None,
+            (Refusal::Wounded | Refusal::TooOld | Refusal::Bulky { .. }, _) => return None,
         })
     }
 
@@ -282,8 +352,31 @@ impl Write {
         }
     }
 
+    /// Ends a transaction that found no room at a gate. If it has cost nothing yet, nor does this.
+    pub fn shed(&self, world: &World) -> Progress {
+        match self.first_birth {
+            Some(_) => self.give_up(Answer::Overloaded, world),
+            None => Progress::Done(Answer::Overloaded),
+        }
+    }
+
     fn seal(&self, mut seal: Seal) -> Progress {
         seal.doubt = self.doubt;
         Progress::Sealing(Box::new(seal))
     }
+}
+
+/// About how many bytes these steps take in a message.
+pub fn weigh(steps: &[Step]) -> usize {
+    let weight = |step: &Step| match &step.op {
+        Op::Set { value, .. } => step.key.len() + value.len(),
+        Op::Edit { edit, .. } => match &**edit {
+            Edit::Store { value, .. } | Edit::Splice { text: value, .. } => {
+                step.key.len() + value.len()
+            }
+            _ => step.key.len(),
+        },
+        _ => step.key.len(),
+    };
+    steps.iter().map(weight).sum()
 }

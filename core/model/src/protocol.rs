@@ -102,6 +102,8 @@ pub enum ToShard {
         call: Attempt,
         at: Timestamp,
         or_later: bool,
+        /// Whether there is room for a large reply.
+        bulky: bool,
         steps: Vec<Step>,
     },
     /// Do you lead? Asked of every replica of a shard that has gone quiet.
@@ -221,4 +223,6 @@ pub enum Refusal {
     TooOld,
     /// Too few of the shard's replicas have room for a write.
     DiskFull,
+    /// The reply to a read would be this large. Ask again when there is room for it.
+    Bulky { bytes: u32 },
 }

@@ -82,6 +82,10 @@ impl Replica {
         }
     }
 
+    pub fn set_log_memory(&mut self, bytes: usize, tuning: &crate::Tuning) {
+        self.raft.set_memory(bytes, &tuning.replication);
+    }
+
     pub fn hand_over(&mut self) {
         self.raft.hand_over();
     }

@@ -25,6 +25,12 @@ use crate::{
 /// next turn, so that no exchange can keep the worker from its inputs.
 const MAX_PASSES: usize = 8;
 
+/// Besides its cache, a worker may use this fraction as much again for log entries on their way,
+/// and the same for large requests. But it can always do one large thing at a time.
+const IN_FLIGHT_DIVISOR: usize = 6;
+const LEAST_FOR_A_LOG: usize = 2 << 20;
+const LEAST_FOR_REQUESTS: usize = 16 << 20;
+
 pub struct Worker {
     roster: Roster,
     around: Surroundings,
@@ -55,8 +61,14 @@ impl Surroundings {
 
 impl Worker {
     /// `recovered` is the whole node's. Fails if the node's record cannot be read.
-    pub fn new(config: Config, recovered: &Recovered, now: Instant) -> Result<Worker, Malformed> {
+    pub fn new(
+        mut config: Config,
+        recovered: &Recovered,
+        now: Instant,
+    ) -> Result<Worker, Malformed> {
         assert!(config.index < config.workers);
+        let requests = &mut config.tuning.coordinator.max_request_bytes;
+        *requests = (config.memory / IN_FLIGHT_DIVISOR).max(LEAST_FOR_REQUESTS).min(*requests);
         let mut seeds = fastrand::Rng::with_seed(config.seed);
         let post = Post::new(&config, now);
         let desk = Desk::new(&config, seeds.u64(..));
@@ -272,6 +284,10 @@ impl Worker {
             Order::Adopt(view) => {
                 self.around.desk.route_by(&view.map);
                 self.roster.adopt(&view, &mut self.around);
+                let each = self.memory / IN_FLIGHT_DIVISOR / self.roster.iter().count().max(1);
+                for replica in self.roster.touch_all() {
+                    replica.set_log_memory(each.max(LEAST_FOR_A_LOG), &self.around.tuning);
+                }
                 self.surveyor.adopted_view();
             }
             Order::Drain => {

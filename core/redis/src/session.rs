@@ -47,6 +47,8 @@ pub struct Session {
     client: Client,
     /// How many reads must go alone, because they were refused together.
     solitary_reads: usize,
+    /// Whether the first of those has yet to be answered.
+    retrying: bool,
     /// How many reads may go together: as many as would fill the output, judging by the last.
     merge_width: usize,
 }
@@ -59,6 +61,7 @@ impl Session {
             parser: Parser::default(),
             client,
             solitary_reads: 0,
+            retrying: false,
             merge_width: FIRST_MERGE_WIDTH,
         }
     }
@@ -126,7 +129,8 @@ impl Session {
         let awaited = self.client.awaited.take().expect("a response follows a call");
         let commands = self.client.reads.len().max(1);
         let (was_read, unsent) = (!self.client.reads.is_empty(), self.output().len());
-        if commands > 1 && may_succeed_singly(&response) {
+        self.retrying = commands > 1 && may_succeed_singly(&response);
+        if self.retrying {
             probe::reached("merged reads are retried singly");
             self.solitary_reads = commands;
             self.parser.rewind();
@@ -164,6 +168,12 @@ impl Session {
     /// Whether a call is in flight.
     pub fn is_waiting(&self) -> bool {
         self.client.awaited.is_some()
+    }
+
+    /// Whether the command at the head of the pipeline was in the last call too, and so has used up
+    /// some of the time in which its reply is due.
+    pub fn is_retrying(&self) -> bool {
+        self.retrying
     }
 
     /// Whether the last reply has been sent, and the connection should be closed.

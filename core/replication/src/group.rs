@@ -237,6 +237,12 @@ impl Group {
         unwritten + self.applier.unstored_bytes < self.tuning.backlog_bytes
     }
 
+    /// Keeps the entries held in memory within about `bytes`, and within what `most` allows.
+    pub fn set_memory(&mut self, bytes: usize, most: &Tuning) {
+        self.tuning.tail_bytes = most.tail_bytes.min(bytes / 4);
+        self.tuning.backlog_bytes = most.backlog_bytes.min(bytes - bytes / 4);
+    }
+
     /// Whether new writes should be refused for want of space, here or on too many followers.
     pub fn is_full(&self) -> bool {
         self.disk_full

@@ -2,7 +2,8 @@
 //! break a guard or overflow.
 //!
 //! While adds are pending the counter lies in a known range. Each attempt's guards and adds boil
-//! down to the values from which it could start, so admitting one is a comparison of ranges.
+//! down to the values from which it could start, so admitting one is a comparison of ranges,
+//! however many are pending.
 
 use tallyport_model::step::{Fault, Op, Reason, Step, Test};
 
@@ -19,6 +20,55 @@ pub struct Escrow {
     /// The steps that set those bounds.
     too_low: Option<Fault>,
     too_high: Option<Fault>,
+}
+
+/// What all the attempts that are pending on one counter come to.
+#[derive(Debug, Clone, Copy)]
+pub struct Pool {
+    /// The sums of the debits and of the credits.
+    falls: i128,
+    rises: i128,
+    /// The tightest limits on the counter's range.
+    floor: i128,
+    ceiling: i128,
+    /// How many attempts set each of those.
+    at_floor: u32,
+    at_ceiling: u32,
+}
+
+impl Pool {
+    pub fn of<'a>(pending: impl IntoIterator<Item = &'a Escrow>) -> Pool {
+        let (floor, ceiling) = (i128::MIN, i128::MAX);
+        let mut pool = Pool { falls: 0, rises: 0, floor, ceiling, at_floor: 0, at_ceiling: 0 };
+        pending.into_iter().for_each(|escrow| pool.add(escrow));
+        pool
+    }
+
+    pub fn add(&mut self, escrow: &Escrow) {
+        let (floor, ceiling) = escrow.limits();
+        self.falls += escrow.amount.min(0);
+        self.rises += escrow.amount.max(0);
+        if floor > self.floor {
+            (self.floor, self.at_floor) = (floor, 0);
+        }
+        if ceiling < self.ceiling {
+            (self.ceiling, self.at_ceiling) = (ceiling, 0);
+        }
+        self.at_floor += u32::from(floor == self.floor);
+        self.at_ceiling += u32::from(ceiling == self.ceiling);
+    }
+
+    /// `rest` is looked at only if this was the last attempt to set one of the limits.
+    pub fn remove<'a>(&mut self, escrow: &Escrow, rest: impl IntoIterator<Item = &'a Escrow>) {
+        let (floor, ceiling) = escrow.limits();
+        self.falls -= escrow.amount.min(0);
+        self.rises -= escrow.amount.max(0);
+        self.at_floor -= u32::from(floor == self.floor);
+        self.at_ceiling -= u32::from(ceiling == self.ceiling);
+        if self.at_floor == 0 || self.at_ceiling == 0 {
+            *self = Pool::of(rest);
+        }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -62,15 +112,10 @@ impl Escrow {
     }
 
     /// May this attempt join those `pending` on a counter whose settled value is `value`?
-    pub fn judge<'a>(&self, value: i64, pending: impl Iterator<Item = &'a Escrow>) -> Verdict {
-        let (mut low, mut high) = (i128::from(value), i128::from(value));
-        let (mut floor, mut ceiling) = self.limits();
-        for other in pending {
-            low += other.amount.min(0);
-            high += other.amount.max(0);
-            floor = floor.max(other.limits().0);
-            ceiling = ceiling.min(other.limits().1);
-        }
+    pub fn judge(&self, value: i64, pending: &Pool) -> Verdict {
+        let (low, high) = (i128::from(value) + pending.falls, i128::from(value) + pending.rises);
+        let floor = self.limits().0.max(pending.floor);
+        let ceiling = self.limits().1.min(pending.ceiling);
         match (self.too_low, self.too_high) {
             (Some(fault), _) if high < self.least => Verdict::Refused(fault),
             (_, Some(fault)) if low > self.most => Verdict::Refused(fault),
@@ -111,23 +156,34 @@ mod tests {
 
     #[test]
     fn the_last_unit_is_neither_oversold_nor_falsely_sold_out() {
-        assert_eq!(take(1).judge(2, [take(1)].iter()), Verdict::Granted);
-        assert_eq!(take(1).judge(2, [take(1), take(1)].iter()), Verdict::Uncertain);
+        assert_eq!(take(1).judge(2, &Pool::of(&[take(1)])), Verdict::Granted);
+        assert_eq!(take(1).judge(2, &Pool::of(&[take(1), take(1)])), Verdict::Uncertain);
         let sold_out = Verdict::Refused(Fault { reason: Reason::Guard, position: 1 });
-        assert_eq!(take(3).judge(2, [take(1)].iter()), sold_out);
+        assert_eq!(take(3).judge(2, &Pool::of(&[take(1)])), sold_out);
     }
 
     #[test]
     fn an_unguarded_add_may_not_break_a_pending_guard() {
-        assert_eq!(escrow(&[add(-1)]).judge(5, [take(5)].iter()), Verdict::Uncertain);
-        assert_eq!(escrow(&[add(1)]).judge(5, [take(5)].iter()), Verdict::Granted);
+        assert_eq!(escrow(&[add(-1)]).judge(5, &Pool::of(&[take(5)])), Verdict::Uncertain);
+        assert_eq!(escrow(&[add(1)]).judge(5, &Pool::of(&[take(5)])), Verdict::Granted);
+    }
+
+    #[test]
+    fn a_guard_binds_the_others_only_until_the_last_of_its_kind_leaves() {
+        let choosy = escrow(&[Op::Guard { field: None, test: Test::AtLeast(9) }]);
+        let mut pool = Pool::of(&[choosy, choosy, take(1)]);
+        pool.remove(&choosy, &[choosy, take(1)]);
+        assert_eq!(take(1).judge(10, &pool), Verdict::Uncertain);
+        pool.remove(&choosy, &[take(1)]);
+        assert_eq!(take(9).judge(10, &pool), Verdict::Granted);
+        assert_eq!(take(10).judge(10, &pool), Verdict::Uncertain);
     }
 
     #[test]
     fn no_intermediate_sum_may_overflow() {
         let there_and_back = escrow(&[add(10), add(-10)]);
         let pending = [escrow(&[add(5)])];
-        assert_eq!(there_and_back.judge(i64::MAX - 15, pending.iter()), Verdict::Granted);
-        assert_eq!(there_and_back.judge(i64::MAX - 14, pending.iter()), Verdict::Uncertain);
+        assert_eq!(there_and_back.judge(i64::MAX - 15, &Pool::of(&pending)), Verdict::Granted);
+        assert_eq!(there_and_back.judge(i64::MAX - 14, &Pool::of(&pending)), Verdict::Uncertain);
     }
 }

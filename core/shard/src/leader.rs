@@ -111,8 +111,8 @@ impl Leader {
             }
             ToShard::Decide(decide) => self.decide(from, decide, clock),
             ToShard::Seal { call, id, receipt } => self.seal(from, call, &id, receipt, clock),
-            ToShard::Read { call, at, or_later, steps } => {
-                self.read(from, call, at, or_later, steps, clock)
+            ToShard::Read { call, at, or_later, bulky, steps } => {
+                self.read(from, call, (at, or_later), bulky, steps, clock)
             }
             ToShard::Release { attempt } => self.abort(attempt, clock),
             ToShard::Resolve { attempt, anchor, participant, commit } => {

@@ -68,6 +68,10 @@ pub enum Effect {
 pub struct Tuning {
     /// How long an older waiter lets a younger holder finish by itself.
     pub wound_grace: Duration,
+    /// Instead of wound-wait: a younger request gives way, and nobody is wounded.
+    pub wait_die: bool,
+    /// Whether a request that will hold nothing passes older waiters that will.
+    pub passing: bool,
     /// How long a reader hopes for a Resolve before the status record is looked up.
     pub lookup_delay: Duration,
     /// How long an intent may stand before its coordinator is presumed dead.
@@ -91,6 +95,8 @@ pub struct Tuning {
     pub linger: Duration,
     /// Writes are refused while the open log entry is larger than this.
     pub max_batch_bytes: usize,
+    /// A larger reply to a read is sent only if the coordinator has made room for it.
+    pub bulky: usize,
     /// Further writes, or reads, are refused while this many are parked.
     pub max_parked: usize,
     /// The most that may wait for one key.
@@ -109,7 +115,9 @@ impl Default for Tuning {
     fn default() -> Tuning {
         let ms = Duration::from_millis;
         Tuning {
-            wound_grace: ms(10),
+            wound_grace: ms(1),
+            wait_die: false,
+            passing: true,
             lookup_delay: ms(1),
             suspicion: ms(1000),
             resend: ms(200),
@@ -122,9 +130,10 @@ impl Default for Tuning {
             ceiling_lead: ms(500),
             linger: ms(20),
             max_batch_bytes: 4 << 20,
+            bulky: 64 << 10,
             max_parked: 16_384,
             max_queue: 2048,
-            max_exclusive_queue: 16,
+            max_exclusive_queue: 64,
             max_sharers: 4096,
             hot: 30,
             cleanup_budget: 1024,

@@ -8,7 +8,7 @@
 use tallyport_model::{
     Address, Clock, HashSet, Instant, Timestamp, probe,
     protocol::{Attempt, Reading, Refusal, ToCoordinator},
-    step::Step,
+    step::{Output, Step},
 };
 
 use crate::{Effect, Leader, cache::Sleeper, plan::Plan};
@@ -18,6 +18,7 @@ pub struct Reader {
     call: Attempt,
     at: Timestamp,
     or_later: bool,
+    bulky: bool,
     plan: Plan,
     arrived: Instant,
     loads: usize,
@@ -31,8 +32,8 @@ impl Leader {
         &mut self,
         from: Address,
         call: Attempt,
-        at: Timestamp,
-        or_later: bool,
+        (at, or_later): (Timestamp, bool),
+        bulky: bool,
         steps: Vec<Step>,
         clock: &mut Clock,
     ) {
@@ -45,6 +46,7 @@ impl Leader {
             call,
             at,
             or_later,
+            bulky,
             plan,
             arrived,
             loads: 0,
@@ -83,9 +85,15 @@ impl Leader {
             return;
         }
 
+        let outputs = reader.plan.read(reader.at, &self.cache);
+        let bytes: usize = outputs.iter().flatten().map(Output::size).sum();
+        if bytes > self.tuning.bulky && !reader.bulky {
+            probe::reached("a reply needs room");
+            return self.turn_away(reader, Refusal::Bulky { bytes: bytes as u32 });
+        }
         let Reader { from, call, at, plan, .. } = reader;
         let newest = plan.keys().map(|id| self.cache[id].version).max().unwrap_or_default();
-        let reading = Reading { at, newest, outputs: plan.read(at, &self.cache) };
+        let reading = Reading { at, newest, outputs };
         let ceiling = self.ledger.cover(at, &self.tuning, &mut self.outbox);
         let batch = ceiling.max(plan.certain_after(&self.cache));
         let message = ToCoordinator::Read { call, result: Ok(reading) };
@@ -96,16 +104,14 @@ impl Leader {
     /// Every pending write on what the plan reads, whatever its timestamp: it may already have
     /// been committed and acknowledged.
     fn intents_met(&self, plan: &Plan) -> Vec<Attempt> {
-        let held =
-            plan.steps_with_keys().filter(|(_, id)| !self.cache[*id].claims.holders().is_empty());
+        let held = plan.steps_with_keys().filter(|(_, id)| self.cache[*id].claims.is_held());
         let mut held: Vec<_> = held.map(|(step, id)| (id, step.op.field())).collect();
         // A request may name one crowded counter many thousands of times.
         held.sort_unstable();
         held.dedup();
         let mut met = Vec::new();
         for (id, field) in held {
-            let holders = self.cache[id].claims.holders().iter();
-            let writers = holders.filter(|it| it.want.writes && it.want.overlaps(field));
+            let writers = self.cache[id].claims.holders(field).filter(|it| it.want.writes);
             met.extend(writers.map(|claim| claim.attempt));
         }
         met.sort_unstable();

@@ -208,9 +208,9 @@ impl Leader {
     fn lift(&mut self, attempt: Attempt, intent: Intent, clock: &mut Clock) {
         self.outbox.log(Change::Delete { row: &layout::intent(attempt) });
         self.ledger.resolve(attempt);
-        for (id, _) in &intent.wants {
+        for (id, want) in &intent.wants {
             let claims = &mut self.cache[*id].claims;
-            claims.release(attempt);
+            claims.release(attempt, want.field.as_ref());
             if claims.has_waiters() {
                 self.stirred.push(*id);
             }

@@ -13,8 +13,8 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
-    cache::{Cache, Sleeper},
-    claim::{Admission, Claim, Want},
+    cache::{Cache, KeyId, Sleeper},
+    claim::{Admission, Claim},
     ledger::{OwedReceipt, Record},
     plan::{Plan, Stamp, Trial, Wants},
 };
@@ -31,7 +31,8 @@ pub struct Job {
     wants: Wants,
     arrived: Instant,
     loads: usize,
-    queued: bool,
+    /// Once it is in its keys' queues: a key that it cannot have yet. Only that one wakes it.
+    awaits: Option<KeyId>,
     /// Whether its grace towards younger holders is over.
     wounds: bool,
 }
@@ -52,8 +53,8 @@ impl Job {
         plan: Plan,
         arrived: Instant,
     ) -> Job {
-        let (wants, loads, queued, wounds) = (plan.wants(), 0, false, false);
-        Job { from, attempt, priority, task, plan, wants, arrived, loads, queued, wounds }
+        let (wants, loads, awaits, wounds) = (plan.wants(), 0, None, false);
+        Job { from, attempt, priority, task, plan, wants, arrived, loads, awaits, wounds }
     }
 
     /// A hash's expiry ends with its last field, so while it has one, writes to different fields
@@ -66,8 +67,13 @@ impl Job {
         }
     }
 
-    fn is_slow(&self, want: &Want) -> bool {
-        matches!(self.task, Task::Prepare(..)) && want.writes && want.escrow.is_none()
+    /// Whether it keeps its keys after it has run.
+    fn holds(&self, tuning: &crate::Tuning) -> bool {
+        matches!(self.task, Task::Prepare(..)) || !tuning.passing
+    }
+
+    fn is_queued(&self) -> bool {
+        self.awaits.is_some()
     }
 }
 
@@ -143,7 +149,6 @@ impl Leader {
         }
         clock.observe(attempt.birth);
         let job = Job::new(from, attempt, priority, task, plan, clock.now());
-        self.report_heat(&job);
         if self.jobs.len() >= self.tuning.max_parked || !self.has_room_to_log() {
             probe::reached("a shard is too busy to write");
             return self.refuse(job, Refusal::Busy, clock);
@@ -156,7 +161,12 @@ impl Leader {
         !self.batch_is_full() && self.postponed.is_empty()
     }
 
+    /// Counts each job once, when it first waits or runs. One that fails on arrival does not count,
+    /// so a key that has sold out cools, and is then refused as a participant, with nothing logged.
     fn report_heat(&mut self, job: &Job) {
+        if job.is_queued() || matches!(job.task, Task::Seal(_) | Task::Expire) {
+            return;
+        }
         for (id, want) in &job.wants {
             let key = &mut self.cache[*id];
             if want.escrow.is_some()
@@ -198,20 +208,24 @@ impl Leader {
         if self.disk_is_full && !is_expiry {
             return self.refuse(job, Refusal::DiskFull, clock);
         }
-        let (mut waits, mut uncertain) = (false, Vec::new());
+        let (mut awaits, mut uncertain) = (None, Vec::new());
         for (place, (id, want)) in job.wants.iter().enumerate() {
             let key = &self.cache[*id];
             let counter = || key.get(want.field.as_ref())?.integer();
-            match key.claims.admit(want, job.priority, counter, &self.tuning) {
-                Admission::Granted => continue,
-                Admission::Fails(fault) => return self.refuse(job, Refusal::Failed(fault), clock),
-                Admission::Uncertain => uncertain.push(place),
-                Admission::Waits => {}
+            if !key.claims.is_behind(want, job.priority, job.holds(&self.tuning)) {
+                match key.claims.admit(want, counter, &self.tuning) {
+                    Admission::Granted => continue,
+                    Admission::Fails(fault) => {
+                        return self.refuse(job, Refusal::Failed(fault), clock);
+                    }
+                    Admission::Uncertain => uncertain.push(place),
+                    Admission::Waits => {}
+                }
             }
-            waits = true;
+            awaits.get_or_insert(*id);
         }
-        if waits {
-            return self.wait(job, &uncertain, clock);
+        if let Some(awaits) = awaits {
+            return self.wait(job, awaits, &uncertain, clock);
         }
         // Any number of parked jobs may wake at once.
         if self.batch_is_full() {
@@ -229,12 +243,22 @@ impl Leader {
         !matches!(job.task, Task::Seal(_) | Task::Expire) && self.ledger.is_forgotten(job.attempt)
     }
 
-    fn wait(&mut self, mut job: Job, uncertain: &[usize], clock: &mut Clock) {
-        let now = clock.now();
-        if !job.queued {
-            let has_room = |(id, want): &_| {
-                let key: &crate::key::Key = &self.cache[*id];
-                key.claims.has_room(job.is_slow(want), &self.tuning)
+    fn wait(&mut self, mut job: Job, awaits: KeyId, uncertain: &[usize], clock: &mut Clock) {
+        let (now, holds) = (clock.now(), job.holds(&self.tuning));
+        self.report_heat(&job);
+        if self.tuning.wait_die && !matches!(job.task, Task::Expire) {
+            let behind = |(id, want): &(KeyId, _)| {
+                self.cache[*id].claims.is_behind(want, job.priority, holds)
+            };
+            if job.wants.iter().any(behind)
+                || self.holders_in_the_way(&job).any(|claim| claim.priority < job.priority)
+            {
+                return self.refuse(job, Refusal::Wounded, clock);
+            }
+        }
+        if !job.is_queued() {
+            let has_room = |(id, want): &(KeyId, _)| {
+                self.cache[*id].claims.has_room(want, holds, &self.tuning)
             };
             if !job.wants.iter().all(has_room) {
                 probe::reached("a key's queue is full");
@@ -247,12 +271,12 @@ impl Leader {
             for (id, want) in &job.wants {
                 let claim =
                     Claim { attempt: job.attempt, priority: job.priority, want: want.clone() };
-                self.cache[*id].claims.enqueue(claim, job.is_slow(want));
+                self.cache[*id].claims.enqueue(claim, holds);
             }
-            job.queued = true;
             self.counters.conflicts += 1;
             self.wounds_due.push_back((now + self.tuning.wound_grace, job.attempt));
         }
+        job.awaits = Some(awaits);
         for (id, want) in uncertain.iter().map(|&place| &job.wants[place]) {
             probe::reached("an add waits for others to end");
             self.cache[*id].claims.bar_the_way(job.attempt, want.field.as_ref());
@@ -269,10 +293,9 @@ impl Leader {
         job.wants.iter().flat_map(move |(id, want)| {
             let key = &self.cache[*id];
             let counter = || key.get(want.field.as_ref())?.integer();
-            // As the oldest there could be, so that other waiters are left out of it.
-            let admission = key.claims.admit(want, Attempt::default(), counter, &self.tuning);
-            let holders = if admission == Admission::Granted { &[] } else { key.claims.holders() };
-            holders.iter().filter(move |claim| claim.want.meets(want))
+            let waits = key.claims.admit(want, counter, &self.tuning) != Admission::Granted;
+            let holders = waits.then(|| key.claims.holders(want.field.as_ref()));
+            holders.into_iter().flatten().filter(move |claim| claim.want.meets(want))
         })
     }
 
@@ -285,6 +308,9 @@ impl Leader {
     }
 
     fn wound(&mut self, job: &Job, now: Instant) {
+        if self.tuning.wait_die {
+            return;
+        }
         let younger = self.holders_in_the_way(job).filter(|claim| claim.priority >= job.priority);
         for victim in younger.map(|claim| claim.attempt).collect::<Vec<_>>() {
             probe::reached("an older waiter wounds a holder");
@@ -293,6 +319,7 @@ impl Leader {
     }
 
     fn run(&mut self, job: Job, trial: Trial, clock: &mut Clock) {
+        self.report_heat(&job);
         self.leave_queues(&job);
         let Job { from, attempt, task, plan, wants, .. } = job;
         let message = match task {
@@ -418,7 +445,7 @@ impl Leader {
             return refusal;
         }
         // With the receipt here and unclaimed, a failure can be made final in the same batch.
-        let unclaimed = plan.receipt.is_some_and(|id| self.cache[id].claims.holders().is_empty());
+        let unclaimed = plan.receipt.is_some_and(|id| !self.cache[id].claims.is_held());
         if let (Refusal::Failed(fault), Some(label), true) = (&refusal, &decide.label, unclaimed)
             && fault.reason != Reason::Outdated
         {
@@ -442,7 +469,7 @@ impl Leader {
     }
 
     fn leave_queues(&mut self, job: &Job) {
-        for (id, _) in job.wants.iter().filter(|_| job.queued) {
+        for (id, _) in job.wants.iter().filter(|_| job.is_queued()) {
             self.cache[*id].claims.dequeue(job.attempt);
             self.stirred.push(*id);
         }
@@ -457,23 +484,19 @@ impl Leader {
         self.jobs.insert(attempt, job);
     }
 
-    /// Lets the waiters of every stirred key try again, oldest first.
+    /// Lets the waiters of every stirred key try again. One that leaves stirs the key anew.
     pub(crate) fn wake_waiters(&mut self, clock: &mut Clock) {
         while !self.stirred.is_empty() {
             let mut keys = std::mem::take(&mut self.stirred);
             keys.sort_unstable();
             keys.dedup();
             for id in keys {
-                let waiters = self.cache.get(id).into_iter().flat_map(|key| key.claims.waiters());
-                let waiters: Vec<_> =
-                    waiters.map(|claim| (claim.attempt, claim.want.bars_all())).collect();
-                for (attempt, bars_all) in waiters {
-                    if self.jobs.get(&attempt).is_some_and(|job| job.loads == 0) {
+                let next = self.cache.get(id).map(|key| key.claims.next_in_line());
+                for attempt in next.into_iter().flatten() {
+                    let is_woken = |job: &Job| job.loads == 0 && job.awaits == Some(id);
+                    if self.jobs.get(&attempt).is_some_and(is_woken) {
                         let job = self.jobs.remove(&attempt).expect("it was just found");
                         self.advance(job, clock);
-                    }
-                    if bars_all && self.jobs.contains_key(&attempt) {
-                        break;
                     }
                 }
             }
@@ -482,7 +505,8 @@ impl Leader {
 
     pub(crate) fn sweep_jobs(&mut self, clock: &mut Clock) {
         let (now, patience) = (clock.now(), self.tuning.write_patience);
-        let expired = self.jobs.values().filter(|job| job.queued && job.arrived + patience <= now);
+        let expired =
+            self.jobs.values().filter(|job| job.is_queued() && job.arrived + patience <= now);
         for attempt in expired.map(|job| job.attempt).collect::<Vec<_>>() {
             self.cancel(attempt, clock);
         }

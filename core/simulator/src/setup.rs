@@ -81,12 +81,16 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         shard.ceiling_lead => [millis(0), millis(5), seconds(5), seconds(60)];
         shard.linger => [millis(0), millis(2)];
         shard.hot => [1, 10];
+        shard.bulky => [0, 20];
         shard.cleanup_budget => [8, 32];
 
         coordinator.resend => [millis(100)];
         coordinator.outcome_grace => [millis(0), millis(5)];
         coordinator.heat => [millis(100)];
         coordinator.ramp => [2];
+        coordinator.key_gate => [1];
+        coordinator.bulky => [40];
+        coordinator.bulk_gate => [400];
 
         replication.election_ticks => [7..9, 7..14];
         replication.proposals_in_flight => [1, 8];
@@ -119,6 +123,9 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
             shard.max_sharers => [2];
             coordinator.max_requests => [32];
             coordinator.max_held => [2];
+            coordinator.window => [2, 8];
+            coordinator.burst => [millis(50)];
+            coordinator.short_line => [1];
             replication.backlog_bytes => [5000];
             all.max_held => [0, 2];
         }

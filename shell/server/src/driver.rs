@@ -194,7 +194,7 @@ impl Driver {
     /// Says whether the worker was given anything.
     fn take_calls(&mut self, now: Instant) -> bool {
         let mut given = false;
-        while let Some((ticket, call)) = self.clients.next_call() {
+        while let Some((ticket, call)) = self.clients.next_call(now) {
             let response = match call {
                 Call::Request(request) => {
                     self.worker.handle(now, Input::Request(ticket, request));

@@ -7,8 +7,10 @@
 mod cache;
 mod conflicts;
 mod failures;
+mod hot;
 mod limits;
 mod once;
+mod overload;
 mod reads;
 mod rig;
 mod script;

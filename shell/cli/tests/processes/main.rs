@@ -8,6 +8,7 @@ mod commands;
 mod crashes;
 mod keyspace;
 mod operating;
+mod pressure;
 mod rig;
 mod session;
 mod settings;

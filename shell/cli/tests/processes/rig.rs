@@ -95,6 +95,15 @@ impl Cluster {
         self.dir.path().join(name)
     }
 
+    /// The most bytes that the node has ever had resident.
+    #[cfg(target_os = "linux")]
+    pub fn peak_memory(&self, node: usize) -> usize {
+        let pid = self.nodes[node].pid.expect("it is up").as_raw_nonzero();
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim().trim_end_matches(" kB").parse::<usize>().unwrap() << 10
+    }
+
     /// Sends SIGKILL to all of these at once, and returns when they are gone.
     pub fn kill(&mut self, nodes: &[usize]) {
         for &node in nodes {

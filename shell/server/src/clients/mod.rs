@@ -10,11 +10,15 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use mio::{Registry, Token, event::Event};
 use slab::Slab;
-use tallyport_model::request::Ticket;
+use tallyport_model::{
+    Instant,
+    request::{Request, Ticket},
+};
 use tallyport_redis::{Call, Policy, Response, Session};
 
 use crate::socket::Socket;
@@ -23,6 +27,8 @@ use crate::socket::Socket;
 const READ_PER_TURN: usize = 64 << 10;
 /// The most calls that one connection may make in a turn, when they are answered at once.
 const CALLS_PER_TURN: u8 = 8;
+/// What a second try adds to a request's deadline, which leaves it short of the promised 3 seconds.
+const SECOND_TRY: Duration = Duration::from_millis(250);
 /// A ticket is a count of calls, then 8 bits for the worker, then these for the connection.
 const KEY_BITS: u32 = 24;
 
@@ -71,6 +77,8 @@ struct Connection {
     deferred: Option<Call>,
     /// The call in flight.
     ticket: Option<Ticket>,
+    /// When the last call was made.
+    called: Instant,
     /// It is on the list of connections to attend to in this turn.
     listed: bool,
     calls_left: u8,
@@ -128,6 +136,7 @@ impl Clients {
             session: Session::new(client_id).under(self.policy.clone()),
             deferred: None,
             ticket: None,
+            called: Instant(0),
             listed: false,
             calls_left: CALLS_PER_TURN,
             ended: false,
@@ -177,7 +186,7 @@ impl Clients {
     }
 
     /// The next call that a client has for the node. It must be given one [`Clients::respond`].
-    pub fn next_call(&mut self) -> Option<(Ticket, Call)> {
+    pub fn next_call(&mut self, now: Instant) -> Option<(Ticket, Call)> {
         while let Some(key) = self.to_poll.pop() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             if connection.calls_left == 0 || self.closing {
@@ -189,6 +198,15 @@ impl Clients {
                     Ticket((self.calls << 8 | self.worker as u64) << KEY_BITS | key as u64);
                 connection.ticket = Some(ticket);
                 connection.calls_left -= 1;
+                let begun = now.min(std::mem::replace(&mut connection.called, now) + SECOND_TRY);
+                let call = match call {
+                    Call::Request(request @ Request::Read(_))
+                        if connection.session.is_retrying() =>
+                    {
+                        Call::Request(Request::Sequel { begun, request: Box::new(request) })
+                    }
+                    call => call,
+                };
                 return Some((ticket, call));
             }
         }

@@ -49,7 +49,7 @@ impl Node {
             assert!(limit.is_zero() || !events.is_empty(), "a connection was forgotten");
             events.iter().for_each(|event| self.clients.note(event));
             self.clients.read(&mut self.scratch);
-            while let Some((ticket, call)) = self.clients.next_call() {
+            while let Some((ticket, call)) = self.clients.next_call(Instant(0)) {
                 let Call::Request(Request::Read(steps)) = call else { panic!("{call:?}") };
                 let outputs = vec![Output::Text("v".into()); steps.len()];
                 let answer = Answer::Snapshot { at: Timestamp(1), outputs };
@@ -96,4 +96,28 @@ fn when_memory_runs_out_only_the_hoarder_is_closed() {
     node.serve_until_only(0);
     assert_eq!(replies.join().unwrap(), "+PONG\r\n");
     drop(hoarding.join());
+}
+
+#[test]
+fn a_read_that_is_retried_alone_does_not_get_its_time_over_again() {
+    let (mut node, mut events) = (Node::new(usize::MAX), Events::with_capacity(16));
+    let mut client = node.connect();
+    client.write_all(b"GET a\r\nGET b\r\n").unwrap();
+    let at = |seconds| Instant(0) + Duration::from_secs(seconds);
+    let (mut ticket, _) = loop {
+        node.poll.poll(&mut events, None).unwrap();
+        events.iter().for_each(|event| node.clients.note(event));
+        node.clients.read(&mut node.scratch);
+        if let Some(call) = node.clients.next_call(at(1)) {
+            break call;
+        }
+    };
+    let mut refuse = |now| {
+        node.clients.respond(ticket, Response::Answer(Answer::Unavailable));
+        let (next, Call::Request(request)) = node.clients.next_call(now).unwrap() else { panic!() };
+        ticket = next;
+        request
+    };
+    assert!(matches!(refuse(at(3)), Request::Sequel { begun, .. } if begun == at(1) + SECOND_TRY));
+    assert!(matches!(refuse(at(4)), Request::Read(_)), "the next has only now reached the head");
 }

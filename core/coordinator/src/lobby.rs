@@ -1,0 +1,70 @@
+//! Where requests wait while the coordinator has all the work that it should.
+//!
+//! Only so many calls are at work at once, so that overload queues here, where nothing has been
+//! spent on a request and it holds no keys, and not in the shards. A burst is waited out. A queue
+//! that *stands* is overload, and from then on nobody waits longer than a moment to be told so.
+
+use std::collections::VecDeque;
+
+use tallyport_model::{
+    Instant,
+    request::{Request, Ticket},
+};
+
+use crate::Tuning;
+
+/// A transaction counts against the window as much as this many reads.
+const READS_PER_WRITE: usize = 8;
+
+pub struct Guest {
+    pub ticket: Ticket,
+    pub request: Request,
+    /// The bytes that it has been charged.
+    pub bulk: usize,
+    pub arrived: Instant,
+}
+
+impl Guest {
+    pub fn is_read(&self) -> bool {
+        let request = match &self.request {
+            Request::Sequel { request, .. } => request,
+            request => request,
+        };
+        matches!(request, Request::Read(_) | Request::Survey(_))
+    }
+
+    pub fn effort(&self) -> usize {
+        if self.is_read() { 1 } else { READS_PER_WRITE }
+    }
+}
+
+#[derive(Default)]
+pub struct Lobby {
+    pub waiting: VecDeque<Guest>,
+    /// The effort of the calls that are at work.
+    pub working: usize,
+    /// Since when the first in line has always been overdue.
+    standing_since: Option<Instant>,
+    /// Until then, the overload is taken to go on.
+    shedding_until: Instant,
+}
+
+impl Lobby {
+    pub fn admit(&mut self, tuning: &Tuning) -> Option<Guest> {
+        self.waiting.pop_front_if(|_| self.working < tuning.window * READS_PER_WRITE)
+    }
+
+    /// The next request to be refused, if there is one.
+    pub fn shed(&mut self, tuning: &Tuning, now: Instant) -> Option<Guest> {
+        if self.waiting.front().is_none_or(|guest| now - guest.arrived < tuning.lobby_wait) {
+            self.standing_since = None;
+            return None;
+        }
+        let standing = now - *self.standing_since.get_or_insert(now);
+        if standing < tuning.burst && now >= self.shedding_until {
+            return None;
+        }
+        self.shedding_until = now + tuning.burst;
+        self.waiting.pop_front()
+    }
+}

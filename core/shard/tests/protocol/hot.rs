@@ -1,0 +1,121 @@
+//! Keys that everybody wants: the order in which they are taken, the lines for them, and selling out.
+
+use crate::rig::{Kind::*, Rig, WAITING};
+
+/// Makes `b` hot, `c` hotter, and the coordinator aware of both.
+fn heat_up(rig: &mut Rig) {
+    for (line, times) in [("SET a1 1, SET c 10", 400), ("SET a1 1, SET b 10", 16)] {
+        (0..times).for_each(|_| assert_eq!(rig.run(line), "ok"));
+    }
+}
+
+#[test]
+fn a_line_for_two_hot_keys_holds_nothing_and_is_served_in_order() {
+    let mut rig = Rig::new();
+    heat_up(&mut rig);
+    rig.delay(Decide);
+    let line: Vec<_> = (0..50).map(|n| rig.send(&format!("SET b {n}, SET c {n}"))).collect();
+    assert_eq!((rig.report('b').open_intents, rig.report('b').waiting), (1, 1));
+    for (&served, &next) in line.iter().zip(&line[1..]) {
+        let decide = rig.intercept(Decide);
+        rig.delay(Decide);
+        rig.pass(10);
+        rig.deliver(&decide);
+        assert_eq!([rig.answer(served), rig.answer(next)], ["ok", WAITING]);
+    }
+    rig.allow(Decide);
+    assert_eq!((&*rig.run("GET b, GET c"), rig.sent(Push)), ("49 49", 0));
+}
+
+#[test]
+fn a_hopeless_line_turns_newcomers_away_at_once_and_other_keys_do_not_notice() {
+    const BOTH: &str = "ADD b 1, GET b, ADD c 1, GET c";
+    let mut rig = Rig::tuned(|it| it.coordinator.short_line = 4);
+    heat_up(&mut rig);
+    rig.delay(Decide);
+    let line: Vec<_> = (0..100).map(|_| rig.send(BOTH)).collect();
+    for _ in 0..8 {
+        let decide = rig.intercept(Decide);
+        rig.delay(Decide);
+        rig.pass(50);
+        rig.deliver(&decide);
+    }
+    let (prepares, late) = (rig.sent(Prepare), rig.send(BOTH));
+    assert_eq!((&*rig.answer(late), rig.sent(Prepare)), ("Overloaded", prepares));
+    let bystander = rig.send("GET b2, GET c2");
+    assert_eq!(rig.answer(bystander), "nil nil");
+    rig.allow(Decide);
+    assert!(line.iter().all(|&ticket| rig.answer(ticket) == "ok"));
+    assert_eq!(rig.run("GET b, GET c"), "110 110");
+}
+
+#[test]
+fn a_write_that_will_hold_nothing_passes_those_that_will() {
+    let mut rig = Rig::new();
+    let holder = rig.prepare("SET a 1, SET b 1");
+    rig.delay(Prepared);
+    let (slow, quick) = (rig.send("SET a2 1, SET b 2"), rig.send("SET b 3"));
+    assert_eq!([rig.decide(&holder), rig.answer(quick), rig.answer(slow)], ["ok", "ok", WAITING]);
+    rig.allow(Prepared);
+    assert_eq!([rig.answer(slow), rig.run("GET b")], ["ok", "2"]);
+}
+
+#[test]
+fn hot_keys_are_taken_one_at_a_time_and_the_hottest_last() {
+    let mut rig = Rig::new();
+    heat_up(&mut rig);
+    (0..64).for_each(|_| assert_eq!(rig.run("SET a1 1, SET d 1"), "ok"));
+    let held = |rig: &Rig| ['b', 'd', 'c'].map(|shard| rig.report(shard).open_intents);
+    rig.delay(Prepared);
+    let ticket = rig.send("SET b 1, SET c 1, SET d 1");
+    assert_eq!(held(&rig), [1, 0, 0]);
+    rig.delay(Decide);
+    rig.allow(Prepared);
+    assert_eq!(held(&rig), [1, 1, 0]);
+    rig.allow(Decide);
+    assert_eq!(rig.answer(ticket), "ok");
+}
+
+#[test]
+fn once_a_numbered_item_has_sold_out_its_shard_logs_nothing_more() {
+    const BUY: &str = "IF b GE 1, ADD b -1, GET b, ADD a 1";
+    let mut rig = Rig::new();
+    heat_up(&mut rig);
+    (0..10).for_each(|_| assert_eq!(rig.run(BUY), "ok"));
+    for _ in 0..400 {
+        assert_eq!(rig.run(BUY), "aborted: Guard");
+        rig.pass(10);
+    }
+    let (decides, releases) = (rig.sent(Decide), rig.sent(Release));
+    assert_eq!(rig.run(BUY), "aborted: Guard");
+    assert_eq!((rig.sent(Decide), rig.sent(Release)), (decides, releases));
+}
+
+#[test]
+fn a_restock_and_a_read_get_through_adds_that_never_let_up() {
+    const BUY: &str = "IF b GE 1, ADD b -1, ADD a 1";
+    let mut rig = Rig::new();
+    let pending = [rig.prepare(BUY), rig.prepare(BUY)];
+    assert_eq!(rig.run("GET b"), "10");
+    let restock = rig.send("SET b 100, ADD a2 1");
+    let later: Vec<_> = (0..20).map(|_| rig.send(BUY)).collect();
+    pending.iter().for_each(|buyer| assert_eq!(rig.decide(buyer), "ok"));
+    assert!(later.into_iter().chain([restock]).all(|ticket| rig.answer(ticket) == "ok"));
+    assert_eq!(rig.run("GET b"), "80");
+}
+
+#[test]
+fn selling_out_during_a_failover_sells_each_unit_once() {
+    const BUY: &str = "IF b GE 1, ADD b -1, ADD a 1";
+    let mut rig = Rig::new();
+    let pending: Vec<_> = (0..10).map(|_| rig.prepare(BUY)).collect();
+    let waiting: Vec<_> = (0..3).map(|_| rig.send(BUY)).collect();
+    rig.fail_over('b');
+    // One buyer's Decide is lost, so its unit comes back, for it or for another.
+    pending[1..].iter().for_each(|buyer| assert_eq!(rig.decide(buyer), "ok"));
+    let rest = waiting.into_iter().chain([pending[0].ticket]);
+    let mut answers: Vec<_> = rest.map(|ticket| rig.wait(ticket)).collect();
+    answers.sort();
+    assert_eq!(answers, ["aborted: Guard", "aborted: Guard", "aborted: Guard", "ok"]);
+    assert_eq!(rig.run("GET a, GET b"), "20 0");
+}
