@@ -203,7 +203,8 @@ impl Door {
         match greeting {
             Err(fault) => tracing::debug!("refused a connection to the peer port: {fault}"),
             Ok(hello) => {
-                let owner = hello.lane.owner(hello.from, node.config.threads);
+                let rank = node.roster.rank_of(hello.from).unwrap_or(0);
+                let owner = hello.lane.owner(rank, node.config.threads);
                 if stranger.socket.deregister(self.sleeper.registry()).is_ok() {
                     node.mailbox(owner).post(Mail::Peer(Box::new(stranger.into_guest(hello))));
                 }

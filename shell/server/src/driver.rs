@@ -4,10 +4,12 @@
 //! System calls and wake-ups cost more than the work that they carry, so the busier the node, the
 //! more each turn holds and the less each request costs.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::hash_map::Entry, io, sync::Arc, time::Duration};
 
 use mio::Events;
-use tallyport_model::{Envelope, Instant, disk::DiskRequest, placement::ShardMap, request::Ticket};
+use tallyport_model::{
+    Envelope, HashMap, Instant, NodeId, disk::DiskRequest, placement::ShardMap, request::Ticket,
+};
 use tallyport_node::{Effect, Input, Worker};
 use tallyport_redis::{Call, Location, Moment, Response};
 
@@ -65,6 +67,8 @@ struct Post {
     node: Arc<Shared>,
     index: u16,
     peers: Peers,
+    /// The roster's, without its lock.
+    ranks: HashMap<NodeId, usize>,
     for_siblings: Vec<Vec<Mail>>,
     for_disk: Vec<DiskRequest>,
     /// The last map whose addresses were learnt.
@@ -96,6 +100,7 @@ impl Driver {
                     on_resolved,
                 ),
                 for_siblings: node.mailboxes.iter().map(|_| Vec::new()).collect(),
+                ranks: HashMap::default(),
                 for_disk: Vec::new(),
                 map: None,
                 node,
@@ -250,7 +255,7 @@ impl Post {
             }
             Effect::Send(envelope) => self.send(envelope, now),
             Effect::SendToAddress(address, envelope) => {
-                self.peers.send(Target::Address(address), Lane::ONLY, &envelope, now);
+                self.peers.send(Target::Address(address), Lane::FOR_STRANGERS, &envelope, now);
             }
             Effect::Disk(request) => self.for_disk.push(request),
             Effect::Note(worker, note) => self.hand_to(worker, Mail::Input(Input::Note(note))),
@@ -272,7 +277,11 @@ impl Post {
             return self.hand_to(owner, Mail::Input(Input::Envelope(envelope)));
         }
         let lane = Lane::of(&envelope, workers, roster.peers());
-        match lane.owner(envelope.to.node, workers) {
+        let rank = match self.ranks.entry(envelope.to.node) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => roster.rank_of(*new.key()).map_or(0, |rank| *new.insert(rank)),
+        };
+        match lane.owner(rank, workers) {
             owner if owner == self.index => self.send_on(lane, &envelope, now),
             owner => self.hand_to(owner, Mail::Outgoing(lane, envelope)),
         }

@@ -45,7 +45,8 @@ pub struct Roster {
     pub node: NodeId,
     address: String,
     cluster: OnceLock<ClusterId>,
-    addresses: RwLock<HashMap<NodeId, String>>,
+    /// Each peer's address, and its rank: how many others were known before it.
+    addresses: RwLock<HashMap<NodeId, (String, usize)>>,
     /// The size of `addresses`, which is wanted for every envelope.
     known: AtomicUsize,
 }
@@ -69,13 +70,19 @@ impl Roster {
     }
 
     pub fn address_of(&self, peer: NodeId) -> Option<String> {
-        self.addresses.read().expect("a panic stops the node").get(&peer).cloned()
+        Some(self.addresses.read().expect("a panic stops the node").get(&peer)?.0.clone())
+    }
+
+    /// Never changes once there is one.
+    pub fn rank_of(&self, peer: NodeId) -> Option<usize> {
+        Some(self.addresses.read().expect("a panic stops the node").get(&peer)?.1)
     }
 
     pub fn learn(&self, peer: NodeId, address: &str) {
         let mut addresses = self.addresses.write().expect("a panic stops the node");
         if peer != self.node && (addresses.len() < MAX_ADDRESSES || addresses.contains_key(&peer)) {
-            address.clone_into(addresses.entry(peer).or_default());
+            let rank = addresses.len();
+            address.clone_into(&mut addresses.entry(peer).or_insert((String::new(), rank)).0);
             self.known.store(addresses.len(), Ordering::Relaxed);
         }
     }

@@ -6,12 +6,12 @@
 //! owner to owner. As peers multiply the lanes get fewer, down to one.
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Envelope, NodeId, Place};
+use tallyport_model::{Envelope, Place};
 
 /// How many links a worker should have to write to in one turn, where there is a choice.
 const LINKS_PER_WORKER: usize = 4;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lane {
     number: u16,
     of: u16,
@@ -19,6 +19,8 @@ pub struct Lane {
 
 impl Lane {
     pub const ONLY: Lane = Lane { number: 0, of: 1 };
+    /// For a link to whoever is at an address. No envelope for a known node takes it.
+    pub const FOR_STRANGERS: Lane = Lane { number: 0, of: 0 };
 
     /// The lane for `envelope` on a node that has `workers` threads and knows `peers` others.
     pub fn of(envelope: &Envelope, workers: u16, peers: usize) -> Lane {
@@ -30,16 +32,18 @@ impl Lane {
         Lane { number: place.worker(workers) % of as u16, of: of as u16 }
     }
 
-    /// The worker that holds this end of the lane to `peer`.
-    pub fn owner(self, peer: NodeId, workers: u16) -> u16 {
-        let spread = if self.of < workers { peer.0 % u64::from(workers) } else { 0 };
-        ((spread + u64::from(self.number)) % u64::from(workers)) as u16
+    /// The worker that holds this end of the lane to the peer of this rank. Links are dealt out
+    /// in turn, so no worker has more than its share.
+    pub fn owner(self, rank: usize, workers: u16) -> u16 {
+        ((rank * usize::from(self.of) + usize::from(self.number)) % usize::from(workers)) as u16
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{Address, GroupId, HashSet, Message, Timestamp, protocol::ToShard};
+    use tallyport_model::{
+        Address, GroupId, HashSet, Message, NodeId, Timestamp, protocol::ToShard,
+    };
 
     use super::*;
 
@@ -47,7 +51,7 @@ mod tests {
         let (from, to) =
             (Address { node: NodeId(1), place: from }, Address { node: NodeId(13), place: to });
         let message = Message::Shard(ToShard::Hail);
-        Lane::of(&Envelope { from, to, clock: Timestamp(0), message }, 8, peers).owner(to.node, 8)
+        Lane::of(&Envelope { from, to, clock: Timestamp(0), message }, 8, peers).owner(13, 8)
     }
 
     #[test]

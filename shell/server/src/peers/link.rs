@@ -31,6 +31,7 @@ pub struct Link {
     /// Known once the other end's greeting has arrived.
     pub peer: Option<NodeId>,
     pub address: String,
+    pub lane: Lane,
     /// Whether it is on the list of links to read, and on that of links to flush.
     pub listed_to_read: bool,
     pub listed_to_flush: bool,
@@ -57,6 +58,7 @@ impl Link {
             dialled: Some(target),
             peer: None,
             address,
+            lane,
             listed_to_read: false,
             listed_to_flush: false,
             inbound: Inbound::default(),
@@ -73,6 +75,7 @@ impl Link {
             dialled: None,
             peer: Some(hello.from),
             address: hello.address,
+            lane: hello.lane,
             listed_to_read: false,
             listed_to_flush: false,
             inbound,

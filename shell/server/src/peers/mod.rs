@@ -96,8 +96,8 @@ pub struct Peers {
     /// Called from another thread; it must get its argument to [`Peers::resolved`].
     on_resolved: Arc<dyn Fn(Resolved) + Send + Sync>,
     links: Slab<Link>,
-    /// The link to send on. A peer may have others, which are only read.
-    routes: HashMap<Target, usize>,
+    /// The link to send on. A lane may have others, which are only read.
+    routes: HashMap<(Target, Lane), usize>,
     backoffs: HashMap<Target, Backoff>,
     /// Names being looked up, by one thread each.
     resolving: Vec<String>,
@@ -130,8 +130,8 @@ impl Peers {
 
     /// Queues `envelope` until the next [`Peers::flush`].
     pub fn send(&mut self, target: Target, lane: Lane, envelope: &Envelope, now: Instant) {
-        let route = self.routes.get(&target).copied();
-        if let Some(key) = route.or_else(|| self.dial(target, lane, now)) {
+        let route = (target, lane);
+        if let Some(key) = self.routes.get(&route).copied().or_else(|| self.dial(route, now)) {
             self.links[key].send(envelope, &self.roster, now);
             self.list_to_flush(key);
         }
@@ -215,7 +215,7 @@ impl Peers {
         (!self.links.is_empty()).then_some(self.next_check)
     }
 
-    fn dial(&mut self, target: Target, lane: Lane, now: Instant) -> Option<usize> {
+    fn dial(&mut self, (target, lane): (Target, Lane), now: Instant) -> Option<usize> {
         if self.backoffs.get(&target).is_some_and(|backoff| now < backoff.until) {
             return None;
         }
@@ -225,7 +225,7 @@ impl Peers {
         };
         let link = Link::dial(target.clone(), address.clone(), lane, &self.roster, now);
         let key = self.links.insert(link);
-        self.routes.insert(target, key);
+        self.routes.insert((target, lane), key);
         match address.parse() {
             Ok(numeric) => self.connect(key, numeric, now),
             Err(_) => self.resolve(address),
@@ -266,7 +266,7 @@ impl Peers {
         }
     }
 
-    /// Once a link's peer is known, decides whether it is now the way to reach that peer.
+    /// Once a link's peer is known, decides whether it is now the way to reach that peer on its lane.
     fn greeted(&mut self, key: usize) {
         let link = &self.links[key];
         let Some(peer) = link.peer else { return };
@@ -276,19 +276,21 @@ impl Peers {
         }
         // When both ends dial at once, both choose the link that the lower ID dialled. Sharing one
         // connection lets TCP's acknowledgements ride on replies.
-        let ours = self.routes.get(&target).is_some_and(|&key| self.links[key].dialled.is_some());
+        let route = (target, link.lane);
+        let ours = self.routes.get(&route).is_some_and(|&key| self.links[key].dialled.is_some());
         if link.dialled.is_none() && (!ours || peer < self.roster.node) {
-            self.routes.insert(target, key);
+            self.routes.insert(route, key);
         }
     }
 
     fn close(&mut self, key: usize, fault: Fault, now: Instant) {
         let link = self.links.remove(key);
         let Some(target) = link.dialled.or(link.peer.map(Target::Node)) else { return };
-        if self.routes.get(&target) != Some(&key) {
+        let route = (target.clone(), link.lane);
+        if self.routes.get(&route) != Some(&key) {
             return;
         }
-        self.routes.remove(&target);
+        self.routes.remove(&route);
         if link.peer.is_some() && matches!(fault, Fault::Io(_) | Fault::Silent | Fault::Idle) {
             // It worked until now, so another may work at once.
             return tracing::debug!(peer = link.address, "link closed: {fault}");

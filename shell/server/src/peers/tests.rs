@@ -35,12 +35,27 @@ impl End {
         self.listener.local_addr().unwrap().to_string()
     }
 
-    fn send(&mut self, to: u64, number: u64) {
+    fn envelope(&self, to: u64, number: u64) -> Envelope {
         let [from, to] =
             [self.roster.node, NodeId(to)].map(|node| Address { node, place: Place::Agent });
         let message = Message::Shard(ToShard::Hail);
-        let envelope = Envelope { from, to, clock: Timestamp(number), message };
-        self.peers.send(Target::Node(to.node), Lane::ONLY, &envelope, self.now);
+        Envelope { from, to, clock: Timestamp(number), message }
+    }
+
+    fn send(&mut self, to: u64, number: u64) {
+        let envelope = self.envelope(to, number);
+        self.peers.send(Target::Node(NodeId(to)), Lane::ONLY, &envelope, self.now);
+    }
+
+    fn greet(&mut self, address: String) {
+        let envelope = self.envelope(0, 0);
+        self.peers.send(Target::Address(address), Lane::FOR_STRANGERS, &envelope, self.now);
+    }
+
+    fn sends_on_its_own_link(&self, to: u64) -> bool {
+        self.peers.links[self.peers.routes[&(Target::Node(NodeId(to)), Lane::ONLY)]]
+            .dialled
+            .is_some()
     }
 
     fn turn(&mut self) {
@@ -109,10 +124,19 @@ fn when_both_dial_at_once_both_choose_the_same_link() {
     a.send(2, 1);
     b.send(1, 2);
     run_until(&mut a, &mut b, |a, b| a.received == [2] && b.received == [1]);
-    let sends_on_its_own = |end: &End, to| {
-        end.peers.links[end.peers.routes[&Target::Node(NodeId(to))]].dialled.is_some()
-    };
-    assert!(sends_on_its_own(&a, 2) && !sends_on_its_own(&b, 1));
+    assert!(a.sends_on_its_own_link(2) && !b.sends_on_its_own_link(1));
+}
+
+#[test]
+fn nodes_that_met_as_strangers_share_one_link_too() {
+    let (mut a, mut b) = (End::new(1, 7), End::new(2, 7));
+    a.greet(b.address());
+    b.greet(a.address());
+    run_until(&mut a, &mut b, |a, b| a.received == [0] && b.received == [0]);
+    a.send(2, 1);
+    b.send(1, 2);
+    run_until(&mut a, &mut b, |a, b| a.received == [0, 2] && b.received == [0, 1]);
+    assert!(a.sends_on_its_own_link(2) && !b.sends_on_its_own_link(1));
 }
 
 #[test]
