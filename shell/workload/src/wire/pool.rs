@@ -203,7 +203,8 @@ impl<T> Pool<T> {
             let loyal = line.for_host[host].len().min(line.batch_max);
             let others = line.for_any.len().min(line.batch_max - loyal);
             let least = if line.idle[host].len() > line.reserved { 1 } else { line.batch_max };
-            let Some(index) = line.idle[host].pop_front_if(|_| loyal + others >= least) else {
+            // The last one used, so that TCP's acknowledgement of its reply rides on the request.
+            let Some(index) = line.idle[host].pop_back_if(|_| loyal + others >= least) else {
                 passed_over += 1;
                 continue;
             };
