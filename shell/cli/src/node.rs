@@ -12,6 +12,7 @@ use crate::{address, certs};
 
 pub const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
 pub const LEAST_MEMORY: ByteSize = ByteSize::mib(16);
+const LEAST_COPY_RATE: ByteSize = ByteSize::mib(4);
 pub const MAX_THREADS: i64 = 256;
 /// Beyond this, more threads make batches thinner faster than they add capacity.
 const MOST_THREADS_BY_DEFAULT: usize = 16;
@@ -58,6 +59,9 @@ pub struct Args {
     /// How long a node may be silent before its replicas are rebuilt elsewhere
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     dead_after: Duration,
+    /// The most that the node sends, and receives, each second to move or rebuild replicas
+    #[arg(long, default_value_t = ByteSize::mib(64))]
+    copy_rate: ByteSize,
     /// After a restart, stay silent until peers confirm that this disk was not rolled back
     #[arg(long)]
     strict_recovery: bool,
@@ -86,6 +90,7 @@ enum LogFormat {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    ensure!(args.copy_rate >= LEAST_COPY_RATE, "--copy-rate must be at least {LEAST_COPY_RATE}");
     ensure!(args.memory >= LEAST_MEMORY, "--memory must be at least {LEAST_MEMORY}");
     ensure!(
         args.certs.is_some() || !args.require_client_certs,
@@ -107,6 +112,7 @@ pub fn run(args: Args) -> Result<()> {
         memory: args.memory.as_u64() as usize,
         zone: args.zone.unwrap_or_default(),
         dead_after: args.dead_after,
+        copy_rate: args.copy_rate.as_u64(),
         strict_recovery: args.strict_recovery,
         security,
         insecure: args.insecure,

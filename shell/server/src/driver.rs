@@ -20,7 +20,7 @@ use crate::{
     life::{self, Shared},
     mailbox::{MAIL, Sleeper},
     monitor::{self, Heard, Meter},
-    peers::{self, Guest, Lane, Peers, Resolved, Target},
+    peers::{self, Copies, Guest, Lane, Peers, Resolved, Target},
     socket::Socket,
     users,
 };
@@ -67,6 +67,7 @@ struct Post {
     node: Arc<Shared>,
     index: u16,
     peers: Peers,
+    copies: Copies,
     /// The roster's, without its lock.
     ranks: HashMap<NodeId, usize>,
     for_siblings: Vec<Vec<Mail>>,
@@ -100,6 +101,7 @@ impl Driver {
                     on_resolved,
                 ),
                 for_siblings: node.mailboxes.iter().map(|_| Vec::new()).collect(),
+                copies: Copies::default(),
                 ranks: HashMap::default(),
                 for_disk: Vec::new(),
                 map: None,
@@ -153,8 +155,12 @@ impl Driver {
         if self.clients.is_busy() {
             return Duration::ZERO;
         }
-        let deadline = self.worker.deadline().into_iter().chain(self.post.peers.deadline()).min();
-        deadline
+        let Post { peers, copies, .. } = &self.post;
+        let deadlines = [self.worker.deadline(), peers.deadline(), copies.deadline()];
+        deadlines
+            .into_iter()
+            .flatten()
+            .min()
             .map_or(LONGEST_SLEEP, |deadline| LONGEST_SLEEP.min(deadline - self.post.node.now()))
     }
 
@@ -253,7 +259,11 @@ impl Post {
                 let response = Box::new(Response::Admin(Ok(admin::render(&answer))));
                 self.hand_to(clients::worker_of(ticket), Mail::Response(ticket, response));
             }
-            Effect::Send(envelope) => self.send(envelope, now),
+            Effect::Send(envelope) => {
+                if let Some(envelope) = self.copies.pass(envelope, &self.node.copying, now) {
+                    self.send(envelope, now);
+                }
+            }
             Effect::SendToAddress(address, envelope) => {
                 self.peers.send(Target::Address(address), Lane::FOR_STRANGERS, &envelope, now);
             }
@@ -314,6 +324,9 @@ impl Post {
 
     /// The slowest first: the disk, then other threads, then the network.
     fn flush(&mut self, now: Instant) {
+        while let Some(envelope) = self.copies.take_due(now) {
+            self.send(envelope, now);
+        }
         if !self.for_disk.is_empty() {
             self.node.disk.submit(self.for_disk.drain(..));
         }

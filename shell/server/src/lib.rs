@@ -55,6 +55,8 @@ pub struct Config {
     pub memory: usize,
     pub zone: String,
     pub dead_after: Duration,
+    /// In bytes a second, for the replicas that the node sends, and again for those it receives.
+    pub copy_rate: u64,
     pub strict_recovery: bool,
     pub security: Option<Security>,
     /// Whether to listen beyond loopback even without `security`.

@@ -19,7 +19,7 @@ use crate::{
     mailbox::{Mailbox, Sleeper},
     monitor::{self, Inquiries, Tally},
     once_released,
-    peers::Roster,
+    peers::{CopyBudget, Roster},
     porter::{self, Arrival},
     users::Warden,
 };
@@ -41,6 +41,7 @@ pub struct Shared {
     pub config: Config,
     pub born: Instant,
     pub roster: Arc<Roster>,
+    pub copying: CopyBudget,
     pub disk: Disk,
     pub clients: Arc<ClientLoad>,
     pub door: Arc<Mailbox<Notice>>,
@@ -88,10 +89,12 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
     };
     let for_clients = eighths(CLIENT_EIGHTHS).max(LEAST_FOR_CLIENTS);
     let porter = Sleeper::new()?;
+    let chunk_bytes = node::Tuning::default().replication.message_bytes;
     let shared = Arc::new(Shared {
         config: config.clone(),
         born: Instant::now(),
         roster: Arc::new(Roster::new(disk.node(), config.peer_advertise.clone())),
+        copying: CopyBudget::new(config.copy_rate, chunk_bytes),
         disk,
         clients: Arc::new(ClientLoad::new(config.threads, for_clients)),
         door: door.mailbox(),

@@ -1,15 +1,26 @@
-//! Which of a node's workers carries an envelope to a peer.
+//! Which of a node's workers carries an envelope to a peer, and how often a link may be written.
 //!
-//! A link between every pair of threads would send T × T thin packets where T full ones will do.
-//! Instead two nodes share a few *lanes*, each one connection, and an envelope takes the lane of
-//! its shard. In a small cluster there is a lane for each worker, so a shard's traffic goes from
-//! owner to owner. As peers multiply the lanes get fewer, down to one.
+//! Between machines a packet costs more than the work that it carries, so a node's packets must not
+//! multiply with its peers or its threads. Two nodes share a few *lanes*, each one connection, and
+//! an envelope takes the lane of its shard. In a cluster of three there is a lane for each worker,
+//! so a shard's traffic goes from owner to owner. In a larger one there are only enough to give
+//! every worker a link, and a busy link is written the less often the more links there are.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Envelope, Place};
+use tallyport_model::{Envelope, Instant, Place};
 
-/// How many links a worker should have to write to in one turn, where there is a choice.
-const LINKS_PER_WORKER: usize = 4;
+/// Up to this many peers, every worker has links of its own and writes to them on every turn.
+const FEW_PEERS: usize = 2;
+/// Beyond that, a node's links together are written about this often.
+const PACKET_EVERY: Duration = Duration::from_micros(100);
+/// In a fleet so large that this is reached, a link has too little traffic to gather anyway.
+const LONGEST_GAP: Duration = Duration::from_millis(4);
+/// Every commit and read waits for Raft, whose traffic crews keep to a few links.
+const LONGEST_GAP_FOR_RAFT: Duration = Duration::from_millis(1);
+/// How many writes a link that has been quiet may make without a gap.
+const BURST: u32 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lane {
@@ -18,7 +29,6 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub const ONLY: Lane = Lane { number: 0, of: 1 };
     /// For a link to whoever is at an address. No envelope for a known node takes it.
     pub const FOR_STRANGERS: Lane = Lane { number: 0, of: 0 };
 
@@ -28,14 +38,47 @@ impl Lane {
             (shard @ Place::Group(_), Place::Coordinator(_)) => shard,
             (_, place) => place,
         };
-        let of = (usize::from(workers) * LINKS_PER_WORKER / peers.max(1)).clamp(1, workers.into());
-        Lane { number: place.worker(workers) % of as u16, of: of as u16 }
+        let of = match peers <= FEW_PEERS {
+            true => workers,
+            false => (usize::from(workers) / peers).max(1) as u16,
+        };
+        Lane { number: place.worker(workers) % of, of }
     }
 
     /// The worker that holds this end of the lane to the peer of this rank. Links are dealt out
     /// in turn, so no worker has more than its share.
     pub fn owner(self, rank: usize, workers: u16) -> u16 {
         ((rank * usize::from(self.of) + usize::from(self.number)) % usize::from(workers)) as u16
+    }
+
+    /// The time between two writes, while the link is busy.
+    pub fn gap(self, peers: usize, carries_raft: bool) -> Duration {
+        let links = if peers <= FEW_PEERS { 0 } else { peers * usize::from(self.of) };
+        let longest = if carries_raft { LONGEST_GAP_FOR_RAFT } else { LONGEST_GAP };
+        (PACKET_EVERY * links as u32).min(longest)
+    }
+}
+
+/// Spaces out one link's writes.
+#[derive(Default)]
+pub struct Pace {
+    /// When the writes so far would have ended, had each waited for its gap.
+    booked: Instant,
+}
+
+impl Pace {
+    /// When the next write is due.
+    pub fn due(&self, gap: Duration) -> Instant {
+        Instant(self.booked.0.saturating_sub((gap * BURST).as_nanos() as u64))
+    }
+
+    /// Whether to write now. A little early will do, so that one wake-up serves several links.
+    pub fn admit(&mut self, gap: Duration, now: Instant) -> bool {
+        let is_due = self.due(gap) <= now + gap / 2;
+        if is_due {
+            self.booked = self.booked.max(now).min(now + gap * (BURST + 1)) + gap;
+        }
+        is_due
     }
 }
 
@@ -47,28 +90,55 @@ mod tests {
 
     use super::*;
 
-    fn owner(from: Place, to: Place, peers: usize) -> u16 {
+    fn lane(from: Place, to: Place, peers: usize) -> Lane {
         let (from, to) =
             (Address { node: NodeId(1), place: from }, Address { node: NodeId(13), place: to });
         let message = Message::Shard(ToShard::Hail);
-        Lane::of(&Envelope { from, to, clock: Timestamp(0), message }, 8, peers).owner(13, 8)
+        Lane::of(&Envelope { from, to, clock: Timestamp(0), message }, 8, peers)
+    }
+
+    fn lanes(peers: usize) -> HashSet<Lane> {
+        let shards = (0..64).map(|number| Place::Group(GroupId(number)));
+        shards.map(|shard| lane(shard, shard, peers)).collect()
     }
 
     #[test]
     fn among_few_peers_a_shards_traffic_stays_with_its_owner() {
+        let coordinator = Place::Coordinator(3);
         for shard in (0..64).map(|number| Place::Group(GroupId(number))) {
-            assert_eq!(owner(shard, shard, 2), shard.worker(8));
-            assert_eq!(owner(shard, Place::Coordinator(3), 2), shard.worker(8));
-            assert_eq!(owner(Place::Coordinator(3), shard, 2), shard.worker(8));
+            for (from, to) in [(shard, shard), (shard, coordinator), (coordinator, shard)] {
+                assert_eq!(lane(from, to, 2).owner(1, 8), shard.worker(8));
+            }
         }
     }
 
     #[test]
-    fn lanes_get_fewer_as_peers_multiply() {
-        let lanes = |peers| {
-            let shards = (0..64).map(|number| Place::Group(GroupId(number)));
-            shards.map(|shard| owner(shard, shard, peers)).collect::<HashSet<_>>().len()
-        };
-        assert_eq!([4, 14, 39, 999].map(lanes), [8, 2, 1, 1]);
+    fn workers_hold_even_shares_of_the_links() {
+        for (peers, least, most) in [(2, 2, 2), (4, 1, 1), (14, 1, 2), (39, 4, 5)] {
+            let mut held = [0; 8];
+            for lane in lanes(peers) {
+                (0..peers).for_each(|rank| held[usize::from(lane.owner(rank, 8))] += 1);
+            }
+            assert_eq!((held.iter().min(), held.iter().max()), (Some(&least), Some(&most)));
+        }
+    }
+
+    #[test]
+    fn a_busy_node_writes_as_many_packets_to_forty_peers_as_to_four() {
+        for peers in [4, 14, 39] {
+            let mut packets = 0;
+            for lane in lanes(peers) {
+                let (mut pace, gap) = (Pace::default(), lane.gap(peers, false));
+                let turns = (0..100_000).map(|turn| Instant(turn * 10_000));
+                packets += peers * turns.filter(|&now| pace.admit(gap, now)).count();
+            }
+            assert!((10_000..10_200).contains(&packets), "{packets} to {peers} peers");
+        }
+    }
+
+    #[test]
+    fn a_quiet_link_does_not_wait() {
+        let (mut pace, now) = (Pace::default(), Instant(1_000_000_000));
+        assert!((0..BURST).all(|_| pace.admit(LONGEST_GAP, now)));
     }
 }

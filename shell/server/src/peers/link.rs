@@ -11,6 +11,7 @@ use super::{
     Fault, Lane, Roster, Target,
     frame::{Inbound, MAX_PAYLOAD, Outbound},
     handshake::Guest,
+    lanes::Pace,
 };
 use crate::socket::Socket;
 
@@ -37,6 +38,9 @@ pub struct Link {
     pub listed_to_flush: bool,
     inbound: Inbound,
     outbound: Outbound,
+    pace: Pace,
+    /// Whether there is a Raft message among what is unsent.
+    carries_raft: bool,
     /// Since when we have been sending without hearing anything.
     waiting_since: Option<Instant>,
     /// Since when we have been hearing without sending anything.
@@ -64,6 +68,8 @@ impl Link {
             inbound: Inbound::default(),
             waiting_since: Some(now),
             owing_since: None,
+            pace: Pace::default(),
+            carries_raft: false,
             last_heard: now,
         }
     }
@@ -81,6 +87,8 @@ impl Link {
             inbound,
             waiting_since: None,
             owing_since: None,
+            pace: Pace::default(),
+            carries_raft: false,
             last_heard: now,
         }
     }
@@ -91,10 +99,22 @@ impl Link {
             self.outbound.push(envelope, roster.cluster());
             self.waiting_since.get_or_insert(now);
             self.owing_since = None;
+            self.carries_raft |= matches!(envelope.message, Message::Replication(_));
         }
     }
 
+    /// When what is unsent should be written.
+    pub fn due(&self, roster: &Roster) -> Instant {
+        self.pace.due(self.lane.gap(roster.peers(), self.carries_raft))
+    }
+
+    /// Whether to [`flush`](Link::flush) now, or to let more gather.
+    pub fn take_turn(&mut self, roster: &Roster, now: Instant) -> bool {
+        self.pace.admit(self.lane.gap(roster.peers(), self.carries_raft), now)
+    }
+
     pub fn flush(&mut self, roster: &Roster) -> Result<(), Fault> {
+        self.carries_raft = false;
         let Some(socket) = &mut self.socket else { return Ok(()) };
         Ok(self.outbound.flush(roster.cluster(), |bytes| socket.write(bytes))?)
     }

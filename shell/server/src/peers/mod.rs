@@ -4,6 +4,7 @@
 //! to. Each is read at most once and written at most once a turn. Delivery is best effort: while a
 //! peer is unreachable its envelopes are dropped, and the core sends again what still matters.
 
+mod copies;
 mod frame;
 mod handshake;
 mod lanes;
@@ -18,6 +19,7 @@ use std::{
     time::Duration,
 };
 
+pub use copies::{Copies, CopyBudget};
 pub use handshake::{Guest, Roster, Stranger};
 pub use lanes::Lane;
 use link::Link;
@@ -193,12 +195,17 @@ impl Peers {
         self.to_read.drain(..listed);
     }
 
-    /// Writes once to each link that has something.
+    /// Writes once to each link that has something, unless it is too soon after the last write.
     pub fn flush(&mut self, now: Instant) {
         if now >= self.next_check {
             self.check(now);
         }
-        while let Some(key) = self.to_flush.pop() {
+        for position in (0..self.to_flush.len()).rev() {
+            let link = self.links.get_mut(self.to_flush[position]);
+            if link.is_some_and(|link| !link.take_turn(&self.roster, now)) {
+                continue;
+            }
+            let key = self.to_flush.swap_remove(position);
             let Some(link) = self.links.get_mut(key) else { continue };
             link.listed_to_flush = false;
             if let Err(fault) = link.flush(&self.roster) {
@@ -212,7 +219,9 @@ impl Peers {
         if !self.to_read.is_empty() {
             return Some(Instant(0));
         }
-        (!self.links.is_empty()).then_some(self.next_check)
+        let gathering = self.to_flush.iter().filter_map(|&key| self.links.get(key));
+        let check = (!self.links.is_empty()).then_some(self.next_check);
+        gathering.map(|link| link.due(&self.roster)).chain(check).min()
     }
 
     fn dial(&mut self, (target, lane): (Target, Lane), now: Instant) -> Option<usize> {

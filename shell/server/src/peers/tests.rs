@@ -3,7 +3,11 @@
 use std::net::TcpListener;
 
 use mio::{Events, Poll};
-use tallyport_model::{Address, ClusterId, Message, Place, Timestamp, protocol::ToShard};
+use tallyport_model::{
+    Address, ClusterId, Message, Place, ReplicaId, Timestamp,
+    protocol::ToShard,
+    replication::{self, Body, Health},
+};
 
 use super::*;
 
@@ -44,7 +48,7 @@ impl End {
 
     fn send(&mut self, to: u64, number: u64) {
         let envelope = self.envelope(to, number);
-        self.peers.send(Target::Node(NodeId(to)), Lane::ONLY, &envelope, self.now);
+        self.peers.send(Target::Node(NodeId(to)), Lane::of(&envelope, 1, 1), &envelope, self.now);
     }
 
     fn greet(&mut self, address: String) {
@@ -53,9 +57,8 @@ impl End {
     }
 
     fn sends_on_its_own_link(&self, to: u64) -> bool {
-        self.peers.links[self.peers.routes[&(Target::Node(NodeId(to)), Lane::ONLY)]]
-            .dialled
-            .is_some()
+        let route = (Target::Node(NodeId(to)), Lane::of(&self.envelope(to, 0), 1, 1));
+        self.peers.links[self.peers.routes[&route]].dialled.is_some()
     }
 
     fn turn(&mut self) {
@@ -174,4 +177,23 @@ fn a_peer_with_nothing_to_say_still_shows_that_it_listens() {
     b.now = b.now + CHECK_EVERY;
     let two_seconds = Instant(0) + Duration::from_secs(2);
     run_until(&mut a, &mut b, |a, _| a.peers.links[0].verdict(two_seconds).is_ok());
+}
+
+#[test]
+fn all_of_a_nodes_copies_share_one_rate_and_nothing_else_waits() {
+    let (end, second) = (End::new(1, 7), Duration::from_secs(1));
+    let (budget, mut workers) =
+        (CopyBudget::new(1000, 100), [Copies::default(), Copies::default()]);
+    let (from, to) = (ReplicaId::new(NodeId(1), 0), ReplicaId::new(NodeId(2), 0));
+    let body = Body::Pull { index: 1, after: None };
+    let pull = replication::Message { from, to, term: 1, health: Health::Empty, body };
+    let pull = Envelope { message: Message::Replication(pull), ..end.envelope(2, 0) };
+    let at_once = (0..100).filter_map(|nth| workers[nth % 2].pass(pull.clone(), &budget, end.now));
+    assert_eq!(at_once.count(), 1);
+    assert!(workers[0].pass(end.envelope(2, 0), &budget, end.now).is_some());
+
+    let mut due_by = |now| -> usize {
+        workers.iter_mut().map(|copies| std::iter::from_fn(|| copies.take_due(now)).count()).sum()
+    };
+    assert_eq!([1, 2, 60].map(|seconds| due_by(end.now + second * seconds)), [10, 10, 0]);
 }
