@@ -6,6 +6,7 @@ mod bad_input;
 mod client;
 mod commands;
 mod crashes;
+mod fleet;
 mod keyspace;
 mod operating;
 mod pressure;

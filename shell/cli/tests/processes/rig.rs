@@ -16,13 +16,15 @@ use tempfile::TempDir;
 
 /// Far longer than anything should take, even on a busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+const SECURE: &str = "--secure";
 
 pub struct Cluster {
     dev: Child,
     nodes: Vec<Node>,
     dir: TempDir,
     ports: Ports,
-    secure: bool,
+    /// More options for `dev`.
+    flags: &'static str,
 }
 
 struct Node {
@@ -36,18 +38,18 @@ struct Node {
 
 impl Cluster {
     pub fn start(nodes: usize) -> Cluster {
-        Cluster::start_as(nodes, false)
+        Cluster::start_with(nodes, "")
     }
 
     /// With TLS and users. Its certificates are in `certs`.
     pub fn start_secure(nodes: usize) -> Cluster {
-        Cluster::start_as(nodes, true)
+        Cluster::start_with(nodes, SECURE)
     }
 
-    fn start_as(nodes: usize, secure: bool) -> Cluster {
+    pub fn start_with(nodes: usize, flags: &'static str) -> Cluster {
         let (dir, ports) = (TempDir::with_prefix("tallyport-test.").unwrap(), Ports::reserve());
-        let (dev, nodes) = start_dev(nodes, dir.path(), ports.first, secure);
-        Cluster { dev, nodes, dir, ports, secure }
+        let (dev, nodes) = start_dev(nodes, dir.path(), ports.first, flags);
+        Cluster { dev, nodes, dir, ports, flags }
     }
 
     pub fn host(&self, node: usize) -> &str {
@@ -66,7 +68,7 @@ impl Cluster {
     /// `tallyport ARGUMENTS`, as the first admin if the cluster is secure.
     pub fn as_admin(&self, arguments: &str) -> Command {
         let mut command = tallyport(arguments);
-        if self.secure {
+        if self.flags == SECURE {
             command.env("TALLYPORT_TLS_CA", self.path("certs/ca.crt"));
             command.env("TALLYPORT_PASSWORD_FILE", self.path("certs/admin.password"));
         }
@@ -114,6 +116,33 @@ impl Cluster {
         }
     }
 
+    /// Sends SIGTERM, and returns when the node is gone.
+    pub fn stop(&mut self, node: usize) {
+        kill_process(self.nodes[node].pid.expect("it is up"), Signal::TERM).unwrap();
+        self.await_exit(node);
+    }
+
+    pub fn await_exit(&mut self, node: usize) {
+        self.nodes[node].pid = None;
+        self.nodes[node].await_death();
+    }
+
+    /// Starts a new node that knows only of the first one.
+    pub fn add_node(&mut self) {
+        let number = self.nodes.len();
+        let (first, port) = (self.ports.first, self.ports.first + number as u16);
+        let (host, dir) = (format!("127.0.0.1:{port}"), self.path(&format!("node{}", number + 1)));
+        let command = format!(
+            "'{}' node --dir '{}' --listen {host} --peer-listen 127.0.0.2:{port} \
+             --join 127.0.0.2:{first} --threads 2 --memory 256MiB",
+            env!("CARGO_BIN_EXE_tallyport"),
+            dir.display()
+        );
+        File::create(dir.with_extension("log")).unwrap();
+        self.nodes.push(Node { host, command, pid: None, child: None });
+        self.restart(number);
+    }
+
     /// Runs the node's original command line again.
     pub fn restart(&mut self, node: usize) {
         let log = File::options().append(true).open(self.path(&format!("node{}.log", node + 1)));
@@ -134,7 +163,7 @@ impl Cluster {
             node.pid = None;
         }
         (self.dev, self.nodes) =
-            start_dev(self.nodes.len(), self.dir.path(), self.ports.first, self.secure);
+            start_dev(self.nodes.len(), self.dir.path(), self.ports.first, self.flags);
     }
 
     /// Returns the first status, from a node that is up, that satisfies `wanted`.
@@ -153,10 +182,12 @@ impl Cluster {
         })
     }
 
-    /// `tallyport workload ARGUMENTS --json`, aimed at this cluster.
+    /// `tallyport workload ARGUMENTS --json`, aimed at all the nodes unless they name a `--host`.
     pub fn workload(&self, arguments: &str) -> Command {
-        let hosts = self.hosts().join(",");
-        let mut command = self.as_admin(&format!("workload {arguments} --json --host {hosts}"));
+        let mut command = self.as_admin(&format!("workload {arguments} --json"));
+        if !arguments.contains("--host") {
+            command.args(["--host", &self.hosts().join(",")]);
+        }
         command.args(["--connections", "60", "--record"]).arg(self.path("records"));
         command
     }
@@ -195,10 +226,10 @@ impl Drop for Cluster {
 }
 
 /// Reads `dev`'s lines, `node 1 pid 42 at HOST restart: COMMAND`, up to the one that says `ready`.
-fn start_dev(count: usize, dir: &Path, port: u16, secure: bool) -> (Child, Vec<Node>) {
+fn start_dev(count: usize, dir: &Path, port: u16, flags: &str) -> (Child, Vec<Node>) {
     let mut dev =
         tallyport(&format!("dev --nodes {count} --port {port} --threads 2 --memory 256MiB"));
-    dev.args(secure.then_some("--secure"));
+    dev.args(flags.split_whitespace());
     let mut dev = dev.arg("--dir").arg(dir).stderr(Stdio::inherit()).spawn().unwrap();
     let (stdout, (sender, lines)) =
         (BufReader::new(dev.stdout.take().unwrap()), std::sync::mpsc::channel());

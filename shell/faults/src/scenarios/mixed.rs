@@ -7,6 +7,7 @@ use anyhow::Result;
 use rustix::process::Signal;
 
 use crate::{
+    check::Promise,
     rig::disk,
     stage::{Stage, all_lanes},
 };
@@ -45,6 +46,23 @@ pub fn everything(stage: &mut Stage) -> Result<()> {
 
 pub fn partitions(stage: &mut Stage) -> Result<()> {
     deal(stage, PARTITIONS.repeat(2))
+}
+
+/// Each fault strikes while replicas are on their way to a new node: that node, or a donor.
+pub fn moves(stage: &mut Stage) -> Result<()> {
+    stage.start_load();
+    for fault in [Kill, Isolate, Partial, Pause, KillAll] {
+        let veterans = stage.cluster.up();
+        let newcomer = stage.cluster.add()?;
+        stage.wait_for(Promise::Recovers, "a move", |stage| {
+            (stage.cluster.status(veterans[0])?.shards.moving > 0).then_some(())
+        })?;
+        let donor = stage.dice.choice(veterans).expect("a node is up");
+        let victim = if stage.dice.bool() { newcomer } else { donor };
+        inflict(stage, fault, victim)?;
+        stage.cluster.decommission(donor)?;
+    }
+    stage.await_health()
 }
 
 fn deal(stage: &mut Stage, mut deck: Vec<Fault>) -> Result<()> {

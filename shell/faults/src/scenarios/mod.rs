@@ -34,5 +34,6 @@ pub const ALL: &[Scenario] = &[
     Scenario { name: "stalled-disk", extra: Extra::Volumes, play: disks::stalled },
     plain("paused-leader", pauses::paused_leader),
     plain("partitions", mixed::partitions),
+    plain("moves", mixed::moves),
     Scenario { name: "clock-jumps", extra: Extra::FalseClocks, play: pauses::clock_jumps },
 ];
