@@ -118,7 +118,7 @@ pub struct Options {
     #[arg(long, help_heading = "Connections", value_parser = value_parser!(u32).range(1..))]
     pub threads: Option<u32>,
 
-    /// Which generator this is, counted from 0, when several share a load or a run
+    /// Which generator this is, counted from 0, when several share a load, a run or a check
     #[arg(long, help_heading = "Measuring", value_name = "I/N", default_value = "0/1")]
     pub share: Share,
     /// The Unix time at which to start, so that generators start together

@@ -60,8 +60,12 @@ pub fn check<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options)
     let acknowledged = AtomicU64::new(0);
     // IDs come first, since asking settles those in doubt: nothing can land while the rest is read.
     findings.add("IDs", ask_outcomes(cluster, &dataset, options, &mut promises, &acknowledged));
-    findings.add("coins", sum_coins(&economy, cluster).and_then(conserved));
-    economy.audit(cluster, promises, &mut findings);
+    // Sums cannot be divided, so they fall to the first of those who share a check.
+    if options.share.index == 0 {
+        findings.add("coins", sum_coins(&economy, cluster).and_then(conserved));
+        economy.audit(cluster, promises, &mut findings);
+    }
+    economy.audit_bulk(cluster, options.share, &mut findings);
 
     let failure = findings.list.iter().find(|finding| !finding.ok);
     if options.json {

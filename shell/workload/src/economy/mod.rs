@@ -53,6 +53,8 @@ pub trait Economy: Sized + Sync {
 
     /// Checks everything but the coins and the IDs, on a cluster at rest.
     fn audit(&self, cluster: &Cluster, promises: Promises, findings: &mut Findings);
+    /// Checks a share of the data that no run changes.
+    fn audit_bulk(&self, _: &Cluster, _: Share, _: &mut Findings) {}
 }
 
 #[derive(Clone, Copy)]

@@ -38,21 +38,16 @@ impl Peak {
         roll.all_present()
     }
 
-    pub(super) fn compare_filler(&self, cluster: &Cluster) -> Result<String> {
+    pub(super) fn compare_filler(&self, cluster: &Cluster, share: Share) -> Result<String> {
         let keys = self.dataset.filler;
         let players = if keys > 0 { self.dataset.players } else { 0 };
+        let players = || Tag::all(PLAYER, players).filter(|player| share.has(player.number));
         let ask = |&player: &Tag| Command::mget((0..keys).map(|nth| filler_key(player, nth)));
-        cluster.sweep(
-            "reading filler",
-            Kind::Read,
-            Tag::all(PLAYER, players),
-            ask,
-            |player, mut reply| {
-                reply.array_of(keys as usize)?;
-                (0..keys).try_for_each(|nth| self.read_filler(player, nth, &mut reply))
-            },
-        )?;
-        Ok(format!("{} keys are as they were loaded", u64::from(players) * u64::from(keys)))
+        cluster.sweep("reading filler", Kind::Read, players(), ask, |player, mut reply| {
+            reply.array_of(keys as usize)?;
+            (0..keys).try_for_each(|nth| self.read_filler(player, nth, &mut reply))
+        })?;
+        Ok(format!("{} keys are as they were loaded", players().count() * keys as usize))
     }
 
     fn search_inventories(

@@ -175,7 +175,10 @@ impl Economy for Peak {
 
     fn audit(&self, cluster: &Cluster, _: Promises, findings: &mut Findings) {
         findings.add("items", self.count_items(cluster));
-        findings.add("filler", self.compare_filler(cluster));
+    }
+
+    fn audit_bulk(&self, cluster: &Cluster, share: Share, findings: &mut Findings) {
+        findings.add("filler", self.compare_filler(cluster, share));
     }
 }
 
