@@ -78,7 +78,8 @@ impl Read {
         for part in self.parts.parts.iter_mut().filter(|part| part.outputs.is_none()) {
             if world.is_due(part.shard, part.sent, now) {
                 let (bulky, steps) = (self.bulk.is_some(), part.steps.clone());
-                let message = ToShard::Read { call, at: self.at, or_later, bulky, steps };
+                let message =
+                    ToShard::Read { call, at: self.at, or_later, bulky, voucher: None, steps };
                 part.sent = world.send(part.shard, message, now);
             }
         }

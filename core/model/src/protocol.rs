@@ -12,7 +12,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, NodeId, Slot, Timestamp,
+    Blob, NodeId, ReplicaId, Slot, Timestamp,
     request::{Label, Receipt},
     step::{Fault, Output, Step},
     survey::{Scope, Survey},
@@ -104,6 +104,7 @@ pub enum ToShard {
         or_later: bool,
         /// Whether there is room for a large reply.
         bulky: bool,
+        voucher: Option<Voucher>,
         steps: Vec<Step>,
     },
     /// Do you lead? Asked of every replica of a shard that has gone quiet.
@@ -113,6 +114,14 @@ pub enum ToShard {
         call: Attempt,
         scope: Scope,
     },
+}
+
+/// A follower's word, given as a read passes through its node, that it knows of no later term.
+/// If the two make a majority, the leader needs no round to know that it led when the read began.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voucher {
+    pub replica: ReplicaId,
+    pub term: u64,
 }
 
 /// Commit the attempt: every participant has prepared.

@@ -7,7 +7,7 @@ use tallyport_model::{
     disk::Done,
     placement::{Assignment, Leading},
     probe,
-    protocol::{ToCoordinator, ToShard},
+    protocol::{ToCoordinator, ToShard, Voucher},
     replication,
 };
 use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
@@ -103,6 +103,10 @@ impl Replica {
         self.raft.report().vetted
     }
 
+    pub fn voucher(&self) -> Option<Voucher> {
+        self.raft.voucher()
+    }
+
     pub fn replicate(&mut self, from: NodeId, message: replication::Message) {
         self.raft.receive(from, message);
     }
@@ -117,7 +121,7 @@ impl Replica {
         }
     }
 
-    pub fn serve(&mut self, from: Address, message: ToShard, around: &mut Surroundings) {
+    pub fn serve(&mut self, from: Address, mut message: ToShard, around: &mut Surroundings) {
         // Replicas that cannot write at all cannot keep a leader either, so they speak for themselves.
         if self.raft.is_full()
             && matches!(message, ToShard::Hail | ToShard::Prepare { .. } | ToShard::Decide(_))
@@ -127,6 +131,9 @@ impl Replica {
             around.post.send(Place::Group(self.group), from, warning);
         }
         if let Some(leader) = self.office.leader_mut() {
+            if let ToShard::Read { voucher, .. } = &mut message {
+                voucher.take_if(|voucher| !self.raft.is_confirmed_by(*voucher));
+            }
             leader.receive(from, message, &mut around.post.clock);
         } else if !self.has_won() {
             turn_away(self.group, self.leader(), from, message, &mut around.post);

@@ -6,7 +6,7 @@ use tallyport_model::{
     Envelope, GroupId, Instant, Message, Place, Timestamp,
     codec::Malformed,
     disk::{DiskEvent, Done, Recovered},
-    protocol::ToCoordinator,
+    protocol::{ToCoordinator, ToShard},
 };
 use tallyport_placement::Agent;
 
@@ -136,6 +136,16 @@ impl Worker {
             self.surveyor.deadline(),
         ];
         Some(deadlines.into_iter().flatten().min()?.max(now))
+    }
+
+    /// Spares a leader a round: if this is a read on its way to another node, and this worker holds
+    /// a replica of the shard, that replica vouches for the leader. Calling it is optional.
+    pub fn vouch(&self, envelope: &mut Envelope) {
+        if let (Place::Group(shard), Message::Shard(ToShard::Read { voucher, .. })) =
+            (envelope.to.place, &mut envelope.message)
+        {
+            *voucher = self.roster.get(shard).and_then(Replica::voucher);
+        }
     }
 
     /// `None` until the node belongs to a cluster.

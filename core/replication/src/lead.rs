@@ -9,6 +9,7 @@ use bytes::Bytes;
 use raft::{Progress, ProgressState, StateRole, eraftpb};
 use tallyport_model::{
     Instant, ReplicaId, probe,
+    protocol::Voucher,
     replication::{Body, Health, Message},
 };
 
@@ -227,6 +228,20 @@ impl Group {
         let count = (0..lead.peers.len()).find(is_enough).unwrap_or(lead.peers.len());
         self.ask_about_round(count);
         self.count_rounds();
+    }
+
+    /// What this replica would say to a round that began now.
+    pub fn voucher(&self) -> Option<Voucher> {
+        let voucher = Voucher { replica: self.replica, term: self.raft.term };
+        (!self.is_silent() && !self.is_blank()).then_some(voucher)
+    }
+
+    /// Whether this proves that no other replica had been elected when the voucher was given.
+    pub fn is_confirmed_by(&self, voucher: Voucher) -> bool {
+        self.lead.as_ref().is_some_and(|lead| lead.elected && lead.term == voucher.term)
+            && members::is_quorum(&self.membership, |id| {
+                id == self.replica || id == voucher.replica
+            })
     }
 
     pub(crate) fn widen_round_if_due(&mut self, now: Instant) {

@@ -18,7 +18,7 @@ use crate::{
     layout::{self, LedgerRow},
     ledger::Ledger,
     outbox::Outbox,
-    read::Reader,
+    read::{Asking, Reader},
     settle::Intent,
     survey::{self, Listing},
     write::Job,
@@ -101,6 +101,7 @@ impl Leader {
         Ok(leader)
     }
 
+    /// A read's voucher must have been checked, and taken away unless it makes a majority.
     pub fn receive(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
         if !layout::can_name_keys_of(&message) {
             return;
@@ -111,8 +112,10 @@ impl Leader {
             }
             ToShard::Decide(decide) => self.decide(from, decide, clock),
             ToShard::Seal { call, id, receipt } => self.seal(from, call, &id, receipt, clock),
-            ToShard::Read { call, at, or_later, bulky, steps } => {
-                self.read(from, call, (at, or_later), bulky, steps, clock)
+            ToShard::Read { call, at, or_later, bulky, voucher, steps } => {
+                let asking =
+                    Asking { from, call, at, or_later, bulky, confirmed: voucher.is_some() };
+                self.read(asking, steps, clock);
             }
             ToShard::Release { attempt } => self.abort(attempt, clock),
             ToShard::Resolve { attempt, anchor, participant, commit } => {

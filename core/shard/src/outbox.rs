@@ -9,7 +9,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::Serialize;
 use tallyport_model::{
-    codec,
+    Timestamp, codec,
+    protocol::ToCoordinator,
     rows::{Change, Changes},
 };
 
@@ -27,6 +28,7 @@ pub struct Outbox {
     awaiting_batch: VecDeque<Vec<Effect>>,
     rounds_begun: u64,
     awaiting_round: VecDeque<Unconfirmed>,
+    highest_read: Timestamp,
     pub ready: Vec<Effect>,
 }
 
@@ -40,6 +42,15 @@ impl Outbox {
     /// The batch that a change made now will be in.
     pub fn open_batch(&self) -> u64 {
         self.taken + 1
+    }
+
+    pub fn has_committed(&self, batch: u64) -> bool {
+        batch <= self.committed
+    }
+
+    /// Every `Prepared` that is still held will report a clock of at least `at`.
+    pub fn note_read(&mut self, at: Timestamp) {
+        self.highest_read = self.highest_read.max(at);
     }
 
     pub fn size(&self) -> usize {
@@ -124,7 +135,14 @@ impl Outbox {
         assert!(batch <= self.taken, "batch {batch} committed before it was taken");
         while self.committed < batch {
             self.committed += 1;
-            self.ready.extend(self.awaiting_batch.pop_front().into_iter().flatten());
+            for mut effect in self.awaiting_batch.pop_front().into_iter().flatten() {
+                if let Effect::Reply { message, .. } = &mut effect
+                    && let ToCoordinator::Prepared { result: Ok(done), .. } = message
+                {
+                    done.at = done.at.max(self.highest_read);
+                }
+                self.ready.push(effect);
+            }
         }
     }
 

@@ -13,12 +13,18 @@ use tallyport_model::{
 
 use crate::{Effect, Leader, cache::Sleeper, plan::Plan};
 
+pub struct Asking {
+    pub from: Address,
+    pub call: Attempt,
+    pub at: Timestamp,
+    pub or_later: bool,
+    pub bulky: bool,
+    /// Whether this leader is already known to have led when the read began.
+    pub confirmed: bool,
+}
+
 pub struct Reader {
-    from: Address,
-    call: Attempt,
-    at: Timestamp,
-    or_later: bool,
-    bulky: bool,
+    asking: Asking,
     plan: Plan,
     arrived: Instant,
     loads: usize,
@@ -28,31 +34,12 @@ pub struct Reader {
 }
 
 impl Leader {
-    pub(crate) fn read(
-        &mut self,
-        from: Address,
-        call: Attempt,
-        (at, or_later): (Timestamp, bool),
-        bulky: bool,
-        steps: Vec<Step>,
-        clock: &mut Clock,
-    ) {
-        if self.readers.contains_key(&call) {
+    pub(crate) fn read(&mut self, asking: Asking, steps: Vec<Step>, clock: &mut Clock) {
+        if self.readers.contains_key(&asking.call) {
             return;
         }
         let (plan, arrived) = (Plan::new(steps, None, &mut self.cache), clock.now());
-        let reader = Reader {
-            from,
-            call,
-            at,
-            or_later,
-            bulky,
-            plan,
-            arrived,
-            loads: 0,
-            serial: None,
-            unexplained: 0,
-        };
+        let reader = Reader { asking, plan, arrived, loads: 0, serial: None, unexplained: 0 };
         if self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked {
             probe::reached("a shard is too busy to read");
             return self.turn_away(reader, Refusal::Busy);
@@ -63,16 +50,21 @@ impl Leader {
 
     /// Takes a read as far as it can go: to its reply, or back among the parked.
     fn serve(&mut self, mut reader: Reader, clock: &mut Clock) {
-        reader.loads =
-            reader.plan.load(Sleeper::Reader(reader.call), &mut self.cache, &mut self.outbox);
+        reader.loads = reader.plan.load(
+            Sleeper::Reader(reader.asking.call),
+            &mut self.cache,
+            &mut self.outbox,
+        );
         if reader.loads == 0 {
-            reader.loads = self.clear_overdue(&reader.plan, Sleeper::Reader(reader.call), clock);
+            reader.loads =
+                self.clear_overdue(&reader.plan, Sleeper::Reader(reader.asking.call), clock);
         }
         if reader.loads == 0 && reader.serial.is_none() {
-            clock.observe(reader.at);
-            if reader.or_later {
-                reader.at = clock.reading();
+            clock.observe(reader.asking.at);
+            if reader.asking.or_later {
+                reader.asking.at = clock.reading();
             }
+            self.outbox.note_read(reader.asking.at);
             let met = self.intents_met(&reader.plan);
             if met.iter().any(|&attempt| self.is_stuck(attempt, clock.now())) {
                 probe::reached("a read meets a stuck intent");
@@ -81,28 +73,34 @@ impl Leader {
             self.await_news(&mut reader, met, clock.now());
         }
         if reader.loads + reader.unexplained > 0 {
-            self.readers.insert(reader.call, reader);
+            self.readers.insert(reader.asking.call, reader);
             return;
         }
 
-        let outputs = reader.plan.read(reader.at, &self.cache);
+        let outputs = reader.plan.read(reader.asking.at, &self.cache);
         let bytes: usize = outputs.iter().flatten().map(Output::size).sum();
-        if bytes > self.tuning.bulky && !reader.bulky {
+        if bytes > self.tuning.bulky && !reader.asking.bulky {
             probe::reached("a reply needs room");
             return self.turn_away(reader, Refusal::Bulky { bytes: bytes as u32 });
         }
-        let Reader { from, call, at, plan, .. } = reader;
+        let Reader { asking: Asking { from, call, at, confirmed, .. }, plan, .. } = reader;
         let newest = plan.keys().map(|id| self.cache[id].version).max().unwrap_or_default();
         let reading = Reading { at, newest, outputs };
         let ceiling = self.ledger.cover(at, &self.tuning, &mut self.outbox);
         let batch = ceiling.max(plan.certain_after(&self.cache));
         let message = ToCoordinator::Read { call, result: Ok(reading) };
-        self.outbox.send_confirmed(batch, Effect::Reply { to: from, message });
+        let reply = Effect::Reply { to: from, message };
+        if confirmed {
+            self.outbox.send_after(batch, reply);
+        } else {
+            self.outbox.send_confirmed(batch, reply);
+        }
         plan.finish(&mut self.cache);
     }
 
     /// Every pending write on what the plan reads, whatever its timestamp: it may already have
-    /// been committed and acknowledged.
+    /// been committed and acknowledged. But not one whose `Prepared` is still in the outbox, which
+    /// will see to it that the attempt commits after this read.
     fn intents_met(&self, plan: &Plan) -> Vec<Attempt> {
         let held = plan.steps_with_keys().filter(|(_, id)| self.cache[*id].claims.is_held());
         let mut held: Vec<_> = held.map(|(step, id)| (id, step.op.field())).collect();
@@ -116,6 +114,7 @@ impl Leader {
         }
         met.sort_unstable();
         met.dedup();
+        met.retain(|attempt| self.outbox.has_committed(self.intents[attempt].logged_in));
         met
     }
 
@@ -127,7 +126,7 @@ impl Leader {
             if intent.readers.is_empty() {
                 self.lookups_due.push_back((now + self.tuning.lookup_delay, attempt));
             }
-            intent.readers.push((self.serial, reader.call));
+            intent.readers.push((self.serial, reader.asking.call));
         }
     }
 
@@ -172,8 +171,8 @@ impl Leader {
     }
 
     fn turn_away(&mut self, reader: Reader, refusal: Refusal) {
-        let message = ToCoordinator::Read { call: reader.call, result: Err(refusal) };
-        self.outbox.send(Effect::Reply { to: reader.from, message });
+        let message = ToCoordinator::Read { call: reader.asking.call, result: Err(refusal) };
+        self.outbox.send(Effect::Reply { to: reader.asking.from, message });
         reader.plan.finish(&mut self.cache);
     }
 }

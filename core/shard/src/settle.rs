@@ -4,13 +4,16 @@
 //! with a *lookup*, which changes nothing, for a reader; with a *push*, which aborts the attempt
 //! unless it has decided, for an older writer or when the coordinator seems dead.
 
+use std::borrow::Cow;
+
+use serde::{Serialize, Serializer};
 use tallyport_model::{
     Blob, Clock, Instant, Slot, Timestamp,
     codec::{self, Malformed},
     probe,
     protocol::{Attempt, Commit, Contender, Refusal, Status, ToShard},
     rows::Change,
-    step::Step,
+    step::{Op, Step, Test},
 };
 
 use crate::{
@@ -30,6 +33,8 @@ pub struct Intent {
     plan: Plan,
     pub wants: Wants,
     pub arrived: Instant,
+    /// The batch that its `Prepared` waits for, or 0 if it was inherited.
+    pub logged_in: u64,
     /// When its coordinator is presumed dead.
     suspect_at: Instant,
     /// When it was first and last pushed.
@@ -49,6 +54,22 @@ struct Lookup {
     sent: Instant,
 }
 
+/// An intent's steps as they are logged. A guard that has passed is needed only for its claim, so
+/// the value that it compared is left out.
+struct Steps<'a>(&'a [Step]);
+
+impl Serialize for Steps<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(|step| match &step.op {
+            Op::Guard { field, test: Test::Equal(_) | Test::NotEqual(_) } => {
+                let op = Op::Guard { field: field.clone(), test: Test::Exists };
+                Cow::Owned(Step { key: step.key.clone(), op, ..*step })
+            }
+            _ => Cow::Borrowed(step),
+        }))
+    }
+}
+
 // The participant's side.
 impl Leader {
     pub(crate) fn log_intent(
@@ -60,9 +81,9 @@ impl Leader {
         now: Instant,
     ) {
         let id = plan.receipt.map(|id| &self.cache[id].name);
-        let row = (contender.first_birth, contender.anchor, participant, &plan.steps, id);
+        let row = (contender.first_birth, contender.anchor, participant, Steps(&plan.steps), id);
         self.outbox.create(&layout::intent(contender.attempt), &row);
-        self.hold(contender, participant, plan, wants, now, now + self.tuning.suspicion);
+        self.hold(contender, participant, plan, wants, now, self.outbox.open_batch());
     }
 
     pub(crate) fn recover_intent(
@@ -76,8 +97,7 @@ impl Leader {
             codec::decode(row)?;
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
         let (contender, wants) = (Contender { attempt, first_birth, anchor }, plan.wants());
-        // It has already stood through an election.
-        self.hold(contender, participant, plan, wants, now, now + self.tuning.suspicion / 4);
+        self.hold(contender, participant, plan, wants, now, 0);
         Ok(())
     }
 
@@ -88,18 +108,21 @@ impl Leader {
         plan: Plan,
         wants: Wants,
         arrived: Instant,
-        suspect_at: Instant,
+        logged_in: u64,
     ) {
         let (attempt, priority) = (contender.attempt, contender.priority());
         for (id, want) in &wants {
             self.cache[*id].claims.hold(Claim { attempt, priority, want: want.clone() });
         }
+        // An inherited intent has already stood through an election.
+        let suspect_at = arrived + self.tuning.suspicion / if logged_in == 0 { 4 } else { 1 };
         let intent = Intent {
             anchor: contender.anchor,
             participant,
             plan,
             wants,
             arrived,
+            logged_in,
             suspect_at,
             pushed: None,
             readers: Vec::new(),

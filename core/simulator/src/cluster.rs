@@ -351,7 +351,9 @@ impl Cluster {
                 self.observe_within(index, &envelope);
                 self.post(index, worker, Input::Envelope(envelope));
             }
-            Effect::Send(envelope) => {
+            Effect::Send(mut envelope) => {
+                let owner = usize::from(process.owner(envelope.to.place));
+                process.threads[owner].worker.vouch(&mut envelope);
                 if process.knows(envelope.to.node) {
                     self.send(
                         index,

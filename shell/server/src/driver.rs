@@ -20,6 +20,7 @@ use crate::{
     life::{self, Shared},
     mailbox::{MAIL, Sleeper},
     monitor::{self, Heard, Meter},
+    pace::Pace,
     peers::{self, Copies, Guest, Lane, Peers, Resolved, Target},
     socket::Socket,
     users,
@@ -72,6 +73,7 @@ struct Post {
     ranks: HashMap<NodeId, usize>,
     for_siblings: Vec<Vec<Mail>>,
     for_disk: Vec<DiskRequest>,
+    for_peers: Vec<(Lane, Envelope)>,
     /// The last map whose addresses were learnt.
     map: Option<Arc<ShardMap>>,
 }
@@ -104,6 +106,7 @@ impl Driver {
                 copies: Copies::default(),
                 ranks: HashMap::default(),
                 for_disk: Vec::new(),
+                for_peers: Vec::new(),
                 map: None,
                 node,
                 index,
@@ -123,10 +126,12 @@ impl Driver {
 
     pub fn run(mut self) {
         let (mut events, mut mail) = (Events::with_capacity(EVENTS_PER_TURN), Vec::new());
+        let mut pace = Pace::default();
         loop {
             self.sleeper.sleep(self.time_to_spare(), &mut events, &mut mail);
             let now = self.post.node.now();
             self.worker.set_wall(now, life::wall_time());
+            let inputs = events.iter().count() + mail.len();
             for event in events.iter().filter(|event| event.token() != MAIL) {
                 if event.token().0 < peers::FIRST_TOKEN {
                     self.clients.note(event);
@@ -137,7 +142,7 @@ impl Driver {
             for mail in mail.drain(..) {
                 match mail {
                     Mail::Input(input) => self.worker.handle(now, input),
-                    Mail::Outgoing(lane, envelope) => self.post.send_on(lane, &envelope, now),
+                    Mail::Outgoing(lane, envelope) => self.post.for_peers.push((lane, envelope)),
                     Mail::Response(ticket, response) => self.clients.respond(ticket, *response),
                     Mail::Client(socket, id) => self.clients.accept(socket, id),
                     Mail::PolicyChanged => self.clients.enforce(self.post.node.warden.policy()),
@@ -148,6 +153,9 @@ impl Driver {
                 }
             }
             self.turn(now);
+            if let Some(nap) = pace.nap(inputs, now, self.post.node.now()) {
+                std::thread::sleep(nap);
+            }
         }
     }
 
@@ -179,7 +187,7 @@ impl Driver {
                 break;
             }
         }
-        self.post.flush(now);
+        self.post.flush(&self.worker, now);
         self.clients.flush();
 
         if self.winding_down && self.clients.wind_down() {
@@ -261,7 +269,7 @@ impl Post {
             }
             Effect::Send(envelope) => {
                 if let Some(envelope) = self.copies.pass(envelope, &self.node.copying, now) {
-                    self.send(envelope, now);
+                    self.send(envelope);
                 }
             }
             Effect::SendToAddress(address, envelope) => {
@@ -280,7 +288,7 @@ impl Post {
         }
     }
 
-    fn send(&mut self, envelope: Envelope, now: Instant) {
+    fn send(&mut self, envelope: Envelope) {
         let (roster, workers) = (&self.node.roster, self.node.config.threads);
         if envelope.to.node == roster.node {
             let owner = envelope.to.place.worker(workers);
@@ -292,13 +300,9 @@ impl Post {
             Entry::Vacant(new) => roster.rank_of(*new.key()).map_or(0, |rank| *new.insert(rank)),
         };
         match lane.owner(rank, workers) {
-            owner if owner == self.index => self.send_on(lane, &envelope, now),
+            owner if owner == self.index => self.for_peers.push((lane, envelope)),
             owner => self.hand_to(owner, Mail::Outgoing(lane, envelope)),
         }
-    }
-
-    fn send_on(&mut self, lane: Lane, envelope: &Envelope, now: Instant) {
-        self.peers.send(Target::Node(envelope.to.node), lane, envelope, now);
     }
 
     fn answer_later(&self, ticket: Ticket) -> users::Answer {
@@ -323,9 +327,9 @@ impl Post {
     }
 
     /// The slowest first: the disk, then other threads, then the network.
-    fn flush(&mut self, now: Instant) {
+    fn flush(&mut self, worker: &Worker, now: Instant) {
         while let Some(envelope) = self.copies.take_due(now) {
-            self.send(envelope, now);
+            self.send(envelope);
         }
         if !self.for_disk.is_empty() {
             self.node.disk.submit(self.for_disk.drain(..));
@@ -340,6 +344,10 @@ impl Post {
                     waiting.append(batch);
                 });
             }
+        }
+        for (lane, mut envelope) in self.for_peers.drain(..) {
+            worker.vouch(&mut envelope);
+            self.peers.send(Target::Node(envelope.to.node), lane, &envelope, now);
         }
         self.peers.flush(now);
     }

@@ -17,6 +17,7 @@ mod http;
 mod life;
 mod mailbox;
 mod monitor;
+mod pace;
 mod peers;
 mod porter;
 mod socket;

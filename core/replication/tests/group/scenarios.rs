@@ -75,6 +75,21 @@ fn a_deposed_leader_cannot_confirm() {
 }
 
 #[test]
+fn a_voucher_confirms_only_a_leader_that_has_no_successor() {
+    let mut rig = Rig::new();
+    let [own, follower] = [0, 1].map(|node| rig.group(node).voucher().unwrap());
+    assert!(rig.group(0).is_confirmed_by(follower) && !rig.group(0).is_confirmed_by(own));
+    rig.nodes[0].paused = true;
+    rig.within(2000, |rig| rig.leader() != Some(0));
+    let later = rig.group(1).voucher().unwrap();
+    assert!(!rig.group(0).is_confirmed_by(later));
+    // A disk that may have forgotten a later term vouches for nobody.
+    rig.kill(2);
+    rig.restart(2);
+    assert_eq!(rig.group(2).voucher(), None);
+}
+
+#[test]
 fn a_leader_that_cannot_hear_or_cannot_speak_is_replaced() {
     for cuts in [[(1, 0), (2, 0)], [(0, 1), (0, 2)]] {
         let mut rig = Rig::new();

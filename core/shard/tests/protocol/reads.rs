@@ -56,6 +56,18 @@ fn an_undecided_attempt_commits_above_the_reader_that_passed_it() {
 }
 
 #[test]
+fn an_intent_that_is_not_yet_logged_holds_up_no_reader_and_commits_above_it() {
+    let mut rig = Rig::new();
+    rig.shard('b').stalls.log = true;
+    let both = rig.send(BOTH);
+    let seen = read_around(&mut rig, |rig| {
+        rig.shard('b').stalls.log = false;
+        assert_eq!(rig.wait(both), "ok");
+    });
+    assert_eq!((&*seen, rig.report('b').counters.lookups), ("11 11", 0));
+}
+
+#[test]
 fn an_anchors_successor_honours_its_lookups() {
     let mut rig = Rig::new();
     let both = rig.prepare(BOTH);
