@@ -84,10 +84,6 @@ pub struct Tuning {
     pub rounds_in_flight: u64,
     /// How long a round waits for the quickest majority before it asks everyone.
     pub confirm_patience: Duration,
-    /// How long a confirmed round stands in for later ones, counted from its start. It must be well
-    /// under the shortest election timeout, and trusts clocks to run at about the right rate.
-    /// Zero, the default, trusts nothing.
-    pub lease: Duration,
     /// Unanswered appends to one follower; the rest wait in the log.
     pub appends_in_flight: usize,
     /// The same for appends that are read back from the disk.
@@ -130,7 +126,6 @@ impl Default for Tuning {
             proposals_in_flight: 2,
             rounds_in_flight: 2,
             confirm_patience: Duration::from_millis(10),
-            lease: Duration::ZERO,
             appends_in_flight: 64,
             catch_up_in_flight: 4,
             message_bytes: 256 << 10,

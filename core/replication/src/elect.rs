@@ -58,10 +58,6 @@ impl Elector {
         self.timeout = tuning.election_ticks.end;
     }
 
-    pub fn offered_within(&self, age: Instant, span: Duration) -> bool {
-        self.last_offer.is_some_and(|(_, at)| age - at < span)
-    }
-
     pub fn prefer(&mut self, preferred: Option<ReplicaId>) {
         if preferred != self.preferred {
             (self.preferred, self.offers) = (preferred, 0);

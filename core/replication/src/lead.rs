@@ -36,11 +36,6 @@ pub(crate) struct Leadership {
 
     rounds: u64,
     rounds_confirmed: u64,
-    /// The round that will renew the lease, and when it began.
-    renewal: Option<(u64, Instant)>,
-    leased_at: Option<Instant>,
-    /// The last round that was reported as confirmed, by a majority or by the lease.
-    rounds_reported: u64,
     /// When to ask everyone about the rounds that are still open.
     pub widen_round_at: Option<Instant>,
 }
@@ -114,9 +109,6 @@ impl Group {
                     proposals_committed: 0,
                     rounds: 0,
                     rounds_confirmed: 0,
-                    renewal: None,
-                    leased_at: None,
-                    rounds_reported: 0,
                     widen_round_at: None,
                 });
                 self.track_members();
@@ -196,7 +188,7 @@ impl Group {
 
     pub fn can_confirm(&self) -> bool {
         self.lead.as_ref().is_some_and(|lead| {
-            lead.elected && lead.rounds - lead.rounds_reported < self.tuning.rounds_in_flight
+            lead.elected && lead.rounds - lead.rounds_confirmed < self.tuning.rounds_in_flight
         })
     }
 
@@ -208,18 +200,6 @@ impl Group {
     pub fn confirm(&mut self, now: Instant) {
         let lead = self.lead.as_mut().filter(|lead| lead.elected).expect("only a leader confirms");
         lead.rounds += 1;
-        let lease = self.tuning.lease;
-        // An heir campaigns without waiting for anybody's timeout.
-        let offered = self.elector.offered_within(self.age, 8 * lease);
-        if let Some(age) = lead.leased_at.map(|at| now - at).filter(|age| *age < lease && !offered)
-        {
-            lead.rounds_reported = lead.rounds;
-            self.effects.push(Effect::Confirmed(lead.rounds));
-            if age < lease / 2 || lead.renewal.is_some() {
-                return;
-            }
-        }
-        lead.renewal.get_or_insert((lead.rounds, now));
         lead.widen_round_at.get_or_insert(now + self.tuning.confirm_patience);
         let is_enough = |&count: &usize| {
             let is_asked = |id| lead.peers[..count].iter().any(|peer| peer.id == id);
@@ -279,19 +259,10 @@ impl Group {
             let agrees = |id| lead.peer(id).is_some_and(|peer| peer.round >= round);
             members::is_quorum(&self.membership, |id| id == self.replica || agrees(id))
         };
-        let answered = lead.peers.iter().map(|peer| peer.round).chain([lead.rounds]);
-        let open = answered.filter(|&round| round > lead.rounds_confirmed);
-        if let Some(round) = open.filter(is_confirmed).max() {
+        if let Some(round) = (lead.rounds_confirmed + 1..=lead.rounds).rfind(is_confirmed) {
             lead.rounds_confirmed = round;
-            if let Some((_, began)) = lead.renewal.take_if(|(renewal, _)| *renewal <= round) {
-                lead.leased_at = Some(began);
-            }
-            if round > lead.rounds_reported {
-                lead.rounds_reported = round;
-                self.effects.push(Effect::Confirmed(round));
-            }
-            let is_open = lead.rounds_reported < lead.rounds;
-            lead.widen_round_at = lead.widen_round_at.filter(|_| is_open);
+            lead.widen_round_at = lead.widen_round_at.filter(|_| round < lead.rounds);
+            self.effects.push(Effect::Confirmed(round));
         }
     }
 
