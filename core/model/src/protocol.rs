@@ -85,6 +85,8 @@ pub enum ToShard {
         asker: Slot,
         at: Timestamp,
         serial: u64,
+        /// Whether to wait for the log rather than answer `Committing`.
+        patient: bool,
     },
     /// The answer to a `Push` or a `Lookup`.
     Status {
@@ -97,11 +99,11 @@ pub enum ToShard {
         id: Blob,
         receipt: Option<Receipt>,
     },
-    /// Run steps on the snapshot at `at`, or with `or_later` on the shard's newest.
+    /// Run steps on the snapshot at `at`, or as near to it as `leeway` allows.
     Read {
         call: Attempt,
         at: Timestamp,
-        or_later: bool,
+        leeway: Leeway,
         /// Whether there is room for a large reply.
         bulky: bool,
         voucher: Option<Voucher>,
@@ -114,6 +116,16 @@ pub enum ToShard {
         call: Attempt,
         scope: Scope,
     },
+}
+
+/// How far a shard may depart from the timestamp of a read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leeway {
+    Exact,
+    /// It may read just below a commit that is still on its way into the log, and so not wait.
+    Earlier,
+    /// That, or it may read its newest: it has no other shard to agree with.
+    Any,
 }
 
 /// A follower's word, given as a read passes through its node, that it knows of no later term.
@@ -155,6 +167,11 @@ pub enum Status {
     /// It will commit above the timestamp of the lookup with this serial number, if at all.
     Undecided {
         serial: u64,
+    },
+    /// It is committing at `at`. Nobody had been told so when the lookup with this number came.
+    Committing {
+        serial: u64,
+        at: Timestamp,
     },
     /// Born below the anchor's floor, with no record: it aborted, or everyone has resolved it.
     TooOld,
@@ -210,7 +227,7 @@ pub struct Done {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reading {
     pub at: Timestamp,
-    /// The newest commit on the keys that were read.
+    /// The newest commit on the keys that were read, of those that anyone may have heard of.
     pub newest: Timestamp,
     /// Missing if the versions at `at` are no longer kept.
     pub outputs: Option<Vec<Output>>,

@@ -112,9 +112,8 @@ impl Leader {
             }
             ToShard::Decide(decide) => self.decide(from, decide, clock),
             ToShard::Seal { call, id, receipt } => self.seal(from, call, &id, receipt, clock),
-            ToShard::Read { call, at, or_later, bulky, voucher, steps } => {
-                let asking =
-                    Asking { from, call, at, or_later, bulky, confirmed: voucher.is_some() };
+            ToShard::Read { call, at, leeway, bulky, voucher, steps } => {
+                let asking = Asking { from, call, at, leeway, bulky, confirmed: voucher.is_some() };
                 self.read(asking, steps, clock);
             }
             ToShard::Release { attempt } => self.abort(attempt, clock),
@@ -125,8 +124,8 @@ impl Leader {
                 self.ledger.acknowledge(attempt, participant, &mut self.outbox);
             }
             ToShard::Push { attempt, asker } => self.answer_push(attempt, asker, clock),
-            ToShard::Lookup { attempt, asker, at, serial } => {
-                self.answer_lookup(attempt, asker, at, serial, clock);
+            ToShard::Lookup { attempt, asker, at, serial, patient } => {
+                self.answer_lookup(attempt, asker, at, serial, patient, clock);
             }
             ToShard::Status { attempt, status } => self.learn(attempt, status, clock),
             ToShard::Survey { call, scope } => self.survey(from, call, scope),

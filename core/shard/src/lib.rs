@@ -118,7 +118,7 @@ impl Default for Tuning {
             wound_grace: ms(1),
             wait_die: false,
             passing: true,
-            lookup_delay: ms(1),
+            lookup_delay: Duration::from_micros(200),
             suspicion: ms(1000),
             resend: ms(200),
             stuck: ms(1500),

@@ -4,20 +4,23 @@
 //! The intents that are already here must each be *explained*: resolved, or looked up and found
 //! undecided. The reply also names the newest commit on the keys, so that a coordinator whose
 //! clock is behind reads again and misses nothing that was acknowledged.
+//!
+//! A first round never waits for the log if it can help it. A commit that is still being logged has
+//! been acknowledged to nobody, so the read may simply take place just before it.
 
 use tallyport_model::{
     Address, Clock, HashSet, Instant, Timestamp, probe,
-    protocol::{Attempt, Reading, Refusal, ToCoordinator},
+    protocol::{Attempt, Leeway, Reading, Refusal, ToCoordinator},
     step::{Output, Step},
 };
 
-use crate::{Effect, Leader, cache::Sleeper, plan::Plan};
+use crate::{Effect, Leader, cache::Sleeper, key::Unlogged, plan::Plan};
 
 pub struct Asking {
     pub from: Address,
     pub call: Attempt,
     pub at: Timestamp,
-    pub or_later: bool,
+    pub leeway: Leeway,
     pub bulky: bool,
     /// Whether this leader is already known to have led when the read began.
     pub confirmed: bool,
@@ -61,7 +64,7 @@ impl Leader {
         }
         if reader.loads == 0 && reader.serial.is_none() {
             clock.observe(reader.asking.at);
-            if reader.asking.or_later {
+            if reader.asking.leeway == Leeway::Any {
                 reader.asking.at = clock.reading();
             }
             self.outbox.note_read(reader.asking.at);
@@ -77,6 +80,7 @@ impl Leader {
             return;
         }
 
+        let (newest, certain_after) = self.step_below_unlogged(&mut reader);
         let outputs = reader.plan.read(reader.asking.at, &self.cache);
         let bytes: usize = outputs.iter().flatten().map(Output::size).sum();
         if bytes > self.tuning.bulky && !reader.asking.bulky {
@@ -84,10 +88,9 @@ impl Leader {
             return self.turn_away(reader, Refusal::Bulky { bytes: bytes as u32 });
         }
         let Reader { asking: Asking { from, call, at, confirmed, .. }, plan, .. } = reader;
-        let newest = plan.keys().map(|id| self.cache[id].version).max().unwrap_or_default();
         let reading = Reading { at, newest, outputs };
         let ceiling = self.ledger.cover(at, &self.tuning, &mut self.outbox);
-        let batch = ceiling.max(plan.certain_after(&self.cache));
+        let batch = ceiling.max(certain_after);
         let message = ToCoordinator::Read { call, result: Ok(reading) };
         let reply = Effect::Reply { to: from, message };
         if confirmed {
@@ -96,6 +99,32 @@ impl Leader {
             self.outbox.send_confirmed(batch, reply);
         }
         plan.finish(&mut self.cache);
+    }
+
+    /// Lowers the read's timestamp past the commits that it may leave out. Returns the newest of the
+    /// others, and the batch that they need.
+    fn step_below_unlogged(&self, reader: &mut Reader) -> (Timestamp, u64) {
+        let (asking, mut newest, mut batch) = (&mut reader.asking, Timestamp(0), 0);
+        for key in reader.plan.keys().map(|id| &self.cache[id]) {
+            let may_pass = |unlogged: &Unlogged| {
+                asking.leeway != Leeway::Exact
+                    && !self.outbox.has_committed(unlogged.batch)
+                    && key.remembers(unlogged.version_before)
+            };
+            if let Some(unlogged) = key.unlogged.filter(may_pass) {
+                probe::reached("a read steps below a commit that is being logged");
+                asking.at = asking.at.min(unlogged.at.just_before());
+                newest = newest.max(unlogged.version_before);
+            } else {
+                (newest, batch) = (newest.max(key.version), batch.max(key.certain_after));
+            }
+        }
+        (newest, batch)
+    }
+
+    /// Whether the reader could do without the outcome of an attempt that is committing.
+    pub(crate) fn may_go_earlier(&self, call: Attempt) -> bool {
+        self.readers.get(&call).is_some_and(|reader| reader.asking.leeway != Leeway::Exact)
     }
 
     /// Every pending write on what the plan reads, whatever its timestamp: it may already have
@@ -130,10 +159,17 @@ impl Leader {
         }
     }
 
-    /// One of the intents that a reader met is no longer in its way. The serial number tells it
-    /// from a later copy of the same call.
-    pub(crate) fn explain(&mut self, serial: u64, call: Attempt, clock: &mut Clock) {
+    /// One of the intents that a reader met is not in its way, up to `through` if that is given.
+    /// The serial number tells the reader from a later copy of the same call.
+    pub(crate) fn explain(
+        &mut self,
+        serial: u64,
+        call: Attempt,
+        through: Option<Timestamp>,
+        clock: &mut Clock,
+    ) {
         if let Some(reader) = self.readers.get_mut(&call).filter(|it| it.serial == Some(serial)) {
+            reader.asking.at = through.map_or(reader.asking.at, |at| at.min(reader.asking.at));
             reader.unexplained -= 1;
             self.resume(call, clock);
         }

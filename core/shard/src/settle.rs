@@ -22,7 +22,7 @@ use crate::{
     claim::Claim,
     layout,
     ledger::Record,
-    plan::{Plan, Stamp, Wants},
+    plan::{Certainty, Plan, Stamp, Wants},
 };
 
 /// An attempt's durable claim on its keys in this shard.
@@ -177,8 +177,10 @@ impl Leader {
         }
         clock.observe(commit.at);
         self.ledger.note_commit(commit.at);
-        let (plan, stamp) =
-            (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: 0 });
+        let (plan, stamp) = (
+            &intent.plan,
+            Stamp { at: commit.at, now: clock.now(), certainty: Certainty::Resolved },
+        );
         let trial = plan.replay(&self.cache);
         plan.commit(trial, &intent.wants, stamp, &mut self.cache, &mut self.outbox);
         if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {
@@ -239,7 +241,7 @@ impl Leader {
             }
         }
         for (arrival, call) in intent.readers {
-            self.explain(arrival, call, clock);
+            self.explain(arrival, call, None, clock);
         }
         intent.plan.finish(&mut self.cache);
     }
@@ -254,27 +256,47 @@ impl Leader {
                 // Only the log can show that the intent still stood.
                 probe::reached("an intent outlives its anchor's memory");
                 for id in intent.plan.keys() {
-                    self.cache[id].certain_after = self.outbox.open_batch();
+                    self.cache[id].hide_until(self.outbox.open_batch());
                 }
                 self.abort(attempt, clock);
             }
-            Status::Undecided { serial } => {
-                if intent.lookup.take_if(|lookup| lookup.serial == serial).is_none() {
-                    return;
-                }
-                // A reader that came later may have started after the commit was acknowledged.
-                let before = intent.readers.partition_point(|(arrival, _)| *arrival < serial);
-                for (arrival, call) in intent.readers.drain(..before).collect::<Vec<_>>() {
-                    probe::reached("a reader passes an undecided intent");
-                    self.explain(arrival, call, clock);
-                }
-                self.look_up(attempt, clock);
+            Status::Undecided { serial } => self.let_readers_pass(attempt, serial, None, clock),
+            Status::Committing { serial, at } => {
+                self.let_readers_pass(attempt, serial, Some(at.just_before()), clock);
             }
         }
     }
 
+    /// The answer to lookup `serial` is that the attempt is out of the way of the snapshot that was
+    /// asked about, or only of those up to `through`.
+    fn let_readers_pass(
+        &mut self,
+        attempt: Attempt,
+        serial: u64,
+        through: Option<Timestamp>,
+        clock: &mut Clock,
+    ) {
+        let Some(intent) = self.intents.get_mut(&attempt) else { return };
+        if intent.lookup.take_if(|lookup| lookup.serial == serial).is_none() {
+            return;
+        }
+        // A reader that came later may have started after the commit was acknowledged.
+        let (passing, waiting): (Vec<_>, _) =
+            std::mem::take(&mut intent.readers).into_iter().partition(|&(arrival, call)| {
+                arrival < serial && (through.is_none() || self.may_go_earlier(call))
+            });
+        self.intents.get_mut(&attempt).expect("it was just found").readers = waiting;
+        for (arrival, call) in passing {
+            probe::reached("a reader passes an undecided intent");
+            self.explain(arrival, call, through, clock);
+        }
+        self.look_up(attempt, clock);
+    }
+
     /// One lookup at a time serves all of the readers that were waiting when it was first sent.
     pub(crate) fn look_up(&mut self, attempt: Attempt, clock: &Clock) {
+        let waiting = self.intents.get(&attempt).map_or(&[][..], |intent| &intent.readers);
+        let patient = !waiting.iter().any(|(_, call)| self.may_go_earlier(*call));
         let Some(intent) = self.intents.get_mut(&attempt) else { return };
         let now = clock.now();
         let in_flight = intent.lookup.is_some_and(|lookup| lookup.sent + self.tuning.resend > now);
@@ -286,7 +308,7 @@ impl Leader {
         let lookup = intent.lookup.get_or_insert(fresh);
         lookup.sent = now;
         let Lookup { serial, at, .. } = *lookup;
-        let message = ToShard::Lookup { attempt, asker: intent.participant, at, serial };
+        let message = ToShard::Lookup { attempt, asker: intent.participant, at, serial, patient };
         self.outbox.send(Effect::Tell { to: intent.anchor, message });
         self.counters.lookups += 1;
     }
@@ -358,17 +380,24 @@ impl Leader {
         asker: Slot,
         at: Timestamp,
         serial: u64,
+        patient: bool,
         clock: &mut Clock,
     ) {
         let tell =
             |status| Effect::Tell { to: asker, message: ToShard::Status { attempt, status } };
-        if let Some((status, batch)) = self.standing(attempt, asker) {
-            return self.outbox.send_after(batch, tell(status));
-        }
-        // "Undecided" is a read at `at`: neither this leader nor the next may commit below it.
+        let status = match self.standing(attempt, asker) {
+            None => Status::Undecided { serial },
+            Some((Status::Committed(commit), batch))
+                if !patient && !self.outbox.has_committed(batch) =>
+            {
+                Status::Committing { serial, at: commit.at }
+            }
+            Some((status, batch)) => return self.outbox.send_after(batch, tell(status)),
+        };
+        // Either is a read at `at`: neither this leader nor the next may commit below it.
         clock.observe(at);
         let batch = self.ledger.cover(at, &self.tuning, &mut self.outbox);
-        self.outbox.send_confirmed(batch, tell(Status::Undecided { serial }));
+        self.outbox.send_confirmed(batch, tell(status));
     }
 
     /// How the attempt ended, if it has, and the batch that makes that so. A record beats the floor.

@@ -16,7 +16,7 @@ use crate::{
     cache::{Cache, KeyId, Sleeper},
     claim::{Admission, Claim},
     ledger::{OwedReceipt, Record},
-    plan::{Plan, Stamp, Trial, Wants},
+    plan::{Certainty, Plan, Stamp, Trial, Wants},
 };
 
 /// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
@@ -371,7 +371,7 @@ impl Leader {
         }
 
         clock.observe(decide.above);
-        let stamp = self.stamp(clock);
+        let stamp = Stamp { certainty: Certainty::Decided, ..self.stamp(clock) };
         self.ledger.note_commit(stamp.at);
         self.counters.commits += 1;
         plan.commit(trial, wants, stamp, &mut self.cache, &mut self.outbox);
@@ -400,7 +400,7 @@ impl Leader {
     }
 
     pub(crate) fn stamp(&self, clock: &mut Clock) -> Stamp {
-        Stamp { at: clock.issue(), now: clock.now(), certain_after: self.outbox.open_batch() }
+        Stamp { at: clock.issue(), now: clock.now(), certainty: Certainty::Due }
     }
 
     fn refuse(&mut self, job: Job, refusal: Refusal, clock: &mut Clock) {

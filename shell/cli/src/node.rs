@@ -47,7 +47,7 @@ pub struct Args {
     /// Serve the console, /metrics, /health and /ready here
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     http: Option<String>,
-    /// Worker threads [default: one for each core, up to 16]
+    /// Worker threads [default: three for every four cores, up to 16]
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_THREADS))]
     threads: Option<u16>,
     /// The bound on caches and buffers
@@ -108,7 +108,7 @@ pub fn run(args: Args) -> Result<()> {
         peer_listen: args.peer_listen,
         http: args.http,
         join: args.join,
-        threads: args.threads.unwrap_or_else(|| crate::cores().min(MOST_THREADS_BY_DEFAULT) as u16),
+        threads: args.threads.unwrap_or_else(|| threads_for(crate::cores()) as u16),
         memory: args.memory.as_u64() as usize,
         zone: args.zone.unwrap_or_default(),
         dead_after: args.dead_after,
@@ -131,4 +131,10 @@ fn start_logging(format: LogFormat) {
         LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => logger.json().flatten_event(true).init(),
     }
+}
+
+/// The log, the engine and the kernel need cores too, and a worker that waits for one delays every
+/// request that passes through it.
+fn threads_for(cores: usize) -> usize {
+    (cores - cores / 4).clamp(1, MOST_THREADS_BY_DEFAULT)
 }
