@@ -1,6 +1,6 @@
 //! The requests in flight, and the doors through which the world reaches them.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use slab::Slab;
 use tallyport_model::{
@@ -11,6 +11,7 @@ use tallyport_model::{
 
 use crate::{
     Counters, Directory, Effect, Tuning,
+    canvass::Canvass,
     gate::{Gate, Gates, Pass},
     heat::Heat,
     lobby::{Guest, Lobby},
@@ -45,6 +46,8 @@ pub struct World {
     pub heat: Heat,
     pub random: fastrand::Rng,
     pub counters: Counters,
+    /// The pins that clients hold, and when each is next renewed. The shards cap their number.
+    pub pins: BTreeMap<Attempt, Instant>,
     incarnation: u64,
     effects: Vec<Effect>,
 }
@@ -67,6 +70,7 @@ enum Task {
     Write(Write),
     Seal(Seal),
     Survey(Surveying),
+    Canvass(Box<Canvass>),
 }
 
 /// Where a task stands after it has done all that it can.
@@ -91,6 +95,7 @@ impl Coordinator {
             heat: Heat::default(),
             random: fastrand::Rng::with_seed(incarnation),
             counters: Counters::default(),
+            pins: BTreeMap::new(),
             incarnation,
             effects: Vec::new(),
         };
@@ -112,6 +117,10 @@ impl Coordinator {
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Request, clock: &mut Clock) {
+        if let Request::Unpin(pin) = request {
+            self.world.unpin(pin.name, clock.now());
+            return self.world.answer(ticket, Answer::Reports(Vec::new()));
+        }
         let tuning = &self.world.tuning;
         if self.world.routes.shards() == 0 {
             return self.world.answer(ticket, Answer::Unavailable);
@@ -157,7 +166,18 @@ impl Coordinator {
             Request::Abort { label, fault } => Task::Seal(Seal::abort(&label, fault, shards)),
             Request::Outcome { id } => Task::Seal(Seal::outcome(id, shards)),
             Request::Peek { id } => Task::Seal(Seal::peek(id, shards)),
-            Request::Survey(scope) => Task::Survey(Surveying::new(scope, shards)),
+            Request::Survey(scope) => Task::Survey(Surveying::new(scope, None, shards)),
+            Request::SurveyPinned(pin, scope) => {
+                Task::Survey(Surveying::new(scope, Some(pin), shards))
+            }
+            Request::Pin => Task::Canvass(Canvass::pin(shards).into()),
+            Request::ReadPinned(pin, steps) => {
+                Task::Canvass(Canvass::read(pin, steps, shards).into())
+            }
+            Request::Order { shard, order } => {
+                Task::Canvass(Canvass::relay(order, shard, shards).into())
+            }
+            Request::Unpin(_) => unreachable!("it is never refused, so it is done by now"),
             Request::Sequel { begun, request } => {
                 return self
                     .begin(Guest { ticket, request: *request, bulk, arrived: begun }, clock);
@@ -193,6 +213,7 @@ impl Coordinator {
             ToCoordinator::Prepared { attempt, .. }
             | ToCoordinator::Decided { attempt, .. }
             | ToCoordinator::Sealed { call: attempt, .. }
+            | ToCoordinator::Report { call: attempt, .. }
             | ToCoordinator::Surveyed { call: attempt, .. }
             | ToCoordinator::Read { call: attempt, .. } => {
                 routes.heard(shard, from.node, false, now);
@@ -209,6 +230,7 @@ impl Coordinator {
         if now < self.next_sweep {
             return;
         }
+        self.world.renew_pins(now);
         let World { routes, tuning, effects, .. } = &mut self.world;
         self.next_sweep = now + tuning.sweep;
         routes.sweep(now, tuning, effects);
@@ -246,7 +268,9 @@ impl Coordinator {
 
     /// When [`Coordinator::tick`] is next needed.
     pub fn deadline(&self) -> Option<Instant> {
-        (!self.calls.is_empty() || !self.world.routes.is_idle()).then_some(self.next_sweep)
+        let busy = !self.calls.is_empty() || !self.world.routes.is_idle();
+        let renewal = || self.world.pins.values().min().map(|&due| due.max(self.next_sweep));
+        busy.then_some(self.next_sweep).or_else(renewal)
     }
 
     /// Where to send one shard's message to another.
@@ -289,6 +313,7 @@ impl Coordinator {
             (Some((shard, reply)), Task::Write(write)) => write.receive(shard, reply, world, clock),
             (Some((_, reply)), Task::Seal(seal)) => seal.receive(reply, world, clock),
             (Some((shard, reply)), Task::Survey(survey)) => survey.receive(shard, reply, world),
+            (Some((shard, reply)), Task::Canvass(canvass)) => canvass.receive(shard, reply),
             (None, _) => None,
         };
         if call.is_in_line() {
@@ -355,6 +380,7 @@ impl Coordinator {
             match call.task {
                 Task::Read(_) | Task::Survey(_) => world.counters.read_latency.record(age),
                 Task::Write(_) | Task::Seal(_) => world.counters.write_latency.record(age),
+                Task::Canvass(_) => {}
             }
             self.bulk -= call.bulk;
             world.answer(call.ticket, answer);
@@ -365,7 +391,7 @@ impl Coordinator {
 
 fn bulk_of(request: &Request) -> usize {
     let bytes = match request {
-        Request::Read(steps) | Request::Write { steps, .. } => {
+        Request::Read(steps) | Request::ReadPinned(_, steps) | Request::Write { steps, .. } => {
             size_of_val(&steps[..]) + write::weigh(steps)
         }
         Request::Sequel { request, .. } => bulk_of(request),
@@ -394,6 +420,7 @@ impl Task {
             Task::Write(write) => write.poll(late, admitted, world, clock),
             Task::Seal(seal) => seal.poll(late, world, clock),
             Task::Survey(survey) => survey.poll(late, world, clock),
+            Task::Canvass(canvass) => canvass.poll(late, world, clock),
         }
     }
 
@@ -401,6 +428,7 @@ impl Task {
     fn refuse(&mut self, world: &World) -> Progress {
         match self {
             Task::Read(_) | Task::Survey(_) => Progress::Done(Answer::Unavailable),
+            Task::Canvass(canvass) => canvass.give_up(Answer::Unavailable),
             Task::Write(write) => write.give_up(Answer::Unavailable, world),
             Task::Seal(seal) => Progress::Done(seal.give_up(Answer::Unavailable)),
         }
@@ -420,6 +448,7 @@ impl Task {
             Task::Write(write) => write.attempt(),
             Task::Seal(seal) => seal.call,
             Task::Survey(survey) => survey.call,
+            Task::Canvass(canvass) => canvass.call,
         }
     }
 }
@@ -460,13 +489,19 @@ impl World {
             counters.values_read += outputs.len() as u64;
         }
         *match answer {
-            Answer::Snapshot { .. } | Answer::Survey(_) | Answer::NoOutcome => {
-                &mut counters.snapshots
-            }
+            Answer::Snapshot { .. }
+            | Answer::Survey(_)
+            | Answer::NoOutcome
+            | Answer::Pinned(_)
+            | Answer::Reports(_) => &mut counters.snapshots,
             Answer::Outdated => &mut counters.retries,
             Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,
-            Answer::Final(Outcome::Aborted(_)) | Answer::IdReused => &mut counters.aborted,
-            Answer::Unavailable | Answer::DiskFull => &mut counters.unavailable,
+            Answer::Final(Outcome::Aborted(_)) | Answer::IdReused | Answer::Expired => {
+                &mut counters.aborted
+            }
+            Answer::Unavailable | Answer::DiskFull | Answer::SnapshotLost => {
+                &mut counters.unavailable
+            }
             Answer::Overloaded => &mut counters.overloaded,
             Answer::Unknown => &mut counters.unknown,
         } += 1;

@@ -9,6 +9,7 @@
 //! | `read` | a snapshot in one round or two |
 //! | `seal` | making a failure final, and `OUTCOME` |
 //! | `survey` | listing and counting keys |
+//! | `canvass` | pinned snapshots, and orders for every shard |
 //! | `routes` | who leads each shard, and which shards have gone quiet |
 //! | `heat` | which keys are hot, and so make the best anchor |
 //! | `latency` | how long answers took |
@@ -16,6 +17,7 @@
 //! | `lobby` | how much work is let in at once, and what happens to the rest |
 //! | `parts` | dividing steps among shards, and putting their outputs back in order |
 
+mod canvass;
 mod coordinator;
 mod gate;
 mod heat;
@@ -84,6 +86,8 @@ pub struct Tuning {
     pub outcome_grace: Duration,
     /// How long a key counts as hot after a shard last said so.
     pub heat: Duration,
+    /// How often the shards are told that a pin is still wanted.
+    pub renewal: Duration,
     /// How often all of the above are looked at.
     pub sweep: Duration,
     pub order: Order,
@@ -131,6 +135,7 @@ impl Default for Tuning {
             busy: ms(1000),
             outcome_grace: ms(100),
             heat: ms(3000),
+            renewal: ms(1000),
             sweep: ms(10),
             order: Order::InTurn,
             margin: 2,

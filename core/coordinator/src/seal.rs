@@ -112,6 +112,7 @@ impl Seal {
             (Ok(Some(receipt)), _) => {
                 return Some(Progress::Done(answer(receipt, self.fingerprint)));
             }
+            (Err(Refusal::Expired), _) => return Some(Progress::Done(Answer::Expired)),
             (Err(Refusal::DiskFull), _) => {
                 return Some(Progress::Done(self.give_up(Answer::DiskFull)));
             }

@@ -2,6 +2,7 @@
 
 use tallyport_model::{
     Clock, GroupId,
+    order::{Order, Pin},
     protocol::{Attempt, ToCoordinator, ToShard},
     request::Answer,
     survey::{Scope, Survey},
@@ -15,6 +16,7 @@ use crate::{
 pub struct Surveying {
     /// What is still wanted.
     scope: Scope,
+    pin: Option<Pin>,
     /// The name of the round in flight, and the shards that have yet to answer it.
     pub call: Option<Attempt>,
     awaited: Vec<(GroupId, Option<Sent>)>,
@@ -22,12 +24,12 @@ pub struct Surveying {
 }
 
 impl Surveying {
-    pub fn new(scope: Scope, shards: u16) -> Surveying {
+    pub fn new(scope: Scope, pin: Option<Pin>, shards: u16) -> Surveying {
         let awaited = match scope {
             Scope::Names { from, .. } => vec![(from.shard(shards), None)],
             Scope::Count => (0..shards).map(|shard| (GroupId(shard), None)).collect(),
         };
-        Surveying { scope, call: None, awaited, found: Survey::default() }
+        Surveying { scope, pin, call: None, awaited, found: Survey::default() }
     }
 
     pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
@@ -42,7 +44,13 @@ impl Surveying {
         let call = *self.call.get_or_insert_with(|| world.name(clock));
         for (shard, sent) in &mut self.awaited {
             if world.is_due(*shard, *sent, now) {
-                *sent = world.send(*shard, ToShard::Survey { call, scope: self.scope }, now);
+                let message = match self.pin {
+                    Some(pin) => {
+                        ToShard::Order { call, order: Order::Survey(pin, self.scope).into() }
+                    }
+                    None => ToShard::Survey { call, scope: self.scope },
+                };
+                *sent = world.send(*shard, message, now);
             }
         }
         Progress::Waiting
@@ -54,7 +62,9 @@ impl Surveying {
         reply: ToCoordinator,
         world: &World,
     ) -> Option<Progress> {
-        let ToCoordinator::Surveyed { survey, .. } = reply else { return None };
+        let ToCoordinator::Surveyed { survey, .. } = reply else {
+            return self.pin.map(|_| Progress::Done(Answer::SnapshotLost));
+        };
         self.awaited.swap_remove(self.awaited.iter().position(|(asked, _)| *asked == shard)?);
         if let Scope::Names { from, count } = &mut self.scope {
             let shards = world.routes.shards();

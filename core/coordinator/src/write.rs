@@ -319,6 +319,7 @@ impl Write {
             (Refusal::Failed(fault), Some(label)) => {
                 self.seal(Seal::abort(label, fault, world.routes.shards()))
             }
+            (Refusal::Expired, _) => Progress::Done(Answer::Expired),
             (Refusal::Blocked, _) => self.give_up(Answer::Unavailable, world),
             (Refusal::DiskFull, _) => self.give_up(Answer::DiskFull, world),
             (Refusal::Busy, _) if now - self.submitted >= world.tuning.busy => {

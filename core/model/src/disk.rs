@@ -106,6 +106,9 @@ pub enum Work {
     /// Reads an opened view's rows whose names follow `after`, in order: at least one, if any is
     /// left, and about `max_bytes`. Answered by [`Done::SnapshotRead`], unless closed meanwhile.
     ReadSnapshot { snapshot: u64, after: Option<Blob>, max_bytes: usize },
+    /// Engine, in order with its writes: queries a view. Answered by [`Done::Loaded`], even if the
+    /// view is closed right after.
+    LoadSnapshot { snapshot: u64, load: u64, query: Query },
     /// Engine, in order with its writes: releases a view. Not answered.
     CloseSnapshot { snapshot: u64 },
 

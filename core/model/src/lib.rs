@@ -8,6 +8,7 @@ pub mod codec;
 pub mod disk;
 mod envelope;
 mod identity;
+pub mod order;
 pub mod placement;
 pub mod probe;
 pub mod protocol;

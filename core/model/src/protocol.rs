@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, NodeId, ReplicaId, Slot, Timestamp,
+    order::{Order, Report},
     request::{Label, Receipt},
     step::{Fault, Output, Step},
     survey::{Scope, Survey},
@@ -116,6 +117,10 @@ pub enum ToShard {
         call: Attempt,
         scope: Scope,
     },
+    Order {
+        call: Attempt,
+        order: Box<Order>,
+    },
 }
 
 /// How far a shard may depart from the timestamp of a read.
@@ -214,6 +219,10 @@ pub enum ToCoordinator {
         call: Attempt,
         survey: Survey,
     },
+    Report {
+        call: Attempt,
+        report: Box<Report>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -251,4 +260,6 @@ pub enum Refusal {
     DiskFull,
     /// The reply to a read would be this large. Ask again when there is room for it.
     Bulky { bytes: u32 },
+    /// The ID is older than outcomes are kept.
+    Expired,
 }

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Instant, Timestamp,
+    Blob, GroupId, Instant, Timestamp,
+    order::{Order, Pin, Report},
     step::{Fault, Output, Step},
     survey::{Scope, Survey},
 };
@@ -39,6 +40,16 @@ pub enum Request {
         id: Blob,
     },
     Survey(Scope),
+    /// Pins a snapshot, which the coordinator keeps alive until it is told to `Unpin` it.
+    Pin,
+    Unpin(Pin),
+    ReadPinned(Pin, Vec<Step>),
+    SurveyPinned(Pin, Scope),
+    /// An operator's order, for one shard or else for all.
+    Order {
+        shard: Option<GroupId>,
+        order: Order,
+    },
     /// One of several requests that serve one command, whose time has been running since `begun`.
     Sequel {
         begun: Instant,
@@ -81,6 +92,13 @@ pub enum Answer {
     /// No effect: the steps were worked out from keys that have changed since.
     Outdated,
     Survey(Survey),
+    /// The ID is older than outcomes are kept. Whatever happened under it, nothing more will.
+    Expired,
+    Pinned(Pin),
+    /// A shard no longer holds the pin.
+    SnapshotLost,
+    /// One from each shard that was given the order, by number. An `Unpin` waits for none.
+    Reports(Vec<Report>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

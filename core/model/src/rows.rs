@@ -95,7 +95,7 @@ impl Query {
             if Range::is_full(range.limit, &page) {
                 break;
             }
-            if page.last().is_none_or(|last| !found.0.starts_with(&last.name)) {
+            if !range.heads || page.last().is_none_or(|last| !found.0.starts_with(&last.name)) {
                 page.push(row(found));
             }
         }
@@ -103,8 +103,7 @@ impl Query {
     }
 }
 
-/// The first few rows from `from` on whose names start with `prefix`, in order. A row whose name
-/// extends that of the row returned before it is left out, as a hash's fields extend its head.
+/// The first few rows from `from` on whose names start with `prefix`, in order.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Range {
     pub from: Blob,
@@ -112,6 +111,9 @@ pub struct Range {
     pub prefix: Blob,
     /// The answer ends with the row that makes it [full](Range::is_full).
     pub limit: usize,
+    /// Whether to leave out each row whose name extends that of the row returned before it, as a
+    /// hash's fields extend its head.
+    pub heads: bool,
 }
 
 impl Range {

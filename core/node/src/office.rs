@@ -4,6 +4,8 @@
 //! away whole, together with the loads that it was waiting for, so that nothing from one
 //! leadership can reach the next.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use tallyport_model::{
     GroupId, HashMap, Instant, Message, Place, ReplicaId,
@@ -24,6 +26,8 @@ pub(crate) struct Office {
     /// Loads that are with the disk, by our number for them, which no later leadership reuses.
     loads: HashMap<u64, Purpose>,
     last_load: u64,
+    /// The leader's open views: our number for each, taken from the same count, by its own.
+    views: BTreeMap<u64, u64>,
     /// The leader's loads, between being asked for and being tried.
     wanted: Vec<(u64, Query)>,
 }
@@ -50,6 +54,7 @@ impl Office {
             holder: Holder::Nobody,
             loads: HashMap::default(),
             last_load: 0,
+            views: BTreeMap::new(),
             wanted: Vec::new(),
         }
     }
@@ -89,6 +94,9 @@ impl Office {
         }
         self.holder = Holder::Nobody;
         self.loads.clear();
+        for snapshot in std::mem::take(&mut self.views).into_values() {
+            self.give_disk(Work::CloseSnapshot { snapshot }, around);
+        }
         self.wanted.clear();
         around.offices_changed = true;
     }
@@ -137,6 +145,7 @@ impl Office {
 
     fn post_messages(&mut self, around: &mut Surroundings) {
         let Holder::Shard(leader) = &mut self.holder else { return };
+        let mut for_views = Vec::new();
         for effect in leader.effects() {
             match effect {
                 shard::Effect::Reply { to, message } => {
@@ -146,16 +155,41 @@ impl Office {
                     around.desk.tell(self.group, to, message, &mut around.post);
                 }
                 shard::Effect::Load { load, query } => self.wanted.push((load, query)),
+                shard::Effect::OpenView { view } => {
+                    self.last_load += 1;
+                    self.views.insert(view, self.last_load);
+                    for_views.push(Work::OpenSnapshot { snapshot: self.last_load });
+                }
+                shard::Effect::LoadView { view, load, query } => {
+                    self.last_load += 1;
+                    self.loads.insert(self.last_load, Purpose::Leader(load));
+                    let (snapshot, load) = (self.views[&view], self.last_load);
+                    for_views.push(Work::LoadSnapshot { snapshot, load, query });
+                }
+                shard::Effect::CloseView { view } => {
+                    let snapshot = self.views.remove(&view).expect("a view is closed once");
+                    for_views.push(Work::CloseSnapshot { snapshot });
+                }
             }
         }
+        for_views.into_iter().for_each(|work| self.give_disk(work, around));
     }
 
     fn ask_disk(&mut self, purpose: Purpose, query: Query, around: &mut Surroundings) {
         self.last_load += 1;
         self.loads.insert(self.last_load, purpose);
-        let work = Work::Load { load: self.last_load, query };
+        self.give_disk(Work::Load { load: self.last_load, query }, around);
+    }
+
+    fn give_disk(&self, work: Work, around: &mut Surroundings) {
         let request = DiskRequest::Replica { group: self.group, replica: self.replica, work };
         around.post.emit(Effect::Disk(request));
+    }
+
+    /// Returns whether the view is the leader's. Replication opens views too, with random numbers.
+    pub fn view_opened(&mut self, snapshot: u64) -> bool {
+        let view = self.views.iter().find(|(_, ours)| **ours == snapshot).map(|(view, _)| *view);
+        view.zip(self.leader_mut()).map(|(view, leader)| leader.view_opened(view)).is_some()
     }
 
     pub fn loaded(&mut self, load: u64, rows: Vec<Row>, around: &mut Surroundings) {

@@ -117,6 +117,8 @@ impl Replica {
                 self.office.loaded(load, rows, around);
             }
             Done::Loaded { .. } => {}
+            Done::SnapshotOpened { snapshot, .. }
+                if replica == self.id() && self.office.view_opened(snapshot) => {}
             done => self.raft.disk_done(replica, done),
         }
     }

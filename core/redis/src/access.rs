@@ -131,7 +131,7 @@ impl Access {
     fn examine(&self, call: &Call) -> Result {
         let login = || self.login.as_ref().ok_or(NOT_LOGGED_IN);
         match call {
-            Call::Verify { .. } => Ok(()),
+            Call::Verify { .. } | Call::Request(Request::Unpin(_)) => Ok(()),
             Call::Facts | Call::Moment | Call::Locate(_) => Ok(login().map(drop)?),
             Call::Admin { .. } | Call::EditUsers(_) => self.require_admin(),
             Call::Request(_) if self.policy.provisional => Err(NOT_JOINED.into()),
@@ -142,7 +142,7 @@ impl Access {
     /// An ID counts as a key: to use it is to write it, and the answer may be anyone's receipt.
     fn examine_request(&self, login: &Login, request: &Request) -> Result {
         match request {
-            Request::Read(steps) => {
+            Request::Read(steps) | Request::ReadPinned(_, steps) => {
                 steps.iter().try_for_each(|step| login.may(Right::Read, &step.key))
             }
             Request::Write { steps, label } => {
@@ -158,8 +158,18 @@ impl Access {
                 steps.iter().try_for_each(|step| login.may_take(step))
             }
             Request::Abort { label, .. } => login.may_settle(&label.id),
-            Request::Survey(_) if reaches_all(&login.user, Right::Read) => Ok(()),
-            Request::Survey(_) => Err(login.lacks("list or count all keys")),
+            Request::Survey(_) | Request::SurveyPinned(..) | Request::Pin
+                if reaches_all(&login.user, Right::Read) =>
+            {
+                Ok(())
+            }
+            Request::Survey(_) | Request::SurveyPinned(..) => {
+                Err(login.lacks("list or count all keys"))
+            }
+            // Pins are few, and backups need them.
+            Request::Pin => Err(login.lacks("pin a snapshot of all keys")),
+            Request::Unpin(_) => Ok(()),
+            Request::Order { .. } => self.require_admin(),
             Request::Sequel { request, .. } => self.examine_request(login, request),
             Request::Outcome { id } => login.may_settle(id),
             Request::Peek { id } => login.may(Right::Read, id),

@@ -2,6 +2,7 @@
 
 use tallyport_model::{
     Blob,
+    order::Pin,
     request::{Answer, Outcome, Request},
 };
 
@@ -11,7 +12,7 @@ use crate::{
     block::Block,
     commands::{
         connection::{self, Attempt},
-        server,
+        server, snapshots,
     },
     errand::Errand,
     error::Result,
@@ -30,6 +31,8 @@ pub struct Client {
     pub failed_logins: u8,
     pub replies: Replies,
     pub block: Block,
+    /// Between `SNAPSHOT BEGIN` and `END`.
+    pub pin: Option<Pin>,
     /// No more commands will run.
     pub closing: bool,
     /// A call that the node has yet to collect.
@@ -55,6 +58,13 @@ pub enum Awaited {
     LogIn(Box<Attempt>),
     SetUser,
     DeleteUsers,
+    Pin,
+    Unpin,
+    Archive,
+    /// The time, in order to set this retention.
+    NewRetention(u32),
+    /// The shards' retention, which should be this if it was set.
+    Retention(Option<u32>),
 }
 
 impl Client {
@@ -112,6 +122,17 @@ impl Client {
             (Awaited::Watch(_), Response::Answer(refusal)) => {
                 self.block.watch_failed = true;
                 return Err(settled(refusal).expect_err("a read has no outcome"));
+            }
+            (Awaited::Pin, Response::Answer(answer)) => snapshots::begun(self, answer)?,
+            (Awaited::Unpin, Response::Answer(_)) => {}
+            (Awaited::Archive, Response::Answer(answer)) => {
+                snapshots::reply_to_archive(self, answer)?
+            }
+            (Awaited::NewRetention(seconds), Response::Moment(moment)) => {
+                snapshots::set_retention(self, seconds, moment)?;
+            }
+            (Awaited::Retention(set), Response::Answer(answer)) => {
+                snapshots::reply_to_retention(self, set, answer)?;
             }
             (Awaited::Locate, Response::Location(location)) => {
                 server::reply_to_locate(location, replies)?;

@@ -37,7 +37,15 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
         Answer::DiskFull => {
             "UNAVAILABLE disk full: a shard has no room for writes; this request had no effect, so send it again once space is freed"
         }
-        Answer::Survey(_) => panic!("a survey has no outcome"),
+        Answer::Expired => {
+            "EXPIRED this ID is older than outcomes are kept, and can never be used again"
+        }
+        Answer::SnapshotLost => {
+            "SNAPSHOTLOST a shard no longer holds this snapshot; send SNAPSHOT END and begin again"
+        }
+        Answer::Survey(_) | Answer::Pinned(_) | Answer::Reports(_) => {
+            panic!("{answer:?} is no outcome")
+        }
         Answer::Overloaded | Answer::Outdated => {
             "OVERLOADED this request had no effect; back off and send it again"
         }

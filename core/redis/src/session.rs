@@ -16,7 +16,7 @@ use crate::{
     access::{Access, NOT_LOGGED_IN},
     block::Block,
     client::{Awaited, Client},
-    commands::{self, Command, Run, connection::FOR_STRANGERS},
+    commands::{self, Command, Run, connection::FOR_STRANGERS, snapshots},
     errand::Errand,
     error::{Error, Result},
     inquiry::DEFERRED,
@@ -88,8 +88,15 @@ impl Session {
     /// `written`. `None` means that the session awaits a response, input, or room for output.
     pub fn poll(&mut self) -> Option<Call> {
         while let Some(call) = self.next_call() {
-            match self.client.access.permit(&call) {
-                Ok(()) => return Some(call),
+            let permitted =
+                self.client.access.permit(&call).and_then(|()| match (self.client.pin, call) {
+                    (Some(pin), Call::Request(request)) => {
+                        snapshots::confine(request, pin).map(Call::Request)
+                    }
+                    (_, call) => Ok(call),
+                });
+            match permitted {
+                Ok(call) => return Some(call),
                 Err(error) => self.respond(Response::Refused(error.0.into_owned())),
             }
         }
@@ -179,6 +186,14 @@ impl Session {
     /// Whether the last reply has been sent, and the connection should be closed.
     pub fn is_finished(&self) -> bool {
         self.client.closing && !self.is_waiting() && self.output().is_empty()
+    }
+
+    /// Ends the session. The node must make the request, if there is one, and drop its answer.
+    pub fn close(self) -> Option<Request> {
+        match self.client.call {
+            Some(Call::Request(unpin @ Request::Unpin(_))) => Some(unpin),
+            _ => self.client.pin.map(Request::Unpin),
+        }
     }
 
     /// The memory held for input, output and the next `EXEC`.

@@ -83,6 +83,11 @@ impl Rig {
             }
             Request::Abort { fault, .. } => Answer::Final(Outcome::Aborted(*fault)),
             Request::Outcome { .. } => Answer::Unknown,
+            Request::Pin
+            | Request::Unpin(_)
+            | Request::ReadPinned(..)
+            | Request::SurveyPinned(..)
+            | Request::Order { .. } => Answer::Unavailable,
             Request::Peek { .. } => Answer::NoOutcome,
             Request::Survey(_) => {
                 Answer::Survey(Survey { names: vec!["a".into()], ..Survey::default() })

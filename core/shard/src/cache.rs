@@ -59,6 +59,8 @@ pub struct Cache {
     pub population: u64,
     births: VecDeque<(u64, KeyId)>,
     pub calendar: Calendar,
+    /// While a pin is being made: nothing written from this moment and batch on is forgotten.
+    pub held_since: Option<(Instant, u64)>,
     stored: u64,
     pub bytes: usize,
     pub budget: usize,
@@ -78,6 +80,7 @@ impl Cache {
             population,
             births: VecDeque::new(),
             calendar: Calendar::unknown(),
+            held_since: None,
             stored: 0,
             bytes: 0,
             budget: 16 << 20,
@@ -211,15 +214,44 @@ impl Cache {
         while self.births.pop_front_if(|(born_in, _)| *born_in <= batch).is_some() {}
     }
 
+    pub fn stored(&self) -> u64 {
+        self.stored
+    }
+
+    /// Each key that has a history, perhaps many times.
+    pub fn recently_written(&self) -> impl Iterator<Item = KeyId> {
+        self.commits.iter().map(|(_, id, _)| *id)
+    }
+
+    /// Whether any receipt is in memory, as all are that the engine may lack.
+    pub fn has_receipts(&self) -> bool {
+        self.receipts.values().any(|&id| self[id].value != Value::Missing)
+    }
+
+    /// Forgets every key, unless one is in use, because the engine now holds `population` others.
+    pub fn restart(&mut self, population: u64) -> bool {
+        let is_idle = self.keys.iter().all(|(_, key)| self.may_evict(key));
+        if is_idle {
+            let vanished =
+                self.keys.iter().map(|(_, key)| key.version).fold(self.vanished, Ord::max);
+            *self = Cache {
+                stored: self.stored,
+                budget: self.budget,
+                ..Cache::new(vanished, population)
+            };
+        }
+        is_idle
+    }
+
     pub fn has_history(&self) -> bool {
         !self.commits.is_empty()
     }
 
     /// Forgets the versions that were overwritten more than `history` ago.
     pub fn forget(&mut self, now: Instant, history: Duration) {
-        while let Some((_, id, entries)) =
-            self.commits.pop_front_if(|(at, ..)| *at + history <= now)
-        {
+        let held = self.held_since.map(|(since, _)| since);
+        let is_old = |at: Instant| at + history <= now && held.is_none_or(|since| at < since);
+        while let Some((_, id, entries)) = self.commits.pop_front_if(|(at, ..)| is_old(*at)) {
             self.change(id, |key| key.forget(entries));
             self.unpin(id);
         }
@@ -238,6 +270,7 @@ impl Cache {
             if !spared && self.may_evict(&self[id]) {
                 self.evict(id);
             } else {
+                let stored = self.held_since.map_or(stored, |(_, batch)| stored.min(batch - 1));
                 self.change(id, |key| key.shed_fields(stored));
             }
         }

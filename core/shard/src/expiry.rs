@@ -185,7 +185,7 @@ impl Leader {
 }
 
 fn page(from: Blob) -> Range {
-    Range { from, prefix: Blob::new(layout::EXPIRIES), limit: PAGE }
+    Range { from, prefix: Blob::new(layout::EXPIRIES), limit: PAGE, heads: true }
 }
 
 /// The keys whose expiry a logged row records, for tools that follow a shard's log.

@@ -4,6 +4,8 @@
 //! 0 0                          floor, ceiling, highest commit and the number of keys
 //! 0 1 attempt                  an intent
 //! 0 2 number                   a page of the ledger
+//! 0 3                          the retention of outcomes, and its horizon
+//! 0 4                          how far a restore has come
 //! 1 cursor length key          a key's head: its version, its string or its number of fields,
 //!                              and its traits if it has any
 //! 1 cursor length key 0 field  a field of a hash, or a member of a set
@@ -15,8 +17,9 @@
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Slot, Timestamp,
+    Blob, Slot, Timestamp,
     codec::Malformed,
+    order::{Order, Stage},
     protocol::{Attempt, ToShard},
     step::UnixMillis,
     survey::Cursor,
@@ -26,6 +29,8 @@ pub type RowName = SmallVec<[u8; 96]>;
 
 pub const LEDGER: &[u8] = &[0];
 pub const MARKS: &[u8] = &[0, 0];
+pub const RETENTION: &[u8] = &[0, 3];
+pub const RESTORATION: &[u8] = &[0, 4];
 pub const EXPIRIES: &[u8] = &[3];
 const INTENT: u8 = 1;
 const PAGE: u8 = 2;
@@ -37,8 +42,16 @@ pub enum Space {
     Receipts = 2,
 }
 
+impl Space {
+    pub fn prefix(self) -> Blob {
+        Blob::new(&[self as u8])
+    }
+}
+
 pub enum LedgerRow {
     Marks,
+    Retention,
+    Restoration,
     Intent(Attempt),
     Page(u64),
 }
@@ -48,6 +61,8 @@ impl LedgerRow {
         let number = |bytes: &[u8]| bytes.try_into().map(u64::from_be_bytes).map_err(|_| Malformed);
         match name {
             MARKS => Ok(LedgerRow::Marks),
+            RETENTION => Ok(LedgerRow::Retention),
+            RESTORATION => Ok(LedgerRow::Restoration),
             [0, PAGE, rest @ ..] => Ok(LedgerRow::Page(number(rest)?)),
             [0, INTENT, rest @ ..] => {
                 let (birth, incarnation) = rest.split_at_checked(8).ok_or(Malformed)?;
@@ -69,14 +84,22 @@ pub fn page(number: u64) -> RowName {
 
 /// No client may send a key too long for its length here, whose rows could pass for another's.
 pub fn can_name_keys_of(message: &ToShard) -> bool {
+    let fits = |key: &Blob| key.len() <= usize::from(u16::MAX);
     let (steps, id) = match message {
         ToShard::Prepare { steps, id, .. } => (&steps[..], id.as_ref()),
         ToShard::Decide(decide) => (&decide.steps[..], decide.label.as_ref().map(|it| &it.id)),
         ToShard::Read { steps, .. } => (&steps[..], None),
         ToShard::Seal { id, .. } => (&[][..], Some(id)),
+        ToShard::Order { order, .. } => match &**order {
+            Order::Read(_, steps) => (&steps[..], None),
+            Order::Restore(_, Stage::Fill(entries)) => {
+                return entries.iter().all(|it| fits(&it.name));
+            }
+            _ => return true,
+        },
         _ => return true,
     };
-    steps.iter().map(|step| &step.key).chain(id).all(|key| key.len() <= usize::from(u16::MAX))
+    steps.iter().map(|step| &step.key).chain(id).all(fits)
 }
 
 pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {
@@ -89,6 +112,19 @@ pub fn parse_head(name: &[u8]) -> Result<(Cursor, &[u8]), Malformed> {
     let (&[_, a, b, c, d, high, low], key) = name.split_first_chunk().ok_or(Malformed)?;
     let is_head = key.len() == usize::from(u16::from_be_bytes([high, low]));
     is_head.then_some((Cursor(u32::from_be_bytes([a, b, c, d])), key)).ok_or(Malformed)
+}
+
+/// The key of a head or of a field, and the field if it is one.
+pub fn parse_row(name: &[u8]) -> Result<(&[u8], Option<&[u8]>), Malformed> {
+    let (&[.., high, low], rest) = name.split_first_chunk::<7>().ok_or(Malformed)?;
+    let (key, rest) =
+        rest.split_at_checked(u16::from_be_bytes([high, low]).into()).ok_or(Malformed)?;
+    Ok((key, rest.get(1..)))
+}
+
+/// The very next name.
+pub fn successor(name: &[u8]) -> RowName {
+    join(&[name, &[0]])
 }
 
 /// What comes just before the heads of the keys at this cursor.

@@ -18,9 +18,13 @@ use crate::{
     layout::{self, LedgerRow},
     ledger::Ledger,
     outbox::Outbox,
+    pin::{Caller, Pins},
     read::{Asking, Reader},
+    restore::{self, Restoration},
+    retention::{self, Archivist},
     settle::Intent,
     survey::{self, Listing},
+    view,
     write::Job,
 };
 
@@ -36,6 +40,9 @@ pub struct Leader {
     pub(crate) readers: HashMap<Attempt, Reader>,
     /// Surveys that wait for the engine.
     pub(crate) listings: Slab<Listing>,
+    pub(crate) pins: Pins,
+    pub(crate) restoration: Restoration,
+    pub(crate) archivist: Archivist,
     /// Keys whose waiters should look again.
     pub(crate) stirred: Vec<KeyId>,
     /// Jobs whose grace towards younger holders ends then.
@@ -68,9 +75,12 @@ impl Leader {
     ) -> Result<Leader, Malformed> {
         let now = clock.now();
         let (mut ledger, mut intents) = (Ledger::default(), Vec::new());
+        let (mut archivist, mut restoration) = (Archivist::new(now), Restoration::default());
         for row in &rows {
             match LedgerRow::parse(&row.name)? {
                 LedgerRow::Marks => ledger.recover_marks(&row.value)?,
+                LedgerRow::Retention => archivist.recover(&row.value)?,
+                LedgerRow::Restoration => restoration.recover(&row.value)?,
                 LedgerRow::Page(number) => ledger.recover_page(number, &row.value, now)?,
                 LedgerRow::Intent(attempt) => intents.push((attempt, &row.value)),
             }
@@ -85,6 +95,9 @@ impl Leader {
             jobs: HashMap::default(),
             readers: HashMap::default(),
             listings: Slab::new(),
+            pins: Pins::default(),
+            restoration,
+            archivist,
             stirred: Vec::new(),
             wounds_due: VecDeque::new(),
             lookups_due: VecDeque::new(),
@@ -129,6 +142,7 @@ impl Leader {
             }
             ToShard::Status { attempt, status } => self.learn(attempt, status, clock),
             ToShard::Survey { call, scope } => self.survey(from, call, scope),
+            ToShard::Order { call, order } => self.obey(Caller { from, call }, *order, clock),
             ToShard::Hail => {
                 let message = ToCoordinator::Leading;
                 self.outbox.send_confirmed(0, Effect::Reply { to: from, message });
@@ -146,7 +160,15 @@ impl Leader {
     ) -> Result<(), Malformed> {
         let sleepers = match load {
             expiry::INDEX_LOAD => self.calendar_loaded(rows, clock).map(|()| Sleepers::new()),
+            restore::INSPECTION_LOAD => {
+                self.inspected(&rows);
+                Ok(Sleepers::new())
+            }
+            retention::RECEIPTS_LOAD => {
+                self.receipts_loaded(&rows, clock.now()).map(|()| Sleepers::new())
+            }
             survey::FIRST_LOAD.. => self.heads_loaded(load, rows).map(|()| Sleepers::new()),
+            view::FIRST_LOAD.. => self.visit_loaded(load, rows).map(|()| Sleepers::new()),
             _ => self.cache.loaded(load, rows),
         };
         for sleeper in sleepers? {
@@ -171,11 +193,13 @@ impl Leader {
         }
         self.finish_postponed(clock);
         self.look_at_calendar(clock);
+        self.retire_outcomes(clock);
         if self.next_sweep <= now {
             self.next_sweep = now + self.tuning.sweep;
             self.sweep_intents(clock);
             self.sweep_jobs(clock);
             self.sweep_readers(now);
+            self.sweep_pins(now);
             self.ledger.sweep(now, &self.tuning, &mut self.outbox);
             self.cache.forget(now, self.tuning.history);
             self.cache.trim(cache::SWEEP_STEPS);
@@ -191,6 +215,7 @@ impl Leader {
         let idle = self.intents.is_empty()
             && self.jobs.is_empty()
             && self.readers.is_empty()
+            && self.pins.is_empty()
             && self.ledger.is_idle()
             && !self.cache.has_history();
         let due = |queue: &VecDeque<(Instant, Attempt)>| queue.front().map(|(due, _)| *due);
@@ -201,6 +226,7 @@ impl Leader {
             sweep,
             at_once,
             calendar,
+            self.archivist.deadline(),
             self.batch_due,
             due(&self.wounds_due),
             due(&self.lookups_due),
@@ -265,6 +291,7 @@ impl Leader {
             oldest_intent: oldest.unwrap_or_default(),
             records: self.ledger.len(),
             waiting: self.jobs.len() + self.readers.len(),
+            pins: self.pins.len(),
             cached_bytes: self.cache.bytes,
             counters: self.counters,
         }

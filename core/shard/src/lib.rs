@@ -13,6 +13,8 @@
 //! | `claim`, `escrow` | who conflicts with whom, and which adds may share a counter |
 //! | `ledger` | status records, resolved attempts, the floor and the ceiling |
 //! | `expiry`, `survey` | keys whose time has passed; listing and counting keys |
+//! | `pin`, `view` | making a pinned snapshot; reading it, and exporting it |
+//! | `restore`, `retention` | taking in a backup; retiring old outcomes |
 //! | `key`, `draft`, `edit`, `plan`, `cache` | values, their recent past, and what steps do to them |
 //! | `outbox`, `layout` | the open log entry, held messages, and the names of rows |
 
@@ -27,10 +29,14 @@ mod layout;
 mod leader;
 mod ledger;
 mod outbox;
+mod pin;
 mod plan;
 mod read;
+mod restore;
+mod retention;
 mod settle;
 mod survey;
+mod view;
 mod write;
 
 use std::time::Duration;
@@ -60,6 +66,20 @@ pub enum Effect {
     Load {
         load: u64,
         query: Query,
+    },
+    /// Freeze a view of all that the engine has stored, and then call [`Leader::view_opened`].
+    OpenView {
+        view: u64,
+    },
+    /// As `Load`, but of a view.
+    LoadView {
+        view: u64,
+        load: u64,
+        query: Query,
+    },
+    /// A leader that is dropped leaves its views for its owner to close.
+    CloseView {
+        view: u64,
     },
 }
 
@@ -149,6 +169,7 @@ pub struct Report {
     pub records: usize,
     /// Parked writes and reads.
     pub waiting: usize,
+    pub pins: usize,
     pub cached_bytes: usize,
     pub counters: Counters,
 }

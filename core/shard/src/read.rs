@@ -47,6 +47,9 @@ impl Leader {
             probe::reached("a shard is too busy to read");
             return self.turn_away(reader, Refusal::Busy);
         }
+        if self.restoration.is_under_way() {
+            return self.turn_away(reader, Refusal::Blocked);
+        }
         self.counters.reads += 1;
         self.serve(reader, clock);
     }

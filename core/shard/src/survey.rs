@@ -7,6 +7,7 @@
 use tallyport_model::{
     Address, Blob, HashSet,
     codec::Malformed,
+    order::Pin,
     probe,
     protocol::{Attempt, ToCoordinator},
     rows::{Query, Range, Row},
@@ -18,6 +19,7 @@ use crate::{
     cache::KeyId,
     key::{Part, Value},
     layout::{self, Space},
+    pin::Caller,
 };
 
 /// A listing's loads are numbered from here, far above the cache's.
@@ -28,8 +30,8 @@ const MAX_LISTINGS: usize = 256;
 const MAX_NAMES: usize = 2048;
 
 pub struct Listing {
-    from: Address,
-    call: Attempt,
+    caller: Caller,
+    pin: Option<Pin>,
     start: Cursor,
     count: usize,
     found: Vec<(Cursor, Blob)>,
@@ -38,8 +40,8 @@ pub struct Listing {
 impl Leader {
     pub(crate) fn survey(&mut self, from: Address, call: Attempt, scope: Scope) {
         match scope {
+            _ if self.restoration.is_under_way() => {}
             Scope::Count => self.count_keys(from, call),
-            Scope::Names { .. } if self.listings.len() >= MAX_LISTINGS => {}
             Scope::Names { from: start, count } => {
                 let unstored = self.keys_in_doubt().chain(self.cache.newborn());
                 let named = unstored.map(|id| &self.cache[id]).map(|key| {
@@ -47,10 +49,26 @@ impl Leader {
                     (Cursor::of(key.slot, &key.name), key.name.clone())
                 });
                 let found = named.filter(|(cursor, _)| *cursor >= start).collect();
-                let count = (count as usize).clamp(1, MAX_NAMES);
-                let listing = Listing { from, call, start, count, found };
-                self.read_heads(listing, &layout::heads_from(start));
+                self.list(Caller { from, call }, None, start, count, found);
             }
+        }
+    }
+
+    /// Lists the engine's keys, or a pin's view's, together with those already `found`.
+    pub(crate) fn list(
+        &mut self,
+        caller: Caller,
+        pin: Option<Pin>,
+        start: Cursor,
+        count: u32,
+        found: Vec<(Cursor, Blob)>,
+    ) {
+        if self.listings.len() < MAX_LISTINGS {
+            let count = (count as usize).clamp(1, MAX_NAMES);
+            self.read_heads(
+                Listing { caller, pin, start, count, found },
+                &layout::heads_from(start),
+            );
         }
     }
 
@@ -77,10 +95,15 @@ impl Leader {
     }
 
     fn read_heads(&mut self, listing: Listing, from: &[u8]) {
-        let (from, prefix) = (Blob::new(from), Blob::new(&[Space::Data as u8]));
-        let query = Query::Range(Box::new(Range { from, prefix, limit: listing.limit() }));
-        let load = FIRST_LOAD + self.listings.insert(listing) as u64;
-        self.outbox.send(Effect::Load { load, query });
+        let (from, prefix, limit) = (Blob::new(from), Space::Data.prefix(), listing.limit());
+        let query = Query::Range(Box::new(Range { from, prefix, limit, heads: true }));
+        let load = FIRST_LOAD + self.listings.vacant_key() as u64;
+        self.outbox.send(match listing.pin.map(|pin| self.pins.frozen(pin)) {
+            None => Effect::Load { load, query },
+            Some(Some(frozen)) => Effect::LoadView { view: frozen.view, load, query },
+            Some(None) => return,
+        });
+        self.listings.insert(listing);
     }
 
     pub(crate) fn heads_loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<(), Malformed> {
@@ -99,7 +122,7 @@ impl Leader {
                 return Ok(());
             }
         }
-        let (to, call) = (listing.from, listing.call);
+        let Caller { from: to, call } = listing.caller;
         let message = ToCoordinator::Surveyed { call, survey: listing.finish(next) };
         self.outbox.send_confirmed(0, Effect::Reply { to, message });
         Ok(())

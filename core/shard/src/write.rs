@@ -192,6 +192,12 @@ impl Leader {
             clock.observe(self.ledger.marks().floor);
             return self.refuse(job, Refusal::TooOld, clock);
         }
+        if self.restoration.is_under_way() {
+            return self.refuse(job, Refusal::Blocked, clock);
+        }
+        if self.is_expired(&job.plan) {
+            return self.refuse(job, Refusal::Expired, clock);
+        }
         job.loads = job.plan.load(Sleeper::Job(job.attempt), &mut self.cache, &mut self.outbox);
         let is_expiry = matches!(job.task, Task::Expire);
         if job.loads == 0 && !is_expiry {

@@ -13,7 +13,7 @@ use tallyport_model::{
     disk::{DiskEvent, DiskRequest, EntryKind, Work},
     placement::{AdminAnswer, AdminRequest, Leading, Role, ShardMap},
     protocol::ToShard,
-    request::{Request, Ticket},
+    request::{Answer, Request, Ticket},
     rows::{Change, Changes},
     step::UnixMillis,
 };
@@ -66,6 +66,8 @@ pub struct Cluster {
     pub machines: Vec<Machine>,
     pub network: Network,
     pub history: History,
+    /// The machine and worker that took each call for a pin, until it is released.
+    pub pinners: BTreeMap<usize, (usize, usize)>,
     pub trace: Trace,
     pub notices: VecDeque<Notice>,
     pub ambush: Option<Kind>,
@@ -96,6 +98,7 @@ impl Cluster {
         Cluster {
             now: Time::default(),
             network: Network::new(dice.fork(), machines.len()),
+            pinners: BTreeMap::new(),
             history: History::of(setup.shards),
             notices: VecDeque::new(),
             ambush: None,
@@ -223,13 +226,31 @@ impl Cluster {
 
     /// Sends a client's request to a running node, and returns the call's number.
     pub fn request(&mut self, index: usize, request: Request) -> usize {
+        let worker = self.dice.bits() as usize;
+        if request == Request::Pin {
+            self.pinners.insert(self.history.calls.len(), (index, worker));
+        }
+        self.request_of(index, worker, request)
+    }
+
+    /// Releases the pin that this call got, if it got one and its machine runs.
+    pub fn unpin(&mut self, call: usize) {
+        if let Some(&Answer::Pinned(pin)) = self.history.calls[call].answer()
+            && let Some((index, worker)) = self.pinners.remove(&call)
+            && self.machines[index].process.is_some()
+        {
+            self.request_of(index, worker, Request::Unpin(pin));
+        }
+    }
+
+    fn request_of(&mut self, index: usize, worker: usize, request: Request) -> usize {
         let call = self.history.send(request, self.now);
         let request = self.history.calls[call].request.clone();
         say!(self, "m{index} call {call} {request:?}");
         let turn = self.soon();
         let process = self.machines[index].process.as_mut().expect("clients call running nodes");
         process.calls.insert(call, self.now.max(process.paused_until));
-        let worker = self.dice.below(process.threads.len()) as u16;
+        let worker = (worker % process.threads.len()) as u16;
         process.post(worker, Input::Request(Ticket(call as u64), request), turn);
         call
     }

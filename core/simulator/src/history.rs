@@ -30,7 +30,9 @@ pub struct Call {
 impl Call {
     pub fn steps(&self) -> &[Step] {
         match &self.request {
-            Request::Read(steps) | Request::Write { steps, .. } => steps,
+            Request::Read(steps) | Request::ReadPinned(_, steps) | Request::Write { steps, .. } => {
+                steps
+            }
             _ => &[],
         }
     }

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     GroupId, NodeId,
+    order::Report,
     placement::{AdminAnswer, AdminRequest},
     request::{Answer, Request, Ticket},
 };
@@ -34,6 +35,8 @@ pub enum Action {
     /// Many turn up at one machine.
     Visit(usize),
     Request(Request),
+    /// The client that made this call has done with its pin.
+    Unpin(usize),
     /// A fault from the storm's mix.
     Strike,
     Repair(Repair),
@@ -65,9 +68,10 @@ impl Run {
         let mut dice = Dice::new(seed);
         let setup = Setup::draw(&mut dice.fork());
         trace.say(Time::default(), format_args!("seed {seed}: {setup:?}"));
+        let shards = setup.shards;
         Run {
             cluster: Cluster::new(dice.fork(), setup, trace),
-            workload: Workload::new(dice.fork()),
+            workload: Workload::new(dice.fork(), shards),
             dice,
             agenda: BTreeMap::new(),
             serial: 0,
@@ -201,6 +205,9 @@ impl Run {
             let open = processes.flat_map(|process| process.calls.keys()).next();
             Ok(open.map(|call| format!("call {call} is open")))
         })?;
+        for call in self.cluster.pinners.keys().copied().collect::<Vec<_>>() {
+            self.cluster.unpin(call);
+        }
         let calls = &self.cluster.history.calls;
         let mut ids: Vec<_> = calls.iter().filter_map(|call| call.id().cloned()).collect();
         ids.sort();
@@ -208,6 +215,8 @@ impl Run {
         let outcomes = ids.into_iter().map(|id| Request::Outcome { id });
         let requests: Vec<_> = self.workload.audit().into_iter().chain(outcomes).collect();
         requests.into_iter().try_for_each(|request| self.insist(request))?;
+        // The horizon must stand still for the replicas' rows to be compared.
+        self.insist(self.workload.retain(0))?;
         self.commit_on_every_shard()
     }
 
@@ -224,7 +233,7 @@ impl Run {
             let threads = processes.flat_map(|process| &process.threads);
             for replica in threads.flat_map(|thread| thread.worker.report().replicas) {
                 let left = |shard: &tallyport_shard::Report| {
-                    shard.open_intents > 0 || shard.records > 0 || shard.waiting > 0
+                    shard.open_intents > 0 || shard.records > 0 || shard.waiting + shard.pins > 0
                 };
                 if replica.shard.as_ref().is_some_and(left) {
                     return Ok(Some(format!("left over: {replica:?}")));
@@ -260,7 +269,15 @@ impl Run {
         self.eventually(|run| {
             let machine = run.dice.pick(&run.cluster.running());
             let answer = run.call(machine, request.clone())?;
-            let served = matches!(answer, Some(Answer::Final(_) | Answer::Snapshot { .. }));
+            let served = match &answer {
+                Some(Answer::Reports(reports)) => {
+                    reports.iter().all(|report| *report == Report::Retains { seconds: 0 })
+                }
+                answer => matches!(
+                    answer,
+                    Some(Answer::Final(_) | Answer::Snapshot { .. } | Answer::Expired)
+                ),
+            };
             Ok((!served).then(|| format!("{request:?} gets {answer:?}")))
         })
     }
@@ -353,6 +370,7 @@ impl Run {
                 let delay = self.dice.around(fault_every);
                 self.schedule(delay, Action::Strike);
             }
+            Action::Unpin(call) => self.cluster.unpin(call),
             Action::Repair(repair) => self.repair(repair),
             Action::Crowd | Action::Visit(_) | Action::Request(_) | Action::Strike => {}
         }
@@ -361,6 +379,10 @@ impl Run {
     fn react(&mut self, notice: Notice) -> Verdict {
         match notice {
             Notice::Ended(call) => {
+                if let Some(Answer::Pinned(_)) = self.cluster.history.calls[call].answer() {
+                    let held = millis(self.dice.pick(&[30, 500, 3000]));
+                    self.schedule(held, Action::Unpin(call));
+                }
                 if self.cluster.now < self.play_until
                     && let Some(request) =
                         self.workload.follow_up(&self.cluster.history.calls[call])

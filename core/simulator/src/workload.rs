@@ -4,6 +4,7 @@
 //! The plays need keep no invariant of their own, because the checker replays them exactly.
 
 mod extras;
+mod pins;
 
 use std::collections::BTreeSet;
 
@@ -43,6 +44,10 @@ pub struct Workload {
     twin_share: f64,
     watch_share: f64,
     extra_share: f64,
+    operator_share: f64,
+    /// Whether operators set a retention period.
+    retires: bool,
+    shards: u16,
     /// The true time, by which keys are given their lifetimes.
     pub wall: UnixMillis,
     serial: u64,
@@ -50,7 +55,7 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(mut dice: Dice) -> Workload {
+    pub fn new(mut dice: Dice, shards: u16) -> Workload {
         Workload {
             players: dice.pick(&[2, 3, 5, 12, 60]),
             shops: dice.pick(&[1, 2, 4]),
@@ -60,6 +65,9 @@ impl Workload {
             twin_share: dice.pick(&[0.0, 0.1, 0.5]),
             watch_share: dice.pick(&[0.0, 0.1, 0.5]),
             extra_share: dice.pick(&[0.0, 0.0, 0.2, 0.7]),
+            operator_share: dice.pick(&[0.0, 0.01, 0.04]),
+            retires: dice.chance(0.4),
+            shards,
             wall: 0,
             serial: 0,
             keys: BTreeSet::new(),
@@ -79,6 +87,9 @@ impl Workload {
 
     /// One request, and those that race it from other nodes under the same ID.
     pub fn next(&mut self) -> Vec<Request> {
+        if self.dice.chance(self.operator_share) {
+            return vec![self.operate()];
+        }
         if self.dice.chance(self.extra_share) {
             return vec![self.extra()];
         }
@@ -106,6 +117,9 @@ impl Workload {
 
     /// What a client does next, having heard the call's answer or lost its connection.
     pub fn follow_up(&mut self, call: &Call) -> Option<Request> {
+        if let Some(request) = self.use_pin(call) {
+            return Some(request);
+        }
         let renamed = call.steps().iter().find(|step| step.op == Op::Look(Look::Contents));
         match call.answer() {
             Some(Answer::Snapshot { at, outputs }) if let Some(source) = renamed => {
@@ -147,7 +161,7 @@ impl Workload {
         let label = self.dice.chance(self.id_share).then(|| {
             self.serial += 1;
             let home = if self.dice.chance(0.5) { self.player() as u64 } else { self.serial };
-            let id = format!("{{{home}}}order-{}", self.serial);
+            let id = self.dated(format!("{{{home}}}order-{}", self.serial));
             Label { id: id.as_str().into(), fingerprint: self.dice.bits(), memo: Blob::default() }
         });
         let steps = if label.is_some() && self.dice.chance(0.01) { Vec::new() } else { steps };

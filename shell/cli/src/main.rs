@@ -1,6 +1,7 @@
 //! The `tallyport` command. A failure exits non-zero with one line that says what to do.
 
 mod admin;
+mod backup;
 mod certs;
 mod dev;
 mod node;
@@ -30,6 +31,10 @@ enum Command {
     Status(status::Args),
     /// Move everything off a node, and remove it from the cluster
     Decommission(admin::DecommissionArgs),
+    /// Copy one snapshot of the whole cluster, outcomes included, while it goes on serving
+    Backup(backup::BackupArgs),
+    /// Put a backup into an empty cluster of any size
+    Restore(backup::RestoreArgs),
     /// Load, run and check a game economy's trades
     Workload(tallyport_workload::Args),
     /// Make a secure cluster's certificates, and its first admin's password
@@ -62,6 +67,8 @@ fn run(command: Command) -> Result<()> {
         Command::Init(args) => admin::init(args),
         Command::Status(args) => status::run(args),
         Command::Decommission(args) => admin::decommission(args),
+        Command::Backup(args) => backup::backup(args),
+        Command::Restore(args) => backup::restore(args),
         Command::Workload(args) => tallyport_workload::run(args),
         Command::Certs(args) => certs::run(args),
         Command::Completions { shell } => {

@@ -164,6 +164,9 @@ impl Disk {
             Work::ReadSnapshot { snapshot, after, max_bytes } => {
                 Job::ReadSnapshot { snapshot, after, max_bytes }
             }
+            Work::LoadSnapshot { snapshot, load, query } => {
+                Job::LoadSnapshot { snapshot, load, query }
+            }
             Work::CloseSnapshot { snapshot } => Job::CloseSnapshot { snapshot },
             Work::Wipe { applied } => Job::Wipe { applied },
             Work::Ingest { chunk, rows } => Job::Ingest { chunk, rows },

@@ -6,7 +6,7 @@ use super::{
     Command, Keys,
     Run::{Alone, Constant, Control},
     server::REDIS_VERSION,
-    subcommand,
+    snapshots, subcommand,
 };
 use crate::{
     Call, Password,
@@ -208,7 +208,7 @@ fn reset(client: &mut Client, _: Arguments) -> Result {
     client.name = Blob::default();
     client.replies.protocol = Protocol::Resp2;
     client.replies.status("RESET");
-    Ok(())
+    snapshots::release(client)
 }
 
 fn quit(client: &mut Client, _: Arguments) -> Result {

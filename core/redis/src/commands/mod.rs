@@ -11,6 +11,7 @@ mod lcs;
 mod scans;
 pub mod server;
 mod sets;
+pub mod snapshots;
 mod strings;
 mod syntax;
 mod transactions;
@@ -40,6 +41,7 @@ const FAMILIES: &[(&str, &[Command])] = &[
     ("generic", scans::COMMANDS),
     ("connection", connection::COMMANDS),
     ("server", server::COMMANDS),
+    ("server", snapshots::COMMANDS),
     ("server", acl::COMMANDS),
 ];
 

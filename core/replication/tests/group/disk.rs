@@ -114,7 +114,9 @@ impl Disk {
                 self.flushed = self.engine.clone();
                 return Some(Done::Installed { index });
             }
-            Work::Load { .. } | Work::Drop => unreachable!("a running group asks for neither"),
+            Work::Load { .. } | Work::LoadSnapshot { .. } | Work::Drop => {
+                unreachable!("a running group asks for none of these")
+            }
         }
         None
     }

@@ -13,6 +13,7 @@ use std::{
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
     Address, Clock, GroupId, Instant, Message, NodeId, Place, Timestamp,
+    order::Pin,
     protocol::{ToCoordinator, ToShard},
     request::{Answer, Ticket},
 };
@@ -181,8 +182,11 @@ impl Rig {
 
     /// Sends a request, and lets everything happen that takes no time.
     pub fn send(&mut self, line: &str) -> Ticket {
-        let (ticket, request) =
-            (Ticket(self.answers.len() as u64), script::request(line, self.last_snapshot));
+        let (ticket, request) = (
+            Ticket(self.answers.len() as u64),
+            script::operation(line, self.last_pin())
+                .unwrap_or_else(|| script::request(line, self.last_snapshot)),
+        );
         self.answers.push(None);
         let (coordinator, clock) =
             self.coordinators.iter_mut().flatten().last().expect("one lives");
@@ -190,6 +194,13 @@ impl Rig {
         coordinator.submit(ticket, request, clock);
         self.settle();
         ticket
+    }
+
+    fn last_pin(&self) -> Option<Pin> {
+        self.answers.iter().rev().find_map(|answer| match answer {
+            Some(Answer::Pinned(pin)) => Some(*pin),
+            _ => None,
+        })
     }
 
     pub fn answer(&self, ticket: Ticket) -> String {
@@ -309,7 +320,7 @@ impl Rig {
                     let to = Place::Group(to.shard(SHARDS));
                     Letter { from, to, message: Message::Shard(message) }
                 }
-                Effect::Load { .. } => unreachable!("a shard serves its own loads"),
+                _ => unreachable!("a shard serves its own loads and views"),
             }));
         }
         for (slot, from) in self.coordinators.iter_mut().zip((0..).map(Place::Coordinator)) {

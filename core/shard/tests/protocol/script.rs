@@ -4,7 +4,8 @@
 //! and which sets a field of the hash `c`. A line that starts with `GET`, `ALL` or `TTL` is a snapshot.
 
 use tallyport_model::{
-    Blob, Slot, Timestamp,
+    Blob, GroupId, Slot, Timestamp,
+    order::{Content, Entry, Order, Pin, Report, Retention, Stage},
     request::{Answer, Label, Outcome, Request},
     step::{Conditions, Edit, Lifetime, Look, Op, Output, Step, Test},
 };
@@ -21,6 +22,34 @@ pub fn key(name: &str) -> Blob {
     let lands = |tag: &String| usize::from(Slot::of(tag.as_bytes()).shard(SHARDS).0) == shard;
     let tag = (0..).map(|number| format!("{{{number}}}")).find(lands).expect("some tag does");
     format!("{tag}{name}{}", "_".repeat(if shard == 0 { 400 } else { 0 })).as_str().into()
+}
+
+/// What auditors and operators ask. `RESTORE d 1 FILL` gives key `d` the value 7 from backup 1.
+pub fn operation(line: &str, pin: Option<Pin>) -> Option<Request> {
+    Some(match line.split(' ').collect::<Vec<_>>()[..] {
+        ["PIN"] => Request::Pin,
+        ["UNPIN"] => Request::Unpin(pin?),
+        ["PINNED", ..] => match request(line.strip_prefix("PINNED ")?, Timestamp(0)) {
+            Request::Read(steps) => Request::ReadPinned(pin?, steps),
+            other => panic!("{other:?} is no read"),
+        },
+        ["RETAIN", seconds] => {
+            let retention = Retention { seconds: integer(seconds) as u32, wall: i64::MAX };
+            Request::Order { shard: None, order: Order::Retain(Some(retention)) }
+        }
+        ["RESTORE", name, backup, stage] => {
+            let content = Content::Text { value: "7".into(), expires: None };
+            let stage = match stage {
+                "CLAIM" => Stage::Claim,
+                "CANCEL" => Stage::Cancel,
+                "FILL" => Stage::Fill(vec![Entry { name: key(name), content }]),
+                _ => Stage::Finish { keys: 1, horizon: 0 },
+            };
+            let shard = Some(GroupId(shard_number(name.chars().next()?) as u16));
+            Request::Order { shard, order: Order::Restore(integer(backup) as u64, stage) }
+        }
+        _ => return None,
+    })
 }
 
 /// `WATCH` watches from the snapshot at `watched`.
@@ -74,6 +103,11 @@ pub fn describe(answer: &Answer) -> String {
         Answer::Snapshot { outputs, .. } => outputs.iter().map(word).collect::<Vec<_>>().join(" "),
         Answer::Final(Outcome::Committed { .. }) => "ok".into(),
         Answer::Final(Outcome::Aborted(fault)) => format!("aborted: {:?}", fault.reason),
+        Answer::Pinned(_) => "pinned".into(),
+        Answer::Reports(reports) if let [Report::Retains { .. }, ..] = reports[..] => {
+            "retains".into()
+        }
+        Answer::Reports(reports) => format!("{reports:?}"),
         other => format!("{other:?}"),
     }
 }

@@ -31,14 +31,15 @@ pub struct Shard {
     stored: usize,
     rounds: u64,
     loads: Vec<(u64, Vec<Row>)>,
+    views: BTreeMap<u64, BTreeMap<Blob, Blob>>,
 }
 
 impl Shard {
     pub fn elect(rows: BTreeMap<Blob, Blob>, tuning: &Tuning, mut clock: Clock) -> Shard {
         let (ledger, seed) = (Leader::ledger_query().answer(&rows), clock.now().0);
         let leader = Leader::new(ledger, tuning.clone(), seed, &mut clock).expect("rows decode");
-        let (stalls, log, loads) = Default::default();
-        Shard { leader, clock, stalls, rows, log, committed: 0, stored: 0, rounds: 0, loads }
+        let (stalls, log, loads, views) = Default::default();
+        Shard { leader, clock, stalls, rows, log, committed: 0, stored: 0, rounds: 0, loads, views }
     }
 
     pub fn cut_off(&mut self) {
@@ -77,10 +78,18 @@ impl Shard {
             self.stored = self.committed;
             leader.stored(self.stored as u64);
         }
-        for effect in leader.effects() {
+        for effect in leader.effects().collect::<Vec<_>>() {
             busy = true;
             match effect {
                 Effect::Load { load, query } => self.loads.push((load, query.answer(&self.rows))),
+                Effect::OpenView { view } => {
+                    self.views.insert(view, self.rows.clone());
+                    leader.view_opened(view);
+                }
+                Effect::LoadView { view, load, query } => {
+                    self.loads.push((load, query.answer(&self.views[&view])));
+                }
+                Effect::CloseView { view } => drop(self.views.remove(&view)),
                 message => messages.push(message),
             }
         }
@@ -102,8 +111,11 @@ impl Shard {
         let report = self.leader.report(self.clock.now());
         let left = report.open_intents + report.records + report.waiting + report.cached_bytes;
         assert_eq!(left, 0, "left over: {report:?}");
-        let ledger = Leader::ledger_query().answer(&self.rows);
-        assert!(ledger.len() <= 1, "more than the marks is left in {ledger:?}");
+        assert_eq!(report.pins + self.views.len(), 0, "a pin is left");
+        let mut ledger = Leader::ledger_query().answer(&self.rows);
+        // Marks have names of two bytes, and intents and pages longer ones.
+        ledger.retain(|row| row.name.len() > 2);
+        assert!(ledger.is_empty(), "more than the marks is left in {ledger:?}");
         assert_eq!(self.leader.deadline(), None, "an idle shard still wakes");
     }
 }

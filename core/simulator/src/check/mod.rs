@@ -5,6 +5,7 @@
 //! checked while the cluster runs, in the drills.
 
 mod extras;
+mod pins;
 mod sequential;
 #[cfg(test)]
 mod tests;
@@ -130,6 +131,9 @@ impl<'a> Replay<'a> {
             let ordered = call.steps().iter().filter(|step| !may_share(step));
             self.check_recency(number, ordered, *at)?;
         }
+        if let Some(verdict) = self.judge_pinned(number, call) {
+            return verdict;
+        }
         let Some((heard, answer)) = &call.heard else { return Ok(()) };
         match (answer, &call.request) {
             (Answer::Snapshot { at, outputs }, Request::Read(steps)) => {
@@ -148,6 +152,10 @@ impl<'a> Replay<'a> {
                 Ok(())
             }
             (Answer::Snapshot { .. } | Answer::Survey(_) | Answer::NoOutcome, _)
+            | (
+                Answer::Pinned(_) | Answer::SnapshotLost | Answer::Reports(_) | Answer::Expired,
+                _,
+            )
             | (_, Request::Read(_) | Request::Survey(_)) => {
                 Err(Promise::Answered.broken(format!("{answer:?} is no answer to call {number}")))
             }
@@ -218,6 +226,14 @@ impl<'a> Replay<'a> {
     }
 
     fn check_reuse(&self, number: usize, call: &Call) -> Verdict {
+        // An ID may be retired before anyone, even the audit, has heard its outcome.
+        let mut twins = self.calls.iter().filter(|other| other.id() == call.id());
+        if call.id().is_some_and(|id| !self.outcomes.contains_key(id))
+            && twins.clone().any(|other| other.answer() == Some(&Answer::Expired))
+            && twins.any(|other| other.label().is_some() && !same_body(other, call))
+        {
+            return Ok(());
+        }
         let owner = call.id().and_then(|id| self.owner(number, self.outcomes.get(id)?.1));
         let reused = owner.is_some_and(|owner| !same_body(&self.calls[owner], call));
         ensure!(reused, OneOutcome, "call {number} heard IdReused, and the ID is call {owner:?}'s");

@@ -277,6 +277,10 @@ impl Disk {
                 engine.flush();
                 return Some(Done::Installed { index });
             }
+            Work::LoadSnapshot { snapshot, load, query } => {
+                let rows = self.views.get(&(group, snapshot))?.load(&query);
+                return Some(Done::Loaded { load, rows });
+            }
             Work::CloseSnapshot { snapshot } => drop(self.views.remove(&(group, snapshot))),
             Work::Wipe { applied } => engine.write(Write::Wipe(Some(applied))),
             Work::Drop => {

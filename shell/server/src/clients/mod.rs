@@ -17,7 +17,7 @@ use mio::{Registry, Token, event::Event};
 use slab::Slab;
 use tallyport_model::{
     Instant,
-    request::{Request, Ticket},
+    request::{Answer, Request, Ticket},
 };
 use tallyport_redis::{Call, Policy, Response, Session};
 
@@ -98,6 +98,8 @@ pub struct Clients {
     listed: Vec<usize>,
     /// Connections that may have a call to make.
     to_poll: Vec<usize>,
+    /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
+    farewells: Vec<Request>,
     calls: u64,
     evicted: u64,
     buffered: usize,
@@ -122,6 +124,7 @@ impl Clients {
             connections: Slab::new(),
             listed: Vec::new(),
             to_poll: Vec::new(),
+            farewells: Vec::new(),
             calls: 0,
             evicted: 0,
             buffered: 0,
@@ -187,6 +190,9 @@ impl Clients {
 
     /// The next call that a client has for the node. It must be given one [`Clients::respond`].
     pub fn next_call(&mut self, now: Instant) -> Option<(Ticket, Call)> {
+        if let Some(request) = self.farewells.pop() {
+            return Some((NOBODY, Call::Request(request)));
+        }
         while let Some(key) = self.to_poll.pop() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             if connection.calls_left == 0 || self.closing {
@@ -213,14 +219,17 @@ impl Clients {
         None
     }
 
-    /// Does nothing if the client has gone.
+    /// If the client has gone, so must a snapshot that was pinned for it.
     pub fn respond(&mut self, ticket: Ticket, response: Response) {
         let key = (ticket.0 % (1 << KEY_BITS)) as usize;
-        let Some(connection) = self.connections.get_mut(key) else { return };
-        if connection.ticket.take_if(|awaited| *awaited == ticket).is_some() {
+        if let Some(connection) = self.connections.get_mut(key)
+            && connection.ticket.take_if(|awaited| *awaited == ticket).is_some()
+        {
             connection.session.respond(response);
             self.to_poll.push(key);
             self.list(key);
+        } else if let Response::Answer(Answer::Pinned(pin)) = response {
+            self.farewells.push(Request::Unpin(pin));
         }
     }
 
@@ -235,7 +244,7 @@ impl Clients {
 
     /// Whether some connection has more to do without any further event.
     pub fn is_busy(&self) -> bool {
-        !self.listed.is_empty()
+        !self.listed.is_empty() || !self.farewells.is_empty()
     }
 
     /// Stops taking calls, and says whether all those taken have been answered.
@@ -305,7 +314,12 @@ impl Clients {
     }
 
     fn close(&mut self, key: usize) {
-        self.buffered -= self.connections.remove(key).buffered;
+        let Connection { session, deferred, buffered, .. } = self.connections.remove(key);
+        self.farewells.extend(match deferred {
+            Some(Call::Request(unpin @ Request::Unpin(_))) => Some(unpin),
+            _ => session.close(),
+        });
+        self.buffered -= buffered;
         self.load.connections[self.worker].fetch_sub(1, Relaxed);
     }
 }

@@ -91,6 +91,10 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
         options.set_enable_blob_gc(true);
         options.set_blob_gc_force_threshold(0.8);
     }
+    if family == Family::Receipts {
+        // Retired outcomes give their room back even when little else is being written.
+        options.add_compact_on_deletion_collector_factory(4096, 2048, 0.5);
+    }
     if family == Family::Data {
         options.set_prefix_extractor(SliceTransform::create(
             // Files record this name. Change it with `stem`, or their filters will hide rows.

@@ -79,15 +79,37 @@ impl Engine {
 
     pub fn load(&self, group: GroupId, query: &Query) -> Result<Vec<Row>, Damage> {
         match query {
-            Query::Row(name) => self.row(group, name, &ReadOptions::default()),
-            Query::Range(range) => self.range(group, range),
             // This one spans the families, which must be read at one moment.
             Query::Prefix(prefix) if prefix.is_empty() => {
                 Ok(self.read_view(&self.db.snapshot(), group, None, usize::MAX)?.0)
             }
+            query => self.answer(group, query, ReadOptions::default()),
+        }
+    }
+
+    pub(super) fn load_view(
+        &self,
+        view: &Snapshot,
+        group: GroupId,
+        query: &Query,
+    ) -> Result<Vec<Row>, Damage> {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(view);
+        self.answer(group, query, options)
+    }
+
+    fn answer(
+        &self,
+        group: GroupId,
+        query: &Query,
+        options: ReadOptions,
+    ) -> Result<Vec<Row>, Damage> {
+        match query {
+            Query::Row(name) => self.row(group, name, &options),
+            Query::Range(range) => self.range(group, range, options),
             Query::Prefix(prefix) => {
                 let mut harvest = Harvest::new(usize::MAX);
-                self.scan_prefix(group, prefix, ReadOptions::default(), &mut harvest)?;
+                self.scan_prefix(group, prefix, options, &mut harvest)?;
                 Ok(harvest.rows)
             }
         }
@@ -127,8 +149,14 @@ impl Engine {
         Ok(value.iter().map(|value| Row { name: name.clone(), value: Blob::new(value) }).collect())
     }
 
-    fn range(&self, group: GroupId, range: &Range) -> Result<Vec<Row>, Damage> {
-        let mut options = ReadOptions::default();
+    fn range(
+        &self,
+        group: GroupId,
+        range: &Range,
+        mut options: ReadOptions,
+    ) -> Result<Vec<Row>, Damage> {
+        // A pass over every row would push what trades need out of the cache.
+        options.fill_cache(range.heads);
         options.set_total_order_seek(true);
         options.set_iterate_upper_bound(keys::after_rows(group, &range.prefix));
         let mut cursor =
@@ -137,7 +165,9 @@ impl Engine {
         let (mut rows, mut bytes) = (Vec::<Row>::new(), 0);
         while let Some((key, value)) = cursor.item() {
             let name = &key[ROW_HEADER..];
-            if let Some(last) = rows.last().filter(|last| name.starts_with(&last.name)) {
+            if let Some(last) =
+                rows.last().filter(|last| range.heads && name.starts_with(&last.name))
+            {
                 cursor.seek(keys::after_rows(group, &last.name));
                 continue;
             }

@@ -8,7 +8,7 @@ use rocksdb::{Snapshot, WriteBatch};
 use tallyport_model::{
     Blob, GroupId, HashMap, HashSet, codec,
     disk::{Applied, DiskEvent, Done},
-    rows::Row,
+    rows::{Query, Row},
 };
 
 use super::{
@@ -26,6 +26,7 @@ pub(crate) enum Job {
     Checkpoint { bodies: Vec<Bytes>, applied: Applied },
     OpenSnapshot { snapshot: u64 },
     ReadSnapshot { snapshot: u64, after: Option<Blob>, max_bytes: usize },
+    LoadSnapshot { snapshot: u64, load: u64, query: Query },
     CloseSnapshot { snapshot: u64 },
     Wipe { applied: Applied },
     Ingest { chunk: u64, rows: Vec<Row> },
@@ -36,10 +37,13 @@ pub(crate) enum Job {
 /// A read of a view. These have their own thread, so that copying a shard delays no one.
 struct Chunk<'a> {
     asker: Asker,
-    snapshot: u64,
     view: Arc<Snapshot<'a>>,
-    after: Option<Blob>,
-    max_bytes: usize,
+    wanted: Wanted,
+}
+
+enum Wanted {
+    Rows { snapshot: u64, after: Option<Blob>, max_bytes: usize },
+    Load { load: u64, query: Query },
 }
 
 struct Writer<'a> {
@@ -71,12 +75,18 @@ pub(crate) fn write(shared: &Shared, jobs: &Receiver<(Asker, Job)>, chores: &Sen
 }
 
 fn copy(shared: &Shared, chunks: &Receiver<Chunk>) {
-    for Chunk { asker, snapshot, view, after, max_bytes } in chunks {
-        let event = match shared.engine.read_view(&view, asker.group, after.as_deref(), max_bytes) {
-            Ok((rows, last)) => asker.answer(Done::SnapshotRead { snapshot, rows, last }),
-            Err(damage) => damage.to(asker.group),
+    for Chunk { asker, view, wanted } in chunks {
+        let (engine, group) = (&shared.engine, asker.group);
+        let done = match wanted {
+            Wanted::Rows { snapshot, after, max_bytes } => {
+                let read = engine.read_view(&view, group, after.as_deref(), max_bytes);
+                read.map(|(rows, last)| Done::SnapshotRead { snapshot, rows, last })
+            }
+            Wanted::Load { load, query } => {
+                engine.load_view(&view, group, &query).map(|rows| Done::Loaded { load, rows })
+            }
         };
-        shared.notifier.notify([event]);
+        shared.notifier.notify([done.map_or_else(|damage| damage.to(group), |d| asker.answer(d))]);
     }
 }
 
@@ -101,9 +111,10 @@ impl Writer<'_> {
                 self.events.push(asker.answer(Done::SnapshotOpened { snapshot, applied }));
             }
             Job::ReadSnapshot { snapshot, after, max_bytes } => {
-                if let Some(view) = self.views.get(&(group, snapshot)).cloned() {
-                    send(&self.chunks, Chunk { asker, snapshot, view, after, max_bytes });
-                }
+                self.read_view(asker, snapshot, Wanted::Rows { snapshot, after, max_bytes });
+            }
+            Job::LoadSnapshot { snapshot, load, query } => {
+                self.read_view(asker, snapshot, Wanted::Load { load, query });
             }
             Job::CloseSnapshot { snapshot } => drop(self.views.remove(&(group, snapshot))),
             Job::Wipe { applied } => self.clear(group, Some(&applied))?,
@@ -124,6 +135,12 @@ impl Writer<'_> {
             }
         }
         Ok(())
+    }
+
+    fn read_view(&self, asker: Asker, snapshot: u64, wanted: Wanted) {
+        if let Some(view) = self.views.get(&(asker.group, snapshot)).cloned() {
+            send(&self.chunks, Chunk { asker, view, wanted });
+        }
     }
 
     fn store(

@@ -65,7 +65,8 @@ fn random_checkpoints_read_back_like_a_map() {
                     let mut page: Vec<_> = rest.map(|(name, value)| row(name, value)).collect();
                     page.dedup_by(|row, before| row.name.starts_with(&before.name));
                     page.truncate(3);
-                    let range = Box::new(Range { from: Blob::new(&name), prefix, limit: 3 });
+                    let range =
+                        Box::new(Range { from: Blob::new(&name), prefix, limit: 3, heads: true });
                     assert_eq!(rig.load(group, Query::Range(range)), page);
                 }
                 expected.retain(|row| *row.name == name);

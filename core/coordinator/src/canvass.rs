@@ -1,0 +1,194 @@
+//! Orders for one shard or for all, and the pinned snapshots that are made and read with them.
+//!
+//! A pin is taken at the highest clock of every shard's confirmed leader. A commit's timestamp
+//! came from its anchor's clock, so the pin is above every commit that was acknowledged before it
+//! was asked for, whatever this coordinator's own clock says.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{
+    Clock, GroupId, Instant,
+    order::{Order, Pin, Report},
+    probe,
+    protocol::{Attempt, ToCoordinator, ToShard},
+    request::Answer,
+    step::Step,
+};
+
+use crate::{
+    coordinator::{Progress, World},
+    parts::Parts,
+    routes::Sent,
+};
+
+pub struct Canvass {
+    purpose: Purpose,
+    /// The name of the round in flight, and the shards that have yet to answer it.
+    pub call: Option<Attempt>,
+    awaited: BTreeMap<GroupId, Option<Sent>>,
+    reports: BTreeMap<GroupId, Report>,
+}
+
+enum Purpose {
+    /// The pin takes the name of this round.
+    Open,
+    Fix(Pin),
+    Read(Pin, Parts),
+    Relay(Order),
+}
+
+impl Canvass {
+    pub fn pin(shards: u16) -> Canvass {
+        Canvass::new(Purpose::Open, all(shards))
+    }
+
+    pub fn read(pin: Pin, steps: Vec<Step>, shards: u16) -> Canvass {
+        let parts = Parts::divide(steps, shards);
+        let asked: Vec<_> = parts.parts.iter().map(|part| part.shard).collect();
+        Canvass::new(Purpose::Read(pin, parts), asked.into_iter())
+    }
+
+    pub fn relay(order: Order, only: Option<GroupId>, shards: u16) -> Canvass {
+        let asked = all(shards).filter(|&shard| only.is_none_or(|only| only == shard));
+        Canvass::new(Purpose::Relay(order), asked)
+    }
+
+    fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Canvass {
+        let awaited = shards.map(|shard| (shard, None)).collect();
+        Canvass { purpose, call: None, awaited, reports: BTreeMap::new() }
+    }
+
+    pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
+        let now = clock.now();
+        if self.awaited.is_empty() {
+            return self.conclude(world, clock);
+        }
+        let shards = self.awaited.keys().copied();
+        if let Some(shard) = shards.filter(|&shard| !world.reach(shard, now)).min() {
+            return Progress::Held(shard);
+        }
+        if late {
+            self.let_go(world, now);
+            return self.give_up(Answer::Overloaded);
+        }
+        let call = *self.call.get_or_insert_with(|| world.name(clock));
+        for (&shard, sent) in &mut self.awaited {
+            if world.is_due(shard, *sent, now) {
+                let order = Box::new(self.purpose.order(call, shard));
+                *sent = world.send(shard, ToShard::Order { call, order }, now);
+            }
+        }
+        Progress::Waiting
+    }
+
+    pub fn receive(&mut self, shard: GroupId, reply: ToCoordinator) -> Option<Progress> {
+        let ToCoordinator::Report { report, .. } = reply else { return None };
+        self.awaited.remove(&shard)?;
+        if matches!((&self.purpose, &*report), (Purpose::Read(..), Report::Lost)) {
+            return Some(Progress::Done(Answer::SnapshotLost));
+        }
+        self.reports.insert(shard, *report);
+        // With thousands of shards, polling after each report would be quadratic.
+        (!self.awaited.is_empty()).then_some(Progress::Waiting)
+    }
+
+    /// `error` says "no effect", which is not known of an order that has been sent.
+    pub fn give_up(&self, error: Answer) -> Progress {
+        let in_doubt = matches!(self.purpose, Purpose::Relay(_)) && self.call.is_some();
+        Progress::Done(if in_doubt { Answer::Unknown } else { error })
+    }
+
+    fn conclude(&mut self, world: &mut World, clock: &mut Clock) -> Progress {
+        let mut reports = std::mem::take(&mut self.reports).into_iter();
+        let next = match &mut self.purpose {
+            Purpose::Relay(_) => {
+                return Progress::Done(Answer::Reports(reports.map(|(_, it)| it).collect()));
+            }
+            Purpose::Read(pin, parts) => {
+                for (shard, report) in reports {
+                    if let (Some(place), Report::Outputs(outputs)) = (parts.find(shard), report) {
+                        parts.parts[place].outputs = Some(outputs);
+                    }
+                }
+                let outputs = parts.merge().collect::<Option<_>>();
+                let snapshot = outputs.map(|outputs| Answer::Snapshot { at: pin.at, outputs });
+                return Progress::Done(snapshot.unwrap_or(Answer::Unavailable));
+            }
+            Purpose::Open => {
+                let name = self.call.expect("every shard has answered it");
+                let highest = reports.try_fold(name.birth, |highest, (_, report)| match report {
+                    Report::Clock(clock) => Ok(highest.max(clock)),
+                    Report::Full => Err(Answer::Overloaded),
+                    _ => Err(Answer::Unavailable),
+                });
+                match highest {
+                    Ok(at) => Purpose::Fix(Pin { name, at }),
+                    Err(refusal) => {
+                        self.let_go(world, clock.now());
+                        return Progress::Done(refusal);
+                    }
+                }
+            }
+            Purpose::Fix(pin) if reports.all(|(_, report)| report == Report::Done) => {
+                world.pins.insert(pin.name, clock.now());
+                return Progress::Done(Answer::Pinned(*pin));
+            }
+            Purpose::Fix(_) => {
+                probe::reached("a pin is lost before it is made");
+                self.let_go(world, clock.now());
+                Purpose::Open
+            }
+        };
+        *self = Canvass::new(next, all(world.routes.shards()));
+        self.poll(false, world, clock)
+    }
+
+    /// Releases a pin that was never finished. It would lapse by itself, but only in seconds.
+    fn let_go(&self, world: &mut World, now: Instant) {
+        match (&self.purpose, self.call) {
+            (Purpose::Open, Some(name)) | (&Purpose::Fix(Pin { name, .. }), _) => {
+                world.unpin(name, now);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Purpose {
+    fn order(&self, call: Attempt, shard: GroupId) -> Order {
+        match self {
+            Purpose::Open => Order::Open(call),
+            Purpose::Fix(pin) => Order::Fix(*pin),
+            Purpose::Read(pin, parts) => {
+                let place = parts.find(shard).expect("only its parts' shards are asked");
+                Order::Read(*pin, parts.parts[place].steps.clone())
+            }
+            Purpose::Relay(order) => order.clone(),
+        }
+    }
+}
+
+impl World {
+    pub fn unpin(&mut self, name: Attempt, now: Instant) {
+        self.pins.remove(&name);
+        self.tell_all(name, Order::Release(name), now);
+    }
+
+    pub fn renew_pins(&mut self, now: Instant) {
+        let due = self.pins.iter().filter(|(_, due)| **due <= now).map(|(name, _)| *name);
+        for name in due.collect::<Vec<_>>() {
+            self.pins.insert(name, now + self.tuning.renewal);
+            self.tell_all(name, Order::Renew(name), now);
+        }
+    }
+
+    fn tell_all(&mut self, call: Attempt, order: Order, now: Instant) {
+        for shard in all(self.routes.shards()) {
+            self.send(shard, ToShard::Order { call, order: Box::new(order.clone()) }, now);
+        }
+    }
+}
+
+fn all(shards: u16) -> impl Iterator<Item = GroupId> {
+    (0..shards).map(GroupId)
+}

@@ -1,0 +1,137 @@
+//! What a shard is asked besides transactions and reads: to pin a snapshot and serve it, to hand
+//! over its contents or take a backup's, and to retire old outcomes.
+//!
+//! Any order may be lost, late or repeated. A shard that cannot obey just now says nothing, and is
+//! asked again.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Blob, Slot, Timestamp,
+    protocol::Attempt,
+    request::Receipt,
+    step::{Output, Step, UnixMillis},
+    survey::Scope,
+};
+
+/// A cluster-wide snapshot that stays readable until it is released.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub name: Attempt,
+    pub at: Timestamp,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Keep every version from now on, and report your [clock](Report::Clock).
+    Open(Attempt),
+    /// Hold the snapshot at this timestamp, which is no lower than that clock.
+    Fix(Pin),
+    /// A pin that is not renewed lapses.
+    Renew(Attempt),
+    Release(Attempt),
+    Read(Pin, Vec<Step>),
+    /// Answered as any other survey, unless the pin is lost.
+    Survey(Pin, Scope),
+    /// The [`Page`] that starts at this bookmark. The first has an empty one.
+    Export(Pin, Blob),
+    /// A stage in restoring the backup with this ID.
+    Restore(u64, Stage),
+    /// Report the retention, having changed it if a new one is given.
+    Retain(Option<Retention>),
+}
+
+/// In the order that they happen.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// Say whether a claim would succeed.
+    Inspect,
+    /// If you are empty, serve nobody until this restore has finished.
+    Claim,
+    /// Undo a claim, unless something has been written.
+    Cancel,
+    Fill(Vec<Entry>),
+    /// Every shard has been filled, this one with so many keys. Serve again.
+    Finish {
+        keys: u64,
+        horizon: UnixMillis,
+    },
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// How long an outcome is kept, or 0 for ever.
+    pub seconds: u32,
+    /// The wall time on the node that took the operator's command.
+    pub wall: UnixMillis,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    Done,
+    Clock(Timestamp),
+    Outputs(Vec<Output>),
+    Page(Page),
+    /// This leader does not hold the pin.
+    Lost,
+    /// It holds as many pins as it may, or has no room for writes.
+    Full,
+    /// It has keys or outcomes of its own, or is not claimed for this backup.
+    Occupied,
+    /// It has finished restoring this backup before.
+    Restored,
+    Retains {
+        seconds: u32,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub entries: Vec<Entry>,
+    /// The bookmark of the next page, unless this is the last.
+    pub next: Option<Blob>,
+    /// The outcomes of IDs made before this may be missing.
+    pub horizon: UnixMillis,
+}
+
+/// A piece of a shard's contents. Backups are made of these, so a change here, or in a
+/// [`Receipt`], needs a new version of their format.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// A key, or for a receipt its ID.
+    pub name: Blob,
+    pub content: Content,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Text {
+        value: Blob,
+        expires: Option<UnixMillis>,
+    },
+    /// A hash or a set. Its fields follow one by one, so it may be of any size.
+    Collection {
+        size: u64,
+        is_set: bool,
+        expires: Option<UnixMillis>,
+    },
+    Field {
+        field: Blob,
+        value: Blob,
+    },
+    Receipt(Receipt),
+}
+
+impl Entry {
+    pub fn slot(&self) -> Slot {
+        Slot::of(&self.name)
+    }
+
+    pub fn is_receipt(&self) -> bool {
+        matches!(self.content, Content::Receipt(_))
+    }
+
+    pub fn is_key(&self) -> bool {
+        matches!(self.content, Content::Text { .. } | Content::Collection { .. })
+    }
+}

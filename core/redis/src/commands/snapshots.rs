@@ -1,0 +1,119 @@
+//! Pinned snapshots, and the operator's commands for backups and for old outcomes.
+
+use tallyport_model::{
+    codec,
+    order::{Order, Pin, Report, Retention},
+    request::{Answer, Request},
+};
+
+use super::{Command, Keys, Run::Alone};
+use crate::{
+    Call, Moment,
+    client::{Awaited, Client},
+    error::{Error, Result},
+    outcome::settled,
+    resp::{Arguments, integer, is},
+};
+
+pub const COMMANDS: &[Command] = &[
+    Command::new("snapshot", 2, Keys::None, Alone(snapshot))
+        .doc("(BEGIN | END | TOKEN)", "Pins one moment, which this connection's reads then see."),
+    Command::new("retention", -1, Keys::None, Alone(retention))
+        .doc("[seconds]", "Returns or sets how long outcomes are kept. 0 means for ever."),
+    Command::new("archive", -2, Keys::None, Alone(archive))
+        .doc("part...", "Carries the orders of tallyport backup and tallyport restore."),
+];
+
+const NO_PIN: &str = "ERR no snapshot has begun on this connection";
+const ONLY_READS: &str = "ERR only keys can be read inside a snapshot; send SNAPSHOT END first";
+
+fn snapshot(client: &mut Client, arguments: Arguments) -> Result {
+    let verb = &arguments[0];
+    if is(verb, "BEGIN") {
+        if client.pin.is_some() {
+            return Err("ERR a snapshot has already begun on this connection".into());
+        }
+        client.request(Request::Pin, Awaited::Pin)
+    } else if is(verb, "END") {
+        client.pin.ok_or(NO_PIN)?;
+        client.replies.ok();
+        release(client)
+    } else if is(verb, "TOKEN") {
+        client.replies.bulk(codec::encode(&client.pin.ok_or(NO_PIN)?));
+        Ok(())
+    } else {
+        Err(Error::unknown_subcommand("SNAPSHOT", verb))
+    }
+}
+
+/// Ends the connection's snapshot, if it has one. It adds nothing to the replies.
+pub fn release(client: &mut Client) -> Result {
+    client.pin.take().map_or(Ok(()), |pin| client.request(Request::Unpin(pin), Awaited::Unpin))
+}
+
+pub fn begun(client: &mut Client, answer: Answer) -> Result {
+    let Answer::Pinned(pin) = answer else { return settled(answer).map(drop) };
+    client.pin = Some(pin);
+    client.ok()
+}
+
+/// What a request becomes inside a snapshot. Only what is known to be a read gets through.
+pub fn confine(request: Request, pin: Pin) -> Result<Request> {
+    match request {
+        Request::Read(steps) => Ok(Request::ReadPinned(pin, steps)),
+        Request::Survey(scope) => Ok(Request::SurveyPinned(pin, scope)),
+        Request::Sequel { begun, request } => {
+            Ok(Request::Sequel { begun, request: Box::new(confine(*request, pin)?) })
+        }
+        Request::Order { order: Order::Export(..) | Order::Retain(None), .. } => Ok(request),
+        _ => Err(ONLY_READS.into()),
+    }
+}
+
+fn retention(client: &mut Client, arguments: Arguments) -> Result {
+    match arguments.len() {
+        0 => ask_retention(client, None),
+        1 => {
+            let seconds = integer(&arguments[0])?.try_into();
+            let seconds = seconds.map_err(|_| "ERR the period is out of range")?;
+            client.call(Call::Moment, Awaited::NewRetention(seconds))
+        }
+        _ => Err(Error::arity("retention")),
+    }
+}
+
+pub fn set_retention(client: &mut Client, seconds: u32, moment: Moment) -> Result {
+    ask_retention(client, Some(Retention { seconds, wall: (moment.wall.0 / 1_000_000) as i64 }))
+}
+
+fn ask_retention(client: &mut Client, new: Option<Retention>) -> Result {
+    let request = Request::Order { shard: None, order: Order::Retain(new) };
+    client.request(request, Awaited::Retention(new.map(|new| new.seconds)))
+}
+
+pub fn reply_to_retention(client: &mut Client, set: Option<u32>, answer: Answer) -> Result {
+    let Answer::Reports(reports) = answer else { return settled(answer).map(drop) };
+    let all_say = |seconds| reports.iter().all(|report| *report == Report::Retains { seconds });
+    match (set, reports.first()) {
+        (Some(seconds), _) if all_say(seconds) => client.replies.ok(),
+        (None, Some(&Report::Retains { seconds })) if all_say(seconds) => {
+            client.replies.integer(seconds.into());
+        }
+        _ => return Err("UNKNOWN the shards differ in their retention; set it again".into()),
+    }
+    Ok(())
+}
+
+/// An order may be longer than one argument can be, so it comes in parts.
+fn archive(client: &mut Client, parts: Arguments) -> Result {
+    let encoded = parts.iter().collect::<Vec<_>>().concat();
+    let (shard, order) = codec::decode(&encoded)
+        .map_err(|_| "ERR malformed order; use the release that this node runs")?;
+    client.request(Request::Order { shard, order }, Awaited::Archive)
+}
+
+pub fn reply_to_archive(client: &mut Client, answer: Answer) -> Result {
+    let Answer::Reports(reports) = answer else { return settled(answer).map(drop) };
+    client.replies.bulk(codec::encode(&reports));
+    Ok(())
+}

@@ -1,0 +1,202 @@
+//! Reading a pinned snapshot: steps, surveys, and the pages of a backup.
+//!
+//! Rows come from the pin's view with its patch laid over them, and never from the leader's cache.
+//! They can no longer change, so an answer waits for no intent, batch or round.
+
+use std::{collections::BTreeMap, ops::Bound};
+
+use tallyport_model::{
+    Blob, Timestamp,
+    codec::{self, Malformed},
+    order::{Content, Entry, Page, Pin, Report},
+    protocol::ToCoordinator,
+    rows::{Query, Range, Row},
+    step::Step,
+    survey::{Scope, Survey},
+};
+
+use crate::{
+    Effect, Leader,
+    cache::{Cache, Sleeper},
+    key::{self, Value},
+    layout::{self, Space},
+    outbox::Outbox,
+    pin::{Caller, Frozen},
+    plan::Plan,
+};
+
+/// A visit's loads are numbered from here: its place, and then 32 bits for its own number.
+pub const FIRST_LOAD: u64 = 1 << 62;
+/// Further reads of pins are dropped, and their coordinators ask again.
+const MAX_VISITS: usize = 256;
+/// A page ends with this many rows, if it has not reached [`Range::MAX_BYTES`].
+const PAGE_ROWS: usize = 8192;
+
+/// A read that waits for rows.
+pub struct Visit {
+    caller: Caller,
+    pin: Pin,
+    /// The loads in flight, by their own numbers.
+    asked: BTreeMap<u64, Query>,
+    /// The steps to run, with a cache of their own. An export has neither.
+    reading: Option<Box<(Plan, Cache)>>,
+}
+
+impl Leader {
+    pub(crate) fn read_pinned(&mut self, caller: Caller, pin: Pin, steps: Vec<Step>) {
+        let mut cache = Cache::new(Timestamp(0), 0);
+        let reading = Some(Box::new((Plan::new(steps, None, &mut cache), cache)));
+        self.visit(Visit { caller, pin, asked: BTreeMap::new(), reading });
+    }
+
+    pub(crate) fn export(&mut self, caller: Caller, pin: Pin, bookmark: Blob) {
+        let from = bookmark.max(Space::Data.prefix());
+        let prefix = Blob::new(&from[..1]);
+        if prefix <= Space::Receipts.prefix() {
+            let range = Range { from, prefix, limit: PAGE_ROWS, heads: false };
+            let asked = BTreeMap::from([(0, Query::Range(Box::new(range)))]);
+            self.visit(Visit { caller, pin, asked, reading: None });
+        }
+    }
+
+    pub(crate) fn survey_pinned(&mut self, caller: Caller, pin: Pin, scope: Scope) {
+        let Some(frozen) = self.pins.frozen(pin) else {
+            return self.outbox.send(caller.told(Report::Lost));
+        };
+        let Scope::Names { from, count } = scope else {
+            let survey = Survey { others: frozen.population, ..Survey::default() };
+            let message = ToCoordinator::Surveyed { call: caller.call, survey };
+            return self.outbox.send(Effect::Reply { to: caller.from, message });
+        };
+        // The view may lack the keys that were deleted just after the pin.
+        let patched = frozen.patch.range(Blob::new(&layout::heads_from(from))..);
+        let data = patched.take_while(|(name, _)| name.starts_with(&Space::Data.prefix()));
+        let heads = data.filter_map(|(name, row)| row.as_ref().and(layout::parse_head(name).ok()));
+        let found = heads.map(|(cursor, key)| (cursor, key.into())).collect();
+        self.list(caller, Some(pin), from, count, found);
+    }
+
+    /// Takes a visit with no load in flight to its reply, or to its next loads.
+    fn visit(&mut self, mut visit: Visit) {
+        let Some(&Frozen { view, .. }) = self.pins.frozen(visit.pin) else {
+            return self.outbox.send(visit.caller.told(Report::Lost));
+        };
+        if let Some((plan, cache)) = visit.reading.as_deref_mut() {
+            let mut wanted = Outbox::default();
+            if plan.load(Sleeper::Reader(visit.caller.call), cache, &mut wanted) == 0 {
+                let outputs = plan.read(Timestamp(u64::MAX), cache).expect("there is no history");
+                return self.outbox.send(visit.caller.told(Report::Outputs(outputs)));
+            }
+            visit.asked.extend(wanted.ready.into_iter().map(|effect| match effect {
+                Effect::Load { load, query } => (load, query),
+                other => unreachable!("loading sent {other:?}"),
+            }));
+        }
+        // A slow read is sent again, and must not then be done twice.
+        let is_new = self.pins.visits.iter().all(|(_, it)| it.caller.call != visit.caller.call);
+        if is_new && self.pins.visits.len() < MAX_VISITS {
+            let first = FIRST_LOAD + ((self.pins.visits.vacant_key() as u64) << 32);
+            for (own, query) in &visit.asked {
+                self.outbox.send(Effect::LoadView {
+                    view,
+                    load: first + own,
+                    query: query.clone(),
+                });
+            }
+            self.pins.visits.insert(visit);
+        }
+    }
+
+    pub(crate) fn visit_loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<(), Malformed> {
+        let (place, own) = (((load - FIRST_LOAD) >> 32) as usize, u64::from(load as u32));
+        let query = self.pins.visits[place].asked.remove(&own).expect("a load is answered once");
+        let frozen = self.pins.frozen(self.pins.visits[place].pin);
+        if let (Some(frozen), Query::Range(range)) = (frozen, &query) {
+            let page = frozen.page(range, rows)?;
+            self.outbox.send(self.pins.visits.remove(place).caller.told(Report::Page(page)));
+            return Ok(());
+        }
+        let rows = frozen.map(|frozen| frozen.correct(&query, rows));
+        let visit = &mut self.pins.visits[place];
+        if let (Some(rows), Some((_, cache))) = (rows, visit.reading.as_deref_mut()) {
+            cache.loaded(own, rows)?;
+        } else {
+            // Its cache will never have these rows, even if a late Fix makes the pin again.
+            visit.reading = None;
+        }
+        if visit.asked.is_empty() {
+            let visit = self.pins.visits.remove(place);
+            match visit.reading {
+                Some(_) => self.visit(visit),
+                None => self.outbox.send(visit.caller.told(Report::Lost)),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Frozen {
+    /// What a cache's query would have found at the pin.
+    fn correct(&self, query: &Query, rows: Vec<Row>) -> Vec<Row> {
+        match query {
+            Query::Row(name) => self.overlay(rows, name, |other| other == name),
+            Query::Prefix(prefix) => self.overlay(rows, prefix, |name| name.starts_with(prefix)),
+            Query::Range(_) => unreachable!("a cache asks for no range"),
+        }
+    }
+
+    /// `rows` are all that the view has from `from` on, for as long as `within` holds.
+    fn overlay(&self, rows: Vec<Row>, from: &Blob, within: impl Fn(&Blob) -> bool) -> Vec<Row> {
+        let patched = self.patch.range::<Blob, _>((Bound::Included(from), Bound::Unbounded));
+        let mut patched = patched.take_while(|(name, _)| within(name)).peekable();
+        if patched.peek().is_none() {
+            return rows;
+        }
+        let mut merged: BTreeMap<_, _> =
+            rows.into_iter().map(|it| (it.name, Some(it.value))).collect();
+        merged.extend(patched.map(|(name, value)| (name.clone(), value.clone())));
+        merged.into_iter().filter_map(|(name, value)| Some(Row { name, value: value? })).collect()
+    }
+
+    fn page(&self, range: &Range, rows: Vec<Row>) -> Result<Page, Malformed> {
+        let mut last =
+            rows.last().filter(|_| Range::is_full(range.limit, &rows)).map(|row| row.name.clone());
+        let within = |name: &Blob| {
+            name.starts_with(&range.prefix) && last.as_ref().is_none_or(|it| name <= it)
+        };
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for row in self.overlay(rows, &range.from, within) {
+            entries.push(entry(&row)?);
+            // The patch may bring back far more than a page.
+            bytes += row.size();
+            if bytes >= Range::MAX_BYTES {
+                last = Some(row.name);
+                break;
+            }
+        }
+        let next = match last {
+            Some(name) => Some(Blob::new(&layout::successor(&name))),
+            None => Some(Space::Receipts.prefix()).filter(|receipts| *receipts != range.prefix),
+        };
+        Ok(Page { entries, next, horizon: self.horizon })
+    }
+}
+
+fn entry(row: &Row) -> Result<Entry, Malformed> {
+    let (name, field) = layout::parse_row(&row.name)?;
+    let content = if let Some(field) = field {
+        Content::Field { field: field.into(), value: row.value.clone() }
+    } else {
+        let (_, value, traits) = key::decode_head(&row.value)?;
+        let (is_set, expires) = (traits.is_set, traits.expires.map(Into::into));
+        match value {
+            Value::Text(receipt) if row.name.starts_with(&Space::Receipts.prefix()) => {
+                Content::Receipt(codec::decode(&receipt)?)
+            }
+            Value::Text(value) => Content::Text { value, expires },
+            Value::Hash { fields } => Content::Collection { size: fields, is_set, expires },
+            Value::Missing => return Err(Malformed),
+        }
+    };
+    Ok(Entry { name: name.into(), content })
+}

@@ -1,0 +1,42 @@
+//! A shard that is being restored serves nobody, and only an empty one is ever claimed.
+
+use crate::rig::Rig;
+
+#[test]
+fn keys_or_receipts_prevent_a_claim() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("RESTORE a 1 CLAIM"), "[Occupied]");
+    assert_eq!(rig.run("OUTCOME d1"), "aborted: Fenced");
+    assert_eq!(rig.run("RESTORE d 1 CLAIM"), "[Occupied]");
+    rig.fail_over('d');
+    assert_eq!(rig.run("RESTORE d 1 CLAIM"), "[Occupied]");
+    assert_eq!(rig.run("RESTORE d 1 FILL"), "[Occupied]");
+}
+
+#[test]
+fn a_claimed_shard_stays_shut_until_it_is_finished() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("RESTORE d 1 CLAIM"), "[Done]");
+    assert_eq!(rig.run("RESTORE d 1 FILL"), "[Done]");
+    rig.fail_over('d');
+    assert_eq!(rig.run("RESTORE d 1 CANCEL"), "[Occupied]");
+    assert_eq!(rig.run("RESTORE d 2 CLAIM"), "[Occupied]");
+    for line in ["GET d", "SET d 1", "OUTCOME d1", "PIN"] {
+        assert_eq!(rig.run(line), "Unavailable", "{line}");
+    }
+    assert_eq!(rig.run("RESTORE d 1 FILL"), "[Done]");
+    assert_eq!(rig.run("RESTORE d 1 FINISH"), "[Done]");
+    assert_eq!(rig.run("ADD d 1"), "ok");
+    assert_eq!(rig.run("RESTORE d 1 FILL"), "[Restored]");
+    assert_eq!(rig.run("GET d"), "8");
+}
+
+#[test]
+fn a_key_that_was_known_to_be_missing_is_found_after_the_restore() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("GET d"), "nil");
+    for stage in ["CLAIM", "CANCEL", "CLAIM", "FILL", "FINISH"] {
+        assert_eq!(rig.run(&format!("RESTORE d 1 {stage}")), "[Done]");
+    }
+    assert_eq!(rig.run("GET d"), "7");
+}

@@ -1,0 +1,166 @@
+//! Pinned snapshots and retired IDs. A pin is one moment, so unlike an ordinary survey, all that is
+//! seen through it must be exact.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{
+    Blob, GroupId, Slot,
+    order::{Content, Order, Page, Pin, Report},
+    request::{Answer, Outcome, Request},
+    survey::{Cursor, Scope, Survey},
+};
+
+use super::{Replay, sequential::Value};
+use crate::{
+    dice::Time,
+    history::Call,
+    promise::{Promise, Verdict, ensure},
+};
+
+impl Replay<'_> {
+    /// Returns `None` for the calls and answers that are not of this kind.
+    pub(super) fn judge_pinned(&self, number: usize, call: &Call) -> Option<Verdict> {
+        let (heard, answer) = call.heard.as_ref()?;
+        Some(match (&call.request, answer) {
+            (Request::Pin, Answer::Pinned(pin)) => self.check_pin(number, *pin),
+            (Request::ReadPinned(pin, steps), Answer::Snapshot { outputs, .. }) => {
+                self.check_snapshot(number, steps, pin.at, outputs)
+            }
+            (Request::SurveyPinned(pin, scope), Answer::Survey(survey)) => {
+                self.check_pinned_survey(number, *pin, *scope, survey)
+            }
+            (Request::ReadPinned(..) | Request::SurveyPinned(..), Answer::SnapshotLost) => Ok(()),
+            (
+                Request::Order { shard: Some(shard), order: Order::Export(pin, bookmark) },
+                Answer::Reports(reports),
+            ) => match &reports[..] {
+                [Report::Page(page)] if bookmark.is_empty() => {
+                    self.check_keys(number, *pin, *shard, page)
+                }
+                [Report::Page(page)] => self.check_receipts(number, *pin, *shard, page),
+                [Report::Lost] => Ok(()),
+                _ => Err(Promise::Answered.broken(format!("call {number} got {reports:?}"))),
+            },
+            (Request::Order { .. } | Request::Unpin(_), Answer::Reports(_)) => Ok(()),
+            (_, Answer::Expired) => self.check_expiry(number, call, *heard),
+            _ => return None,
+        })
+    }
+
+    fn check_pin(&self, number: usize, pin: Pin) -> Verdict {
+        for timeline in self.keys.values() {
+            let missed = timeline.missed(None, pin.at, self.calls[number].sent);
+            ensure!(missed.is_none(), FreshReads, "call {number} got {pin:?}, below {missed:?}");
+        }
+        Ok(())
+    }
+
+    fn state_at(&self, pin: Pin) -> impl Iterator<Item = (&Blob, &Value)> {
+        let all = self.keys.iter().map(move |(&key, timeline)| (key, timeline.value_at(pin.at)));
+        all.filter(|(_, value)| **value != Value::Missing)
+    }
+
+    fn check_pinned_survey(
+        &self,
+        number: usize,
+        pin: Pin,
+        scope: Scope,
+        survey: &Survey,
+    ) -> Verdict {
+        let unnamed =
+            self.state_at(pin).map(|(key, _)| key).filter(|key| !survey.names.contains(key));
+        let is_right = match scope {
+            Scope::Count => unnamed.count() as u64 == survey.others,
+            Scope::Names { from, .. } => {
+                let page = from..survey.next.unwrap_or(Cursor(Cursor::LIMIT));
+                unnamed.filter(|key| page.contains(&Cursor::of(Slot::of(key), key))).count() == 0
+            }
+        };
+        ensure!(is_right, WholeReads, "call {number} got {survey:?} at {pin:?}");
+        Ok(())
+    }
+
+    /// A simulated shard is small enough for its keys to fit in one page, and its receipts in another.
+    fn check_keys(&self, number: usize, pin: Pin, shard: GroupId, page: &Page) -> Verdict {
+        let (mut found, mut sizes) = (BTreeMap::new(), BTreeMap::new());
+        for entry in page.entries.iter().rev() {
+            let (value, expires) = found.entry(&entry.name).or_insert((Value::Missing, None));
+            match (&entry.content, &mut *value) {
+                (Content::Text { value: text, expires: at }, Value::Missing) => {
+                    (*value, *expires) = (Value::Text(text.clone()), *at);
+                }
+                (Content::Field { field, value: text }, Value::Missing) => {
+                    *value = Value::Hash([(field.clone(), text.clone())].into());
+                }
+                (Content::Field { field, value: text }, Value::Hash(fields)) => {
+                    fields.insert(field.clone(), text.clone());
+                }
+                (Content::Collection { size, is_set, expires: at }, Value::Hash(fields)) => {
+                    sizes.insert(&entry.name, *size == fields.len() as u64);
+                    *expires = *at;
+                    if *is_set {
+                        *value = Value::Set(fields.keys().cloned().collect());
+                    }
+                }
+                _ => return Err(Promise::WholeReads.broken(format!("call {number} got {entry:?}"))),
+            }
+        }
+        let whole = |(key, (value, expires))| match expires {
+            Some(at) => (key, Value::Expiring(Box::new(value), at)),
+            None => (key, value),
+        };
+        let found: BTreeMap<&Blob, Value> = found.into_iter().map(whole).collect();
+        let own = self.state_at(pin).filter(|(key, _)| self.shard_of(key) == shard);
+        let expected: BTreeMap<_, _> = own.map(|(key, value)| (key, value.clone())).collect();
+        let has_head = |(key, value): (&&Blob, &Value)| {
+            let plain = if let Value::Expiring(value, _) = value { value } else { value };
+            matches!(plain, Value::Text(_)) || sizes.get(key) == Some(&true)
+        };
+        ensure!(
+            found == expected && found.iter().all(has_head),
+            WholeReads,
+            "call {number} exported {page:?} at {pin:?}, and not {expected:?}"
+        );
+        Ok(())
+    }
+
+    /// A backup has a commit's receipt if and only if it has the commit, or else retires its ID.
+    fn check_receipts(&self, number: usize, pin: Pin, shard: GroupId, page: &Page) -> Verdict {
+        for (&id, owner) in self.committed_ids.iter().filter(|(id, _)| self.shard_of(id) == shard) {
+            let (at, expected) = &self.committed[owner];
+            let found = page.entries.iter().find(|entry| entry.name == *id);
+            let is_right = match found.map(|entry| &entry.content) {
+                Some(Content::Receipt(receipt)) => {
+                    let same = matches!(&receipt.outcome, Outcome::Committed { outputs, .. } if outputs == expected);
+                    same && *at <= pin.at
+                }
+                _ => *at > pin.at || made_at(id).is_some_and(|made| made < page.horizon),
+            };
+            ensure!(
+                is_right,
+                OneOutcome,
+                "call {number} at {pin:?} has {found:?} for call {owner}"
+            );
+        }
+        Ok(())
+    }
+
+    fn check_expiry(&self, number: usize, call: &Call, heard: Time) -> Verdict {
+        let id = call.id().filter(|id| made_at(id).is_some());
+        ensure!(id.is_some(), OneOutcome, "call {number} expired, with no UUIDv7");
+        let later = id.and_then(|id| self.committed_ids.get(id));
+        let later = later.filter(|&&other| self.calls[other].sent > heard);
+        ensure!(later.is_none(), OneOutcome, "call {number} expired, and then {later:?} committed");
+        Ok(())
+    }
+
+    fn shard_of(&self, key: &Blob) -> GroupId {
+        Slot::of(key).shard(self.history.shards)
+    }
+}
+
+/// The time in an ID that the workload gave one.
+fn made_at(id: &Blob) -> Option<i64> {
+    let (_, uuid) = str::from_utf8(id).ok()?.split_once('@')?;
+    i64::from_str_radix(&uuid[..13].replace('-', ""), 16).ok()
+}

@@ -1,0 +1,76 @@
+//! Plays for auditors and operators: reading and exporting a pinned snapshot, and retiring outcomes.
+
+use tallyport_model::{
+    Blob, GroupId,
+    order::{Order, Pin, Report, Retention},
+    request::{Answer, Request},
+    survey::{Cursor, Scope},
+};
+
+use super::Workload;
+use crate::history::Call;
+
+impl Workload {
+    pub(super) fn operate(&mut self) -> Request {
+        if self.retires && self.dice.chance(0.3) {
+            let seconds = self.dice.pick(&[0, 1, 1, 1, 3]);
+            return self.retain(seconds);
+        }
+        Request::Pin
+    }
+
+    pub fn retain(&self, seconds: u32) -> Request {
+        let order = Order::Retain(Some(Retention { seconds, wall: self.wall }));
+        Request::Order { shard: None, order }
+    }
+
+    /// With retention, most IDs end in a UUIDv7, and some of those are about to be too old.
+    pub(super) fn dated(&mut self, id: String) -> String {
+        if !self.retires || self.dice.chance(0.2) {
+            return id;
+        }
+        let oldest = self.dice.pick(&[0, 1200]);
+        let made = self.wall - self.dice.between(0, oldest);
+        format!("{id}@{:08x}-{:04x}-7000-8000-000000000000", made >> 16, made & 0xffff)
+    }
+
+    /// What the holder of a pin does next, if the call was such a one's.
+    pub(super) fn use_pin(&mut self, call: &Call) -> Option<Request> {
+        let pin = match (&call.request, call.answer()?) {
+            (_, Answer::Pinned(pin)) => *pin,
+            (Request::SurveyPinned(pin, _), Answer::Survey(survey))
+                if let Some(from) = survey.next =>
+            {
+                return Some(self.pinned_listing(*pin, from));
+            }
+            (Request::Order { shard, order: Order::Export(pin, _) }, Answer::Reports(reports)) => {
+                let [Report::Page(page)] = &reports[..] else { return None };
+                match page.next.clone() {
+                    Some(next) => {
+                        return Some(Request::Order {
+                            shard: *shard,
+                            order: Order::Export(*pin, next),
+                        });
+                    }
+                    None => *pin,
+                }
+            }
+            (_, Answer::SnapshotLost) => return None,
+            (Request::ReadPinned(pin, _) | Request::SurveyPinned(pin, _), _) => *pin,
+            _ => return None,
+        };
+        Some(match (self.dice.below(6), self.read()) {
+            (0, _) => Request::SurveyPinned(pin, Scope::Count),
+            (1, _) => self.pinned_listing(pin, Cursor(0)),
+            (2 | 3, Request::Read(steps)) => Request::ReadPinned(pin, steps),
+            _ => {
+                let shard = Some(GroupId(self.dice.below(self.shards.into()) as u16));
+                Request::Order { shard, order: Order::Export(pin, Blob::default()) }
+            }
+        })
+    }
+
+    fn pinned_listing(&mut self, pin: Pin, from: Cursor) -> Request {
+        Request::SurveyPinned(pin, Scope::Names { from, count: self.dice.pick(&[3, 1000]) })
+    }
+}

@@ -1,0 +1,142 @@
+//! Snapshots, backups, restores and retention, as an operator meets them.
+
+use std::{fs, path::Path, process::Command};
+
+use tallyport_client::{Client, Transaction};
+use tallyport_model::{
+    GroupId, codec,
+    order::{Order, Stage},
+};
+
+use crate::{
+    rig::{Cluster, Traffic, eventually, fails, succeeds, tallyport},
+    session::Session,
+};
+
+const ANCIENT: &str = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f";
+
+fn backup(cluster: &Cluster, to: &Path) -> Command {
+    tallyport(&format!("backup --host {} --to {}", cluster.host(0), to.display()))
+}
+
+fn restore(cluster: &Cluster, from: &Path) -> Command {
+    tallyport(&format!("restore --host {} --from {}", cluster.host(0), from.display()))
+}
+
+#[track_caller]
+fn run(mut command: Command) {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+fn a_snapshot_stands_still_and_ends_with_its_connection() {
+    let cluster = Cluster::start(3);
+    cluster.await_calm();
+    let (mut auditor, mut player) =
+        (Session::open(cluster.host(0)), Session::open(cluster.host(1)));
+    player.expect(
+        "MSET a 1 b 2; SADD guild ann; SNAPSHOT END",
+        "-ERR no snapshot has begun on this connection",
+    );
+    // A leader may still be moving to its place, which loses the snapshot.
+    eventually("a snapshot that lasts", || {
+        player.ask("MSET a 1 b 2; DEL c");
+        auditor.ask("RESET; SNAPSHOT BEGIN");
+        player.ask("MSET a 5 c 3; DEL b");
+        let seen = ["MGET a b c", "KEYS [abc]", "DBSIZE"].map(|read| auditor.ask(read));
+        let lasted = !seen.iter().any(|reply| reply.starts_with("-SNAPSHOTLOST"));
+        lasted.then(|| assert_eq!(seen, ["[1 2 nil]", "[a b]", ":3"]))
+    });
+    for write in ["SET a 7", "TXN t SET a 7", "MULTI; DEL a; EXEC", "OUTCOME t", "RENAME a z"] {
+        assert!(auditor.send(write).starts_with('-'), "{write}");
+    }
+    auditor.expect("SNAPSHOT END; MGET a b c", "[5 nil 3]");
+    // Only eight can be held at once.
+    for _ in 0..12 {
+        Session::open(cluster.host(2)).expect("SNAPSHOT BEGIN", "OK");
+    }
+}
+
+#[test]
+fn a_backup_taken_under_load_is_restored_into_a_cluster_of_another_size() {
+    let (source, target) = (Cluster::start(3), Cluster::start(1));
+    succeeds(source.workload("load peak --players 300"));
+    let mut session = Session::open(source.host(0));
+    session.ask("SADD guild ann bob; PEXPIREAT guild 9000000000000; SET fleeting 1 EX 1000");
+    session.expect("TXN kept SET a 1 GET a", "[committed [1]]");
+    session.expect(&format!("TXN {ANCIENT} ADD a 1"), "[committed []]");
+    session.expect("RETENTION 3600", "OK");
+    // This hash takes several pages.
+    let value = "v".repeat(100_000);
+    (0..40).for_each(|field| _ = session.ask(&format!("HSET huge {field} {value}")));
+
+    let mut traffic = Traffic::start(&source, "peak --rate 500 --duration 6 --give-up 60");
+    traffic.await_second(2);
+    run(backup(&source, &source.path("backup")));
+    traffic.finish();
+    assert!(fails(backup(&source, &source.path("backup"))).contains("not empty"));
+    assert!(fails(restore(&source, &source.path("backup"))).contains("not empty"));
+    succeeds(source.workload("check peak"));
+
+    run(restore(&target, &source.path("backup")));
+    assert!(fails(restore(&target, &source.path("backup"))).contains("not empty"));
+    succeeds(target.workload("check peak"));
+    let mut session = Session::open(target.host(0));
+    session.expect("SMEMBERS guild", "[ann bob]");
+    session.expect("PEXPIRETIME guild", ":9000000000000");
+    session.expect("HLEN huge", ":40");
+    session.expect("HGET huge 39", &value);
+    session.expect("TXN kept SET a 1 GET a", "[committed [1]]");
+    assert!(session.ask(&format!("TXN {ANCIENT} ADD a 1")).starts_with("-EXPIRED"));
+    session.expect("GET a", "2");
+    let keys: Vec<Vec<u8>> = redis::cmd("KEYS").arg("*").query(&mut session.0).unwrap();
+    session.expect("DBSIZE", &format!(":{}", keys.len()));
+}
+
+#[test]
+fn a_damaged_backup_is_refused_and_an_interrupted_restore_is_finished_by_the_next() {
+    let (source, mut target) = (Cluster::start(1), Cluster::start(1));
+    Session::open(source.host(0)).expect("MSET a 1 b 2 c 3 d 4", "OK");
+    let dir = source.path("backup");
+    run(backup(&source, &dir));
+    for file in fs::read_dir(&dir).unwrap().map(|file| file.unwrap().path()).collect::<Vec<_>>() {
+        let whole = fs::read(&file).unwrap();
+        let mut flipped = whole.clone();
+        flipped[whole.len() / 2] ^= 1;
+        for damaged in [&flipped[..], &whole[..whole.len() - 1]] {
+            fs::write(&file, damaged).unwrap();
+            assert!(fails(restore(&target, &dir)).contains("nothing was restored"), "{file:?}");
+        }
+        fs::remove_file(&file).unwrap();
+        assert!(fails(restore(&target, &dir)).contains("nothing was restored"), "{file:?}");
+        fs::write(&file, whole).unwrap();
+    }
+    Session::open(target.host(0)).expect("DBSIZE", ":0");
+
+    // As far as a restore that was killed might have come.
+    let manifest = fs::read(dir.join("manifest.json")).unwrap();
+    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    for stage in [Stage::Claim, Stage::Fill(Vec::new())] {
+        let order = Order::Restore(manifest["backup"]["id"].as_u64().unwrap(), stage);
+        let order = codec::encode(&(None::<GroupId>, order));
+        Client::new(target.hosts()).insist::<()>(redis::cmd("ARCHIVE").arg(order)).unwrap();
+    }
+    target.restart_dev();
+    assert!(Session::open(target.host(0)).send("GET a").starts_with("-UNAVAILABLE"));
+    run(restore(&target, &dir));
+    Session::open(target.host(0)).expect("MGET a b c d", "[1 2 3 4]");
+}
+
+#[test]
+fn only_ids_that_end_in_a_uuidv7_expire() {
+    let cluster = Cluster::start(1);
+    let (mut client, mut session) = (Client::new(cluster.hosts()), Session::open(cluster.host(0)));
+    let trade = Transaction::near("a").add("a", 1);
+    client.run(&trade).unwrap();
+    session.expect("TXN kept ADD a 1; RETENTION", ":0");
+    session.expect("RETENTION 1; RETENTION", ":1");
+    let refusal = eventually("the ID to expire", || client.run(&trade).err());
+    assert!(refusal.to_string().starts_with("EXPIRED"), "{refusal}");
+    session.expect("TXN kept ADD a 1; GET a", "2");
+}
