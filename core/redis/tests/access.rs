@@ -160,3 +160,15 @@ fn a_stranger_can_greet_with_a_password_and_cannot_hoard() {
     rig.session.receive(format!("*2\r\n$4\r\nAUTH\r\n$99999\r\n{}", "x".repeat(20_000)).as_bytes());
     assert!(rig.session.poll().is_none() && rig.session.is_finished());
 }
+
+#[test]
+fn only_an_admin_reaches_backups_and_retention_and_only_a_reader_of_all_keys_pins() {
+    let mut rig = Rig::with("+@read +@write ~*");
+    // The last is a well-formed order to report the retention.
+    for command in ["RETENTION", "RETENTION 1", r#"ARCHIVE "\x00\x08\x00""#] {
+        assert!(rig.say(command).starts_with("-NOPERM"), "{command}");
+    }
+    assert_eq!(rig.requests, []);
+    assert!(rig.say("SNAPSHOT BEGIN").starts_with("-OVERLOADED"));
+    assert!(Rig::with("+@read ~a*").say("SNAPSHOT BEGIN").starts_with("-NOPERM"));
+}

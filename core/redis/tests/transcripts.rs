@@ -12,6 +12,7 @@
 
 use tallyport_model::{
     Blob, HashMap, Instant, Timestamp,
+    order::Pin,
     request::{Answer, Label, Outcome, Request},
     step::{Fault, Output, Reason, Step},
     survey::{Cursor, Survey},
@@ -27,7 +28,7 @@ macro_rules! transcripts {
     )*};
 }
 
-transcripts!(blocks, commands, errands, handshakes, ids, pipelines, txn, watches);
+transcripts!(blocks, commands, errands, handshakes, ids, pipelines, snapshots, txn, watches);
 
 fn play(transcript: &str) {
     let (mut session, mut node, mut call) = (Session::new(7), Node::default(), None);
@@ -83,6 +84,10 @@ impl Node {
                 format!("since {} {}", begun.0 / 1_000_000, self.show(Call::Request(*request)))
             }
             Call::Request(Request::Survey(scope)) => format!("survey {scope:?}"),
+            Call::Request(Request::ReadPinned(_, steps)) => {
+                format!("pinned read {}", show_steps(&steps))
+            }
+            Call::Request(Request::Unpin(_)) => "unpin".into(),
             other => format!("{other:?}"),
         };
         text.trim_end().replace('"', "")
@@ -121,6 +126,9 @@ impl Node {
                 others: others.parse().unwrap(),
                 next: next.parse().ok().map(Cursor),
             }),
+            ["pinned"] => Answer::Pinned(Pin { name: Default::default(), at: Timestamp(50) }),
+            ["lost"] => Answer::SnapshotLost,
+            ["reports"] => Answer::Reports(Vec::new()),
             ["outdated"] => Answer::Outdated,
             ["reused"] => Answer::IdReused,
             ["unavailable"] => Answer::Unavailable,
