@@ -47,7 +47,7 @@ The number of keys in a shard is given at the end, by the command, and not count
 
 ## Measured
 
-MEASURED
+Nothing yet.
 
 ## What is weak
 

@@ -31,4 +31,4 @@ receipts outstay their period by up to that. Its place is logged with the horizo
 
 ## Measured
 
-MEASURED
+Nothing yet.
