@@ -273,12 +273,15 @@ impl Coordinator {
         busy.then_some(self.next_sweep).or_else(renewal)
     }
 
-    /// Where to send one shard's message to another.
+    /// Where to send one shard's message to another. Nowhere, while that one is sought in vain.
     pub fn route(&mut self, slot: Slot, clock: &Clock) -> Option<Address> {
-        let World { routes, effects, .. } = &mut self.world;
+        let World { routes, tuning, effects, .. } = &mut self.world;
         routes.directory.as_ref()?;
         let shard = slot.shard(routes.shards());
-        routes.reach(shard, Duration::MAX, clock.now(), effects);
+        let has_leader = routes.reach(shard, Duration::MAX, clock.now(), effects);
+        if !has_leader && routes.silence(shard, clock.now()) >= tuning.quiet {
+            return None;
+        }
         Some(routes.address(shard, clock.now())?.0)
     }
 

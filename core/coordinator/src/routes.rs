@@ -3,6 +3,9 @@
 //! A shard that stays silent after being asked something is *hailed*. If that goes unanswered too,
 //! its leader is given up and all of its replicas are hailed until one answers. Work for it waits
 //! meanwhile, so a shard without a leader gets one small message and not a flood.
+//!
+//! Many silent shards suggest a choked network, which hails would keep choked. So they
+//! share the hails that a few would get.
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,6 +19,10 @@ const INTEREST: Duration = Duration::from_secs(10);
 /// the work sent to it, would make it slower, so for a while it gets this many times the patience.
 const SLACK: u32 = 3;
 const SLACK_FOR: Duration = Duration::from_secs(5);
+/// Up to this many silent shards, about what one node leads, are hailed at the full pace.
+const FEW_SILENT: usize = 16;
+/// The most by which that pace is divided, since intents must be settled soon after a network heals.
+const MOST_CROWDED: usize = 20;
 
 #[derive(Default)]
 pub struct Routes {
@@ -147,7 +154,7 @@ impl Routes {
         effects: &mut Vec<Effect>,
     ) -> bool {
         let news = self.leader(shard) == Some(node);
-        if news {
+        if news || self.routes[usize::from(shard.0)].is_untried() {
             self.routes[usize::from(shard.0)].give_up();
             self.hail(shard, now, effects);
         }
@@ -162,6 +169,8 @@ impl Routes {
     }
 
     pub fn sweep(&mut self, now: Instant, tuning: &Tuning, effects: &mut Vec<Effect>) {
+        let silent = self.watched.iter().filter(|&&it| self.silence(it, now) >= tuning.sweep);
+        let crowd = silent.count().div_ceil(FEW_SILENT).clamp(1, MOST_CROWDED) as u32;
         for shard in std::mem::take(&mut self.watched) {
             let route = &mut self.routes[usize::from(shard.0)];
             let Some(asked) = route.asked.filter(|_| now - route.wanted < INTEREST) else {
@@ -184,9 +193,11 @@ impl Routes {
                 // refused; at leisure during an election.
                 Some((first, last)) => {
                     let about_to_refuse = now - first >= tuning.leaderless && route.wanted > last;
-                    let brisk =
-                        route.leader.is_none() && (now - first < tuning.quiet || about_to_refuse);
-                    brisk && now - last >= tuning.sweep || now - last >= tuning.quiet
+                    let brisk = route.leader.is_none()
+                        && !route.is_untried()
+                        && crowd == 1
+                        && (now - first < tuning.quiet || about_to_refuse);
+                    now - last >= if brisk { tuning.sweep } else { tuning.quiet * crowd }
                 }
             };
             if due {
@@ -197,9 +208,11 @@ impl Routes {
 
     fn hail(&mut self, shard: GroupId, now: Instant, effects: &mut Vec<Effect>) {
         let route = &mut self.routes[usize::from(shard.0)];
+        // The map's guess is nearly always right, and every other node asked may cost a connection.
+        let most = if route.is_untried() && route.hailed.is_none() { 1 } else { usize::MAX };
         route.hailed = Some((route.hailed.map_or(now, |(first, _)| first), now));
         let nodes = route.leader.map_or_else(|| self.replicas(shard), |leader| vec![leader]);
-        effects.extend(nodes.into_iter().map(|node| hail(shard, node)));
+        effects.extend(nodes.into_iter().take(most).map(|node| hail(shard, node)));
         self.watch(shard, now);
     }
 
@@ -217,6 +230,11 @@ impl Routes {
 }
 
 impl Route {
+    /// Whether none of its replicas has ever said who leads.
+    fn is_untried(&self) -> bool {
+        self.epoch == 0
+    }
+
     fn stretch(&self, patience: Duration, now: Instant) -> Duration {
         if now < self.slow_until { patience * SLACK } else { patience }
     }
