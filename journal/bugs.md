@@ -230,3 +230,14 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Fix.** Every witness now names its voters, and those named by the one with the best log must answer too. A promotion that no witness yet
   knows to be committed could still slip through; no seed has shown that.
 - **Test.** Replication's `a_restored_disk_waits_for_a_witness_that_joined_after_it_was_copied`.
+
+## Large replies took a node past `--memory`
+
+- **Symptom.** On a busy machine, 200 clients that pipelined `GET` of a 1 MiB value took a node with `--memory 256MiB` to 342 MiB.
+  Other clients' trades sometimes got `UNKNOWN` meanwhile.
+- **Cause.** A connection's first four reads went as one request, so each reply was 4 MiB, twice the gate that is meant to bound them.
+  And a read that is slow is sent again, while a link would queue 64 MiB of replies, copies included.
+  The first guess was the allocator, but with its purge delay at 0, or without huge pages, the leader still reached 265 and 356 MiB.
+- **Fix.** A connection's first read goes alone, and a link with 8 MiB unsent drops replies to reads. The two were measured together,
+  in three alternating runs: the leader's peak fell from 289, 385 and 326 MiB to 123, 123 and 116.
+- **Test.** `clients_that_ask_for_gigabytes_and_read_nothing_leave_memory_within_its_bound`.

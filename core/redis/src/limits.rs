@@ -33,8 +33,6 @@ pub const MAX_STRANGER_BYTES: usize = 16 << 10;
 
 /// Pipelined reads stop joining one request when it has this many steps.
 pub const MAX_MERGED_STEPS: usize = 128;
-/// No more reads than this join one request until a reply has shown how large they are.
-pub const FIRST_MERGE_WIDTH: usize = 4;
 /// With this much output unsent, a session runs no more commands.
 pub const MAX_UNSENT_BYTES: usize = 256 << 10;
 /// With this much input waiting its turn, a session wants no more.

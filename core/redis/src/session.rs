@@ -21,8 +21,8 @@ use crate::{
     error::{Error, Result},
     inquiry::DEFERRED,
     limits::{
-        FIRST_MERGE_WIDTH, MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_STALLED_INPUT_BYTES,
-        MAX_STRANGER_BYTES, MAX_UNSENT_BYTES,
+        MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_STALLED_INPUT_BYTES, MAX_STRANGER_BYTES,
+        MAX_UNSENT_BYTES,
     },
     plan::Plan,
     resp::{Arguments, Frame, Parser, is},
@@ -50,6 +50,7 @@ pub struct Session {
     /// Whether the first of those has yet to be answered.
     retrying: bool,
     /// How many reads may go together: as many as would fill the output, judging by the last.
+    /// The first goes alone, since nothing is known of its size.
     merge_width: usize,
 }
 
@@ -62,7 +63,7 @@ impl Session {
             client,
             solitary_reads: 0,
             retrying: false,
-            merge_width: FIRST_MERGE_WIDTH,
+            merge_width: 1,
         }
     }
 
@@ -323,7 +324,7 @@ mod tests {
 
     #[test]
     fn only_small_reads_are_merged_widely() {
-        assert_eq!(widths(10), [FIRST_MERGE_WIDTH, MAX_MERGED_STEPS]);
-        assert_eq!(widths(1 << 20), [FIRST_MERGE_WIDTH, 1]);
+        assert_eq!(widths(10), [1, MAX_MERGED_STEPS]);
+        assert_eq!(widths(1 << 20), [1, 1]);
     }
 }

@@ -30,7 +30,7 @@ use crate::{
 const SCRATCH: usize = 1 << 20;
 /// The most sockets attended to in one turn. The rest keep their place for the next.
 const EVENTS_PER_TURN: usize = 1024;
-/// With this much mail unread by a sibling, new work for it is dropped; with the second, any
+/// With this much mail unread by a sibling, expendable envelopes are dropped; with the second, any
 /// envelope is. All other mail is bounded by its senders.
 const BUSY_MAILBOX: usize = 1 << 16;
 const FULL_MAILBOX: usize = 1 << 18;
@@ -357,7 +357,7 @@ impl Mail {
     fn is_worth_queueing_behind(&self, unread: usize) -> bool {
         match self {
             Mail::Input(Input::Envelope(envelope)) | Mail::Outgoing(_, envelope) => {
-                unread < FULL_MAILBOX && !peers::is_new_work(&envelope.message)
+                unread < FULL_MAILBOX && !peers::is_expendable(&envelope.message)
             }
             _ => true,
         }

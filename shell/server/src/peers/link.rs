@@ -5,7 +5,10 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Envelope, Instant, Message, NodeId, codec, protocol::ToShard};
+use tallyport_model::{
+    Envelope, Instant, Message, NodeId, codec,
+    protocol::{ToCoordinator, ToShard},
+};
 
 use super::{
     Fault, Lane, Roster, Target,
@@ -15,7 +18,7 @@ use super::{
 };
 use crate::socket::Socket;
 
-/// With this much unsent, new work is dropped, so that Raft and settling traffic still get through.
+/// With this much unsent, what is expendable is dropped, so that Raft and settling traffic still get through.
 const BUSY_BACKLOG: usize = 8 << 20;
 /// With this much unsent, everything is dropped.
 const FULL_BACKLOG: usize = 64 << 20;
@@ -94,7 +97,7 @@ impl Link {
     }
 
     pub fn send(&mut self, envelope: &Envelope, roster: &Roster, now: Instant) {
-        let cap = if is_new_work(&envelope.message) { BUSY_BACKLOG } else { FULL_BACKLOG };
+        let cap = if is_expendable(&envelope.message) { BUSY_BACKLOG } else { FULL_BACKLOG };
         if self.outbound.backlog() < cap {
             self.outbound.push(envelope, roster.cluster());
             self.waiting_since.get_or_insert(now);
@@ -173,11 +176,13 @@ impl Link {
 }
 
 /// Whether dropping this leaves nothing half done: its coordinator just tries again.
-pub fn is_new_work(message: &Message) -> bool {
+pub fn is_expendable(message: &Message) -> bool {
     match message {
         Message::Shard(ToShard::Prepare { .. } | ToShard::Read { .. } | ToShard::Survey { .. }) => {
             true
         }
+        // A slow link makes its reads be sent again, and each copy of a reply may be megabytes.
+        Message::Coordinator(ToCoordinator::Read { .. }) => true,
         Message::Shard(ToShard::Decide(decide)) => decide.participants.is_empty(),
         _ => false,
     }

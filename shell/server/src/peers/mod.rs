@@ -23,7 +23,7 @@ pub use copies::{Copies, CopyBudget};
 pub use handshake::{Guest, Roster, Stranger};
 pub use lanes::Lane;
 use link::Link;
-pub use link::is_new_work;
+pub use link::is_expendable;
 use mio::{Registry, Token, event::Event, net::TcpStream};
 use slab::Slab;
 use tallyport_model::{Envelope, HashMap, Instant, NodeId};
