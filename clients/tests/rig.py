@@ -36,12 +36,24 @@ def is_open(port):
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
+def claim_ports(stack):
+    """The first of ten ports that no other test will use until `stack` closes."""
+
+    def claim(port):
+        lock = stack.enter_context(open(f"{tempfile.gettempdir()}/tallyport-test-{port}.lock", "w"))
+        with suppress(BlockingIOError):
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return not any(map(is_open, range(port, port + PORTS.step)))
+
+    return eventually(lambda: next(filter(claim, PORTS), None))
+
+
 class Cluster(ExitStack):
     """Three nodes, started by `tallyport dev`."""
 
     def __init__(self, secure=False):
         super().__init__()
-        first = eventually(lambda: next(filter(self._claim, PORTS), None))
+        first = claim_ports(self)
         self.ports = [first, first + 1, first + 2]
         self.hosts = [f"127.0.0.1:{port}" for port in self.ports]
         self.dir = self.enter_context(tempfile.TemporaryDirectory(prefix="tallyport-test."))
@@ -72,12 +84,6 @@ class Cluster(ExitStack):
                 return response.status, response.read().decode()
         except urllib.error.HTTPError as response:
             return response.status, response.read().decode()
-
-    def _claim(self, port):
-        lock = self.enter_context(open(f"{tempfile.gettempdir()}/tallyport-test-{port}.lock", "w"))
-        with suppress(BlockingIOError):
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            return not any(map(is_open, range(port, port + PORTS.step)))
 
 
 class Proxy(socketserver.ThreadingTCPServer):
