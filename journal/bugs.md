@@ -73,9 +73,9 @@
 ## A draining worker spun
 
 - **Symptom.** Simulator, about one seed in twenty: after SIGTERM, worker 0 asked for turn after turn with no input.
-- **Cause.** It surveyed its replicas on every turn, so as to notice the end of the drain at once. The age of the oldest intent
-  made every survey differ from the last, and passing a survey to the agent is itself a reason for another turn.
-- **Fix.** A survey is made early only when the answer to "has it drained?" changes.
+- **Cause.** It made a bulletin of its replicas on every turn, so as to notice the end of the drain at once. The age of the oldest intent
+  made every bulletin differ from the last, and passing one to the agent is itself a reason for another turn.
+- **Fix.** A bulletin is made early only when the answer to "has it drained?" changes.
 - **Test.** The simulator fails any seed in which a worker takes 2,000 turns in a row without input.
 
 ## A restored replica stayed silent for ever after its group had moved

@@ -14,6 +14,7 @@
 //! Start with [`Worker::turn`].
 
 mod api;
+mod bulletin;
 mod desk;
 mod note;
 mod office;
@@ -21,7 +22,6 @@ mod post;
 mod replica;
 mod roster;
 mod steward;
-mod survey;
 mod worker;
 
 pub use api::{

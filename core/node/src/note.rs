@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tallyport_model::{GroupId, ReplicaId};
 use tallyport_placement::View;
 
-use crate::survey::Survey;
+use crate::bulletin::Bulletin;
 
 /// A message between two workers of one node. The driver only carries it.
 #[derive(Debug, Clone)]
@@ -27,7 +27,7 @@ pub(crate) enum Order {
 /// From a worker to the steward.
 #[derive(Debug, Clone)]
 pub(crate) enum News {
-    Survey(Survey),
+    Bulletin(Bulletin),
     /// This replica is damaged and has been stopped.
     Lost(GroupId, ReplicaId),
 }

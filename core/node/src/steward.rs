@@ -1,5 +1,5 @@
 //! What worker 0 does for the whole node. It runs the placement agent, gives every worker each new
-//! view, and gathers their surveys to decide when the node is cleared and when it has drained.
+//! view, and gathers their bulletins to decide when the node is cleared and when it has drained.
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,16 +13,16 @@ use tallyport_placement::{self as placement, Agent};
 
 use crate::{
     Config, Effect, Stop,
+    bulletin::Bulletin,
     note::{News, Order},
     post::Post,
-    survey::Survey,
 };
 
 pub(crate) struct Steward {
     agent: Agent,
     /// The agent has been called since its effects were last relayed.
     stirred: bool,
-    /// For each worker, what its last survey said.
+    /// For each worker, what its last bulletin said.
     cleared: Vec<bool>,
     drained: Vec<bool>,
     drain: Drain,
@@ -63,7 +63,7 @@ impl Steward {
     pub fn hear(&mut self, worker: u16, news: News, post: &mut Post) {
         match news {
             News::Lost(group, replica) => self.agent().lose(group, replica, post.now()),
-            News::Survey(Survey { replicas, mark, cleared, drained }) => {
+            News::Bulletin(Bulletin { replicas, mark, cleared, drained }) => {
                 self.agent().synced(mark);
                 self.agent().observe(worker, replicas, post.now());
 

@@ -12,13 +12,13 @@ use tallyport_placement::Agent;
 
 use crate::{
     Config, Counters, Effect, Input, Location, Note, QuickLoad, Report, Stop, Tuning,
+    bulletin::Bulletins,
     desk::Desk,
     note::{Memo, Order},
     post::Post,
     replica::{self, Replica},
     roster::Roster,
     steward::Steward,
-    survey::Surveyor,
 };
 
 /// How many times in a row a worker's parts may answer each other. What is left waits for the
@@ -34,7 +34,7 @@ const LEAST_FOR_REQUESTS: usize = 16 << 20;
 pub struct Worker {
     roster: Roster,
     around: Surroundings,
-    surveyor: Surveyor,
+    bulletins: Bulletins,
     memory: usize,
 }
 
@@ -79,7 +79,7 @@ impl Worker {
         let Config { tuning, memory, .. } = config;
         Ok(Worker {
             roster: Roster::new(recovered, &post),
-            surveyor: Surveyor::new(tuning.report_every, recovered.mark, now),
+            bulletins: Bulletins::new(tuning.report_every, recovered.mark, now),
             around: Surroundings { post, desk, tuning, seeds, offices_changed: false, steward },
             memory,
         })
@@ -133,7 +133,7 @@ impl Worker {
             desk.deadline(),
             steward.as_ref().map(|steward| steward.deadline(now)),
             self.roster.deadline(now),
-            self.surveyor.deadline(),
+            self.bulletins.deadline(),
         ];
         Some(deadlines.into_iter().flatten().min()?.max(now))
     }
@@ -190,9 +190,9 @@ impl Worker {
         let Surroundings { post, desk, offices_changed, .. } = &mut self.around;
         if std::mem::take(offices_changed) {
             self.roster.share_memory(self.memory);
-            self.surveyor.hurry();
+            self.bulletins.hurry();
         }
-        self.surveyor.survey_if_due(&self.roster, desk.is_finished(), post);
+        self.bulletins.send_if_due(&self.roster, desk.is_finished(), post);
     }
 
     fn take(&mut self, input: Input) {
@@ -235,7 +235,7 @@ impl Worker {
                 Place::Group(shard),
                 Message::Shard(message),
             ) if shard != GroupId::MAP => {
-                self.surveyor.stir();
+                self.bulletins.stir();
                 match self.roster.touch(shard) {
                     Some(replica) => replica.serve(from, message, around),
                     None => replica::turn_away(shard, None, from, message, &mut around.post),
@@ -270,7 +270,7 @@ impl Worker {
         match event {
             DiskEvent::Replica { group, replica: id, done } => {
                 if let Done::Appended { mark, .. } = done {
-                    self.surveyor.synced(mark);
+                    self.bulletins.synced(mark);
                 }
                 if let Some(replica) = self.roster.touch(group) {
                     replica.disk_done(id, done, around);
@@ -298,7 +298,7 @@ impl Worker {
                 for replica in self.roster.touch_all() {
                     replica.set_log_memory(each.max(LEAST_FOR_A_LOG), &self.around.tuning);
                 }
-                self.surveyor.adopted_view();
+                self.bulletins.adopted_view();
             }
             Order::Drain => {
                 self.around.desk.close();

@@ -8,7 +8,7 @@ mod fleet;
 mod leaders;
 mod ledger;
 mod moves;
-mod survey;
+mod seating;
 
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use bytes::Bytes;
 use fleet::{Fleet, Hearing};
 use ledger::Ledger;
 pub use ledger::ledger_query;
-use survey::Survey;
+use seating::Seating;
 use tallyport_model::{
     GroupId, HashMap, HashSet, Instant, NodeId,
     codec::Malformed,
@@ -196,10 +196,10 @@ impl Planner {
         self.settle_addresses(now);
         self.retire_empty_nodes();
         self.fleet.weigh();
-        let mut survey = Survey::new(self.ledger.draft(), &self.fleet, now);
-        moves::repair(&mut survey, &mut self.ledger, &self.tuning);
-        self.cursor = moves::balance(&mut survey, &mut self.ledger, self.cursor, &self.tuning);
-        for group in leaders::choose(&mut survey, &mut self.ledger) {
+        let mut seating = Seating::new(self.ledger.draft(), &self.fleet, now);
+        moves::repair(&mut seating, &mut self.ledger, &self.tuning);
+        self.cursor = moves::balance(&mut seating, &mut self.ledger, self.cursor, &self.tuning);
+        for group in leaders::choose(&mut seating, &mut self.ledger) {
             self.fleet.disturb(group, now);
         }
 

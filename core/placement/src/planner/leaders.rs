@@ -8,7 +8,7 @@ use std::{collections::VecDeque, iter};
 
 use tallyport_model::{GroupId, HashMap, HashSet, NodeId, ReplicaId, placement::ShardMap, probe};
 
-use super::{ledger::Ledger, survey::Survey};
+use super::{ledger::Ledger, seating::Seating};
 
 /// How many workers a search for a chain of handovers may visit.
 const CHAIN_SEARCH: usize = 16;
@@ -18,31 +18,31 @@ type Handover = (GroupId, ReplicaId);
 type Led = HashMap<(NodeId, usize), Vec<GroupId>>;
 
 /// Returns the groups whose preference it changed.
-pub(super) fn choose(survey: &mut Survey, ledger: &mut Ledger) -> Vec<GroupId> {
+pub(super) fn choose(seating: &mut Seating, ledger: &mut Ledger) -> Vec<GroupId> {
     let groups: Vec<GroupId> = ledger.draft().groups.keys().copied().collect();
     let mut led = Led::default();
     for &group in groups.iter().filter(|&&group| group != GroupId::MAP) {
-        let worker = worker(survey, group, preferred(ledger.draft(), group));
+        let worker = worker(seating, group, preferred(ledger.draft(), group));
         led.entry(worker).or_default().push(group);
     }
-    let open = survey.seats.iter().filter(|seat| seat.open);
+    let open = seating.seats.iter().filter(|seat| seat.open);
     let workers: usize = open.map(|seat| seat.leaders.workers()).sum();
-    let weight: u32 = led.values().flatten().map(|&group| survey.fleet.weight(group)).sum();
+    let weight: u32 = led.values().flatten().map(|&group| seating.fleet.weight(group)).sum();
     let fair_share = weight.div_ceil(workers.max(1) as u32);
 
-    let is_shaken = survey.has_just_lost_a_node();
+    let is_shaken = seating.has_just_lost_a_node();
     let (mut involved, mut changed) = (HashSet::default(), Vec::new());
     for group in groups {
         let map = ledger.draft();
         let from = preferred(map, group);
-        let handovers = if survey.is_unfit(group, from) {
-            Vec::from_iter(successor(survey, map, group))
+        let handovers = if seating.is_unfit(group, from) {
+            Vec::from_iter(successor(seating, map, group))
         } else if group == GroupId::MAP || is_shaken || involved.contains(&from.node()) {
             continue;
-        } else if let Some(handover) = improvement(survey, map, group, &involved) {
+        } else if let Some(handover) = improvement(seating, map, group, &involved) {
             vec![handover]
-        } else if survey.seat(from.node()).leaders.with(group, 0).0 > fair_share {
-            chain(survey, map, group, &led, &involved)
+        } else if seating.seat(from.node()).leaders.with(group, 0).0 > fair_share {
+            chain(seating, map, group, &led, &involved)
         } else {
             continue;
         };
@@ -50,7 +50,7 @@ pub(super) fn choose(survey: &mut Survey, ledger: &mut Ledger) -> Vec<GroupId> {
             probe::reached("placement: a leader moves");
             involved.extend([preferred(ledger.draft(), group).node(), to.node()]);
             changed.push(group);
-            survey.edit(ledger, group, |assignment| assignment.target.sort_by_key(|&it| it != to));
+            seating.edit(ledger, group, |assignment| assignment.target.sort_by_key(|&it| it != to));
         }
     }
     changed
@@ -60,15 +60,15 @@ fn preferred(map: &ShardMap, group: GroupId) -> ReplicaId {
     map.groups[&group].target[0]
 }
 
-fn worker(survey: &Survey, group: GroupId, replica: ReplicaId) -> (NodeId, usize) {
-    (replica.node(), survey.seat(replica.node()).leaders.worker(group))
+fn worker(seating: &Seating, group: GroupId, replica: ReplicaId) -> (NodeId, usize) {
+    (replica.node(), seating.seat(replica.node()).leaders.worker(group))
 }
 
 /// The replicas that could take over now.
-fn able(survey: &Survey, map: &ShardMap, group: GroupId) -> impl Iterator<Item = ReplicaId> {
-    let leading = survey.state(group).map(|state| &state.leading);
+fn able(seating: &Seating, map: &ShardMap, group: GroupId) -> impl Iterator<Item = ReplicaId> {
+    let leading = seating.state(group).map(|state| &state.leading);
     map.groups[&group].target[1..].iter().copied().filter(move |replica| {
-        survey.seat(replica.node()).open
+        seating.seat(replica.node()).open
             && leading.is_some_and(|it| {
                 it.membership.voters.contains(replica) && it.caught_up.contains(replica)
             })
@@ -77,66 +77,66 @@ fn able(survey: &Survey, map: &ShardMap, group: GroupId) -> impl Iterator<Item =
 
 /// Those of them that may be asked to merely for balance.
 fn willing(
-    survey: &Survey,
+    seating: &Seating,
     map: &ShardMap,
     group: GroupId,
     involved: &HashSet<NodeId>,
 ) -> impl Iterator<Item = ReplicaId> {
-    let at_rest = survey.is_at_rest(group, &map.groups[&group]);
-    able(survey, map, group).filter(move |replica| {
-        at_rest && survey.seat(replica.node()).steady && !involved.contains(&replica.node())
+    let at_rest = seating.is_at_rest(group, &map.groups[&group]);
+    able(seating, map, group).filter(move |replica| {
+        at_rest && seating.seat(replica.node()).steady && !involved.contains(&replica.node())
     })
 }
 
 /// Whoever has taken over already is left to it: a failure is no time for a second election.
-fn successor(survey: &Survey, map: &ShardMap, group: GroupId) -> Option<Handover> {
-    let (leader, weight) = (survey.state(group)?.leader, survey.fleet.weight(group));
-    let best = able(survey, map, group).min_by_key(|replica| {
-        (replica.node() != leader, survey.seat(replica.node()).leaders.with(group, weight))
+fn successor(seating: &Seating, map: &ShardMap, group: GroupId) -> Option<Handover> {
+    let (leader, weight) = (seating.state(group)?.leader, seating.fleet.weight(group));
+    let best = able(seating, map, group).min_by_key(|replica| {
+        (replica.node() != leader, seating.seat(replica.node()).leaders.with(group, weight))
     });
     Some((group, best?))
 }
 
 fn improvement(
-    survey: &Survey,
+    seating: &Seating,
     map: &ShardMap,
     group: GroupId,
     involved: &HashSet<NodeId>,
 ) -> Option<Handover> {
-    let level = |replica: ReplicaId, added| survey.seat(replica.node()).leaders.with(group, added);
-    let weight = survey.fleet.weight(group);
-    let best = willing(survey, map, group, involved).min_by_key(|&it| level(it, weight))?;
+    let level = |replica: ReplicaId, added| seating.seat(replica.node()).leaders.with(group, added);
+    let weight = seating.fleet.weight(group);
+    let best = willing(seating, map, group, involved).min_by_key(|&it| level(it, weight))?;
     (level(best, weight) < level(preferred(map, group), 0)).then_some((group, best))
 }
 
 /// A worker with too much may share no shard with one that has too little. Then it hands a shard to
 /// a third, which hands on another of the same weight, and so on. Empty if no such chain is near.
 fn chain(
-    survey: &Survey,
+    seating: &Seating,
     map: &ShardMap,
     first: GroupId,
     led: &Led,
     involved: &HashSet<NodeId>,
 ) -> Vec<Handover> {
-    let (start, weight) = (preferred(map, first), survey.fleet.weight(first));
-    let (here, _) = survey.seat(start.node()).leaders.with(first, 0);
-    let mut visited = vec![worker(survey, first, start)];
+    let (start, weight) = (preferred(map, first), seating.fleet.weight(first));
+    let (here, _) = seating.seat(start.node()).leaders.with(first, 0);
+    let mut visited = vec![worker(seating, first, start)];
     // The handovers so far, and a shard that the last receiver could hand on.
     let mut queue = VecDeque::from([(Vec::new(), first)]);
     while let Some((handovers, group)) = queue.pop_front() {
-        for to in willing(survey, map, group, involved) {
-            let receiver = worker(survey, group, to);
+        for to in willing(seating, map, group, involved) {
+            let receiver = worker(seating, group, to);
             if visited.contains(&receiver) || visited.len() == CHAIN_SEARCH {
                 continue;
             }
             visited.push(receiver);
             let handovers: Vec<_> =
                 handovers.iter().copied().chain(iter::once((group, to))).collect();
-            if survey.seat(to.node()).leaders.with(group, weight).0 < here {
+            if seating.seat(to.node()).leaders.with(group, weight).0 < here {
                 return handovers;
             }
             let onward = led.get(&receiver).into_iter().flatten();
-            let onward = onward.filter(|&&next| survey.fleet.weight(next) == weight);
+            let onward = onward.filter(|&&next| seating.fleet.weight(next) == weight);
             queue.extend(onward.map(|&next| (handovers.clone(), next)));
         }
     }

@@ -15,7 +15,7 @@ use tallyport_model::{
 use super::{
     fleet::Group,
     ledger::Ledger,
-    survey::{Seat, Survey},
+    seating::{Seat, Seating},
 };
 use crate::{
     Tuning,
@@ -30,12 +30,12 @@ const BALANCE_BUDGET: usize = 8192;
 const STALLED_AFTER: u32 = 5;
 
 /// Replaces replicas that are gone or have to go, and adds those that a group is short of.
-pub(super) fn repair(survey: &mut Survey, ledger: &mut Ledger, tuning: &Tuning) {
-    let active = survey.seats.iter().filter(|seat| seat.role == Role::Active).count();
+pub(super) fn repair(seating: &mut Seating, ledger: &mut Ledger, tuning: &Tuning) {
+    let active = seating.seats.iter().filter(|seat| seat.role == Role::Active).count();
     let mut needs = Vec::new();
     for (&group, assignment) in &ledger.draft().groups {
-        let Some(state) = survey.state(group) else { continue };
-        let is_doomed = |replica: &ReplicaId| is_doomed(survey, group, state, *replica, tuning);
+        let Some(state) = seating.state(group) else { continue };
+        let is_doomed = |replica: &ReplicaId| is_doomed(seating, group, state, *replica, tuning);
         needs.extend(
             assignment
                 .target
@@ -51,19 +51,19 @@ pub(super) fn repair(survey: &mut Survey, ledger: &mut Ledger, tuning: &Tuning) 
     // The map's own group first, since every other repair depends on it.
     needs.sort_by_key(|&(group, ..)| group != GroupId::MAP);
 
-    let mut searches = REPAIR_BUDGET.div_ceil(survey.seats.len());
+    let mut searches = REPAIR_BUDGET.div_ceil(seating.seats.len());
     for (group, leader, doomed) in needs {
         let is_busy = |seat: &Seat| seat.copies >= tuning.repairs_per_node;
-        if searches == 0 || is_busy(survey.seat(leader)) {
+        if searches == 0 || is_busy(seating.seat(leader)) {
             continue;
         }
         searches -= 1;
         let assignment = &ledger.draft().groups[&group];
-        let others = sites_without(survey, assignment, doomed);
+        let others = sites_without(seating, assignment, doomed);
         // A new disk at the old address restores the layout as it was.
-        let vacated = doomed.map(|replica| survey.seat(replica.node()).site);
+        let vacated = doomed.map(|replica| seating.seat(replica.node()).site);
         let is_heir = |seat: &Seat| vacated.is_some_and(|site| site.is_at(seat.site));
-        let best = vacancies(survey, group, assignment, doomed).min_by_key(|seat| {
+        let best = vacancies(seating, group, assignment, doomed).min_by_key(|seat| {
             (
                 seat.site.clashes(&others),
                 !is_heir(seat),
@@ -75,16 +75,16 @@ pub(super) fn repair(survey: &mut Survey, ledger: &mut Ledger, tuning: &Tuning) 
             (Some(seat), _) if !is_busy(seat) => {
                 probe::reached("placement: a replica is rebuilt");
                 let to = seat.node;
-                start(survey, ledger, group, leader, doomed, to);
+                start(seating, ledger, group, leader, doomed, to);
             }
             (None, Some(doomed)) if assignment.target.len() > layout::REPLICAS.max(active) => {
                 probe::reached("placement: the map's group shrinks");
-                survey.edit(ledger, group, |assignment| dismiss(assignment, doomed));
+                seating.edit(ledger, group, |assignment| dismiss(assignment, doomed));
             }
             (None, Some(doomed)) => {
-                if let Some(veteran) = veteran(survey, group, assignment, doomed) {
+                if let Some(veteran) = veteran(seating, group, assignment, doomed) {
                     probe::reached("placement: a move is called off");
-                    survey.edit(ledger, group, |assignment| {
+                    seating.edit(ledger, group, |assignment| {
                         dismiss(assignment, doomed);
                         assignment.leaving.retain(|&other| other != veteran);
                         assignment.target.push(veteran);
@@ -99,57 +99,57 @@ pub(super) fn repair(survey: &mut Survey, ledger: &mut Ledger, tuning: &Tuning) 
 /// A leaving voter that could stay after all, because the newcomer meant to replace it is doomed
 /// and there is nowhere else to go. At worst a late report then drops that newcomer early.
 fn veteran(
-    survey: &Survey,
+    seating: &Seating,
     group: GroupId,
     assignment: &Assignment,
     doomed: ReplicaId,
 ) -> Option<ReplicaId> {
-    let membership = &survey.state(group)?.leading.membership;
+    let membership = &seating.state(group)?.leading.membership;
     let never_voted = !membership.voters.contains(&doomed) && membership.outgoing.is_empty();
     assignment.leaving.iter().copied().find(|&replica| {
         never_voted
             && membership.voters.contains(&replica)
-            && survey.seat(replica.node()).open
+            && seating.seat(replica.node()).open
             && assignment.replica_on(replica.node()) == Some(replica)
-            && !survey.is_lost(group, replica)
+            && !seating.is_lost(group, replica)
     })
 }
 
 fn is_doomed(
-    survey: &Survey,
+    seating: &Seating,
     group: GroupId,
     state: &Group,
     replica: ReplicaId,
     tuning: &Tuning,
 ) -> bool {
-    let seat = survey.seat(replica.node());
+    let seat = seating.seat(replica.node());
     let is_newcomer = !state.leading.membership.voters.contains(&replica);
     seat.role != Role::Active
         || seat.silence >= tuning.dead_after
         || (is_newcomer && seat.silence >= tuning.down_after * STALLED_AFTER)
-        || survey.is_lost(group, replica)
+        || seating.is_lost(group, replica)
 }
 
 /// Moves replicas to better places, looking at the groups from `cursor` on. Returns where to go on.
 pub(super) fn balance(
-    survey: &mut Survey,
+    seating: &mut Seating,
     ledger: &mut Ledger,
     cursor: GroupId,
     tuning: &Tuning,
 ) -> GroupId {
-    let searches = BALANCE_BUDGET.div_ceil(survey.seats.len());
+    let searches = BALANCE_BUDGET.div_ceil(seating.seats.len());
     let groups = ledger.draft().groups.range(cursor..).take(searches);
     let groups: Vec<_> =
         groups.map(|(&group, assignment)| (group, Arc::clone(assignment))).collect();
     for (group, assignment) in &groups {
-        if let Some(state) = survey.state(*group)
-            && survey.is_at_rest(*group, assignment)
-            && assignment.target.iter().all(|replica| survey.seat(replica.node()).steady)
-            && survey.seat(state.leader).copies < tuning.moves_per_node
-            && let Some((from, to)) = best_move(survey, *group, assignment, tuning)
+        if let Some(state) = seating.state(*group)
+            && seating.is_at_rest(*group, assignment)
+            && assignment.target.iter().all(|replica| seating.seat(replica.node()).steady)
+            && seating.seat(state.leader).copies < tuning.moves_per_node
+            && let Some((from, to)) = best_move(seating, *group, assignment, tuning)
         {
             probe::reached("placement: a replica moves for balance");
-            start(survey, ledger, *group, state.leader, Some(from), to);
+            start(seating, ledger, *group, state.leader, Some(from), to);
         }
     }
     // The map's group is the last, and wraps round to the first.
@@ -157,20 +157,21 @@ pub(super) fn balance(
 }
 
 fn best_move(
-    survey: &Survey,
+    seating: &Seating,
     group: GroupId,
     assignment: &Assignment,
     tuning: &Tuning,
 ) -> Option<(ReplicaId, NodeId)> {
     let improvements = assignment.target.iter().filter_map(|&replica| {
-        let others = sites_without(survey, assignment, Some(replica));
+        let others = sites_without(seating, assignment, Some(replica));
         let merit = |seat: &Seat, added| {
             let level = (group != GroupId::MAP).then(|| seat.replicas.with(group, added));
             (seat.site.clashes(&others), level)
         };
-        let here = merit(survey.seat(replica.node()), 0);
+        let here = merit(seating.seat(replica.node()), 0);
         let is_busy = |seat: &Seat| seat.copies >= tuning.moves_per_node;
-        let steady = vacancies(survey, group, assignment, Some(replica)).filter(|seat| seat.steady);
+        let steady =
+            vacancies(seating, group, assignment, Some(replica)).filter(|seat| seat.steady);
         // Waiting for the best place costs less than moving twice.
         let best = steady.min_by_key(|seat| (merit(seat, 1), is_busy(seat)))?;
         (merit(best, 1) < here && !is_busy(best)).then_some((here, replica, best.node))
@@ -180,17 +181,17 @@ fn best_move(
 
 /// The nodes that could take a new replica of this group.
 fn vacancies<'a>(
-    survey: &'a Survey,
+    seating: &'a Seating,
     group: GroupId,
     assignment: &'a Assignment,
     replaced: Option<ReplicaId>,
 ) -> impl Iterator<Item = &'a Seat> {
     // A lost replica makes room only as it leaves the target, or its node would be there twice.
     let yields = move |held| {
-        survey.is_lost(group, held)
+        seating.is_lost(group, held)
             && (Some(held) == replaced || !assignment.target.contains(&held))
     };
-    survey.seats.iter().filter(move |seat| {
+    seating.seats.iter().filter(move |seat| {
         seat.open
             && assignment.generation < u16::MAX
             && assignment.replica_on(seat.node).is_none_or(yields)
@@ -198,24 +199,24 @@ fn vacancies<'a>(
 }
 
 fn sites_without(
-    survey: &Survey,
+    seating: &Seating,
     assignment: &Assignment,
     replica: Option<ReplicaId>,
 ) -> Vec<Site> {
     let others = assignment.target.iter().filter(|&&other| Some(other) != replica);
-    others.map(|other| survey.seat(other.node()).site).collect()
+    others.map(|other| seating.seat(other.node()).site).collect()
 }
 
 fn start(
-    survey: &mut Survey,
+    seating: &mut Seating,
     ledger: &mut Ledger,
     group: GroupId,
     leader: NodeId,
     from: Option<ReplicaId>,
     to: NodeId,
 ) {
-    survey.count_copy(leader, to);
-    survey.edit(ledger, group, |assignment| {
+    seating.count_copy(leader, to);
+    seating.edit(ledger, group, |assignment| {
         from.into_iter().for_each(|replica| dismiss(assignment, replica));
         assignment.generation += 1;
         assignment.target.push(ReplicaId::new(to, assignment.generation));

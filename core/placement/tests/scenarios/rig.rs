@@ -25,7 +25,7 @@ use crate::groups::Group;
 
 const STEP: Duration = Duration::from_millis(10);
 /// How often the groups move, and the agents hear about their replicas.
-const STEPS_PER_SURVEY: u64 = 10;
+const STEPS_PER_BULLETIN: u64 = 10;
 
 pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -265,7 +265,7 @@ impl Rig {
                 });
             }
         }
-        if self.steps.is_multiple_of(STEPS_PER_SURVEY) {
+        if self.steps.is_multiple_of(STEPS_PER_BULLETIN) {
             self.move_groups();
         }
         self.replicate_map();

@@ -29,15 +29,15 @@ pub(super) struct Seat {
     pub copies: usize,
 }
 
-pub(super) struct Survey<'a> {
+pub(super) struct Seating<'a> {
     pub fleet: &'a Fleet,
     pub now: Instant,
     pub seats: Vec<Seat>,
     index: HashMap<NodeId, usize>,
 }
 
-impl<'a> Survey<'a> {
-    pub fn new(map: &ShardMap, fleet: &'a Fleet, now: Instant) -> Survey<'a> {
+impl<'a> Seating<'a> {
+    pub fn new(map: &ShardMap, fleet: &'a Fleet, now: Instant) -> Seating<'a> {
         let tuning = &fleet.tuning;
         let sites = Site::of_each(map.members.values().map(|member| &member.profile));
         let seats = map.members.iter().zip(sites).map(|((&id, member), site)| {
@@ -58,19 +58,19 @@ impl<'a> Survey<'a> {
             }
         });
         let index = map.members.keys().enumerate().map(|(index, &node)| (node, index)).collect();
-        let mut survey = Survey { fleet, now, seats: seats.collect(), index };
+        let mut seating = Seating { fleet, now, seats: seats.collect(), index };
         for (&group, assignment) in &map.groups {
-            survey.count(group, assignment);
-            if let Some(state) = survey.state(group) {
+            seating.count(group, assignment);
+            if let Some(state) = seating.state(group) {
                 let voters = &state.leading.membership.voters;
                 let newcomers = assignment.target.iter().filter(|it| !voters.contains(it));
                 // A move that cannot finish must not take up the room that its own repair needs.
-                if !newcomers.clone().any(|&it| survey.is_unfit(group, it)) {
-                    newcomers.for_each(|it| survey.count_copy(state.leader, it.node()));
+                if !newcomers.clone().any(|&it| seating.is_unfit(group, it)) {
+                    newcomers.for_each(|it| seating.count_copy(state.leader, it.node()));
                 }
             }
         }
-        survey
+        seating
     }
 
     pub fn seat(&self, node: NodeId) -> &Seat {

@@ -9,7 +9,7 @@ use crate::{ReplicaState, note::News, post::Post, replica::Replica, roster::Rost
 
 /// All that the steward needs to know of one worker.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) struct Survey {
+pub(crate) struct Bulletin {
     pub replicas: Vec<ReplicaReport>,
     /// The highest sync mark that the disk has reported.
     pub mark: u64,
@@ -19,27 +19,27 @@ pub(crate) struct Survey {
     pub drained: bool,
 }
 
-pub(crate) struct Surveyor {
+pub(crate) struct Bulletins {
     every: Duration,
     next: Instant,
-    /// Something may have changed, so the next survey is worth waking for. Otherwise it waits for
+    /// Something may have changed, so the next bulletin is worth waking for. Otherwise it waits for
     /// a turn that would have happened anyway.
     stirred: bool,
     mark: u64,
     has_view: bool,
-    sent: Option<Survey>,
+    sent: Option<Bulletin>,
 }
 
-impl Surveyor {
-    pub fn new(every: Duration, mark: u64, now: Instant) -> Surveyor {
-        Surveyor { every, next: now, stirred: false, mark, has_view: false, sent: None }
+impl Bulletins {
+    pub fn new(every: Duration, mark: u64, now: Instant) -> Bulletins {
+        Bulletins { every, next: now, stirred: false, mark, has_view: false, sent: None }
     }
 
     pub fn stir(&mut self) {
         self.stirred = true;
     }
 
-    /// Surveys at the end of this turn.
+    /// Sends one at the end of this turn.
     pub fn hurry(&mut self) {
         self.next = Instant::default();
         self.stir();
@@ -59,7 +59,7 @@ impl Surveyor {
         self.stirred.then_some(self.next)
     }
 
-    pub fn survey_if_due(&mut self, roster: &Roster, desk_finished: bool, post: &mut Post) {
+    pub fn send_if_due(&mut self, roster: &Roster, desk_finished: bool, post: &mut Post) {
         let now = post.now();
         let drained = desk_finished && !roster.iter().any(Replica::could_hand_over);
         if now < self.next && drained == self.sent.as_ref().is_some_and(|sent| sent.drained) {
@@ -71,16 +71,16 @@ impl Surveyor {
             ReplicaReport { group, replica, leading }
         };
         let was_cleared = self.sent.as_ref().is_some_and(|sent| sent.cleared);
-        let survey = Survey {
+        let bulletin = Bulletin {
             replicas: roster.iter().map(report).collect(),
             mark: self.mark,
             cleared: was_cleared || self.has_view && roster.iter().all(Replica::is_cleared),
             drained,
         };
-        self.stirred = self.sent.as_ref() != Some(&survey);
+        self.stirred = self.sent.as_ref() != Some(&bulletin);
         if self.stirred {
-            self.sent = Some(survey.clone());
-            post.tell_steward(News::Survey(survey));
+            self.sent = Some(bulletin.clone());
+            post.tell_steward(News::Bulletin(bulletin));
         }
     }
 }
