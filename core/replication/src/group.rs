@@ -153,11 +153,6 @@ impl Group {
         group
     }
 
-    /// Ends this replica for good. It must never be created again under the same ID.
-    pub fn destroy(self) -> DiskRequest {
-        DiskRequest::Replica { group: self.group, replica: self.replica, work: Work::Drop }
-    }
-
     pub fn disk_done(&mut self, replica: ReplicaId, done: Done) {
         if replica != self.replica {
             return;

@@ -181,6 +181,22 @@ fn a_snapshot_survives_a_crash_at_both_ends() {
     rig.within(4000, |rig| rig.leader() == Some(1) && rig.has_everything(2));
 }
 
+/// The leader dies just after node 2 has been emptied to make room for a copy.
+fn restart_node_1_and_have_it_fill_node_2(rig: &mut Rig) {
+    rig.run(100);
+    rig.kill(2);
+    rig.write(300);
+    rig.trim(0);
+    rig.run(100);
+    rig.restart(2);
+    rig.within(2000, |rig| rig.report(2).health == Health::Empty);
+    rig.run(10);
+    rig.trim(2);
+    rig.kill(0);
+    (1..3).for_each(|node| rig.restart(node));
+    rig.within(4000, |rig| rig.leader() == Some(1) && rig.has_everything(2));
+}
+
 #[test]
 fn a_leader_with_older_rows_than_an_empty_followers_log_still_fills_it() {
     let mut rig = Rig::new();
@@ -191,18 +207,7 @@ fn a_leader_with_older_rows_than_an_empty_followers_log_still_fills_it() {
     rig.run(500);
     rig.trim(2);
     // Node 1 never flushes again, so a restart takes its rows back to before node 2's log.
-    rig.run(100);
-    rig.kill(2);
-    rig.write(300);
-    rig.trim(0);
-    rig.run(100);
-    rig.restart(2);
-    rig.within(2000, |rig| rig.report(2).health == Health::Empty);
-    rig.run(10);
-    rig.trim(2);
-    rig.kill(0);
-    (1..3).for_each(|node| rig.restart(node));
-    rig.within(4000, |rig| rig.leader() == Some(1) && rig.has_everything(2));
+    restart_node_1_and_have_it_fill_node_2(&mut rig);
     assert!(reached("snapshot outdated"));
 }
 
@@ -213,18 +218,7 @@ fn a_leader_with_no_rows_yet_still_fills_an_empty_follower() {
     rig.run(500);
     rig.trim(2);
     // Node 1 never flushes, so a restart takes its rows back to the origin.
-    rig.run(100);
-    rig.kill(2);
-    rig.write(300);
-    rig.trim(0);
-    rig.run(100);
-    rig.restart(2);
-    rig.within(2000, |rig| rig.report(2).health == Health::Empty);
-    rig.run(10);
-    rig.trim(2);
-    rig.kill(0);
-    (1..3).for_each(|node| rig.restart(node));
-    rig.within(4000, |rig| rig.leader() == Some(1) && rig.has_everything(2));
+    restart_node_1_and_have_it_fill_node_2(&mut rig);
 }
 
 #[test]
