@@ -241,3 +241,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Fix.** A connection's first read goes alone, and a link with 8 MiB unsent drops replies to reads. The two were measured together,
   in three alternating runs: the leader's peak fell from 289, 385 and 326 MiB to 123, 123 and 116.
 - **Test.** `clients_that_ask_for_gigabytes_and_read_nothing_leave_memory_within_its_bound`.
+
+## `status` said HEALTHY while every write was refused
+
+- **Symptom.** Found by following the runbook: with two of three disks full, the verdict was `HEALTHY`. With one, it was `DEGRADED` with no cause given.
+- **Cause.** A full follower showed only by falling behind. Once a majority is full nothing is written, so nobody is behind.
+- **Fix.** A node's report says that its disk is full. Its replicas then count as short, and the verdict says why.
+- **Test.** `a_cluster_whose_disks_are_all_full_is_not_healthy`.

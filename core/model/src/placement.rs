@@ -101,6 +101,7 @@ pub struct Report {
     pub mark: u64,
     /// About to exit, so it should lead nothing.
     pub draining: bool,
+    pub disk_full: bool,
     pub replicas: Vec<ReplicaReport>,
     /// Replicas that the map gives this node, but whose data it has lost.
     pub lost: Vec<(GroupId, ReplicaId)>,

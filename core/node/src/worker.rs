@@ -281,7 +281,12 @@ impl Worker {
                 around.agent().synced(mark);
                 around.agent().saved(save, now);
             }
-            DiskEvent::Space { full } => self.roster.set_disk_full(full),
+            DiskEvent::Space { full } => {
+                self.roster.set_disk_full(full);
+                if let Some(steward) = &mut around.steward {
+                    steward.agent().set_disk_full(full);
+                }
+            }
             DiskEvent::Damaged { group: Some(group), .. } => self.roster.lose(group, around),
             DiskEvent::Damaged { group: None, detail } => {
                 around.post.emit(Effect::Stop(Stop::Failed(detail)));

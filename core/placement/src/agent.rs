@@ -136,6 +136,10 @@ impl Agent {
         self.reporter.mark = self.reporter.mark.max(mark);
     }
 
+    pub fn set_disk_full(&mut self, full: bool) {
+        self.reporter.disk_full = full;
+    }
+
     /// These are all the replicas that `worker` runs.
     pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
         self.reporter.observe(worker, replicas);

@@ -19,6 +19,7 @@ pub(crate) struct Reporter {
     pub incarnation: u64,
     pub mark: u64,
     pub draining: bool,
+    pub disk_full: bool,
     boot_mark: u64,
     sequence: u64,
     /// Each worker's replicas.
@@ -42,6 +43,7 @@ impl Reporter {
             incarnation,
             mark,
             draining: false,
+            disk_full: false,
             boot_mark: mark,
             sequence: 0,
             replicas: vec![Vec::new(); usize::from(workers)],
@@ -82,6 +84,7 @@ impl Reporter {
             boot_mark: self.boot_mark,
             mark: self.mark,
             draining: self.draining,
+            disk_full: self.disk_full,
             replicas: self.replicas.concat(),
             lost: record.lost.clone(),
         })

@@ -1,5 +1,5 @@
-//! Turns a roll call into a verdict. A replica counts only if its own node says that it runs, and
-//! its leader says that it votes and has caught up.
+//! Turns a roll call into a verdict. A replica counts only if its own node says that it runs
+//! and has room, and its leader says that it votes and has caught up.
 
 use std::collections::BTreeMap;
 
@@ -33,13 +33,15 @@ pub(crate) fn unformed() -> Overview {
 #[derive(Default)]
 struct Census<'a> {
     running: HashSet<(GroupId, ReplicaId)>,
+    full: HashSet<NodeId>,
     /// The claimant with the highest term.
     leaders: HashMap<GroupId, (NodeId, &'a Leading)>,
 }
 
 impl<'a> Census<'a> {
-    fn take(reports: impl Iterator<Item = &'a Report>) -> Census<'a> {
-        let mut census = Census::default();
+    fn take(reports: impl Iterator<Item = &'a Report> + Clone) -> Census<'a> {
+        let full = reports.clone().filter(|it| it.disk_full).map(|it| it.profile.id).collect();
+        let mut census = Census { full, ..Census::default() };
         for replica in reports.flat_map(|report| &report.replicas) {
             census.running.insert((replica.group, replica.replica));
             if let Some(leading) = &replica.leading
@@ -64,7 +66,7 @@ impl<'a> Census<'a> {
     }
 
     fn sound_voters(&self, group: GroupId, leading: &Leading) -> usize {
-        let voters = leading.membership.voters.iter();
+        let voters = leading.membership.voters.iter().filter(|it| !self.full.contains(&it.node()));
         voters
             .filter(|&&it| self.running.contains(&(group, it)) && leading.caught_up.contains(&it))
             .count()
@@ -94,6 +96,7 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
             threads: member.profile.workers,
             role: member.role,
             draining: said.as_ref().is_some_and(|(report, _)| report.draining),
+            disk_full: said.as_ref().is_some_and(|(report, _)| report.disk_full),
         });
     }
 
@@ -155,6 +158,7 @@ fn count(shard: &ShardDetail, Status { shards, nodes, intents, .. }: &mut Status
 fn verdict(status: &Status, map_is_whole: bool) -> String {
     let shards = &status.shards;
     let total = shards.total;
+    let full = status.nodes.iter().filter(|node| node.disk_full).count();
     let mut parts = vec![match (shards.unavailable, shards.under_replicated) {
         (0, 0) if status.healthy => format!("HEALTHY: all {total} shards serve"),
         (0, 0) => format!("DEGRADED: all {total} shards serve"),
@@ -166,6 +170,10 @@ fn verdict(status: &Status, map_is_whole: bool) -> String {
     let down = status.nodes.iter().filter(|node| !node.up).count();
     if down > 0 {
         parts.push(format!("{down} of {} nodes down", status.nodes.len()));
+    }
+    if full > 0 {
+        parts
+            .push(format!("{full} of {} disks full, so writes may be refused", status.nodes.len()));
     }
     if status.map.leader.is_none() {
         parts.push("the shard map's group has no leader, so nothing is repaired or moved".into());

@@ -76,6 +76,7 @@ fn state(node: &NodeStatus) -> &'static str {
         Role::Replaced => "replaced",
         Role::Left => "left",
         _ if !node.up => "DOWN",
+        _ if node.disk_full => "FULL",
         _ if node.draining => "stopping",
         Role::Leaving => "leaving",
         Role::Active => "up",

@@ -90,6 +90,7 @@ pub struct NodeStatus {
     pub threads: u16,
     pub role: Role,
     pub draining: bool,
+    pub disk_full: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

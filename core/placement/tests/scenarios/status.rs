@@ -54,3 +54,15 @@ fn before_init_it_says_so() {
     let status = Rig::unformed(1, 3).status();
     assert!(!status.healthy && status.verdict.starts_with("NO CLUSTER"));
 }
+
+#[test]
+fn a_cluster_whose_disks_are_all_full_is_not_healthy() {
+    let mut rig = Rig::formed(3);
+    (0..3).for_each(|node| rig.with_agent(node, |agent, _| agent.set_disk_full(true)));
+    let status = rig.status();
+    assert_eq!((status.healthy, status.tolerates), (false, 0));
+    assert!(status.verdict.contains("3 of 3 disks full"), "{}", status.verdict);
+
+    (0..3).for_each(|node| rig.with_agent(node, |agent, _| agent.set_disk_full(false)));
+    assert!(rig.status().healthy);
+}
