@@ -102,9 +102,9 @@ fn when_memory_runs_out_only_the_hoarder_is_closed() {
 fn a_read_that_is_retried_alone_does_not_get_its_time_over_again() {
     let (mut node, mut events) = (Node::new(usize::MAX), Events::with_capacity(16));
     let mut client = node.connect();
-    client.write_all(b"GET a\r\nGET b\r\n").unwrap();
+    client.write_all(b"GET first\r\nGET a\r\nGET b\r\n").unwrap();
     let at = |seconds| Instant(0) + Duration::from_secs(seconds);
-    let (mut ticket, _) = loop {
+    let (first, _) = loop {
         node.poll.poll(&mut events, None).unwrap();
         events.iter().for_each(|event| node.clients.note(event));
         node.clients.read(&mut node.scratch);
@@ -112,6 +112,9 @@ fn a_read_that_is_retried_alone_does_not_get_its_time_over_again() {
             break call;
         }
     };
+    let snapshot = Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil] };
+    node.clients.respond(first, Response::Answer(snapshot));
+    let (mut ticket, _) = node.clients.next_call(at(1)).expect("the other two, together");
     let mut refuse = |now| {
         node.clients.respond(ticket, Response::Answer(Answer::Unavailable));
         let (next, Call::Request(request)) = node.clients.next_call(now).unwrap() else { panic!() };
