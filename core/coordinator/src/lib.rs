@@ -53,17 +53,6 @@ pub enum Effect {
     Answer { ticket: Ticket, answer: Answer },
 }
 
-/// When an attempt prepares on the shards of its hot keys.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Order {
-    /// With all the others.
-    Together,
-    /// One after another, the first with the cold keys.
-    InTurn,
-    /// One after another, once the cold keys are held.
-    ColdFirst,
-}
-
 /// None of these bears on safety.
 #[derive(Debug, Clone)]
 pub struct Tuning {
@@ -90,10 +79,8 @@ pub struct Tuning {
     pub renewal: Duration,
     /// How often all of the above are looked at.
     pub sweep: Duration,
-    pub order: Order,
-    /// A key is taken after another if it is this many times hotter. Otherwise the order is that of
-    /// their shards, on which all coordinators agree.
-    pub margin: u32,
+    /// Keys with at least this percentage of the hottest one's heat are its rivals as the anchor.
+    pub rivalry: u32,
     /// How many attempts may be under way for one hot key that each must hold alone.
     pub key_gate: usize,
     /// A write that is larger than this is bulky.
@@ -137,15 +124,14 @@ impl Default for Tuning {
             heat: ms(3000),
             renewal: ms(1000),
             sweep: ms(10),
-            order: Order::InTurn,
-            margin: 2,
+            rivalry: 70,
             key_gate: 2,
             bulky: 128 << 10,
             bulk_gate: 2 << 20,
             gate_patience: ms(2000),
             short_line: 64,
-            window: 640,
-            spell: ms(100),
+            window: 1536,
+            spell: ms(200),
             lobby_wait: ms(100),
             burst: ms(1000),
             max_requests: 16_384,

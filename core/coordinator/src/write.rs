@@ -2,8 +2,6 @@
 //!
 //! Until its Decide is sent, an attempt is the coordinator's to abandon. From then on only the
 //! anchor's status record ends it, and without that the answer is `Unknown`.
-//!
-//! Hot keys are taken last, and in one order: the hottest is the anchor, and is never held at all.
 
 use smallvec::SmallVec;
 use tallyport_model::{
@@ -14,7 +12,6 @@ use tallyport_model::{
 };
 
 use crate::{
-    Order,
     coordinator::{Progress, World},
     gate::Gate,
     parts::{Part, Parts},
@@ -30,14 +27,19 @@ pub struct Write {
     /// The part that holds the receipt.
     receipt: Option<usize>,
     anchor: usize,
-    /// The participants with hot keys that have yet to be asked. The last goes next.
-    hot: SmallVec<[usize; 2]>,
     bytes: usize,
     phase: Phase,
     submitted: Instant,
     first_birth: Option<Timestamp>,
     /// Whether an attempt may have committed without our hearing of it.
     doubt: bool,
+}
+
+/// Of a part's steps that cannot share their keys, the one whose key is hottest.
+struct Hot<'a> {
+    place: usize,
+    step: &'a Step,
+    heat: u64,
 }
 
 enum Phase {
@@ -63,7 +65,6 @@ impl Write {
             label,
             receipt,
             anchor: 0,
-            hot: SmallVec::new(),
             bytes,
             phase,
             submitted: now,
@@ -93,7 +94,7 @@ impl Write {
             // Never wait for a shard that may have no leader while holding keys on the others.
             let lost =
                 |part: &Part| part.outputs.is_none() && world.is_due(part.shard, part.sent, now);
-            if late || self.asked().any(lost) {
+            if late || self.participants().any(lost) {
                 probe::reached("a Prepare goes unanswered");
                 self.abandon(world, now);
             }
@@ -114,25 +115,14 @@ impl Write {
                 return self.give_up(Answer::Overloaded, world);
             }
             if now >= until {
-                self.arrange(world, now);
-                if !admitted && let Some((gate, weight)) = self.gate(world, now) {
+                let hot = self.hot_steps(world, now);
+                let anchor = self.choose_anchor(&hot, world);
+                if !admitted && let Some((gate, weight)) = self.gate(anchor, &hot, world) {
                     return Progress::Gated(gate, weight);
                 }
-                self.begin(world, clock);
+                drop(hot);
+                self.prepare(anchor, world, clock);
             }
-        }
-        if let Phase::Preparing { contender, .. } = self.phase
-            && let Some(&next) = self.hot.last()
-            && self.asked().all(|part| part.outputs.is_some())
-        {
-            let shard = self.parts.parts[next].shard;
-            if !world.reach_fresh(shard, now) {
-                self.abandon(world, now);
-                return Progress::Held(shard);
-            }
-            probe::reached("a hot key is prepared in its turn");
-            self.hot.pop();
-            self.prepare(next, contender, world, now);
         }
         if let Phase::Preparing { contender, above } = self.phase
             && self.participants().all(|part| part.outputs.is_some())
@@ -163,77 +153,61 @@ impl Write {
         parts.filter(|(place, _)| *place != self.anchor).map(|(_, part)| part)
     }
 
-    fn is_asked(&self, place: usize) -> bool {
-        place != self.anchor && !self.hot.contains(&place)
-    }
-
-    /// The participants whose turn to prepare has come.
-    fn asked(&self) -> impl Iterator<Item = &Part> {
+    fn hot_steps(&self, world: &World, now: Instant) -> SmallVec<[Hot<'_>; 2]> {
         let parts = self.parts.parts.iter().enumerate();
-        parts.filter(|(place, _)| self.is_asked(*place)).map(|(_, part)| part)
+        let hot = parts.filter_map(|(place, part)| {
+            let (step, heat) = world.heat.of(&part.steps, now, world.tuning.heat)?;
+            Some(Hot { place, step, heat: heat.into() })
+        });
+        hot.collect()
     }
 
     /// The anchor takes no intents, so it is the shard with the hottest key, or failing that the
-    /// one whose intents would cost most to log.
-    fn arrange(&mut self, world: &World, now: Instant) {
+    /// one whose intents would cost most to log. Two attempts that rank the same two keys
+    /// differently deadlock, so close rivals are ranked by shard, on which everybody agrees.
+    fn choose_anchor(&self, hot: &[Hot], world: &World) -> usize {
         let parts = &self.parts.parts;
-        let rank = |(place, part): (usize, &Part)| {
-            let (_, heat) = world.heat.of(&part.steps, now, world.tuning.heat)?;
-            Some((u64::from(heat), part.shard, place))
-        };
-        let mut hot: SmallVec<[_; 4]> = parts.iter().enumerate().filter_map(rank).collect();
-        let hottest = hot.iter().map(|(heat, ..)| *heat).max().unwrap_or(0);
-        let rivals = |heat| heat * u64::from(world.tuning.margin) >= hottest;
-        hot.sort_unstable_by_key(|&(heat, shard, _)| (rivals(heat), shard));
+        let bar = hot.iter().map(|it| it.heat * u64::from(world.tuning.rivalry)).max();
+        let rivals = hot.iter().filter(|it| Some(it.heat * 100) >= bar).map(|it| it.place);
         let cost = |&place: &usize| {
             let receipt = if self.receipt == Some(place) { RECEIPT_WEIGHT } else { 0 };
             receipt + weigh(&parts[place].steps)
         };
-        let last = hot.pop().map(|(.., place)| place);
-        self.anchor =
-            last.or_else(|| (0..parts.len()).max_by_key(cost)).expect("a write has a part");
-        self.hot = hot.iter().rev().map(|(.., place)| *place).collect();
+        let hottest = rivals.max_by_key(|&place| parts[place].shard);
+        hottest.or_else(|| (0..parts.len()).max_by_key(cost)).expect("a write has a part")
     }
 
     /// Where to wait, holding nothing, before an attempt begins. Attempts that all write a hot
     /// key as participants can only go one at a time, so more than a few gain nothing.
-    fn gate(&self, world: &World, now: Instant) -> Option<(Gate, usize)> {
+    fn gate(&self, anchor: usize, hot: &[Hot], world: &World) -> Option<(Gate, usize)> {
         if self.bytes > world.tuning.bulky {
             return Some((Gate::BulkyWrites, self.bytes));
         }
-        let steps = &self.parts.parts[*self.hot.first()?].steps;
-        let (Step { key, op, .. }, _) = world.heat.of(steps, now, world.tuning.heat)?;
-        let writes = |it: &Step| it.op.writes() && it.key == *key && it.op.field() == op.field();
-        steps.iter().any(writes).then(|| (Gate::Key(key.clone(), op.field().cloned()), 1))
+        let held = hot.iter().filter(|it| it.place != anchor).max_by_key(|it| it.heat)?;
+        let (key, field) = (&held.step.key, held.step.op.field());
+        let writes = |it: &Step| it.op.writes() && it.key == *key && it.op.field() == field;
+        let steps = &self.parts.parts[held.place].steps;
+        steps.iter().any(writes).then(|| (Gate::Key(key.clone(), field.cloned()), 1))
     }
 
-    fn begin(&mut self, world: &mut World, clock: &mut Clock) {
-        let attempt = world.name(clock);
+    fn prepare(&mut self, anchor: usize, world: &mut World, clock: &mut Clock) {
+        let (attempt, now) = (world.name(clock), clock.now());
         world.counters.retries += u64::from(self.first_birth.is_some());
+        self.anchor = anchor;
         let contender = Contender {
             attempt,
             first_birth: *self.first_birth.get_or_insert(attempt.birth),
-            anchor: self.parts.parts[self.anchor].slot,
+            anchor: self.parts.parts[anchor].slot,
         };
-        match world.tuning.order {
-            Order::Together => self.hot.clear(),
-            Order::InTurn => drop(self.hot.pop()),
-            Order::ColdFirst => {}
-        }
-        for place in 0..self.parts.parts.len() {
-            if self.is_asked(place) {
-                self.prepare(place, contender, world, clock.now());
+        for (place, part) in self.parts.parts.iter_mut().enumerate() {
+            if place != anchor {
+                let label = self.label.as_ref().filter(|_| self.receipt == Some(place));
+                let (steps, id) = (part.steps.clone(), label.map(|label| label.id.clone()));
+                let message = ToShard::Prepare { contender, participant: part.slot, steps, id };
+                part.sent = world.send(part.shard, message, now);
             }
         }
         self.phase = Phase::Preparing { contender, above: attempt.birth };
-    }
-
-    fn prepare(&mut self, place: usize, contender: Contender, world: &mut World, now: Instant) {
-        let part = &mut self.parts.parts[place];
-        let label = self.label.as_ref().filter(|_| self.receipt == Some(place));
-        let (steps, id) = (part.steps.clone(), label.map(|label| label.id.clone()));
-        let message = ToShard::Prepare { contender, participant: part.slot, steps, id };
-        part.sent = world.send(part.shard, message, now);
     }
 
     /// All of the Decide but its steps, which stay with their part.

@@ -86,12 +86,9 @@ pub enum Effect {
 /// None of these bears on safety.
 #[derive(Debug, Clone)]
 pub struct Tuning {
-    /// How long an older waiter lets a younger holder finish by itself.
+    /// How long an older waiter lets a younger holder finish by itself. Every deadlock lasts
+    /// this long, and on a hot key so does everybody's wait.
     pub wound_grace: Duration,
-    /// Instead of wound-wait: a younger request gives way, and nobody is wounded.
-    pub wait_die: bool,
-    /// Whether a request that will hold nothing passes older waiters that will.
-    pub passing: bool,
     /// How long a reader hopes for a Resolve before the status record is looked up.
     pub lookup_delay: Duration,
     /// How long an intent may stand before its coordinator is presumed dead.
@@ -136,8 +133,6 @@ impl Default for Tuning {
         let ms = Duration::from_millis;
         Tuning {
             wound_grace: ms(1),
-            wait_die: false,
-            passing: true,
             lookup_delay: Duration::from_micros(200),
             suspicion: ms(1000),
             resend: ms(200),

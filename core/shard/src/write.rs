@@ -68,8 +68,8 @@ impl Job {
     }
 
     /// Whether it keeps its keys after it has run.
-    fn holds(&self, tuning: &crate::Tuning) -> bool {
-        matches!(self.task, Task::Prepare(..)) || !tuning.passing
+    fn holds(&self) -> bool {
+        matches!(self.task, Task::Prepare(..))
     }
 
     fn is_queued(&self) -> bool {
@@ -218,7 +218,7 @@ impl Leader {
         for (place, (id, want)) in job.wants.iter().enumerate() {
             let key = &self.cache[*id];
             let counter = || key.get(want.field.as_ref())?.integer();
-            if !key.claims.is_behind(want, job.priority, job.holds(&self.tuning)) {
+            if !key.claims.is_behind(want, job.priority, job.holds()) {
                 match key.claims.admit(want, counter, &self.tuning) {
                     Admission::Granted => continue,
                     Admission::Fails(fault) => {
@@ -250,18 +250,8 @@ impl Leader {
     }
 
     fn wait(&mut self, mut job: Job, awaits: KeyId, uncertain: &[usize], clock: &mut Clock) {
-        let (now, holds) = (clock.now(), job.holds(&self.tuning));
+        let (now, holds) = (clock.now(), job.holds());
         self.report_heat(&job);
-        if self.tuning.wait_die && !matches!(job.task, Task::Expire) {
-            let behind = |(id, want): &(KeyId, _)| {
-                self.cache[*id].claims.is_behind(want, job.priority, holds)
-            };
-            if job.wants.iter().any(behind)
-                || self.holders_in_the_way(&job).any(|claim| claim.priority < job.priority)
-            {
-                return self.refuse(job, Refusal::Wounded, clock);
-            }
-        }
         if !job.is_queued() {
             let has_room = |(id, want): &(KeyId, _)| {
                 self.cache[*id].claims.has_room(want, holds, &self.tuning)
@@ -314,9 +304,6 @@ impl Leader {
     }
 
     fn wound(&mut self, job: &Job, now: Instant) {
-        if self.tuning.wait_die {
-            return;
-        }
         let younger = self.holders_in_the_way(job).filter(|claim| claim.priority >= job.priority);
         for victim in younger.map(|claim| claim.attempt).collect::<Vec<_>>() {
             probe::reached("an older waiter wounds a holder");

@@ -1,4 +1,4 @@
-//! Keys that everybody wants: the order in which they are taken, the lines for them, and selling out.
+//! Keys that everybody wants: which becomes the anchor, the lines for them, and selling out.
 
 use crate::rig::{Kind::*, Rig, WAITING};
 
@@ -45,7 +45,7 @@ fn a_hopeless_line_turns_newcomers_away_at_once_and_other_keys_do_not_notice() {
     let bystander = rig.send("GET b2, GET c2");
     assert_eq!(rig.answer(bystander), "nil nil");
     rig.allow(Decide);
-    assert!(line.iter().all(|&ticket| rig.answer(ticket) == "ok"));
+    assert!(line.iter().all(|&ticket| rig.wait(ticket) == "ok"));
     assert_eq!(rig.run("GET b, GET c"), "110 110");
 }
 
@@ -61,19 +61,15 @@ fn a_write_that_will_hold_nothing_passes_those_that_will() {
 }
 
 #[test]
-fn hot_keys_are_taken_one_at_a_time_and_the_hottest_last() {
-    let mut rig = Rig::new();
-    heat_up(&mut rig);
-    (0..64).for_each(|_| assert_eq!(rig.run("SET a1 1, SET d 1"), "ok"));
-    let held = |rig: &Rig| ['b', 'd', 'c'].map(|shard| rig.report(shard).open_intents);
-    rig.delay(Prepared);
-    let ticket = rig.send("SET b 1, SET c 1, SET d 1");
-    assert_eq!(held(&rig), [1, 0, 0]);
-    rig.delay(Decide);
-    rig.allow(Prepared);
-    assert_eq!(held(&rig), [1, 1, 0]);
-    rig.allow(Decide);
-    assert_eq!(rig.answer(ticket), "ok");
+fn a_much_hotter_key_is_the_anchor_but_close_rivals_go_by_shard() {
+    for (times, intents) in [(100, [1, 0]), (350, [0, 1])] {
+        let mut rig = Rig::new();
+        heat_up(&mut rig);
+        (0..times).for_each(|_| assert_eq!(rig.run("SET d 1"), "ok"));
+        let both = rig.prepare("SET c 1, SET d 1");
+        assert_eq!(['d', 'c'].map(|shard| rig.report(shard).open_intents), intents);
+        assert_eq!(rig.decide(&both), "ok");
+    }
 }
 
 #[test]
