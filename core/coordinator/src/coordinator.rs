@@ -253,7 +253,7 @@ impl Coordinator {
                 allowance = allowance.saturating_sub(1);
             }
         }
-        while let Some(guest) = self.lobby.shed(&self.world.tuning, now) {
+        for guest in self.lobby.shed(&self.world.tuning, now) {
             probe::reached("a request is shed in the lobby");
             let counters = &mut self.world.counters;
             match guest.is_read() {

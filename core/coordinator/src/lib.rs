@@ -99,6 +99,9 @@ pub struct Tuning {
     pub lobby_wait: Duration,
     /// How long a longer wait than that is taken for a burst, and not for overload.
     pub burst: Duration,
+    /// How many requests one sweep refuses before they have waited as long as a burst. A refusal
+    /// costs a third of a commit, so refusing all of the excess would leave little for commits.
+    pub max_shed: usize,
     /// Further requests are answered `Overloaded`.
     pub max_requests: usize,
     /// So are further large requests, when they would together be larger than this.
@@ -130,10 +133,11 @@ impl Default for Tuning {
             bulk_gate: 2 << 20,
             gate_patience: ms(2000),
             short_line: 64,
-            window: 1536,
-            spell: ms(200),
+            window: 3072,
+            spell: ms(300),
             lobby_wait: ms(100),
             burst: ms(1000),
+            max_shed: 32,
             max_requests: 16_384,
             max_request_bytes: 64 << 20,
             max_held: 4096,

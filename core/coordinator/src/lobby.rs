@@ -2,7 +2,8 @@
 //!
 //! Only so many calls are at work at once, so that overload queues here, where nothing has been
 //! spent on a request and it holds no keys, and not in the shards. A burst is waited out. A queue
-//! that *stands* is overload, and from then on nobody waits longer than a moment to be told so.
+//! that *stands* is overload, and from then on those who have waited a moment are told so, as fast
+//! as that can be afforded. Nobody waits longer than a burst.
 
 use std::collections::VecDeque;
 
@@ -54,17 +55,18 @@ impl Lobby {
         self.waiting.pop_front_if(|_| self.working < tuning.window * READS_PER_WRITE)
     }
 
-    /// The next request to be refused, if there is one.
-    pub fn shed(&mut self, tuning: &Tuning, now: Instant) -> Option<Guest> {
-        if self.waiting.front().is_none_or(|guest| now - guest.arrived < tuning.lobby_wait) {
+    /// The requests to be refused in this sweep.
+    pub fn shed(&mut self, tuning: &Tuning, now: Instant) -> Vec<Guest> {
+        let older_than = |wait| self.waiting.partition_point(|guest| now - guest.arrived >= wait);
+        let (overdue, mut refused) = (older_than(tuning.lobby_wait), older_than(tuning.burst));
+        if overdue == 0 {
             self.standing_since = None;
-            return None;
+        } else if now - *self.standing_since.get_or_insert(now) >= tuning.burst
+            || now < self.shedding_until
+        {
+            self.shedding_until = now + tuning.burst;
+            refused = refused.max(overdue.min(tuning.max_shed));
         }
-        let standing = now - *self.standing_since.get_or_insert(now);
-        if standing < tuning.burst && now >= self.shedding_until {
-            return None;
-        }
-        self.shedding_until = now + tuning.burst;
-        self.waiting.pop_front()
+        self.waiting.drain(..refused).collect()
     }
 }

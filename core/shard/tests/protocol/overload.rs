@@ -35,6 +35,17 @@ fn a_queue_that_stands_is_shed_quickly_and_at_no_cost_to_the_shards() {
 }
 
 #[test]
+fn even_when_no_refusal_can_be_afforded_nobody_waits_longer_than_a_burst() {
+    let mut rig = Rig::tuned(|it| (it.coordinator.window, it.coordinator.max_shed) = (1, 0));
+    rig.shard('b').stalls.log = true;
+    let [.., last] = [(); 20].map(|()| rig.send("ADD b 1"));
+    rig.pass(990);
+    assert_eq!(rig.answer(last), WAITING);
+    rig.pass(20);
+    assert_eq!(rig.answer(last), "Overloaded");
+}
+
+#[test]
 fn calls_that_are_stuck_do_not_keep_others_out() {
     let mut rig = Rig::tuned(|it| it.coordinator.window = 2);
     rig.shard('b').stalls.log = true;
