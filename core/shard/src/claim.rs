@@ -70,6 +70,8 @@ pub enum Admission {
     Waits,
     /// It waits because its guards depend on how pending adds end.
     Uncertain,
+    /// It could share, but too many do. Waiting would have it wound thousands that do it no harm.
+    Crowded,
     Fails(Fault),
 }
 
@@ -136,13 +138,13 @@ impl Claims {
         let locks = self.table.iter().flat_map(|table| table.locks_on(want.field.as_ref()));
         let mut met = locks.filter(|lock| want.writes || lock.writers > 0);
         let Some(lock) = met.next() else { return Admission::Granted };
-        let open = lock.field == want.field
-            && lock.unshared == 0
-            && lock.holders.len() < tuning.max_sharers
-            && met.next().is_none();
+        let open = lock.field == want.field && lock.unshared == 0 && met.next().is_none();
         let shared = want.escrow.as_ref().filter(|_| open);
         match shared.and_then(|escrow| Some(escrow.judge(counter()?, &lock.pool))) {
             None => Admission::Waits,
+            Some(Verdict::Granted) if lock.holders.len() >= tuning.max_sharers => {
+                Admission::Crowded
+            }
             Some(Verdict::Granted) => Admission::Granted,
             Some(Verdict::Refused(fault)) => Admission::Fails(fault),
             Some(Verdict::Uncertain) => Admission::Uncertain,

@@ -120,7 +120,7 @@ pub struct Tuning {
     pub max_queue: usize,
     /// The most of those that would go on to hold it exclusively, each for two rounds.
     pub max_exclusive_queue: usize,
-    /// The most adds that may be pending on one counter.
+    /// The most adds that may be pending on one counter. Further ones are refused.
     pub max_sharers: usize,
     /// Exclusive requests a second at which coordinators are told that a key is hot.
     pub hot: u32,
@@ -149,7 +149,7 @@ impl Default for Tuning {
             max_parked: 16_384,
             max_queue: 2048,
             max_exclusive_queue: 64,
-            max_sharers: 4096,
+            max_sharers: 32_768,
             hot: 30,
             cleanup_budget: 1024,
         }

@@ -220,7 +220,11 @@ impl Leader {
             let counter = || key.get(want.field.as_ref())?.integer();
             if !key.claims.is_behind(want, job.priority, job.holds()) {
                 match key.claims.admit(want, counter, &self.tuning) {
-                    Admission::Granted => continue,
+                    Admission::Crowded if job.holds() => {
+                        probe::reached("a counter has too many sharers");
+                        return self.refuse(job, Refusal::Busy, clock);
+                    }
+                    Admission::Granted | Admission::Crowded => continue,
                     Admission::Fails(fault) => {
                         return self.refuse(job, Refusal::Failed(fault), clock);
                     }
@@ -289,7 +293,8 @@ impl Leader {
         job.wants.iter().flat_map(move |(id, want)| {
             let key = &self.cache[*id];
             let counter = || key.get(want.field.as_ref())?.integer();
-            let waits = key.claims.admit(want, counter, &self.tuning) != Admission::Granted;
+            let admission = key.claims.admit(want, counter, &self.tuning);
+            let waits = !matches!(admission, Admission::Granted | Admission::Crowded);
             let holders = waits.then(|| key.claims.holders(want.field.as_ref()));
             holders.into_iter().flatten().filter(move |claim| claim.want.meets(want))
         })

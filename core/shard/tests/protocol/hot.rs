@@ -101,6 +101,20 @@ fn a_restock_and_a_read_get_through_adds_that_never_let_up() {
 }
 
 #[test]
+fn a_counter_with_too_many_sharers_wounds_none_of_them() {
+    let mut rig = Rig::tuned(|it| it.shard.max_sharers = 2);
+    rig.delay(Prepare);
+    let older = rig.send("ADD a 1, ADD b 1");
+    let prepare = rig.intercept(Prepare);
+    let sharers = [(); 2].map(|()| rig.prepare("ADD a 1, ADD b 1"));
+    rig.deliver(&prepare);
+    rig.pass(50);
+    assert_eq!([rig.answer(older), rig.run("ADD b 1")], [WAITING, "ok"]);
+    assert_eq!(sharers.each_ref().map(|sharer| rig.decide(sharer)), ["ok", "ok"]);
+    assert_eq!((&*rig.wait(older), rig.sent(Push)), ("ok", 0));
+}
+
+#[test]
 fn selling_out_during_a_failover_sells_each_unit_once() {
     const BUY: &str = "IF b GE 1, ADD b -1, ADD a 1";
     let mut rig = Rig::new();
