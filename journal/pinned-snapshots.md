@@ -47,7 +47,22 @@ The number of keys in a shard is given at the end, by the command, and not count
 
 ## Measured
 
-Nothing yet.
+Three nodes of two threads, 12 shards, `peak` with 50,000 players at 2,000 trades a second. The machine was shared, with a load average
+of 80 to 115 on 20 cores, so these are single, rough runs. `SNAPSHOT BEGIN` took 0.18 to 0.43 s on the idle cluster: it waits for a checkpoint.
+
+| pages of | `--jobs` | a backup of 237 MiB took | the command's memory | trades' p99 in each second, before | and during |
+|---|--:|--:|--:|--:|--:|
+| 8,192 rows | 8 | 5.4 s | 131 MiB | 29 to 81 ms | 138 to 619 ms |
+| **1,024 rows** | **4** | 6.3 s | 87 MiB | 23 to 58 ms | 32 to 55 ms |
+
+The first was a wrong guess: a worker converts a whole page in one turn while its trades wait. Both settings changed at once, and
+the machine was less busy the second time, so the credit cannot be divided.
+
+A node killed during a backup cost one fresh start. That backup was restored into four nodes and seven shards, killing the command and
+a node part way; reads were refused until it was run again (8.2 s), and then every coin and all 2,000,000 items were in place.
+
+With a rule taken out, of 200 simulator seeds: not waiting for intents fails 11, and forgetting versions while a pin is made fails 19.
+`pin_asks_shards` fails none, presumably because nodes that talk keep their clocks in step; only its story, where they do not, catches it.
 
 ## What is weak
 

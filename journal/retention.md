@@ -31,4 +31,9 @@ receipts outstay their period by up to that. Its place is logged with the horizo
 
 ## Measured
 
-Nothing yet.
+One node with 150,000 receipts of 750 bytes, and then `RETENTION 1`. Within 5 s the engine's files had gone from 140 to 51 MiB. They stayed
+there while the node was idle, presumably because the last deletions were still in its write buffer; a backup then found no outcomes. The
+receipts' files are set to be compacted when they are dense with deletions. That setting was not measured apart.
+
+With a rule taken out, of 200 simulator seeds: a horizon that may fall fails 7, and one that is not logged fails 18. Three finer rules
+(`horizon_committed`, `horizon_paced`, `expired_after_holders`) are caught only by their stories in `core/shard/tests/protocol/retention.rs`.

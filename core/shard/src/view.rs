@@ -29,8 +29,9 @@ use crate::{
 pub const FIRST_LOAD: u64 = 1 << 62;
 /// Further reads of pins are dropped, and their coordinators ask again.
 const MAX_VISITS: usize = 256;
-/// A page ends with this many rows, if it has not reached [`Range::MAX_BYTES`].
-const PAGE_ROWS: usize = 8192;
+/// A page ends with this many rows, if it has not reached [`Range::MAX_BYTES`]. Trades wait while
+/// a worker converts it.
+const PAGE_ROWS: usize = 1024;
 
 /// A read that waits for rows.
 pub struct Visit {

@@ -32,7 +32,7 @@ struct Cluster {
     #[command(flatten)]
     host: Host,
     /// How many shards to copy at once
-    #[arg(long, default_value = "8", value_parser = value_parser!(u8).range(1..))]
+    #[arg(long, default_value = "4", value_parser = value_parser!(u8).range(1..))]
     jobs: u8,
 }
 

@@ -46,7 +46,9 @@ pub fn restore(RestoreArgs { from, check, cluster }: RestoreArgs) -> Result<()> 
         !reports.iter().all(is_restored),
         "the cluster is not empty: it has this backup already"
     );
-    if !reports.contains(&Report::Occupied) {
+    // No shard is finished until all are filled.
+    let is_filled = reports.iter().any(is_restored);
+    if !is_filled && !reports.contains(&Report::Occupied) {
         reports = tell_all(Stage::Claim)?;
     }
     if reports.contains(&Report::Occupied) {
@@ -57,8 +59,7 @@ pub fn restore(RestoreArgs { from, check, cluster }: RestoreArgs) -> Result<()> 
     let shards = reports.len() as u16;
     let unfinished = "the restore is unfinished, and the cluster serves nobody until the same \
                       command is run again";
-    // No shard is finished until all are filled.
-    if !reports.iter().any(is_restored) {
+    if !is_filled {
         fill(&cluster, &manifest, &from, shards).context(unfinished)?;
     }
     let mut keys = vec![0; shards.into()];

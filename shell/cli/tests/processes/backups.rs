@@ -71,6 +71,12 @@ fn a_backup_taken_under_load_is_restored_into_a_cluster_of_another_size() {
     let value = "v".repeat(100_000);
     (0..40).for_each(|field| _ = session.ask(&format!("HSET huge {field} {value}")));
 
+    // The target is given the record of this run, all of whose outcomes it must know.
+    let earlier = Traffic::start(&source, "peak --rate 300 --duration 1 --give-up 60").finish();
+    let mut copy = Command::new("cp");
+    copy.arg("-r").args([source.path("records"), target.path("records")]);
+    run(copy);
+
     let mut traffic = Traffic::start(&source, "peak --rate 500 --duration 6 --give-up 60");
     traffic.await_second(2);
     run(backup(&source, &source.path("backup")));
@@ -81,7 +87,7 @@ fn a_backup_taken_under_load_is_restored_into_a_cluster_of_another_size() {
 
     run(restore(&target, &source.path("backup")));
     assert!(fails(restore(&target, &source.path("backup"))).contains("not empty"));
-    succeeds(target.workload("check peak"));
+    assert_eq!(succeeds(target.workload("check peak"))["acknowledged"], earlier["committed"]);
     let mut session = Session::open(target.host(0));
     session.expect("SMEMBERS guild", "[ann bob]");
     session.expect("PEXPIRETIME guild", ":9000000000000");
