@@ -184,6 +184,20 @@ The figures are from before sets and expiry were added. A dash means that the si
 | `yield_to_waiters` | a request yields to older waiters | `a_stream_of_sharers_does_not_starve_an_older_writer` | 2 | 0 |
 | `wake_behind` | a waiter that leaves wakes those behind it | `a_waiter_that_gives_up_lets_those_behind_it_through` | 1 | 0 |
 
+Pinned snapshots, retention and restores came later, and had a run of their own:
+
+| name | rule | a test that fails | tests | seeds of 200 |
+|---|---|---|--:|--:|
+| `pin_asks_shards` | a snapshot is pinned at the highest clock of all the shards | `a_pin_is_above_every_acknowledged_commit_whatever_the_clocks_say` | 1 | 0 |
+| `pin_awaits_intents` | a pin waits for the intents that were open when it was fixed | `a_pin_waits_for_the_intents_that_may_commit_below_it` | 1 | 11 |
+| `pin_holds_versions` | no version is forgotten while a pin is being made | `what_commits_while_a_pin_is_being_made_is_undone_however_long_that_takes` | 1 | 19 |
+| `horizon_rises` | the horizon never falls | `a_wall_clock_that_leaps_ahead_and_back_revives_no_id_and_retires_no_new_one` | 2 | 7 |
+| `horizon_logged` | a successor inherits the horizon | `an_old_receipt_is_deleted_and_its_id_never_runs_again` | 1 | 18 |
+| `horizon_committed` | EXPIRED waits for the horizon to commit | `expired_is_not_said_before_the_horizon_is_logged` | 1 | 0 |
+| `horizon_paced` | a wall clock that leaps does not take the horizon with it | `a_wall_clock_that_leaps_ahead_and_back_revives_no_id_and_retires_no_new_one` | 1 | 0 |
+| `expired_after_holders` | an attempt that prepared in time ends before its ID is called expired | `an_attempt_that_prepared_in_time_ends_before_its_id_is_called_expired` | 1 | 0 |
+| `restore_shuts_out` | a shard that is being restored serves nobody | `a_claimed_shard_stays_shut_until_it_is_finished` | 1 | 0 |
+
 ## Fuzzing
 
 `core/simulator/src/fuzz` feeds a live one-node cluster Redis commands and raw bytes, forged peer messages, and restarts on garbled rows

@@ -113,6 +113,9 @@ pub fn transaction(monitor: &Monitor, query: &str) -> Result<Reply, Reply> {
             let (reason, clause) = tallyport_redis::explain(&fault);
             json!({"outcome": "aborted", "reason": reason, "clause": clause})
         }
+        Heard::Answer(Answer::Expired) => {
+            return Err(Reply::text(410, "this ID is older than outcomes are kept\n"));
+        }
         _ => return Err(Reply::text(503, "the shard that holds this ID cannot answer now\n")),
     };
     Ok(found(JSON, outcome.to_string()))
