@@ -1,10 +1,10 @@
 //! What a transaction does to one key. Every Redis command and `TXN` clause becomes a few steps.
 
-mod extra;
+mod edit;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::extra::*;
+pub use self::edit::*;
 use crate::{Blob, Timestamp, codec};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ pub enum Op {
         field: Option<Blob>,
     },
     /// The key's string, or nil if it holds anything else.
-    Peek,
+    GetIfText,
     /// 1 or 0.
     Exists {
         field: Option<Blob>,
@@ -94,7 +94,7 @@ impl Op {
             | Op::Edit { field, .. } => field.as_ref(),
             Op::Watch { .. }
             | Op::Unchanged { .. }
-            | Op::Peek
+            | Op::GetIfText
             | Op::Count
             | Op::Fields
             | Op::Look(_) => None,

@@ -41,7 +41,7 @@ impl Draft {
             Op::Unchanged { .. } => return Err(Reason::Outdated),
             Op::Watch { .. } => return Err(Reason::Watch),
             Op::Get { .. } => text(self.get(key, field)?),
-            Op::Peek => text(self.value.text()),
+            Op::GetIfText => text(self.value.text()),
             Op::Exists { .. } => flag(self.exists(key, field)?),
             Op::Count => Output::Integer(self.count()? as i64),
             Op::Fields => {

@@ -108,7 +108,7 @@ fn get(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
 }
 
 fn mget(keys: Arguments, plan: &mut Plan) -> Result<Shape> {
-    keys.iter().try_for_each(|key| plan.ask(key, Op::Peek))?;
+    keys.iter().try_for_each(|key| plan.ask(key, Op::GetIfText))?;
     Ok(Shape::Values(keys.len()))
 }
 

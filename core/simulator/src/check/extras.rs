@@ -40,7 +40,9 @@ impl Value {
             (Look::Kind, _) => Output::Integer(Kind::Set as i64),
             (Look::Expiry, Value::Missing) => Output::Integer(-2),
             (Look::Expiry, _) => Output::Integer(expires.unwrap_or(-1)),
-            (Look::Contents, Value::Missing | Value::Text(_)) => self.apply_plain(&Op::Peek)?,
+            (Look::Contents, Value::Missing | Value::Text(_)) => {
+                self.apply_plain(&Op::GetIfText)?
+            }
             (Look::Contents, Value::Hash(_)) => self.apply_plain(&Op::Fields)?,
             (Look::Contents | Look::Members, _) => {
                 Output::Fields(self.members()?.iter().map(|member| (&**member, &[][..])).collect())

@@ -29,7 +29,7 @@ impl Value {
             Op::Guard { test, .. } if self.passes(field, test)? => Output::Nil,
             Op::Guard { .. } => return Err(Reason::Guard),
             Op::Get { .. } => text(self.get(field)?),
-            Op::Peek => text(self.get(None).unwrap_or(None)),
+            Op::GetIfText => text(self.get(None).unwrap_or(None)),
             Op::Exists { .. } => truth(self.exists(field)?),
             Op::Count => Output::Integer(self.fields()?.count() as i64),
             Op::Fields => {
