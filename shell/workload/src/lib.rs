@@ -52,6 +52,7 @@ enum Action {
 impl Action {
     fn perform<E: Economy>(self, options: &Options) -> Result<()> {
         let cluster = Cluster::new(options)?;
+        cluster.warn_if_unreachable();
         let loaded = || Dataset::find(&cluster, options);
         match self {
             Action::Load => dataset::load::<E>(&cluster, options),

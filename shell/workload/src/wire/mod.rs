@@ -6,7 +6,10 @@ mod pool;
 mod resp;
 mod sweep;
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::{
+    net::{SocketAddr, TcpStream, ToSocketAddrs},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use tallyport_client::{Client, Credentials};
@@ -61,6 +64,16 @@ impl Cluster {
             pipeline: options.pipeline as usize,
             threads: options.threads.map(|threads| threads as usize),
         })
+    }
+
+    /// A wrong `--host` looks just like a cluster that is restarting, which is worth waiting for.
+    pub fn warn_if_unreachable(&self) {
+        let answers = |node: &Destination| {
+            TcpStream::connect_timeout(&node.address, Duration::from_secs(1)).is_ok()
+        };
+        if !self.destinations.iter().any(answers) {
+            eprintln!("waiting for a node at {}; is --host right?", self.names.join(" or "));
+        }
     }
 
     /// A client for the few requests that are not worth a [`Pool`].
