@@ -1,0 +1,39 @@
+# Journal
+
+One entry for each decision: the problem, the options with their numbers, and what went wrong on the way.
+An entry describes the code as it was when the decision was made; [ARCHITECTURE.md](../ARCHITECTURE.md) describes it now.
+
+| transactions | |
+|---|---|
+| [dead-coordinator](dead-coordinator.md) | How intents are settled, and readers served, when their coordinator dies. |
+| [failover-storm](failover-storm.md) | What happens when a leader dies with 10,000 transactions in flight. |
+| [retention](retention.md) | Forgetting old outcomes without ever running an ID twice. |
+| [pinned-snapshots](pinned-snapshots.md) | Holding one moment for hours, for audits and backups. |
+
+| commands | |
+|---|---|
+| [client-protocol](client-protocol.md) | Why Redis's protocol, and why the ID travels inside the request. |
+| [commands-that-read-first](commands-that-read-first.md) | `RENAME` and its kind, across shards. |
+| [expiry](expiry.md) | Keys that expire and never come back, whatever the clocks do. |
+| [scanning](scanning.md) | A 64-bit cursor that works on any node after any failure. |
+
+| nodes and disks | |
+|---|---|
+| [consensus-and-storage-libraries](consensus-and-storage-libraries.md) | Which libraries, and why Raft replicates rows. |
+| [storage-engine](storage-engine.md) | One log and one engine for each node, and how RocksDB is set. |
+| [old-disks](old-disks.md) | Telling a rolled-back disk from a restart. |
+| [worker](worker.md) | What is pure, and what a turn costs. |
+| [threads-and-sockets](threads-and-sockets.md) | Who owns a connection, and how few wake-ups will do. |
+
+| clusters | |
+|---|---|
+| [placement](placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
+| [security](security.md) | TLS and users that cost nothing when unused. |
+| [console](console.md) | The whole cluster on one page, from any node. |
+
+| knowing that it works | |
+|---|---|
+| [simulator](simulator.md) | Whole clusters from a seed. |
+| [invariants](invariants.md) | Each rule taken out in turn, to see that a test fails. |
+| [load-generator](load-generator.md) | Offering load without flattering the server. |
+| [bugs](bugs.md) | Every bug that a test found: symptom, cause, fix and guard. |
