@@ -227,8 +227,8 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Symptom.** Simulator, a seed that a change of timing brought to light: two logs committed different entries at one index.
 - **Cause.** A disk was restored to a time before the third replica joined. Every voter that *it* listed answered, so it took part, and elected
   a log that lacked what it had committed with the newcomer.
-- **Fix.** Every witness now names its voters, and those named by the one with the best log must answer too. A promotion that no witness yet
-  knows to be committed could still slip through; no seed has shown that.
+- **Fix.** Every witness now names its voters, and those named by the one with the best log must answer too. That was not enough: see
+  the next entry.
 - **Test.** Replication's `a_restored_disk_waits_for_a_witness_that_joined_after_it_was_copied`.
 
 ## Large replies took a node past `--memory`
@@ -248,3 +248,13 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** A full follower showed only by falling behind. Once a majority is full nothing is written, so nobody is behind.
 - **Fix.** A node's report says that its disk is full. Its replicas then count as short, and the verdict says why.
 - **Test.** `a_cluster_whose_disks_are_all_full_is_not_healthy`.
+
+## A restored disk believed witnesses that were still replaying their logs
+
+- **Symptom.** Found by reading, then shown by three stories, each of which lost an acknowledged commit. No seed had.
+- **Cause.** A replica's membership is as of its last *applied* entry, and a restart takes that back to the engine's last flush. Until it had
+  replayed its log, a witness named the voters from before a move, the restored replica trusted its own such list, and a newcomer that held
+  the only copy of a commit said that it was a mere learner, whose log need not be matched.
+- **Fix.** Nobody names or trusts a list of voters while it has committed entries to apply, and until then a witness counts as a voter.
+  A promotion that is logged but not known to be committed needs no rule: [old-disks.md](old-disks.md) says why.
+- **Test.** Replication's `a_witness_that_is_replaying_its_log_cannot_say_who_votes` and the two stories after it.

@@ -34,6 +34,11 @@ It adopts the highest term that it heard of and casts no new vote in it. And unt
 log, its own included, that is worse than the best. A witness that falls silent stops counting, unless the disk is suspect; the disk stays
 suspect across restarts until the replica has caught up.
 
+"Every other voter" means those on its own disk and those named by the witness with the best log, and a list counts only from a replica that
+has applied all that it knows to be committed. Logging a change proves the one before it committed, so such a list is at most one change behind
+that log. If that change is a promotion, it began a joint state, in which every commit also needs a majority of the listed voters. If it ends
+the joint state, the newcomers are listed already. Waiting for learners too was argued and is needless, and a dead one would stop the group.
+
 The entry is compared by term as well as index. An old log can be long enough and still hold an earlier leader's entries, which a
 heartbeat would otherwise commit.
 
@@ -41,7 +46,8 @@ heartbeat would otherwise commit.
 
 The last row is a choice. A rollback that leaves no trace in the files, and whose only witness is unreachable, cannot be told from a
 restart, and can lose a commit. Waiting there would stop every shard that has one dead and one restarted replica. Placement's sync marks
-are a second witness, and strict recovery closes the gap for those who prefer to wait. Two old disks in one group are a lost majority.
+are a second witness, and strict recovery closes the gap for those who prefer to wait. Two old disks in one group are a lost majority,
+and so is a disk restored to a time when it was the only voter: it knows of nobody to ask.
 
 ## What it costs
 

@@ -116,5 +116,6 @@ pub struct Testimony {
     /// From a leader: the last entry that the inquirer accepted. Its term is zero if forgotten.
     pub accepted: Option<Position>,
     /// Who votes now. The inquirer's disk may list replicas that are long gone, and lack new ones.
+    /// `None` while the witness has committed entries to apply, which may change the voters.
     pub membership: Option<Box<Membership>>,
 }

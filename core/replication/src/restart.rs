@@ -141,10 +141,19 @@ impl Group {
     pub(crate) fn testify(&mut self, inquirer: ReplicaId, nonce: u64) {
         let progress = self.peers().find(|(peer, _)| peer.id == inquirer);
         let accepted = progress.map(|(_, progress)| self.position(progress.matched));
-        let membership = Some(Box::new(self.membership.clone()));
-        let (last, electable) = (self.last(), self.is_electable());
-        let testimony = Testimony { last, electable, accepted, membership };
+        let knows_voters = self.knows_voters();
+        let membership = knows_voters.then(|| Box::new(self.membership.clone()));
+        // What it has yet to apply may be its own promotion.
+        let electable = self.is_electable() || !knows_voters;
+        let testimony = Testimony { last: self.last(), electable, accepted, membership };
         self.send(inquirer, Body::Testify { nonce, testimony });
+    }
+
+    /// Whether our membership is at most one change behind our log. That is enough: whatever was
+    /// committed under the next one was also accepted by a majority of the voters in ours.
+    fn knows_voters(&self) -> bool {
+        let is_applied = |applied: Position| applied.index >= self.committed();
+        self.lead.is_some() || self.applier.applied.is_none_or(is_applied)
     }
 
     pub(crate) fn hear_testimony(
@@ -176,21 +185,22 @@ impl Group {
     }
 
     fn break_silence_if_cleared(&mut self) {
-        let last = self.last();
+        let (last, knows_voters) = (self.last(), self.knows_voters());
         let Vetting::Inquiring(inquiry @ Inquiry { silent: true, .. }) = &mut self.vetting else {
             return;
         };
         let statements = || inquiry.witnesses.values().flatten();
         let term = statements().map(|statement| statement.term).fold(self.raft.term, u64::max);
         let answered = |id| inquiry.witnesses.get(&id).is_some_and(Option::is_some);
+        let have_answered = |membership: &Membership| {
+            members::voters(membership).all(|id| id == self.replica || answered(id))
+        };
         // Our only witness may have joined in the time that our disk has forgotten.
-        let best_informed = statements().filter(|it| it.last > last).max_by_key(|it| it.last);
-        let theirs = best_informed.and_then(|it| it.membership.as_deref());
-        let all_answered = theirs
-            .into_iter()
-            .chain([&self.membership])
-            .flat_map(members::voters)
-            .all(|id| id == self.replica || answered(id));
+        let better = statements().filter(|it| it.last > last);
+        let best_informed = better.max_by_key(|it| (it.last, it.membership.is_some()));
+        let all_answered = knows_voters
+            && have_answered(&self.membership)
+            && best_informed.is_none_or(|it| it.membership.as_deref().is_some_and(have_answered));
         // A leader is known to be current only if a majority without us knows of no later term.
         let mut leaders =
             statements().filter(|it| it.term == term && it.leads).flat_map(|it| &it.membership);

@@ -7,7 +7,10 @@ use tallyport_model::{
 };
 use tallyport_replication::Effect;
 
-use crate::rig::{Rig, replica};
+use crate::{
+    disk::Disk,
+    rig::{Rig, replica},
+};
 
 fn reached(path: &str) -> bool {
     probe::take().contains_key(format!("replication: {path}").as_str())
@@ -359,10 +362,8 @@ fn a_restored_disk_waits_for_the_only_witness() {
     rig.within(3000, |rig| rig.is_settled());
 }
 
-#[test]
-fn a_restored_disk_waits_for_a_witness_that_joined_after_it_was_copied() {
-    let mut rig = Rig::new();
-    let copy = rig.nodes[2].disk.clone();
+/// As above, but the dead witness is node 3, which joined after node 2's disk was copied.
+fn rig_with_a_dead_newcomer(mut rig: Rig, copy: Disk) -> Rig {
     rig.set_target(&[1, 2, 3], Some(3));
     rig.within(5000, |rig| rig.is_settled() && rig.leader() == Some(3));
     rig.write(1);
@@ -371,10 +372,64 @@ fn a_restored_disk_waits_for_a_witness_that_joined_after_it_was_copied() {
     rig.kill(3);
     rig.cuts.clear();
     rig.restore(2, copy, true);
+    rig
+}
+
+#[track_caller]
+fn waits_for_the_newcomer(mut rig: Rig) {
     rig.run(10_000);
     assert!(rig.report(2).silent);
     rig.restart(3);
     rig.within(3000, |rig| rig.is_settled());
+}
+
+#[test]
+fn a_restored_disk_waits_for_a_witness_that_joined_after_it_was_copied() {
+    let rig = Rig::new();
+    let copy = rig.nodes[2].disk.clone();
+    waits_for_the_newcomer(rig_with_a_dead_newcomer(rig, copy));
+}
+
+#[test]
+fn a_witness_that_is_replaying_its_log_cannot_say_who_votes() {
+    let mut rig = Rig::new();
+    let copy = rig.nodes[2].disk.clone();
+    rig.write(40);
+    let mut rig = rig_with_a_dead_newcomer(rig, copy);
+    // Their engines go back to before the move, and they answer before they have replayed it.
+    (0..2).for_each(|node| rig.restart(node));
+    waits_for_the_newcomer(rig);
+}
+
+#[test]
+fn nor_can_a_restored_disk_that_is_replaying_its_own() {
+    let mut rig = Rig::new();
+    rig.write(40);
+    rig.set_target(&[1, 2, 3], Some(3));
+    rig.within(5000, |rig| rig.is_settled() && rig.leader() == Some(3));
+    rig.write(1);
+    rig.run(20);
+    let copy = rig.nodes[2].disk.clone();
+    rig.isolate(1);
+    rig.write(5);
+    rig.kill(3);
+    rig.cuts.clear();
+    rig.restore(2, copy, true);
+    waits_for_the_newcomer(rig);
+}
+
+#[test]
+fn a_newcomer_that_is_replaying_its_promotion_is_still_a_witness() {
+    for seed in 0..20 {
+        let rig = Rig::seeded(seed);
+        let copy = rig.nodes[2].disk.clone();
+        let mut rig = rig_with_a_dead_newcomer(rig, copy);
+        rig.restart(3);
+        rig.nodes[3].disk.log_stalled = true;
+        rig.run(5000);
+        rig.nodes[3].disk.log_stalled = false;
+        rig.within(3000, |rig| rig.is_settled());
+    }
 }
 
 #[test]
