@@ -194,6 +194,20 @@ fn a_deposed_anchor_does_not_say_undecided() {
 }
 
 #[test]
+fn a_voucher_spares_a_read_its_round_but_not_its_wait_for_the_log() {
+    let mut rig = Rig::new();
+    (rig.vouches, rig.shard('b').stalls.rounds) = (true, true);
+    assert_eq!(rig.run("GET b"), "10");
+    rig.shard('b').stalls.log = true;
+    rig.send("SET b 11");
+    rig.kill_coordinator();
+    let read = rig.send("GET b");
+    rig.pass(50);
+    rig.fail_over('b');
+    assert_eq!(rig.wait(read), "10");
+}
+
+#[test]
 fn a_read_shows_no_write_that_may_yet_be_lost() {
     let mut rig = Rig::new();
     assert_eq!(rig.run("GET b"), "10");

@@ -12,9 +12,9 @@ use std::{
 
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
-    Address, Clock, GroupId, Instant, Message, NodeId, Place, Timestamp,
+    Address, Clock, GroupId, Instant, Message, NodeId, Place, ReplicaId, Timestamp,
     order::Pin,
-    protocol::{ToCoordinator, ToShard},
+    protocol::{ToCoordinator, ToShard, Voucher},
     request::{Answer, Ticket},
 };
 use tallyport_shard::{self as shard, Effect};
@@ -107,6 +107,8 @@ pub struct Rig {
     sent: Vec<Letter>,
     answers: Vec<Option<Answer>>,
     last_snapshot: Timestamp,
+    /// Whether every read comes with a follower's word for its leader.
+    pub vouches: bool,
 }
 
 impl Rig {
@@ -132,6 +134,7 @@ impl Rig {
             sent,
             answers,
             last_snapshot,
+            vouches: false,
         };
         rig.use_coordinator_ahead_by(0);
         for line in ["SET a 10", "SET b 10", "SET c 10"] {
@@ -291,7 +294,11 @@ impl Rig {
             }
             while let Some(Letter { from, to, message }) = self.wire.pop_front() {
                 match (to, message) {
-                    (Place::Group(GroupId(number)), Message::Shard(message)) => {
+                    (Place::Group(GroupId(number)), Message::Shard(mut message)) => {
+                        if let ToShard::Read { voucher, .. } = &mut message {
+                            let replica = ReplicaId::new(NODE, 0);
+                            *voucher = self.vouches.then_some(Voucher { replica, term: 1 });
+                        }
                         let shard = &mut self.shards[usize::from(number)];
                         shard.leader.receive(address(from), message, &mut shard.clock);
                     }
