@@ -258,3 +258,19 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Fix.** Nobody names or trusts a list of voters while it has committed entries to apply, and until then a witness counts as a voter.
   A promotion that is logged but not known to be committed needs no rule: [old-disks.md](old-disks.md) says why.
 - **Test.** Replication's `a_witness_that_is_replaying_its_log_cannot_say_who_votes` and the two stories after it.
+
+## A disk restored to when its node was alone started a second cluster
+
+- **Symptom.** Simulator, seed 22970: an item was sold twice. For a second, two leaders of one shard both acknowledged commits.
+- **Cause.** The cluster had been founded on one node and had grown to three. That node's files were put back from before the growth. They listed
+  no other voter, so "every other voter has answered" was true at once, and it elected itself.
+- **Fix.** A disk that looks restored needs the word of at least one other voter, or the operator's: `--never-grown`.
+- **Test.** Replication's `a_disk_restored_to_when_it_was_the_only_voter_does_not_elect_itself`.
+
+## `decommission` said "done" of an address's earlier occupant
+
+- **Symptom.** Found by reading, then shown by a story: a node that still held replicas was said to hold nothing.
+- **Cause.** The map remembers nodes that have left. Of two with one client address, one gone and one leaving, the answer was about whichever
+  had the lower ID. And a node that was cut off answered from a map that lacked the newcomer.
+- **Fix.** A node that has left is considered last, and "done" comes only from a node that is in touch with the planner.
+- **Test.** Placement's `decommission_is_not_done_because_an_earlier_node_at_that_address_has_left`.

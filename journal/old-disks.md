@@ -39,6 +39,10 @@ has applied all that it knows to be committed. Logging a change proves the one b
 that log. If that change is a promotion, it began a joint state, in which every commit also needs a majority of the listed voters. If it ends
 the joint state, the newcomers are listed already. Waiting for learners too was argued and is needless, and a dead one would stop the group.
 
+A restored disk that lists no voter but itself has nobody to ask, and the cluster may have grown since the copy. So it waits to be spoken to.
+That also stops a one-node cluster whose directory was merely moved, until its operator says `--never-grown`. Listening for a few seconds and
+then serving was argued: it needs no flag, and behind a partition it acknowledges writes that are then wiped.
+
 The entry is compared by term as well as index. An old log can be long enough and still hold an earlier leader's entries, which a
 heartbeat would otherwise commit.
 
@@ -46,8 +50,7 @@ heartbeat would otherwise commit.
 
 The last row is a choice. A rollback that leaves no trace in the files, and whose only witness is unreachable, cannot be told from a
 restart, and can lose a commit. Waiting there would stop every shard that has one dead and one restarted replica. Placement's sync marks
-are a second witness, and strict recovery closes the gap for those who prefer to wait. Two old disks in one group are a lost majority,
-and so is a disk restored to a time when it was the only voter: it knows of nobody to ask.
+are a second witness, and strict recovery closes the gap for those who prefer to wait. Two old disks in one group are a lost majority.
 
 ## What it costs
 

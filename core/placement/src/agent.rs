@@ -430,13 +430,19 @@ impl Agent {
             return AdminAnswer::Refused(status::unformed().status.verdict);
         };
         let named = map.members.values().filter(|member| member.profile.client == name);
-        let Some(member) = named.min_by_key(|member| member.role != Role::Active) else {
+        // An address may have had earlier occupants.
+        let pastness = |role| (role == Role::Left, role != Role::Active);
+        let Some(member) = named.min_by_key(|member| pastness(member.role)) else {
             return AdminAnswer::Refused(format!(
                 "no node is called {name}; see `tallyport status`"
             ));
         };
         let node = member.profile.id;
         match member.role {
+            // A map that is out of date may lack the present occupant.
+            Role::Left if self.reporter.has_lost_planner() => {
+                AdminAnswer::Waiting(AWAITING_PLANNER.into())
+            }
             Role::Left => AdminAnswer::Decommissioned,
             Role::Leaving | Role::Replaced => AdminAnswer::Waiting(format!(
                 "{} replicas left to move",

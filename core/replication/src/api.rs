@@ -114,6 +114,8 @@ pub struct Tuning {
     pub restart_patience: Duration,
     /// Wait for ever instead, as when the files look restored.
     pub strict_recovery: bool,
+    /// The operator's word that a restored disk which lists no other voter is right about that.
+    pub never_grown: bool,
 }
 
 impl Default for Tuning {
@@ -140,6 +142,7 @@ impl Default for Tuning {
             catch_up_patience: Duration::from_secs(10),
             restart_patience: Duration::from_millis(500),
             strict_recovery: false,
+            never_grown: false,
         }
     }
 }

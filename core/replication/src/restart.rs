@@ -30,6 +30,8 @@ pub(crate) struct Inquiry {
     nonce: u64,
     /// Whether to wait for ever for a replica that does not answer.
     cautious: bool,
+    /// Whether to wait even if we know of no other voter, since there may be some by now.
+    needs_company: bool,
     /// Afterwards the inquiry goes on, until our log is as good as every witness's.
     silent: bool,
     witnesses: BTreeMap<ReplicaId, Option<Statement>>,
@@ -52,6 +54,7 @@ impl Group {
         self.vetting = Vetting::Inquiring(Inquiry {
             nonce: self.rng.u64(..),
             cautious: suspect || self.tuning.strict_recovery,
+            needs_company: suspect && !self.tuning.never_grown,
             silent: true,
             witnesses: BTreeMap::new(),
         });
@@ -198,9 +201,13 @@ impl Group {
         // Our only witness may have joined in the time that our disk has forgotten.
         let better = statements().filter(|it| it.last > last);
         let best_informed = better.max_by_key(|it| (it.last, it.membership.is_some()));
-        let all_answered = knows_voters
-            && have_answered(&self.membership)
-            && best_informed.is_none_or(|it| it.membership.as_deref().is_some_and(have_answered));
+        let lists = [
+            knows_voters.then_some(&self.membership),
+            best_informed.map_or(Some(&self.membership), |it| it.membership.as_deref()),
+        ];
+        let mut voters = lists.into_iter().flatten().flat_map(members::voters);
+        let all_answered = lists.iter().all(|list| list.is_some_and(have_answered))
+            && (!inquiry.needs_company || voters.any(|id| id != self.replica));
         // A leader is known to be current only if a majority without us knows of no later term.
         let mut leaders =
             statements().filter(|it| it.term == term && it.leads).flat_map(|it| &it.membership);

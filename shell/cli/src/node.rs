@@ -65,6 +65,9 @@ pub struct Args {
     /// After a restart, stay silent until peers confirm that this disk was not rolled back
     #[arg(long)]
     strict_recovery: bool,
+    /// Serve from the copied or restored files of a one-node cluster: no node has joined it since
+    #[arg(long)]
+    never_grown: bool,
     /// How log lines are written, on standard error
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
@@ -114,6 +117,7 @@ pub fn run(args: Args) -> Result<()> {
         dead_after: args.dead_after,
         copy_rate: args.copy_rate.as_u64(),
         strict_recovery: args.strict_recovery,
+        never_grown: args.never_grown,
         security,
         insecure: args.insecure,
         require_ids: args.require_ids,

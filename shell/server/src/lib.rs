@@ -59,6 +59,7 @@ pub struct Config {
     /// In bytes a second, for the replicas that the node sends, and again for those it receives.
     pub copy_rate: u64,
     pub strict_recovery: bool,
+    pub never_grown: bool,
     pub security: Option<Security>,
     /// Whether to listen beyond loopback even without `security`.
     pub insecure: bool,

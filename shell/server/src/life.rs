@@ -121,6 +121,12 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
         replicas = recovered.replicas.len(),
         "started"
     );
+    if recovered.suspect && !config.never_grown {
+        tracing::warn!(
+            "these files look copied or restored, so nothing is served from them until other nodes \
+             vouch for them; if this has always been the only node, start it once with --never-grown"
+        );
+    }
     drop(recovered);
     drivers[0].recall();
 
@@ -206,6 +212,7 @@ fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
     tuning.placement.dead_after = config.dead_after;
     tuning.placement.spread_widely = std::env::var_os("TALLYPORT_SPREAD_WIDELY").is_some();
     tuning.replication.strict_recovery = config.strict_recovery;
+    tuning.replication.never_grown = config.never_grown;
     node::Config {
         node: shared.roster.node,
         identity: Identity {

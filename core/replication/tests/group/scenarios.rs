@@ -425,11 +425,49 @@ fn a_newcomer_that_is_replaying_its_promotion_is_still_a_witness() {
         let copy = rig.nodes[2].disk.clone();
         let mut rig = rig_with_a_dead_newcomer(rig, copy);
         rig.restart(3);
+        rig.within(1000, |rig| !rig.report(2).silent);
+        rig.restart(3);
         rig.nodes[3].disk.log_stalled = true;
         rig.run(5000);
         rig.nodes[3].disk.log_stalled = false;
         rig.within(3000, |rig| rig.is_settled());
     }
+}
+
+/// Node 2 is the only voter. Returns a copy of its disk too.
+fn rig_with_one_voter() -> (Rig, Disk) {
+    let mut rig = Rig::new();
+    rig.set_target(&[2], Some(2));
+    rig.within(5000, |rig| rig.is_settled());
+    rig.write(1);
+    let copy = rig.nodes[2].disk.clone();
+    (rig, copy)
+}
+
+#[test]
+fn a_disk_restored_to_when_it_was_the_only_voter_does_not_elect_itself() {
+    let (mut rig, copy) = rig_with_one_voter();
+    rig.set_target(&[2, 3, 4], Some(3));
+    rig.within(5000, |rig| rig.is_settled() && rig.leader() == Some(3));
+    rig.write(5);
+    rig.isolate(2);
+    rig.restore(2, copy, true);
+    rig.run(10_000);
+    assert!(rig.report(2).silent);
+    rig.cuts.clear();
+    rig.within(1000, |rig| rig.nodes[2].found_old);
+}
+
+#[test]
+fn the_only_voter_restarts_by_itself_and_is_restored_on_its_operators_word() {
+    let (mut rig, _) = rig_with_one_voter();
+    rig.tuning.strict_recovery = true;
+    rig.restart(2);
+    rig.write(1);
+    rig.tuning.never_grown = true;
+    rig.restore(2, rig.nodes[2].disk.clone(), true);
+    rig.write(1);
+    rig.within(1000, |rig| rig.report(2).vetted);
 }
 
 #[test]
