@@ -37,8 +37,10 @@
 - **Symptom.** Simulator, clocks hours apart: after a failover one shard answered every Prepare with "too old", for ever.
 - **Cause.** The floor is raised from the births of aborted attempts, which are in neither the ceiling nor the highest commit.
   When the node with the fast clock restarted with a slow one, no clock in the cluster was above the floor any more.
-- **Fix.** A leader that refuses an attempt as too old first raises its clock to the floor, and its reply carries that.
-- **Test.** The shard's `refusing_an_attempt_as_too_old_lifts_the_clock_above_the_floor`.
+- **Fix.** A leader that refuses an attempt as too old first raises its clock to the floor, and its reply carries that. That still refused
+  the first attempt, and seed 29565 later showed a write with no ID getting `UNKNOWN` from a healthy shard, five seconds after the election.
+  Now a leader starts its clock above the floor, and above the inherited attempts that will raise it.
+- **Test.** The two in `core/shard/tests/floor.rs`.
 
 ## A copy to a lost disk blocked its own repair
 
@@ -273,4 +275,4 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** The map remembers nodes that have left. Of two with one client address, one gone and one leaving, the answer was about whichever
   had the lower ID. And a node that was cut off answered from a map that lacked the newcomer.
 - **Fix.** A node that has left is considered last, and "done" comes only from a node that is in touch with the planner.
-- **Test.** Placement's `decommission_is_not_done_because_an_earlier_node_at_that_address_has_left`.
+- **Test.** Placement's `decommission_is_not_done_because_an_earlier_node_at_that_address_has_left`, and the story after it.

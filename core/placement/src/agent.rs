@@ -440,7 +440,7 @@ impl Agent {
         let node = member.profile.id;
         match member.role {
             // A map that is out of date may lack the present occupant.
-            Role::Left if self.reporter.has_lost_planner() => {
+            Role::Left if !self.reporter.is_in_touch() => {
                 AdminAnswer::Waiting(AWAITING_PLANNER.into())
             }
             Role::Left => AdminAnswer::Decommissioned,

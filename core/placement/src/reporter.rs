@@ -103,6 +103,12 @@ impl Reporter {
         (self.planner, self.unanswered) = (Some(planner), 0);
     }
 
+    /// Whether a planner has answered the last report or the one before, and so brought the map up
+    /// to date.
+    pub fn is_in_touch(&self) -> bool {
+        self.planner.is_some() && self.unanswered <= 1
+    }
+
     pub fn has_lost_planner(&self) -> bool {
         self.unanswered > LOST_AFTER_REPORTS
     }

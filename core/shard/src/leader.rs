@@ -85,7 +85,7 @@ impl Leader {
                 LedgerRow::Intent(attempt) => intents.push((attempt, &row.value)),
             }
         }
-        clock.observe(ledger.marks().start());
+        clock.observe(ledger.start());
         let mut leader = Leader {
             tuning,
             cache: Cache::new(ledger.marks().highest_commit, ledger.marks().population),

@@ -82,13 +82,6 @@ pub struct Marks {
     pub population: u64,
 }
 
-impl Marks {
-    /// Where a new leader's clock starts.
-    pub fn start(&self) -> Timestamp {
-        self.ceiling.max(self.highest_commit)
-    }
-}
-
 /// The commits that a logged row records, for tools that follow a shard's log.
 pub fn commits_in(row: &[u8], value: &[u8]) -> Vec<(Attempt, Timestamp)> {
     let requested = decisions_in(row, value).filter(|(attempt, _)| attempt.incarnation != REAPER);
@@ -163,6 +156,14 @@ impl Ledger {
         self.reminders.push_front((now, number));
         self.open_page = number.checked_add(1).ok_or(Malformed)?;
         Ok(())
+    }
+
+    /// Where a new leader's clock starts. It is above the floor too, and above all that the floor
+    /// will be raised to, or the leader would find attempts too old that were born by its own clock.
+    pub fn start(&self) -> Timestamp {
+        let Marks { floor, ceiling, highest_commit, .. } = self.marks;
+        let births = self.records.keys().chain(&self.resolved).map(|attempt| attempt.birth);
+        births.fold(floor, Timestamp::max).max(ceiling.max(highest_commit))
     }
 
     pub fn marks(&self) -> Marks {

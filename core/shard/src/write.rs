@@ -187,9 +187,6 @@ impl Leader {
     /// Takes a job as far as it can go: to its end, or back among the parked.
     fn advance(&mut self, mut job: Job, clock: &mut Clock) {
         if self.is_too_old(&job) {
-            // The floor may come from an earlier leader's clock. The reply carries this one's, so
-            // that the next attempt is born above it.
-            clock.observe(self.ledger.marks().floor);
             return self.refuse(job, Refusal::TooOld, clock);
         }
         if self.restoration.is_under_way() {
@@ -416,6 +413,9 @@ impl Leader {
                 let refusal = self.record_refusal(decide, &job.plan, refusal, clock);
                 let message = ToCoordinator::Decided { attempt, result: Err(refusal) };
                 self.outbox.send_after(self.outbox.open_batch(), reply(message));
+            }
+            (Task::Expire, Refusal::Failed(Fault { reason: Reason::TooLarge, .. })) => {
+                self.cache.calendar.reprieve(job.plan.steps[0].key.clone(), clock.now());
             }
             (Task::Expire, _) => {}
             (Task::Seal(_), refusal) => {

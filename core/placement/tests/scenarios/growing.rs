@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tallyport_model::{GroupId, placement::AdminAnswer};
+use tallyport_model::{
+    GroupId,
+    placement::{AdminAnswer, AdminRequest},
+};
 use tallyport_placement::Stop;
 
 use crate::rig::{Rig, seconds, spread};
@@ -63,6 +66,43 @@ fn a_node_decommissioned_while_dead_does_not_come_back() {
     rig.start(2);
     rig.run(seconds(5));
     assert_eq!(rig.nodes[2].stops, [Stop::Removed]);
+}
+
+/// Node 3 has left, and node 4 has joined with its client address while node `absent` was down.
+fn rig_with_a_reused_address(seed: u64, absent: Option<usize>) -> Rig {
+    let mut rig = Rig::unformed(seed, 4);
+    rig.form();
+    assert_eq!(rig.decommission(0, 3), AdminAnswer::Decommissioned);
+    rig.run(seconds(12));
+    absent.into_iter().for_each(|node| rig.kill(node));
+    rig.add();
+    rig.kill(4);
+    rig.nodes[4].identity.client = rig.nodes[3].identity.client.clone();
+    rig.nodes[4].identity.join = vec![rig.nodes[1].identity.peer.clone()];
+    rig.wipe(4);
+    rig.run(seconds(15));
+    rig
+}
+
+#[test]
+fn decommission_is_not_done_because_an_earlier_node_at_that_address_has_left() {
+    for seed in 0..8 {
+        let mut rig = rig_with_a_reused_address(seed, None);
+        let newcomer = rig.nodes[4].disk.id;
+        assert!(rig.map().replicas_on(newcomer).count() > 0);
+        assert_eq!(rig.decommission(0, 4), AdminAnswer::Decommissioned);
+        assert_eq!(rig.map().replicas_on(newcomer).count(), 0);
+    }
+}
+
+#[test]
+fn nor_does_a_node_say_so_that_may_have_missed_the_newcomer() {
+    let mut rig = rig_with_a_reused_address(1, Some(2));
+    [0, 1, 4].into_iter().for_each(|node| rig.kill(node));
+    rig.start(2);
+    let node = rig.nodes[4].identity.client.clone();
+    let ticket = rig.submit(2, AdminRequest::Decommission { node });
+    assert!(matches!(rig.answer(ticket), AdminAnswer::Waiting(_)));
 }
 
 #[test]
