@@ -276,3 +276,19 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
   had the lower ID. And a node that was cut off answered from a map that lacked the newcomer.
 - **Fix.** A node that has left is considered last, and "done" comes only from a node that is in touch with the planner.
 - **Test.** Placement's `decommission_is_not_done_because_an_earlier_node_at_that_address_has_left`, and the story after it.
+
+## `WATCH` failed on a key that existed and had not changed
+
+- **Symptom.** Simulator, seed 39194. Nothing was lost: a transaction was aborted for a reason that never held.
+- **Cause.** A new leader dates a missing key at its shard's highest commit, since it keeps no tombstones. An inherited intent then created
+  the key at an earlier timestamp, and the key kept the later date.
+- **Fix.** The intent has held the key since before its commit, so the key takes that commit's date. The one exception is a hash whose last
+  field was deleted while the intent held another. That is now logged beside the intent, and goes with it.
+- **Test.** The shard's `a_key_that_an_inherited_intent_creates_is_as_old_as_that_commit`, and the story after it.
+
+## A hash too large to expire kept its leader busy
+
+- **Symptom.** Found by reading: ten times a second, and for each request that named it, the leader went through the whole hash to find
+  again that deleting it would not fit in a log entry.
+- **Fix.** It is left alone for a minute. It still does not expire: see [expiry.md](expiry.md).
+- **Test.** The shard's `a_hash_too_large_to_expire_is_left_alone_for_a_while_and_goes_once_it_has_shrunk`.

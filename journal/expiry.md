@@ -59,5 +59,7 @@ the rig calls far more often than a node does; making `deadline` cheaper than it
 
 ## Known limit
 
-A hash too large to delete in one log entry (32 MiB) does not expire, and its leader tries again ten times a second.
+A hash too large to delete in one log entry (32 MiB) does not expire, and its leader tries again once a minute.
+A change that deletes a prefix of rows was argued and not built. It would shrink the entry, but the leader would still load every field, to
+undo the deletion for older snapshots, and a checkpoint's changes could no longer be merged row by row.
 Deleting it in pieces needs a head that disowns its fields.

@@ -3,6 +3,7 @@
 //! ```text
 //! 0 0                          floor, ceiling, highest commit and the number of keys
 //! 0 1 attempt                  an intent
+//! 0 1 attempt 0                when a hash was last emptied under that intent, if one was
 //! 0 2 number                   a page of the ledger
 //! 0 3                          the retention of outcomes, and its horizon
 //! 0 4                          how far a restore has come
@@ -53,22 +54,24 @@ pub enum LedgerRow {
     Retention,
     Restoration,
     Intent(Attempt),
+    Emptied(Attempt),
     Page(u64),
 }
 
 impl LedgerRow {
     pub fn parse(name: &[u8]) -> Result<LedgerRow, Malformed> {
         let number = |bytes: &[u8]| bytes.try_into().map(u64::from_be_bytes).map_err(|_| Malformed);
+        let attempt = |bytes: &[u8]| {
+            let (birth, incarnation) = bytes.split_at_checked(8).ok_or(Malformed)?;
+            Ok(Attempt { birth: Timestamp(number(birth)?), incarnation: number(incarnation)? })
+        };
         match name {
             MARKS => Ok(LedgerRow::Marks),
             RETENTION => Ok(LedgerRow::Retention),
             RESTORATION => Ok(LedgerRow::Restoration),
             [0, PAGE, rest @ ..] => Ok(LedgerRow::Page(number(rest)?)),
-            [0, INTENT, rest @ ..] => {
-                let (birth, incarnation) = rest.split_at_checked(8).ok_or(Malformed)?;
-                let (birth, incarnation) = (Timestamp(number(birth)?), number(incarnation)?);
-                Ok(LedgerRow::Intent(Attempt { birth, incarnation }))
-            }
+            [0, INTENT, rest @ .., 0] if rest.len() == 16 => attempt(rest).map(LedgerRow::Emptied),
+            [0, INTENT, rest @ ..] => attempt(rest).map(LedgerRow::Intent),
             _ => Err(Malformed),
         }
     }
@@ -76,6 +79,10 @@ impl LedgerRow {
 
 pub fn intent(attempt: Attempt) -> RowName {
     join(&[&[0, INTENT], &attempt.birth.0.to_be_bytes(), &attempt.incarnation.to_be_bytes()])
+}
+
+pub fn emptied(attempt: Attempt) -> RowName {
+    join(&[&intent(attempt), &[0]])
 }
 
 pub fn page(number: u64) -> RowName {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, HashMap, Instant,
-    codec::Malformed,
+    codec::{self, Malformed},
     protocol::{Attempt, ToCoordinator, ToShard},
     rows::{Query, Row},
 };
@@ -76,6 +76,7 @@ impl Leader {
         let now = clock.now();
         let (mut ledger, mut intents) = (Ledger::default(), Vec::new());
         let (mut archivist, mut restoration) = (Archivist::new(now), Restoration::default());
+        let mut emptied = Vec::new();
         for row in &rows {
             match LedgerRow::parse(&row.name)? {
                 LedgerRow::Marks => ledger.recover_marks(&row.value)?,
@@ -83,6 +84,7 @@ impl Leader {
                 LedgerRow::Restoration => restoration.recover(&row.value)?,
                 LedgerRow::Page(number) => ledger.recover_page(number, &row.value, now)?,
                 LedgerRow::Intent(attempt) => intents.push((attempt, &row.value)),
+                LedgerRow::Emptied(attempt) => emptied.push((attempt, &row.value)),
             }
         }
         clock.observe(ledger.start());
@@ -110,6 +112,9 @@ impl Leader {
         };
         for (attempt, row) in intents {
             leader.recover_intent(attempt, row, now)?;
+        }
+        for (attempt, row) in emptied {
+            leader.intents.get_mut(&attempt).ok_or(Malformed)?.emptied = Some(codec::decode(row)?);
         }
         Ok(leader)
     }

@@ -20,6 +20,7 @@ use crate::{
     Effect, Leader,
     cache::Sleeper,
     claim::Claim,
+    key::Value,
     layout,
     ledger::Record,
     plan::{Certainty, Plan, Stamp, Wants},
@@ -35,6 +36,8 @@ pub struct Intent {
     pub arrived: Instant,
     /// The batch that its `Prepared` waits for, or 0 if it was inherited.
     pub logged_in: u64,
+    /// The latest commit that took the last field from a hash while this held another of its fields.
+    pub emptied: Option<Timestamp>,
     /// When its coordinator is presumed dead.
     suspect_at: Instant,
     /// When it was first and last pushed.
@@ -123,6 +126,7 @@ impl Leader {
             wants,
             arrived,
             logged_in,
+            emptied: None,
             suspect_at,
             pushed: None,
             readers: Vec::new(),
@@ -177,17 +181,49 @@ impl Leader {
         }
         clock.observe(commit.at);
         self.ledger.note_commit(commit.at);
+        if intent.logged_in == 0 {
+            self.date_missing_keys(&intent, commit.at);
+        }
         let (plan, stamp) = (
             &intent.plan,
             Stamp { at: commit.at, now: clock.now(), certainty: Certainty::Resolved },
         );
         let trial = plan.replay(&self.cache);
         plan.commit(trial, &intent.wants, stamp, &mut self.cache, &mut self.outbox);
+        self.note_emptied(plan);
         if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {
             plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);
         }
         self.acknowledge(attempt, intent.anchor, intent.participant);
         self.lift(attempt, intent, clock);
+    }
+
+    /// A new leader supposes that a missing key was deleted as late as it could have been. But an
+    /// inherited intent has held its keys since before `at`, so it knows better. Otherwise a key
+    /// that it creates would seem to have changed since, and fail a watch.
+    fn date_missing_keys(&mut self, intent: &Intent, at: Timestamp) {
+        for id in intent.plan.keys() {
+            let key = &mut self.cache[id];
+            if key.value == Value::Missing {
+                key.version = key.version.min(at.max(intent.emptied.unwrap_or_default()));
+            }
+        }
+    }
+
+    /// A hash can vanish under an intent on one of its fields, and leaves no row to say when.
+    pub(crate) fn note_emptied(&mut self, plan: &Plan) {
+        let keys = plan.keys().map(|id| &self.cache[id]);
+        for key in keys.filter(|key| key.value == Value::Missing && key.has_history()) {
+            for claim in key.claims.holders(None) {
+                if let Some(intent) = self.intents.get_mut(&claim.attempt)
+                    && intent.emptied < Some(key.version)
+                {
+                    probe::reached("a hash is emptied under an intent");
+                    intent.emptied = Some(key.version);
+                    self.outbox.put(&layout::emptied(claim.attempt), &key.version);
+                }
+            }
+        }
     }
 
     pub(crate) fn intent_loaded(&mut self, attempt: Attempt, clock: &mut Clock) {
@@ -232,6 +268,9 @@ impl Leader {
 
     fn lift(&mut self, attempt: Attempt, intent: Intent, clock: &mut Clock) {
         self.outbox.log(Change::Delete { row: &layout::intent(attempt) });
+        if intent.emptied.is_some() {
+            self.outbox.log(Change::Delete { row: &layout::emptied(attempt) });
+        }
         self.ledger.resolve(attempt);
         for (id, want) in &intent.wants {
             let claims = &mut self.cache[*id].claims;

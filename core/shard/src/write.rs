@@ -370,6 +370,7 @@ impl Leader {
         self.ledger.note_commit(stamp.at);
         self.counters.commits += 1;
         plan.commit(trial, wants, stamp, &mut self.cache, &mut self.outbox);
+        self.note_emptied(plan);
         let receipt = match (decide.label, decide.receipt_at) {
             (Some(label), Some(to)) => {
                 Some(OwedReceipt { to, fingerprint: label.fingerprint, memo: label.memo })

@@ -367,8 +367,10 @@ impl Cluster {
                 say!(self, "m{index} admin answer {answer:?}");
                 self.notices.push_back(Notice::Admin(ticket, answer));
             }
-            Effect::Send(envelope) if envelope.to.node == machine.node => {
+            Effect::Send(mut envelope) if envelope.to.node == machine.node => {
                 let worker = process.owner(envelope.to.place);
+                // A leader's word for itself proves nothing, and a zombie must see that.
+                process.threads[usize::from(worker)].worker.vouch(&mut envelope);
                 self.observe_within(index, &envelope);
                 self.post(index, worker, Input::Envelope(envelope));
             }

@@ -117,3 +117,28 @@ fn keys_held_for_a_lost_anchor_are_refused_at_once_and_the_rest_are_served() {
     let calls = ["GET b", "SET b 0", "SET b2 0"].map(|line| rig.send(line));
     assert_eq!(calls.map(|call| rig.answer(call)), ["Unavailable", "Unavailable", "ok"]);
 }
+
+/// `creation` commits, a watch on `d` begins, and `meanwhile` commits. Only then does a new leader
+/// of `d` hear of the creation.
+fn watch_across_an_election(rig: &mut Rig, creation: &str, meanwhile: &str) -> String {
+    rig.delay(Resolve);
+    assert_eq!([rig.run(creation), rig.run("GET c"), rig.run(meanwhile)], ["ok", "10", "ok"]);
+    rig.fail_over('d');
+    rig.allow(Resolve);
+    rig.run("WATCH d, SET d 2")
+}
+
+#[test]
+fn a_key_that_an_inherited_intent_creates_is_as_old_as_that_commit() {
+    for creation in ["SET a 1, SET d 1", "SET a 1, SET d.sword 1"] {
+        assert_eq!(watch_across_an_election(&mut Rig::new(), creation, "SET d2 1"), "ok");
+    }
+}
+
+#[test]
+fn unless_it_is_a_hash_that_was_emptied_meanwhile() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("SET d.shield 1"), "ok");
+    let answer = watch_across_an_election(&mut rig, "SET a 1, SET d.sword 1", "DEL d.shield");
+    assert_eq!(answer, "aborted: Watch");
+}

@@ -76,8 +76,9 @@ pub fn request(line: &str, watched: Timestamp) -> Request {
             ("SET", [value]) => Op::Set { field, value: (*value).into() },
             ("ADD", [amount]) => Op::Add { field, amount: integer(amount) },
             ("TTL", []) => Op::Look(Look::Expiry),
-            ("EXPIRE", []) => {
-                let (lifetime, only) = (Lifetime::Until(i64::MAX), Conditions::default());
+            ("EXPIRE", at) => {
+                let at = at.first().map_or(i64::MAX, |at| integer(at));
+                let (lifetime, only) = (Lifetime::Until(at), Conditions::default());
                 Op::Edit { field, edit: Box::new(Edit::Expire { lifetime, only }) }
             }
             ("DEL", []) => Op::Delete { field },
