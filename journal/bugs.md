@@ -292,3 +292,11 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
   again that deleting it would not fit in a log entry.
 - **Fix.** It is left alone for a minute. It still does not expire: see [expiry.md](expiry.md).
 - **Test.** The shard's `a_hash_too_large_to_expire_is_left_alone_for_a_while_and_goes_once_it_has_shrunk`.
+
+## One lost disk stopped a shard that had grown from two replicas to three
+
+- **Symptom.** Simulator, seeds 117631 and 120432: `status` had said that a failure would be tolerated, and two of three replicas never elected a leader.
+- **Cause.** The same as "One lost disk just after a move", whose fix relied on removing an old voter. Growth removes nobody, so after a restart
+  the followers were still in the joint change, and needed both of the first two voters.
+- **Fix.** A leader that leaves a joint change logs that step once more, to no effect, and reports the change as over only when that commits.
+- **Test.** Replication's `a_group_that_is_reported_to_have_grown_to_three_can_lose_its_leader`.

@@ -266,12 +266,13 @@ impl Group {
         });
         let mut caught_up: Vec<_> = caught_up.collect();
         caught_up.sort();
+        let left_joint = self.lead.as_ref().and_then(|lead| lead.left_joint.as_ref());
         Report {
             replica: self.replica,
             term: self.raft.term,
             leader: self.leader(),
             elected: self.lead.as_ref().is_some_and(|lead| lead.elected),
-            membership: self.membership.clone(),
+            membership: left_joint.unwrap_or(&self.membership).clone(),
             caught_up,
             health: self.health(),
             silent: self.is_silent(),

@@ -8,7 +8,9 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use raft::{Progress, ProgressState, StateRole, eraftpb};
 use tallyport_model::{
-    Instant, ReplicaId, probe,
+    Instant, ReplicaId,
+    disk::Membership,
+    probe,
     protocol::Voucher,
     replication::{Body, Health, Message},
 };
@@ -28,6 +30,8 @@ pub(crate) struct Leadership {
     /// Those that last confirmed a round come first.
     pub peers: Vec<Peer>,
     committed_at_beat: u64,
+    /// The joint membership that has just been left, until a majority has saved that it has.
+    pub left_joint: Option<Membership>,
 
     proposals: u64,
     /// The indexes of the latest proposals, back to the oldest not yet stored.
@@ -104,6 +108,7 @@ impl Group {
                     elected: false,
                     peers: Vec::new(),
                     committed_at_beat: first_index,
+                    left_joint: None,
                     proposals: 0,
                     unstored: VecDeque::new(),
                     proposals_committed: 0,

@@ -1,8 +1,9 @@
 //! Moving a group to other nodes: add learners, let them catch up, swap the voters in one joint
 //! change, leave it, and only then remove the old voters, which have become learners.
 //!
-//! That last step is what makes it safe to drop them. Whoever logs it also saves a commit index past
-//! the joint change, so a majority will never again ask the old voters for a vote.
+//! Whoever logs a step also saves a commit index past the one before. So the joint change is left
+//! twice, the second time to no effect, and only then is it reported to be over: a majority will never
+//! again ask the old voters for a vote, even after a restart.
 //!
 //! Each step follows from the committed membership and the target alone, so any leader can carry on
 //! where another stopped. No step is taken that would leave the group short of live voters.
@@ -123,7 +124,8 @@ impl Group {
 
     fn next_step(&self) -> Option<Step> {
         let Membership { voters, outgoing, learners } = &self.membership;
-        if !outgoing.is_empty() {
+        let lead = self.lead.as_ref()?;
+        if !outgoing.is_empty() || lead.left_joint.is_some() {
             // A leader that is leaving hands over first, and its heir takes this step.
             return voters.contains(&self.replica).then_some(Step::LeaveJoint);
         }
@@ -140,7 +142,6 @@ impl Group {
         if let Some(&stranger) = promote.iter().find(|id| !learners.contains(id)) {
             return Some(Step::AddLearner(stranger));
         }
-        let lead = self.lead.as_ref()?;
         let is_ready = |id| id == self.replica || lead.peer(id).is_some_and(|peer| peer.caught_up);
         let is_safe = promote.iter().all(|&id| is_ready(id)) && is_majority(&self.target, is_ready);
         (self.target != *voters && is_safe).then_some(Step::EnterJoint { promote, demote })
@@ -149,6 +150,9 @@ impl Group {
     /// Applies a committed step. Every replica skips alike one that makes no sense.
     pub(crate) fn change_membership(&mut self, body: &[u8]) {
         let Ok(step) = codec::decode::<Step>(body) else { return };
+        if let Some(lead) = &mut self.lead {
+            lead.left_joint = Some(self.membership.clone()).filter(|it| !it.outgoing.is_empty());
+        }
         let Ok(state) = self.raft.apply_conf_change(&step.to_raft()) else { return };
         probe::reached("replication: membership changed");
         let replicas = |ids: Vec<u64>| sorted(ids.into_iter().map(ReplicaId));

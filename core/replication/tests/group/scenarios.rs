@@ -566,3 +566,15 @@ fn a_move_that_is_reported_done_needs_the_old_voters_no_more() {
     [1, 3].into_iter().for_each(|node| rig.restart(node));
     rig.within(3000, |rig| rig.leader().is_some());
 }
+
+#[test]
+fn a_group_that_is_reported_to_have_grown_to_three_can_lose_its_leader() {
+    let mut rig = Rig::new();
+    for voters in [&[0, 1][..], &[0, 1, 3]] {
+        rig.set_target(voters, Some(0));
+        rig.within(3000, |rig| rig.is_settled());
+    }
+    rig.kill(0);
+    [1, 3].into_iter().for_each(|node| rig.restart(node));
+    rig.within(3000, |rig| rig.leader().is_some());
+}
