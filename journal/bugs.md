@@ -300,3 +300,11 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
   the followers were still in the joint change, and needed both of the first two voters.
 - **Fix.** A leader that leaves a joint change logs that step once more, to no effect, and reports the change as over only when that commits.
 - **Test.** Replication's `a_group_that_is_reported_to_have_grown_to_three_can_lose_its_leader`.
+
+## A leader that was leaving never found an heir
+
+- **Symptom.** Simulator, seeds 200387 and 204473: a move, and so a `decommission`, never ended.
+- **Cause.** With no memory for its log's tail, a follower reads each entry back before it applies it. It answered every append in the turn that
+  raised its commit index, and so always said that it was busy replaying. A steady trickle of entries left no room for a heartbeat.
+- **Fix.** A lag of no more than the proposals in flight is not replaying.
+- **Test.** Replication's `a_leader_can_leave_under_a_steady_load_though_no_follower_keeps_entries_in_memory`.

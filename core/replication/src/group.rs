@@ -249,7 +249,10 @@ impl Group {
 
     pub(crate) fn health(&self) -> Health {
         let Some(applied) = self.applier.applied else { return Health::Empty };
-        let replaying = applied.index < self.committed().min(self.log().tail_start() - 1);
+        // Under a steady load it answers each append before it has read back what that commits.
+        let usual_lag = self.tuning.proposals_in_flight as u64;
+        let replaying =
+            applied.index + usual_lag < self.committed().min(self.log().tail_start() - 1);
         if self.is_full() {
             Health::Full
         } else if replaying || !self.is_keeping_up() || self.is_silent() || self.is_resting() {

@@ -1,7 +1,10 @@
 //! One run from start to finish: form a cluster, put it through storms and a drill, let it calm
 //! down, audit it, and judge all that clients heard.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tallyport_model::{
     GroupId, NodeId,
@@ -175,7 +178,12 @@ impl Run {
             let process = self.cluster.machines[machine].process.as_ref();
             self.cluster.is_member(machine) && process.is_some_and(|process| process.map.is_some())
         };
-        let whole = self.cluster.in_service().iter().all(has_joined);
+        // A roll call can outlast a node that has answered it, and is then about a cluster that was.
+        let machines = self.cluster.in_service();
+        let name = |&machine: &usize| format!("{:?}", self.cluster.machines[machine].node);
+        let present = status.nodes.iter().filter(|node| node.up).map(|node| node.id.clone());
+        let is_current = present.collect::<BTreeSet<_>>() == machines.iter().map(name).collect();
+        let whole = is_current && machines.iter().all(has_joined);
         let well = whole && status.healthy && status.shards.moving == 0;
         Ok((!well).then(|| format!("{status:?}")))
     }

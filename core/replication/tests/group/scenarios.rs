@@ -578,3 +578,16 @@ fn a_group_that_is_reported_to_have_grown_to_three_can_lose_its_leader() {
     [1, 3].into_iter().for_each(|node| rig.restart(node));
     rig.within(3000, |rig| rig.leader().is_some());
 }
+
+#[test]
+fn a_leader_can_leave_under_a_steady_load_though_no_follower_keeps_entries_in_memory() {
+    let mut rig = Rig::new();
+    rig.tuning.tail_bytes = 0;
+    (1..4).for_each(|node| rig.restart(node));
+    rig.set_target(&[1, 2, 3], None);
+    for _ in 0..250 {
+        rig.propose(0);
+        rig.run(20);
+    }
+    assert_ne!(rig.leader(), Some(0));
+}
