@@ -81,14 +81,7 @@ pub enum ToShard {
         asker: Slot,
     },
     /// To the anchor: say what stands, and if nothing does, commit only above `at`.
-    Lookup {
-        attempt: Attempt,
-        asker: Slot,
-        at: Timestamp,
-        serial: u64,
-        /// Whether to wait for the log rather than answer `Committing`.
-        patient: bool,
-    },
+    Lookup(Lookup),
     /// The answer to a `Push` or a `Lookup`.
     Status {
         attempt: Attempt,
@@ -121,6 +114,29 @@ pub enum ToShard {
         call: Attempt,
         order: Box<Order>,
     },
+}
+
+impl ToShard {
+    /// The place for a voucher, in a message whose answer needs a confirmed leader.
+    pub fn voucher(&mut self) -> Option<&mut Option<Voucher>> {
+        match self {
+            ToShard::Read { voucher, .. } | ToShard::Lookup(Lookup { voucher, .. }) => {
+                Some(voucher)
+            }
+            _ => None,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lookup {
+    pub attempt: Attempt,
+    pub asker: Slot,
+    pub at: Timestamp,
+    pub serial: u64,
+    /// Whether to wait for the log rather than answer `Committing`.
+    pub patient: bool,
+    pub voucher: Option<Voucher>,
 }
 
 /// How far a shard may depart from the timestamp of a read.

@@ -133,7 +133,7 @@ impl Replica {
             around.post.send(Place::Group(self.group), from, warning);
         }
         if let Some(leader) = self.office.leader_mut() {
-            if let ToShard::Read { voucher, .. } = &mut message {
+            if let Some(voucher) = message.voucher() {
                 voucher.take_if(|voucher| !self.raft.is_confirmed_by(*voucher));
             }
             leader.receive(from, message, &mut around.post.clock);

@@ -6,7 +6,7 @@ use tallyport_model::{
     Envelope, GroupId, Instant, Message, Place, Timestamp,
     codec::Malformed,
     disk::{DiskEvent, Done, Recovered},
-    protocol::{ToCoordinator, ToShard},
+    protocol::ToCoordinator,
 };
 use tallyport_placement::Agent;
 
@@ -138,11 +138,12 @@ impl Worker {
         Some(deadlines.into_iter().flatten().min()?.max(now))
     }
 
-    /// Spares a leader a round: if this is a read on its way to another node, and this worker holds
+    /// Spares a leader a round: if this is a read or a lookup on its way to another node, and this worker holds
     /// a replica of the shard, that replica vouches for the leader. Calling it is optional.
     pub fn vouch(&self, envelope: &mut Envelope) {
-        if let (Place::Group(shard), Message::Shard(ToShard::Read { voucher, .. })) =
+        if let (Place::Group(shard), Message::Shard(message)) =
             (envelope.to.place, &mut envelope.message)
+            && let Some(voucher) = message.voucher()
         {
             *voucher = self.roster.get(shard).and_then(Replica::voucher);
         }

@@ -119,7 +119,7 @@ impl Leader {
         Ok(leader)
     }
 
-    /// A read's voucher must have been checked, and taken away unless it makes a majority.
+    /// A voucher must have been checked, and taken away unless it makes a majority.
     pub fn receive(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
         if !layout::can_name_keys_of(&message) {
             return;
@@ -131,7 +131,7 @@ impl Leader {
             ToShard::Decide(decide) => self.decide(from, decide, clock),
             ToShard::Seal { call, id, receipt } => self.seal(from, call, &id, receipt, clock),
             ToShard::Read { call, at, leeway, bulky, voucher, steps } => {
-                let asking = Asking { from, call, at, leeway, bulky, confirmed: voucher.is_some() };
+                let asking = Asking { from, call, at, leeway, bulky, voucher };
                 self.read(asking, steps, clock);
             }
             ToShard::Release { attempt } => self.abort(attempt, clock),
@@ -142,9 +142,7 @@ impl Leader {
                 self.ledger.acknowledge(attempt, participant, &mut self.outbox);
             }
             ToShard::Push { attempt, asker } => self.answer_push(attempt, asker, clock),
-            ToShard::Lookup { attempt, asker, at, serial, patient } => {
-                self.answer_lookup(attempt, asker, at, serial, patient, clock);
-            }
+            ToShard::Lookup(lookup) => self.answer_lookup(lookup, clock),
             ToShard::Status { attempt, status } => self.learn(attempt, status, clock),
             ToShard::Survey { call, scope } => self.survey(from, call, scope),
             ToShard::Order { call, order } => self.obey(Caller { from, call }, *order, clock),

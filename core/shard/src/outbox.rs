@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use tallyport_model::{
     Timestamp, codec,
-    protocol::ToCoordinator,
+    protocol::{ToCoordinator, Voucher},
     rows::{Change, Changes},
 };
 
@@ -107,6 +107,14 @@ impl Outbox {
     pub fn send_confirmed(&mut self, batch: u64, effect: Effect) {
         self.hurry(batch);
         self.awaiting_round.push_back(Unconfirmed { round: self.rounds_begun + 1, batch, effect });
+    }
+
+    /// As [`Outbox::send_confirmed`], unless a voucher has done a round's work already.
+    pub fn send_vouched(&mut self, voucher: Option<Voucher>, batch: u64, effect: Effect) {
+        match voucher {
+            Some(_) => self.send_after(batch, effect),
+            None => self.send_confirmed(batch, effect),
+        }
     }
 
     pub fn hurry(&mut self, batch: u64) {

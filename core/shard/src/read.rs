@@ -10,7 +10,7 @@
 
 use tallyport_model::{
     Address, Clock, HashSet, Instant, Timestamp, probe,
-    protocol::{Attempt, Leeway, Reading, Refusal, ToCoordinator},
+    protocol::{Attempt, Leeway, Reading, Refusal, ToCoordinator, Voucher},
     step::{Output, Step},
 };
 
@@ -22,8 +22,7 @@ pub struct Asking {
     pub at: Timestamp,
     pub leeway: Leeway,
     pub bulky: bool,
-    /// Whether this leader is already known to have led when the read began.
-    pub confirmed: bool,
+    pub voucher: Option<Voucher>,
 }
 
 pub struct Reader {
@@ -90,17 +89,12 @@ impl Leader {
             probe::reached("a reply needs room");
             return self.turn_away(reader, Refusal::Bulky { bytes: bytes as u32 });
         }
-        let Reader { asking: Asking { from, call, at, confirmed, .. }, plan, .. } = reader;
+        let Reader { asking: Asking { from, call, at, voucher, .. }, plan, .. } = reader;
         let reading = Reading { at, newest, outputs };
         let ceiling = self.ledger.cover(at, &self.tuning, &mut self.outbox);
         let batch = ceiling.max(certain_after);
         let message = ToCoordinator::Read { call, result: Ok(reading) };
-        let reply = Effect::Reply { to: from, message };
-        if confirmed {
-            self.outbox.send_after(batch, reply);
-        } else {
-            self.outbox.send_confirmed(batch, reply);
-        }
+        self.outbox.send_vouched(voucher, batch, Effect::Reply { to: from, message });
         plan.finish(&mut self.cache);
     }
 

@@ -11,7 +11,7 @@ use tallyport_model::{
     Blob, Clock, Instant, Slot, Timestamp,
     codec::{self, Malformed},
     probe,
-    protocol::{Attempt, Commit, Contender, Refusal, Status, ToShard},
+    protocol::{Attempt, Commit, Contender, Lookup, Refusal, Status, ToShard},
     rows::Change,
     step::{Op, Step, Test},
 };
@@ -44,14 +44,14 @@ pub struct Intent {
     pushed: Option<(Instant, Instant)>,
     /// The readers that wait for news of it, each with its serial number.
     pub readers: Vec<(u64, Attempt)>,
-    lookup: Option<Lookup>,
+    lookup: Option<Asked>,
     /// Its outcome, while it waits for its keys to be loaded or for room in the log.
     commit: Option<Commit>,
     loads: usize,
 }
 
 #[derive(Clone, Copy)]
-struct Lookup {
+struct Asked {
     serial: u64,
     at: Timestamp,
     sent: Instant,
@@ -343,11 +343,18 @@ impl Leader {
             return;
         }
         self.serial += 1;
-        let fresh = Lookup { serial: self.serial, at: clock.reading(), sent: now };
+        let fresh = Asked { serial: self.serial, at: clock.reading(), sent: now };
         let lookup = intent.lookup.get_or_insert(fresh);
         lookup.sent = now;
-        let Lookup { serial, at, .. } = *lookup;
-        let message = ToShard::Lookup { attempt, asker: intent.participant, at, serial, patient };
+        let Asked { serial, at, .. } = *lookup;
+        let message = ToShard::Lookup(Lookup {
+            attempt,
+            asker: intent.participant,
+            at,
+            serial,
+            patient,
+            voucher: None,
+        });
         self.outbox.send(Effect::Tell { to: intent.anchor, message });
         self.counters.lookups += 1;
     }
@@ -413,15 +420,8 @@ impl Leader {
         );
     }
 
-    pub(crate) fn answer_lookup(
-        &mut self,
-        attempt: Attempt,
-        asker: Slot,
-        at: Timestamp,
-        serial: u64,
-        patient: bool,
-        clock: &mut Clock,
-    ) {
+    pub(crate) fn answer_lookup(&mut self, lookup: Lookup, clock: &mut Clock) {
+        let Lookup { attempt, asker, at, serial, patient, voucher } = lookup;
         let tell =
             |status| Effect::Tell { to: asker, message: ToShard::Status { attempt, status } };
         let status = match self.standing(attempt, asker) {
@@ -436,7 +436,7 @@ impl Leader {
         // Either is a read at `at`: neither this leader nor the next may commit below it.
         clock.observe(at);
         let batch = self.ledger.cover(at, &self.tuning, &mut self.outbox);
-        self.outbox.send_confirmed(batch, tell(status));
+        self.outbox.send_vouched(voucher, batch, tell(status));
     }
 
     /// How the attempt ended, if it has, and the batch that makes that so. A record beats the floor.

@@ -42,7 +42,7 @@ impl Kind {
             Message::Shard(ToShard::Resolve { .. }) => Kind::Resolve,
             Message::Shard(ToShard::Resolved { .. }) => Kind::Resolved,
             Message::Shard(ToShard::Push { .. }) => Kind::Push,
-            Message::Shard(ToShard::Lookup { .. }) => Kind::Lookup,
+            Message::Shard(ToShard::Lookup(_)) => Kind::Lookup,
             Message::Shard(ToShard::Status { .. }) => Kind::Status,
             Message::Shard(ToShard::Seal { .. }) => Kind::Seal,
             Message::Shard(ToShard::Read { .. }) => Kind::Read,

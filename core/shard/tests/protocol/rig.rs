@@ -61,7 +61,7 @@ impl Letter {
             Message::Shard(ToShard::Resolve { .. }) => Kind::Resolve,
             Message::Shard(ToShard::Resolved { .. }) => Kind::Resolved,
             Message::Shard(ToShard::Push { .. }) => Kind::Push,
-            Message::Shard(ToShard::Lookup { .. }) => Kind::Lookup,
+            Message::Shard(ToShard::Lookup(_)) => Kind::Lookup,
             Message::Shard(ToShard::Status { .. }) => Kind::Status,
             Message::Shard(ToShard::Read { .. }) => Kind::Read,
             Message::Coordinator(ToCoordinator::Prepared { .. }) => Kind::Prepared,
