@@ -6,7 +6,7 @@
 
 use tallyport_model::{
     Clock, GroupId, Timestamp, probe,
-    protocol::{Attempt, Leeway, Refusal, ToCoordinator, ToShard},
+    protocol::{Attempt, Refusal, ToCoordinator, ToShard},
     request::Answer,
     step::Step,
 };
@@ -73,16 +73,13 @@ impl Read {
             }
             call
         });
-        let leeway = match self.parts.parts.len() {
-            _ if !self.first_round => Leeway::Exact,
-            1 => Leeway::Any,
-            _ => Leeway::Earlier,
-        };
+        // A lone shard has nobody to agree with, so it may as well read its newest.
+        let or_later = self.first_round && self.parts.parts.len() == 1;
         for part in self.parts.parts.iter_mut().filter(|part| part.outputs.is_none()) {
             if world.is_due(part.shard, part.sent, now) {
                 let (bulky, steps) = (self.bulk.is_some(), part.steps.clone());
                 let message =
-                    ToShard::Read { call, at: self.at, leeway, bulky, voucher: None, steps };
+                    ToShard::Read { call, at: self.at, or_later, bulky, voucher: None, steps };
                 part.sent = world.send(part.shard, message, now);
             }
         }
@@ -109,8 +106,7 @@ impl Read {
             Err(Refusal::Blocked) => return Some(Progress::Done(Answer::Unavailable)),
             Err(_) => return Some(Progress::Done(Answer::Overloaded)),
         };
-        // Each reading holds from its newest commit up to its timestamp, so all hold at the lowest.
-        self.at = if self.parts.parts.len() == 1 { reading.at } else { self.at.min(reading.at) };
+        self.at = reading.at;
         self.newest = self.newest.max(reading.newest);
         self.too_old |= reading.outputs.is_none();
         self.parts.parts[place].outputs = Some(reading.outputs.unwrap_or_default());

@@ -93,11 +93,11 @@ pub enum ToShard {
         id: Blob,
         receipt: Option<Receipt>,
     },
-    /// Run steps on the snapshot at `at`, or as near to it as `leeway` allows.
+    /// Run steps on the snapshot at `at`, or with `or_later` on the shard's newest.
     Read {
         call: Attempt,
         at: Timestamp,
-        leeway: Leeway,
+        or_later: bool,
         /// Whether there is room for a large reply.
         bulky: bool,
         voucher: Option<Voucher>,
@@ -134,19 +134,7 @@ pub struct Lookup {
     pub asker: Slot,
     pub at: Timestamp,
     pub serial: u64,
-    /// Whether to wait for the log rather than answer `Committing`.
-    pub patient: bool,
     pub voucher: Option<Voucher>,
-}
-
-/// How far a shard may depart from the timestamp of a read.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Leeway {
-    Exact,
-    /// It may read just below a commit that is still on its way into the log, and so not wait.
-    Earlier,
-    /// That, or it may read its newest: it has no other shard to agree with.
-    Any,
 }
 
 /// A follower's word, given as a read passes through its node, that it knows of no later term.
@@ -188,11 +176,6 @@ pub enum Status {
     /// It will commit above the timestamp of the lookup with this serial number, if at all.
     Undecided {
         serial: u64,
-    },
-    /// It is committing at `at`. Nobody had been told so when the lookup with this number came.
-    Committing {
-        serial: u64,
-        at: Timestamp,
     },
     /// Born below the anchor's floor, with no record: it aborted, or everyone has resolved it.
     TooOld,
@@ -252,7 +235,7 @@ pub struct Done {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reading {
     pub at: Timestamp,
-    /// The newest commit on the keys that were read, of those that anyone may have heard of.
+    /// The newest commit on the keys that were read.
     pub newest: Timestamp,
     /// Missing if the versions at `at` are no longer kept.
     pub outputs: Option<Vec<Output>>,

@@ -48,12 +48,6 @@ fn plausible<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error
     plausible.then_some(nanoseconds).ok_or_else(|| de::Error::custom("an absurd timestamp"))
 }
 
-impl Timestamp {
-    pub fn just_before(self) -> Timestamp {
-        Timestamp(self.0.saturating_sub(1))
-    }
-}
-
 impl ops::Add<Duration> for Timestamp {
     type Output = Timestamp;
 

@@ -181,7 +181,7 @@ impl Cache {
         self.keep_count(id, &draft, outbox.open_batch());
         let entries = self.change(id, |key| {
             key.pins += 1;
-            key.await_log(stamp, outbox);
+            key.certain_after = key.certain_after.max(stamp.certain_after);
             key.commit(draft, stamp.at, shared, outbox)
         });
         self.commits.push_back((stamp.now, id, entries));

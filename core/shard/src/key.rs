@@ -20,7 +20,6 @@ use crate::{
     draft::Draft,
     layout::{self, RowName, Space},
     outbox::Outbox,
-    plan::{Certainty, Stamp},
 };
 
 /// Roughly what a cached field costs besides its bytes, half-empty tree nodes included.
@@ -99,8 +98,6 @@ pub struct Key {
     pub written_in: u64,
     /// The batch that must commit before this key's state is revealed.
     pub certain_after: u64,
-    /// The first of the commits that `certain_after` covers, if a read may leave them all out.
-    pub unlogged: Option<Unlogged>,
     pub claims: Claims,
     /// How many requests, intents and versions need this key to stay in memory.
     pub pins: u32,
@@ -109,14 +106,6 @@ pub struct Key {
     pub recently_used: bool,
     /// What the fields and the history hold.
     heap_bytes: usize,
-}
-
-#[derive(Clone, Copy)]
-pub struct Unlogged {
-    pub at: Timestamp,
-    pub batch: u64,
-    /// The newest commit that does not wait for this shard's log.
-    pub version_before: Timestamp,
 }
 
 struct Field {
@@ -166,7 +155,6 @@ impl Key {
             known_from: Timestamp(0),
             written_in: 0,
             certain_after: 0,
-            unlogged: None,
             claims: Claims::default(),
             pins: 0,
             loads: 0,
@@ -242,35 +230,6 @@ impl Key {
         }
     }
 
-    pub fn remembers(&self, at: Timestamp) -> bool {
-        at >= self.known_from
-    }
-
-    /// Notes what a commit that is about to be made means for readers.
-    pub fn await_log(&mut self, stamp: Stamp, outbox: &Outbox) {
-        let batch = outbox.open_batch();
-        match stamp.certainty {
-            Certainty::Resolved => {
-                if let Some(unlogged) = &mut self.unlogged {
-                    unlogged.version_before = unlogged.version_before.max(stamp.at);
-                }
-            }
-            Certainty::Decided => {
-                if outbox.has_committed(self.certain_after) {
-                    self.unlogged =
-                        Some(Unlogged { at: stamp.at, batch, version_before: self.version });
-                }
-                self.certain_after = batch;
-            }
-            Certainty::Due => self.hide_until(batch),
-        }
-    }
-
-    /// Nothing at all about this key may be revealed before `batch` commits.
-    pub fn hide_until(&mut self, batch: u64) {
-        (self.certain_after, self.unlogged) = (batch, None);
-    }
-
     /// The key as it was at `at`, unless that is too long ago.
     pub fn rewind(&self, at: Timestamp) -> Option<Draft> {
         let mut draft = Draft::of(self);
@@ -279,7 +238,7 @@ impl Key {
                 draft.undo(self, &past.undo);
             }
         }
-        self.remembers(at).then_some(draft)
+        (at >= self.known_from).then_some(draft)
     }
 
     /// Makes `draft` the newest version and logs its rows. `shared` tells the counters that were

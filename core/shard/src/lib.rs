@@ -133,7 +133,7 @@ impl Default for Tuning {
         let ms = Duration::from_millis;
         Tuning {
             wound_grace: ms(1),
-            lookup_delay: Duration::from_micros(200),
+            lookup_delay: ms(1),
             suspicion: ms(1000),
             resend: ms(200),
             stuck: ms(1500),

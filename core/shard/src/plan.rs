@@ -201,7 +201,7 @@ impl Plan {
         Some(codec::decode(encoded).expect("receipts are checked as they are loaded"))
     }
 
-    /// Makes a trial real, at timestamp `at`.
+    /// Makes a trial real, at timestamp `at`. Its results may be revealed after `certain_after`.
     pub fn commit(
         &self,
         trial: Trial,
@@ -241,15 +241,6 @@ impl Plan {
 pub struct Stamp {
     pub at: Timestamp,
     pub now: tallyport_model::Instant,
-    pub certainty: Certainty,
-}
-
-#[derive(Debug, Clone, Copy)]
-pub enum Certainty {
-    /// Its anchor has logged it already.
-    Resolved,
-    /// It is certain once the open batch commits, and until then readers may leave it out.
-    Decided,
-    /// Likewise, but readers must wait for it: an expiry, say.
-    Due,
+    /// The batch that makes it certain: none for a Resolve, whose anchor has already logged it.
+    pub certain_after: u64,
 }

@@ -4,23 +4,20 @@
 //! The intents that are already here must each be *explained*: resolved, or looked up and found
 //! undecided. The reply also names the newest commit on the keys, so that a coordinator whose
 //! clock is behind reads again and misses nothing that was acknowledged.
-//!
-//! A first round never waits for the log if it can help it. A commit that is still being logged has
-//! been acknowledged to nobody, so the read may simply take place just before it.
 
 use tallyport_model::{
     Address, Clock, HashSet, Instant, Timestamp, probe,
-    protocol::{Attempt, Leeway, Reading, Refusal, ToCoordinator, Voucher},
+    protocol::{Attempt, Reading, Refusal, ToCoordinator, Voucher},
     step::{Output, Step},
 };
 
-use crate::{Effect, Leader, cache::Sleeper, key::Unlogged, plan::Plan};
+use crate::{Effect, Leader, cache::Sleeper, plan::Plan};
 
 pub struct Asking {
     pub from: Address,
     pub call: Attempt,
     pub at: Timestamp,
-    pub leeway: Leeway,
+    pub or_later: bool,
     pub bulky: bool,
     pub voucher: Option<Voucher>,
 }
@@ -66,7 +63,7 @@ impl Leader {
         }
         if reader.loads == 0 && reader.serial.is_none() {
             clock.observe(reader.asking.at);
-            if reader.asking.leeway == Leeway::Any {
+            if reader.asking.or_later {
                 reader.asking.at = clock.reading();
             }
             self.outbox.note_read(reader.asking.at);
@@ -82,7 +79,6 @@ impl Leader {
             return;
         }
 
-        let (newest, certain_after) = self.step_below_unlogged(&mut reader);
         let outputs = reader.plan.read(reader.asking.at, &self.cache);
         let bytes: usize = outputs.iter().flatten().map(Output::size).sum();
         if bytes > self.tuning.bulky && !reader.asking.bulky {
@@ -90,38 +86,13 @@ impl Leader {
             return self.turn_away(reader, Refusal::Bulky { bytes: bytes as u32 });
         }
         let Reader { asking: Asking { from, call, at, voucher, .. }, plan, .. } = reader;
+        let newest = plan.keys().map(|id| self.cache[id].version).max().unwrap_or_default();
         let reading = Reading { at, newest, outputs };
         let ceiling = self.ledger.cover(at, &self.tuning, &mut self.outbox);
-        let batch = ceiling.max(certain_after);
+        let batch = ceiling.max(plan.certain_after(&self.cache));
         let message = ToCoordinator::Read { call, result: Ok(reading) };
         self.outbox.send_vouched(voucher, batch, Effect::Reply { to: from, message });
         plan.finish(&mut self.cache);
-    }
-
-    /// Lowers the read's timestamp past the commits that it may leave out. Returns the newest of the
-    /// others, and the batch that they need.
-    fn step_below_unlogged(&self, reader: &mut Reader) -> (Timestamp, u64) {
-        let (asking, mut newest, mut batch) = (&mut reader.asking, Timestamp(0), 0);
-        for key in reader.plan.keys().map(|id| &self.cache[id]) {
-            let may_pass = |unlogged: &Unlogged| {
-                asking.leeway != Leeway::Exact
-                    && !self.outbox.has_committed(unlogged.batch)
-                    && key.remembers(unlogged.version_before)
-            };
-            if let Some(unlogged) = key.unlogged.filter(may_pass) {
-                probe::reached("a read steps below a commit that is being logged");
-                asking.at = asking.at.min(unlogged.at.just_before());
-                newest = newest.max(unlogged.version_before);
-            } else {
-                (newest, batch) = (newest.max(key.version), batch.max(key.certain_after));
-            }
-        }
-        (newest, batch)
-    }
-
-    /// Whether the reader could do without the outcome of an attempt that is committing.
-    pub(crate) fn may_go_earlier(&self, call: Attempt) -> bool {
-        self.readers.get(&call).is_some_and(|reader| reader.asking.leeway != Leeway::Exact)
     }
 
     /// Every pending write on what the plan reads, whatever its timestamp: it may already have
@@ -156,17 +127,10 @@ impl Leader {
         }
     }
 
-    /// One of the intents that a reader met is not in its way, up to `through` if that is given.
-    /// The serial number tells the reader from a later copy of the same call.
-    pub(crate) fn explain(
-        &mut self,
-        serial: u64,
-        call: Attempt,
-        through: Option<Timestamp>,
-        clock: &mut Clock,
-    ) {
+    /// One of the intents that a reader met is no longer in its way. The serial number tells it
+    /// from a later copy of the same call.
+    pub(crate) fn explain(&mut self, serial: u64, call: Attempt, clock: &mut Clock) {
         if let Some(reader) = self.readers.get_mut(&call).filter(|it| it.serial == Some(serial)) {
-            reader.asking.at = through.map_or(reader.asking.at, |at| at.min(reader.asking.at));
             reader.unexplained -= 1;
             self.resume(call, clock);
         }

@@ -23,7 +23,7 @@ use crate::{
     key::Value,
     layout,
     ledger::Record,
-    plan::{Certainty, Plan, Stamp, Wants},
+    plan::{Plan, Stamp, Wants},
 };
 
 /// An attempt's durable claim on its keys in this shard.
@@ -184,10 +184,8 @@ impl Leader {
         if intent.logged_in == 0 {
             self.date_missing_keys(&intent, commit.at);
         }
-        let (plan, stamp) = (
-            &intent.plan,
-            Stamp { at: commit.at, now: clock.now(), certainty: Certainty::Resolved },
-        );
+        let (plan, stamp) =
+            (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: 0 });
         let trial = plan.replay(&self.cache);
         plan.commit(trial, &intent.wants, stamp, &mut self.cache, &mut self.outbox);
         self.note_emptied(plan);
@@ -280,7 +278,7 @@ impl Leader {
             }
         }
         for (arrival, call) in intent.readers {
-            self.explain(arrival, call, None, clock);
+            self.explain(arrival, call, clock);
         }
         intent.plan.finish(&mut self.cache);
     }
@@ -295,47 +293,27 @@ impl Leader {
                 // Only the log can show that the intent still stood.
                 probe::reached("an intent outlives its anchor's memory");
                 for id in intent.plan.keys() {
-                    self.cache[id].hide_until(self.outbox.open_batch());
+                    self.cache[id].certain_after = self.outbox.open_batch();
                 }
                 self.abort(attempt, clock);
             }
-            Status::Undecided { serial } => self.let_readers_pass(attempt, serial, None, clock),
-            Status::Committing { serial, at } => {
-                self.let_readers_pass(attempt, serial, Some(at.just_before()), clock);
+            Status::Undecided { serial } => {
+                if intent.lookup.take_if(|lookup| lookup.serial == serial).is_none() {
+                    return;
+                }
+                // A reader that came later may have started after the commit was acknowledged.
+                let before = intent.readers.partition_point(|(arrival, _)| *arrival < serial);
+                for (arrival, call) in intent.readers.drain(..before).collect::<Vec<_>>() {
+                    probe::reached("a reader passes an undecided intent");
+                    self.explain(arrival, call, clock);
+                }
+                self.look_up(attempt, clock);
             }
         }
-    }
-
-    /// The answer to lookup `serial` is that the attempt is out of the way of the snapshot that was
-    /// asked about, or only of those up to `through`.
-    fn let_readers_pass(
-        &mut self,
-        attempt: Attempt,
-        serial: u64,
-        through: Option<Timestamp>,
-        clock: &mut Clock,
-    ) {
-        let Some(intent) = self.intents.get_mut(&attempt) else { return };
-        if intent.lookup.take_if(|lookup| lookup.serial == serial).is_none() {
-            return;
-        }
-        // A reader that came later may have started after the commit was acknowledged.
-        let (passing, waiting): (Vec<_>, _) =
-            std::mem::take(&mut intent.readers).into_iter().partition(|&(arrival, call)| {
-                arrival < serial && (through.is_none() || self.may_go_earlier(call))
-            });
-        self.intents.get_mut(&attempt).expect("it was just found").readers = waiting;
-        for (arrival, call) in passing {
-            probe::reached("a reader passes an undecided intent");
-            self.explain(arrival, call, through, clock);
-        }
-        self.look_up(attempt, clock);
     }
 
     /// One lookup at a time serves all of the readers that were waiting when it was first sent.
     pub(crate) fn look_up(&mut self, attempt: Attempt, clock: &Clock) {
-        let waiting = self.intents.get(&attempt).map_or(&[][..], |intent| &intent.readers);
-        let patient = !waiting.iter().any(|(_, call)| self.may_go_earlier(*call));
         let Some(intent) = self.intents.get_mut(&attempt) else { return };
         let now = clock.now();
         let in_flight = intent.lookup.is_some_and(|lookup| lookup.sent + self.tuning.resend > now);
@@ -352,7 +330,7 @@ impl Leader {
             asker: intent.participant,
             at,
             serial,
-            patient,
+
             voucher: None,
         });
         self.outbox.send(Effect::Tell { to: intent.anchor, message });
@@ -421,22 +399,16 @@ impl Leader {
     }
 
     pub(crate) fn answer_lookup(&mut self, lookup: Lookup, clock: &mut Clock) {
-        let Lookup { attempt, asker, at, serial, patient, voucher } = lookup;
+        let Lookup { attempt, asker, at, serial, voucher } = lookup;
         let tell =
             |status| Effect::Tell { to: asker, message: ToShard::Status { attempt, status } };
-        let status = match self.standing(attempt, asker) {
-            None => Status::Undecided { serial },
-            Some((Status::Committed(commit), batch))
-                if !patient && !self.outbox.has_committed(batch) =>
-            {
-                Status::Committing { serial, at: commit.at }
-            }
-            Some((status, batch)) => return self.outbox.send_after(batch, tell(status)),
-        };
-        // Either is a read at `at`: neither this leader nor the next may commit below it.
+        if let Some((status, batch)) = self.standing(attempt, asker) {
+            return self.outbox.send_after(batch, tell(status));
+        }
+        // "Undecided" is a read at `at`: neither this leader nor the next may commit below it.
         clock.observe(at);
         let batch = self.ledger.cover(at, &self.tuning, &mut self.outbox);
-        self.outbox.send_vouched(voucher, batch, tell(status));
+        self.outbox.send_vouched(voucher, batch, tell(Status::Undecided { serial }));
     }
 
     /// How the attempt ended, if it has, and the batch that makes that so. A record beats the floor.

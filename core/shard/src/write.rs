@@ -16,7 +16,7 @@ use crate::{
     cache::{Cache, KeyId, Sleeper},
     claim::{Admission, Claim},
     ledger::{OwedReceipt, Record},
-    plan::{Certainty, Plan, Stamp, Trial, Wants},
+    plan::{Plan, Stamp, Trial, Wants},
 };
 
 /// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
@@ -366,7 +366,7 @@ impl Leader {
         }
 
         clock.observe(decide.above);
-        let stamp = Stamp { certainty: Certainty::Decided, ..self.stamp(clock) };
+        let stamp = self.stamp(clock);
         self.ledger.note_commit(stamp.at);
         self.counters.commits += 1;
         plan.commit(trial, wants, stamp, &mut self.cache, &mut self.outbox);
@@ -396,7 +396,7 @@ impl Leader {
     }
 
     pub(crate) fn stamp(&self, clock: &mut Clock) -> Stamp {
-        Stamp { at: clock.issue(), now: clock.now(), certainty: Certainty::Due }
+        Stamp { at: clock.issue(), now: clock.now(), certain_after: self.outbox.open_batch() }
     }
 
     fn refuse(&mut self, job: Job, refusal: Refusal, clock: &mut Clock) {

@@ -67,22 +67,20 @@ fn an_intent_that_is_not_yet_logged_holds_up_no_reader_and_commits_above_it() {
     assert_eq!((&*seen, rig.report('b').counters.lookups), ("11 11", 0));
 }
 
+/// Reading just below it would be quicker. But then another snapshot could show it without the
+/// later commit, which had been acknowledged before this read began.
 #[test]
-fn a_read_does_not_wait_for_a_commit_that_is_still_being_logged() {
+fn a_read_waits_for_a_commit_that_is_being_logged() {
     let mut rig = Rig::new();
     assert_eq!(rig.run("GET a, GET b"), "10 10");
     rig.shard('a').stalls.log = true;
     let both = rig.send(BOTH);
-    for (line, seen) in [("GET a", "10"), ("GET b", "10"), ("GET a, GET b, GET c", "10 10 10")] {
-        assert_eq!(rig.run(line), seen);
-    }
-    // Here it must wait, for there is no snapshot with the later commit and without the earlier.
     assert_eq!(rig.run("SET d 1"), "ok");
-    let reads = ["GET a, GET d", "GET b, GET d"].map(|line| rig.send(line));
+    let reads = ["GET a", "GET b"].map(|line| rig.send(line));
     rig.pass(10);
     assert_eq!(reads.map(|read| rig.answer(read)), [WAITING; 2]);
     rig.shard('a').stalls.log = false;
-    assert_eq!([both, reads[0], reads[1]].map(|it| rig.wait(it)), ["ok", "8 1", "11 1"]);
+    assert_eq!([both, reads[0], reads[1]].map(|it| rig.wait(it)), ["ok", "8", "11"]);
 }
 
 #[test]
@@ -214,13 +212,10 @@ fn a_read_shows_no_write_that_may_yet_be_lost() {
     rig.shard('b').stalls.log = true;
     rig.send("SET b 11");
     rig.kill_coordinator();
-    assert_eq!(rig.run("GET b"), "10");
-    // This one cannot read below the write, since it must see a later one.
-    assert_eq!(rig.run("SET d 1"), "ok");
-    let read = rig.send("GET b, GET d");
+    let read = rig.send("GET b");
     assert_eq!(rig.answer(read), WAITING);
     rig.fail_over('b');
-    assert_eq!(rig.wait(read), "10 1");
+    assert_eq!(rig.wait(read), "10");
 }
 
 #[test]
