@@ -308,3 +308,11 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
   raised its commit index, and so always said that it was busy replaying. A steady trickle of entries left no room for a heartbeat.
 - **Fix.** A lag of no more than the proposals in flight is not replaying.
 - **Test.** Replication's `a_leader_can_leave_under_a_steady_load_though_no_follower_keeps_entries_in_memory`.
+
+## A fee account that every purchase pays stopped the drop
+
+- **Symptom.** `drop --numbered --fee` committed 321 of 50,000 a second. With that fixed, it did the same on three machines with 4,500 connections.
+- **Cause.** First, each add that ended woke every waiter on the counter, and each of those looked at every pending add. Second, an add that found
+  4,096 others pending waited for a place, and so wounded all the younger ones, which came straight back.
+- **Fix.** Pending adds are summed, a waiter is woken only by the key that stops it, and a crowded counter refuses. See [hot-keys.md](hot-keys.md).
+- **Test.** `a_counter_with_too_many_sharers_wounds_none_of_them`. The first cause was only slowness, and only the benchmark shows it.
