@@ -316,3 +316,14 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
   4,096 others pending waited for a place, and so wounded all the younger ones, which came straight back.
 - **Fix.** Pending adds are summed, a waiter is woken only by the key that stops it, and a crowded counter refuses. See [hot-keys.md](hot-keys.md).
 - **Test.** `a_counter_with_too_many_sharers_wounds_none_of_them`. The first cause was only slowness, and only the benchmark shows it.
+
+## A cluster erased itself when started by another build
+
+- **Symptom.** Three nodes were stopped, and started with a build whose shard map had one more field. All three logged
+  "erasing ... malformed bytes", and the data was gone.
+- **Cause.** The core reported bytes that passed their checksum and did not decode as `Stop::Failed`, meaning "exit". The server took
+  that for damage, and erased the disk to have it filled by its peers, who were doing the same. The simulator has its own shell, so it
+  could not see this; it was found by reading the two comments side by side.
+- **Fix.** `Stop::Foreign`: a node that cannot decode its record, or a shard's rows, exits and erases nothing. The storage crate's own
+  records are guarded only by its `FORMAT` number, and one that does not decode still counts as damage.
+- **Test.** `a_node_does_not_erase_what_another_version_wrote`, for the record. The rows have no test on real processes.

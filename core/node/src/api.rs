@@ -113,8 +113,11 @@ pub enum Stop {
     Removed,
     /// The disk is old or damaged, for this reason: erase it and start as a new node.
     Wipe(String),
-    /// The whole disk is in doubt, for this reason: exit with an error.
+    /// The whole disk is in doubt, for this reason: erase it, unless it may be the only copy.
     Failed(String),
+    /// These bytes are intact but make no sense, so another version wrote them: exit with an error,
+    /// and erase nothing. Every replica holds the same, and each would be erased in turn.
+    Foreign(String),
 }
 
 /// Where a key lives, with each node as its client address.

@@ -207,11 +207,8 @@ impl Office {
                 leader.loaded(load, rows, &mut around.post.clock)
             }
         };
-        // These rows passed their checksums, so the other replicas hold the same bytes. Rebuilding
-        // this one would cure nothing, and would in time destroy them all.
         if accepted.is_err() {
-            let reason = format!("{:?} holds rows that this version cannot read", self.group);
-            around.post.emit(Effect::Stop(Stop::Failed(reason)));
+            around.post.emit(Effect::Stop(Stop::Foreign(format!("the rows of {:?}", self.group))));
         }
     }
 

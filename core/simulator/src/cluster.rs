@@ -414,7 +414,7 @@ impl Cluster {
             }
             Effect::Stop(stop) => {
                 say!(self, "m{index} exits: {stop:?}");
-                let gives_up = matches!(stop, Stop::Wipe(_) | Stop::Failed(_));
+                let gives_up = matches!(stop, Stop::Wipe(_) | Stop::Failed(_) | Stop::Foreign(_));
                 ensure!(
                     !gives_up || machine.disk_spoiled,
                     Durable,

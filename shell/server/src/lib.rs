@@ -29,7 +29,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tallyport_node::Stop;
 use tallyport_redis::Hasher;
 use tallyport_tls::NodeTls;
@@ -104,8 +104,11 @@ pub fn run(config: &Config) -> Result<()> {
                 tracing::info!("decommissioned; {dir} may be deleted");
                 break;
             }
+            Ending::Stopped(Stop::Foreign(what)) => {
+                bail!("this version cannot read {what} in {dir}; run the version that wrote it")
+            }
             Ending::Stopped(Stop::Wipe(reason)) => reason,
-            Ending::Stopped(Stop::Failed(reason)) | Ending::Unreadable(reason) => {
+            Ending::Stopped(Stop::Failed(reason)) => {
                 let own = [&config.peer_listen, &config.peer_advertise];
                 ensure!(
                     config.join.iter().any(|peer| !own.contains(&peer)),

@@ -71,8 +71,6 @@ pub enum Ending {
     Stopped(Stop),
     /// A signal that does not wait.
     Interrupted,
-    /// The disk did not open, because it is damaged.
-    Unreadable(String),
 }
 
 pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
@@ -84,7 +82,7 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
     let storage = storage::Config::new(&config.dir, eighths(STORAGE_EIGHTHS), config.threads);
     let open = || Disk::open(&storage, deliver_to(mailboxes.clone()));
     let (disk, recovered) = match once_released(open, |error| matches!(error, OpenError::Locked)) {
-        Err(OpenError::Damaged(reason)) => return Ok(Ending::Unreadable(reason)),
+        Err(OpenError::Damaged(reason)) => return Ok(Ending::Stopped(Stop::Failed(reason))),
         result => result.with_context(|| format!("cannot use --dir {}", config.dir.display()))?,
     };
     let for_clients = eighths(CLIENT_EIGHTHS).max(LEAST_FOR_CLIENTS);
@@ -110,7 +108,7 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
         let memory = eighths(CACHE_EIGHTHS) / usize::from(config.threads);
         match Worker::new(worker_config(&shared, index, memory), &recovered, shared.now()) {
             Ok(worker) => drivers.push(Driver::new(shared.clone(), index, worker, sleeper)?),
-            Err(malformed) => return Ok(Ending::Unreadable(format!("its record: {malformed}"))),
+            Err(_) => return Ok(Ending::Stopped(Stop::Foreign("the node's record".into()))),
         }
     }
     tracing::info!(

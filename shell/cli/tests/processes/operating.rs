@@ -1,9 +1,11 @@
 //! What an operator sees of `dev`, `init` and `status`.
 
 use serde_json::Value;
+use tallyport_model::disk::DiskRequest;
+use tallyport_storage::{Config, Disk};
 
 use crate::{
-    rig::{Cluster, fails, tallyport},
+    rig::{Cluster, eventually, fails, tallyport},
     session::Session,
 };
 
@@ -71,4 +73,21 @@ fn status_and_clients_are_told_as_a_cluster_loses_nodes_and_regains_them() {
     cluster.restart(2);
     cluster.await_calm();
     Session::open(cluster.host(2)).expect("MGET a b", "[1 2]");
+}
+
+#[test]
+fn a_node_does_not_erase_what_another_version_wrote() {
+    let mut cluster = Cluster::start(3);
+    cluster.kill(&[0]);
+    let config = Config::new(cluster.path("node1"), 64 << 20, 2);
+    let open =
+        || tallyport_server::once_released(|| Disk::open(&config, |_, _| {}), |_| true).unwrap();
+    let record = b"\xff intact, but of another format".to_vec();
+    open().0.submit([DiskRequest::SaveNode { save: 1, record: record.clone().into() }]);
+
+    cluster.restart(0);
+    let log = || std::fs::read_to_string(cluster.path("node1.log")).unwrap();
+    eventually("a refusal", || log().contains("run the version that wrote it").then_some(()));
+    cluster.await_exit(0);
+    assert_eq!(open().1.node.unwrap(), record);
 }
