@@ -13,13 +13,13 @@ pub struct Note(pub(crate) Memo);
 
 #[derive(Debug, Clone)]
 pub(crate) enum Memo {
-    Order(Order),
+    Directive(Directive),
     News { worker: u16, news: News },
 }
 
 /// From the steward to every worker, its own included.
 #[derive(Debug, Clone)]
-pub(crate) enum Order {
+pub(crate) enum Directive {
     Adopt(Arc<View>),
     Drain,
 }

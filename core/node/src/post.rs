@@ -7,7 +7,7 @@ use tallyport_model::{Address, Clock, Envelope, Instant, Message, NodeId, Place}
 
 use crate::{
     Config, Counters, Effect, Input, Note,
-    note::{Memo, News, Order},
+    note::{Directive, Memo, News},
 };
 
 pub(crate) struct Post {
@@ -67,9 +67,9 @@ impl Post {
         self.note(Place::Agent.worker(self.workers), Memo::News { worker: self.index, news });
     }
 
-    pub fn tell_workers(&mut self, order: Order) {
+    pub fn tell_workers(&mut self, directive: Directive) {
         for worker in 0..self.workers {
-            self.note(worker, Memo::Order(order.clone()));
+            self.note(worker, Memo::Directive(directive.clone()));
         }
     }
 

@@ -14,7 +14,7 @@ use tallyport_placement::{self as placement, Agent};
 use crate::{
     Config, Effect, Stop,
     bulletin::Bulletin,
-    note::{News, Order},
+    note::{Directive, News},
     post::Post,
 };
 
@@ -84,7 +84,7 @@ impl Steward {
         if let Drain::NotAsked = self.drain {
             self.drain = Drain::Until(post.now() + limit);
             self.agent().drain(post.now());
-            post.tell_workers(Order::Drain);
+            post.tell_workers(Directive::Drain);
         }
     }
 
@@ -134,7 +134,7 @@ impl Steward {
                 }
                 placement::Effect::Publish(view) => {
                     post.emit(Effect::Map(view.map.clone()));
-                    post.tell_workers(Order::Adopt(Arc::new(view)));
+                    post.tell_workers(Directive::Adopt(Arc::new(view)));
                 }
                 placement::Effect::Answer { ticket, answer } => {
                     post.emit(Effect::Admin(ticket, answer));

@@ -14,7 +14,7 @@ use crate::{
     Config, Counters, Effect, Input, Location, Note, QuickLoad, Report, Stop, Tuning,
     bulletin::Bulletins,
     desk::Desk,
-    note::{Memo, Order},
+    note::{Directive, Memo},
     post::Post,
     replica::{self, Replica},
     roster::Roster,
@@ -206,7 +206,7 @@ impl Worker {
             Input::Admin(ticket, request) => around.agent().admin(ticket, request, now),
             Input::Envelope(envelope) => self.deliver(envelope),
             Input::Disk(event) => self.disk_event(event),
-            Input::Note(Note(Memo::Order(order))) => self.obey(order),
+            Input::Note(Note(Memo::Directive(directive))) => self.obey(directive),
             Input::Note(Note(Memo::News { worker, news })) => {
                 let (steward, post) = around.steward();
                 steward.hear(worker, news, post);
@@ -295,9 +295,9 @@ impl Worker {
         }
     }
 
-    fn obey(&mut self, order: Order) {
-        match order {
-            Order::Adopt(view) => {
+    fn obey(&mut self, directive: Directive) {
+        match directive {
+            Directive::Adopt(view) => {
                 self.around.desk.route_by(&view.map);
                 self.roster.adopt(&view, &mut self.around);
                 let each = self.memory / IN_FLIGHT_DIVISOR / self.roster.iter().count().max(1);
@@ -306,7 +306,7 @@ impl Worker {
                 }
                 self.bulletins.adopted_view();
             }
-            Order::Drain => {
+            Directive::Drain => {
                 self.around.desk.close();
                 self.roster.touch_all().for_each(Replica::hand_over);
             }
