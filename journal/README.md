@@ -7,6 +7,9 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 |---|---|
 | [dead-coordinator](dead-coordinator.md) | How intents are settled, and readers served, when their coordinator dies. |
 | [failover-storm](failover-storm.md) | What happens when a leader dies with 10,000 transactions in flight. |
+| [hot-keys](hot-keys.md) | Selling 50,000 items a second from 200 counters. |
+| [deadlock-avoidance](deadlock-avoidance.md) | Who gives way when transactions want several hot keys. |
+| [overload](overload.md) | Going on committing when offered too much. |
 | [retention](retention.md) | Forgetting old outcomes without ever running an ID twice. |
 | [pinned-snapshots](pinned-snapshots.md) | Holding one moment for hours, for audits and backups. |
 
