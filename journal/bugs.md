@@ -311,7 +311,7 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 
 ## A fee account that every purchase pays stopped the drop
 
-- **Symptom.** `drop --numbered --fee` committed 321 of 50,000 a second. With that fixed, it did the same on three machines with 4,500 connections.
+- **Symptom.** `drop --numbered --fee` committed 321 of 50,000 a second. With that fixed, it committed 550 on three machines with 4,500 connections.
 - **Cause.** First, each add that ended woke every waiter on the counter, and each of those looked at every pending add. Second, an add that found
   4,096 others pending waited for a place, and so wounded all the younger ones, which came straight back.
 - **Fix.** Pending adds are summed, a waiter is woken only by the key that stops it, and a crowded counter refuses. See [hot-keys.md](hot-keys.md).
