@@ -15,11 +15,7 @@ use tallyport_model::{
     step::Step,
 };
 
-use crate::{
-    coordinator::{Progress, World},
-    parts::Parts,
-    routes::Sent,
-};
+use crate::{parts::Parts, routes::Sent, task::Progress, world::World};
 
 pub struct Canvass {
     purpose: Purpose,

@@ -1,25 +1,21 @@
 //! The requests in flight, and the doors through which the world reaches them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, GroupId, HashMap, Instant, NodeId, Place, Slot, probe,
-    protocol::{Attempt, ToCoordinator, ToShard},
-    request::{Answer, Outcome, Request, Ticket},
+    protocol::{Attempt, ToCoordinator},
+    request::{Answer, Request, Ticket},
 };
 
 use crate::{
     Counters, Directory, Effect, Tuning,
-    canvass::Canvass,
-    gate::{Gate, Gates, Pass},
-    heat::Heat,
+    gate::{Gates, Pass},
     lobby::{Guest, Lobby},
-    read::Read,
-    routes::{Routes, Sent},
-    seal::Seal,
-    survey::Surveying,
-    write::{self, Write},
+    task::{Progress, Task},
+    world::World,
+    write,
 };
 
 /// Smaller requests are bounded well enough by their number, and are never refused for their size.
@@ -39,19 +35,6 @@ pub struct Coordinator {
     next_sweep: Instant,
 }
 
-/// All that the calls share.
-pub struct World {
-    pub tuning: Tuning,
-    pub routes: Routes,
-    pub heat: Heat,
-    pub random: fastrand::Rng,
-    pub counters: Counters,
-    /// The pins that clients hold, and when each is next renewed. The shards cap their number.
-    pub pins: BTreeMap<Attempt, Instant>,
-    incarnation: u64,
-    effects: Vec<Effect>,
-}
-
 struct Call {
     ticket: Ticket,
     submitted: Instant,
@@ -65,42 +48,11 @@ struct Call {
     bulk: usize,
 }
 
-enum Task {
-    Read(Read),
-    Write(Write),
-    Seal(Seal),
-    Survey(Surveying),
-    Canvass(Box<Canvass>),
-}
-
-/// Where a task stands after it has done all that it can.
-pub enum Progress {
-    /// It waits for replies or for time.
-    Waiting,
-    /// It waits for this shard to be heard from.
-    Held(GroupId),
-    /// It is to be polled again once this gate has admitted this much weight.
-    Gated(Gate, usize),
-    /// Its outcome is to be settled with the receipt's shard.
-    Sealing(Box<Seal>),
-    Done(Answer),
-}
-
 impl Coordinator {
     /// `incarnation` must be random, and differ between coordinators and between starts.
     pub fn new(incarnation: u64, tuning: Tuning) -> Coordinator {
-        let world = World {
-            tuning,
-            routes: Routes::default(),
-            heat: Heat::default(),
-            random: fastrand::Rng::with_seed(incarnation),
-            counters: Counters::default(),
-            pins: BTreeMap::new(),
-            incarnation,
-            effects: Vec::new(),
-        };
         Coordinator {
-            world,
+            world: World::new(incarnation, tuning),
             calls: Slab::new(),
             current: HashMap::default(),
             held: 0,
@@ -159,30 +111,11 @@ impl Coordinator {
     fn begin(&mut self, guest: Guest, clock: &mut Clock) {
         let effort = guest.effort();
         let Guest { ticket, request, bulk, arrived: submitted } = guest;
-        let (shards, now) = (self.world.routes.shards(), clock.now());
-        let task = match request {
-            Request::Read(steps) => Task::Read(Read::new(steps, shards)),
-            Request::Write { steps, label } => Task::Write(Write::new(steps, label, shards, now)),
-            Request::Abort { label, fault } => Task::Seal(Seal::abort(&label, fault, shards)),
-            Request::Outcome { id } => Task::Seal(Seal::outcome(id, shards)),
-            Request::Peek { id } => Task::Seal(Seal::peek(id, shards)),
-            Request::Survey(scope) => Task::Survey(Surveying::new(scope, None, shards)),
-            Request::SurveyPinned(pin, scope) => {
-                Task::Survey(Surveying::new(scope, Some(pin), shards))
-            }
-            Request::Pin => Task::Canvass(Canvass::pin(shards).into()),
-            Request::ReadPinned(pin, steps) => {
-                Task::Canvass(Canvass::read(pin, steps, shards).into())
-            }
-            Request::Order { shard, order } => {
-                Task::Canvass(Canvass::relay(order, shard, shards).into())
-            }
-            Request::Unpin(_) => unreachable!("it is never refused, so it is done by now"),
-            Request::Sequel { begun, request } => {
-                return self
-                    .begin(Guest { ticket, request: *request, bulk, arrived: begun }, clock);
-            }
-        };
+        if let Request::Sequel { begun, request } = request {
+            return self.begin(Guest { ticket, request: *request, bulk, arrived: begun }, clock);
+        }
+        let now = clock.now();
+        let task = Task::new(request, self.world.routes.shards(), now);
         let (current, pass, working) = (None, None, Some((now, effort)));
         let call = Call { ticket, submitted, task, current, held: false, pass, working, bulk };
         let call = self.calls.insert(call);
@@ -311,14 +244,8 @@ impl Coordinator {
     fn drive(&mut self, place: usize, reply: Option<(GroupId, ToCoordinator)>, clock: &mut Clock) {
         let (call, world) = (&mut self.calls[place], &mut self.world);
         let (now, age) = (clock.now(), clock.now() - call.submitted);
-        let mut progress = match (reply, &mut call.task) {
-            (Some((shard, reply)), Task::Read(read)) => read.receive(shard, reply, world, clock),
-            (Some((shard, reply)), Task::Write(write)) => write.receive(shard, reply, world, clock),
-            (Some((_, reply)), Task::Seal(seal)) => seal.receive(reply, world, clock),
-            (Some((shard, reply)), Task::Survey(survey)) => survey.receive(shard, reply, world),
-            (Some((shard, reply)), Task::Canvass(canvass)) => canvass.receive(shard, reply),
-            (None, _) => None,
-        };
+        let mut progress =
+            reply.and_then(|(shard, reply)| call.task.receive(shard, reply, world, clock));
         if call.is_in_line() {
             // Only a sweep comes here, when the call's patience is at an end.
             progress = Some(call.task.shed(world));
@@ -406,108 +333,5 @@ fn bulk_of(request: &Request) -> usize {
 impl Call {
     fn is_in_line(&self) -> bool {
         self.pass.as_ref().is_some_and(|pass| !pass.admitted)
-    }
-}
-
-impl Task {
-    /// `late` means that the deadline has passed, and the task must end or be held.
-    fn poll(
-        &mut self,
-        late: bool,
-        admitted: bool,
-        world: &mut World,
-        clock: &mut Clock,
-    ) -> Progress {
-        match self {
-            Task::Read(read) => read.poll(late, admitted, world, clock),
-            Task::Write(write) => write.poll(late, admitted, world, clock),
-            Task::Seal(seal) => seal.poll(late, world, clock),
-            Task::Survey(survey) => survey.poll(late, world, clock),
-            Task::Canvass(canvass) => canvass.poll(late, world, clock),
-        }
-    }
-
-    /// Gives up waiting for a leader.
-    fn refuse(&mut self, world: &World) -> Progress {
-        match self {
-            Task::Read(_) | Task::Survey(_) => Progress::Done(Answer::Unavailable),
-            Task::Canvass(canvass) => canvass.give_up(Answer::Unavailable),
-            Task::Write(write) => write.give_up(Answer::Unavailable, world),
-            Task::Seal(seal) => Progress::Done(seal.give_up(Answer::Unavailable)),
-        }
-    }
-
-    /// Gives up waiting at a gate.
-    fn shed(&self, world: &World) -> Progress {
-        match self {
-            Task::Write(write) => write.shed(world),
-            _ => Progress::Done(Answer::Overloaded),
-        }
-    }
-
-    fn current(&self) -> Option<Attempt> {
-        match self {
-            Task::Read(read) => read.call,
-            Task::Write(write) => write.attempt(),
-            Task::Seal(seal) => seal.call,
-            Task::Survey(survey) => survey.call,
-            Task::Canvass(canvass) => canvass.call,
-        }
-    }
-}
-
-impl World {
-    /// A name that no other attempt or call has.
-    pub fn name(&self, clock: &mut Clock) -> Attempt {
-        Attempt { birth: clock.issue(), incarnation: self.incarnation }
-    }
-
-    /// Whether the shard has a leader. If not, one is sought.
-    pub fn reach(&mut self, shard: GroupId, now: Instant) -> bool {
-        self.routes.reach(shard, Duration::MAX, now, &mut self.effects)
-    }
-
-    /// Whether the shard's leader was heard from a moment ago. If not, it is hailed.
-    pub fn reach_fresh(&mut self, shard: GroupId, now: Instant) -> bool {
-        self.routes.reach(shard, self.tuning.fresh, now, &mut self.effects)
-    }
-
-    pub fn send(&mut self, shard: GroupId, message: ToShard, now: Instant) -> Option<Sent> {
-        let (to, sent) = self.routes.address(shard, now)?;
-        self.effects.push(Effect::Send { to, message });
-        Some(sent)
-    }
-
-    /// Whether a message has yet to be sent, or will probably never be answered.
-    pub fn is_due(&self, shard: GroupId, sent: Option<Sent>, now: Instant) -> bool {
-        sent.is_none_or(|sent| {
-            self.routes.is_overdue(shard, sent, self.tuning.resend, now)
-                || self.routes.went_astray(shard, sent)
-        })
-    }
-
-    fn answer(&mut self, ticket: Ticket, answer: Answer) {
-        let counters = &mut self.counters;
-        if let Answer::Snapshot { outputs, .. } = &answer {
-            counters.values_read += outputs.len() as u64;
-        }
-        *match answer {
-            Answer::Snapshot { .. }
-            | Answer::Survey(_)
-            | Answer::NoOutcome
-            | Answer::Pinned(_)
-            | Answer::Reports(_) => &mut counters.snapshots,
-            Answer::Outdated => &mut counters.retries,
-            Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,
-            Answer::Final(Outcome::Aborted(_)) | Answer::IdReused | Answer::Expired => {
-                &mut counters.aborted
-            }
-            Answer::Unavailable | Answer::DiskFull | Answer::SnapshotLost => {
-                &mut counters.unavailable
-            }
-            Answer::Overloaded => &mut counters.overloaded,
-            Answer::Unknown => &mut counters.unknown,
-        } += 1;
-        self.effects.push(Effect::Answer { ticket, answer });
     }
 }

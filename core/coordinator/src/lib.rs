@@ -5,6 +5,8 @@
 //!
 //! | module | story |
 //! |---|---|
+//! | `coordinator` | the requests in flight: let in, driven and answered |
+//! | `task`, `world` | the kinds of work, and what they share |
 //! | `write` | attempts: Prepare, Decide, and trying again |
 //! | `read` | a snapshot in one round or two |
 //! | `seal` | making a failure final, and `OUTCOME` |
@@ -28,6 +30,8 @@ mod read;
 mod routes;
 mod seal;
 mod survey;
+mod task;
+mod world;
 mod write;
 
 use std::time::Duration;

@@ -11,11 +11,7 @@ use tallyport_model::{
     step::Step,
 };
 
-use crate::{
-    coordinator::{Progress, World},
-    gate::Gate,
-    parts::Parts,
-};
+use crate::{gate::Gate, parts::Parts, task::Progress, world::World};
 
 pub struct Read {
     parts: Parts,

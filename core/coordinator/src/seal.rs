@@ -10,10 +10,7 @@ use tallyport_model::{
     step::{Fault, Reason},
 };
 
-use crate::{
-    coordinator::{Progress, World},
-    routes::Sent,
-};
+use crate::{routes::Sent, task::Progress, world::World};
 
 const FENCED: Fault = Fault { reason: Reason::Fenced, position: 0 };
 

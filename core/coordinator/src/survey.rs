@@ -8,10 +8,7 @@ use tallyport_model::{
     survey::{Scope, Survey},
 };
 
-use crate::{
-    coordinator::{Progress, World},
-    routes::Sent,
-};
+use crate::{routes::Sent, task::Progress, world::World};
 
 pub struct Surveying {
     /// What is still wanted.

@@ -12,10 +12,11 @@ use tallyport_model::{
 };
 
 use crate::{
-    coordinator::{Progress, World},
     gate::Gate,
     parts::{Part, Parts},
     seal::{self, Seal},
+    task::Progress,
+    world::World,
 };
 
 /// What keeping the receipt on the anchor saves, as if it were this many bytes of steps.

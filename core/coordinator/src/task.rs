@@ -1,0 +1,120 @@
+//! The kinds of work that a request can be. Each takes replies, is polled, and says where it stands.
+
+use tallyport_model::{
+    Clock, GroupId, Instant,
+    protocol::{Attempt, ToCoordinator},
+    request::{Answer, Request},
+};
+
+use crate::{
+    canvass::Canvass, gate::Gate, read::Read, seal::Seal, survey::Surveying, world::World,
+    write::Write,
+};
+
+pub enum Task {
+    Read(Read),
+    Write(Write),
+    Seal(Seal),
+    Survey(Surveying),
+    Canvass(Box<Canvass>),
+}
+
+/// Where a task stands after it has done all that it can.
+pub enum Progress {
+    /// It waits for replies or for time.
+    Waiting,
+    /// It waits for this shard to be heard from.
+    Held(GroupId),
+    /// It is to be polled again once this gate has admitted this much weight.
+    Gated(Gate, usize),
+    /// Its outcome is to be settled with the receipt's shard.
+    Sealing(Box<Seal>),
+    Done(Answer),
+}
+
+impl Task {
+    pub fn new(request: Request, shards: u16, now: Instant) -> Task {
+        match request {
+            Request::Read(steps) => Task::Read(Read::new(steps, shards)),
+            Request::Write { steps, label } => Task::Write(Write::new(steps, label, shards, now)),
+            Request::Abort { label, fault } => Task::Seal(Seal::abort(&label, fault, shards)),
+            Request::Outcome { id } => Task::Seal(Seal::outcome(id, shards)),
+            Request::Peek { id } => Task::Seal(Seal::peek(id, shards)),
+            Request::Survey(scope) => Task::Survey(Surveying::new(scope, None, shards)),
+            Request::SurveyPinned(pin, scope) => {
+                Task::Survey(Surveying::new(scope, Some(pin), shards))
+            }
+            Request::Pin => Task::Canvass(Canvass::pin(shards).into()),
+            Request::ReadPinned(pin, steps) => {
+                Task::Canvass(Canvass::read(pin, steps, shards).into())
+            }
+            Request::Order { shard, order } => {
+                Task::Canvass(Canvass::relay(order, shard, shards).into())
+            }
+            Request::Unpin(_) | Request::Sequel { .. } => {
+                unreachable!("the coordinator sees to these")
+            }
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        shard: GroupId,
+        reply: ToCoordinator,
+        world: &mut World,
+        clock: &mut Clock,
+    ) -> Option<Progress> {
+        match self {
+            Task::Read(read) => read.receive(shard, reply, world, clock),
+            Task::Write(write) => write.receive(shard, reply, world, clock),
+            Task::Seal(seal) => seal.receive(reply, world, clock),
+            Task::Survey(survey) => survey.receive(shard, reply, world),
+            Task::Canvass(canvass) => canvass.receive(shard, reply),
+        }
+    }
+
+    /// `late` means that the deadline has passed, and the task must end or be held.
+    pub fn poll(
+        &mut self,
+        late: bool,
+        admitted: bool,
+        world: &mut World,
+        clock: &mut Clock,
+    ) -> Progress {
+        match self {
+            Task::Read(read) => read.poll(late, admitted, world, clock),
+            Task::Write(write) => write.poll(late, admitted, world, clock),
+            Task::Seal(seal) => seal.poll(late, world, clock),
+            Task::Survey(survey) => survey.poll(late, world, clock),
+            Task::Canvass(canvass) => canvass.poll(late, world, clock),
+        }
+    }
+
+    /// Gives up waiting for a leader.
+    pub fn refuse(&mut self, world: &World) -> Progress {
+        match self {
+            Task::Read(_) | Task::Survey(_) => Progress::Done(Answer::Unavailable),
+            Task::Canvass(canvass) => canvass.give_up(Answer::Unavailable),
+            Task::Write(write) => write.give_up(Answer::Unavailable, world),
+            Task::Seal(seal) => Progress::Done(seal.give_up(Answer::Unavailable)),
+        }
+    }
+
+    /// Gives up waiting at a gate.
+    pub fn shed(&self, world: &World) -> Progress {
+        match self {
+            Task::Write(write) => write.shed(world),
+            _ => Progress::Done(Answer::Overloaded),
+        }
+    }
+
+    pub fn current(&self) -> Option<Attempt> {
+        match self {
+            Task::Read(read) => read.call,
+            Task::Write(write) => write.attempt(),
+            Task::Seal(seal) => seal.call,
+            Task::Survey(survey) => survey.call,
+            Task::Canvass(canvass) => canvass.call,
+        }
+    }
+}

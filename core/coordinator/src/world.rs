@@ -1,0 +1,96 @@
+//! What every task shares: routes, heat and names, and the way out for messages and answers.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyport_model::{
+    Clock, GroupId, Instant,
+    protocol::{Attempt, ToShard},
+    request::{Answer, Outcome, Ticket},
+};
+
+use crate::{
+    Counters, Effect, Tuning,
+    heat::Heat,
+    routes::{Routes, Sent},
+};
+
+pub struct World {
+    pub tuning: Tuning,
+    pub routes: Routes,
+    pub heat: Heat,
+    pub random: fastrand::Rng,
+    pub counters: Counters,
+    /// The pins that clients hold, and when each is next renewed. The shards cap their number.
+    pub pins: BTreeMap<Attempt, Instant>,
+    incarnation: u64,
+    pub effects: Vec<Effect>,
+}
+
+impl World {
+    pub fn new(incarnation: u64, tuning: Tuning) -> World {
+        World {
+            tuning,
+            routes: Routes::default(),
+            heat: Heat::default(),
+            random: fastrand::Rng::with_seed(incarnation),
+            counters: Counters::default(),
+            pins: BTreeMap::new(),
+            incarnation,
+            effects: Vec::new(),
+        }
+    }
+
+    /// A name that no other attempt or call has.
+    pub fn name(&self, clock: &mut Clock) -> Attempt {
+        Attempt { birth: clock.issue(), incarnation: self.incarnation }
+    }
+
+    /// Whether the shard has a leader. If not, one is sought.
+    pub fn reach(&mut self, shard: GroupId, now: Instant) -> bool {
+        self.routes.reach(shard, Duration::MAX, now, &mut self.effects)
+    }
+
+    /// Whether the shard's leader was heard from a moment ago. If not, it is hailed.
+    pub fn reach_fresh(&mut self, shard: GroupId, now: Instant) -> bool {
+        self.routes.reach(shard, self.tuning.fresh, now, &mut self.effects)
+    }
+
+    pub fn send(&mut self, shard: GroupId, message: ToShard, now: Instant) -> Option<Sent> {
+        let (to, sent) = self.routes.address(shard, now)?;
+        self.effects.push(Effect::Send { to, message });
+        Some(sent)
+    }
+
+    /// Whether a message has yet to be sent, or will probably never be answered.
+    pub fn is_due(&self, shard: GroupId, sent: Option<Sent>, now: Instant) -> bool {
+        sent.is_none_or(|sent| {
+            self.routes.is_overdue(shard, sent, self.tuning.resend, now)
+                || self.routes.went_astray(shard, sent)
+        })
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        let counters = &mut self.counters;
+        if let Answer::Snapshot { outputs, .. } = &answer {
+            counters.values_read += outputs.len() as u64;
+        }
+        *match answer {
+            Answer::Snapshot { .. }
+            | Answer::Survey(_)
+            | Answer::NoOutcome
+            | Answer::Pinned(_)
+            | Answer::Reports(_) => &mut counters.snapshots,
+            Answer::Outdated => &mut counters.retries,
+            Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,
+            Answer::Final(Outcome::Aborted(_)) | Answer::IdReused | Answer::Expired => {
+                &mut counters.aborted
+            }
+            Answer::Unavailable | Answer::DiskFull | Answer::SnapshotLost => {
+                &mut counters.unavailable
+            }
+            Answer::Overloaded => &mut counters.overloaded,
+            Answer::Unknown => &mut counters.unknown,
+        } += 1;
+        self.effects.push(Effect::Answer { ticket, answer });
+    }
+}
