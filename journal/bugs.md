@@ -242,7 +242,12 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
   The first guess was the allocator, but with its purge delay at 0, or without huge pages, the leader still reached 265 and 356 MiB.
 - **Fix.** A connection's first read goes alone, and a link with 8 MiB unsent drops replies to reads. The two were measured together,
   in three alternating runs: the leader's peak fell from 289, 385 and 326 MiB to 123, 123 and 116.
-- **Test.** `clients_that_ask_for_gigabytes_and_read_nothing_leave_memory_within_its_bound`.
+- **That was not all.** The test failed again, at 265 MiB. Pausing the other nodes for moments showed that *they* grew, and not the leader.
+  A read that timed out got a short `OVERLOADED`, which its session took for the size of the value, and so it merged all the rest
+  into replies of up to 32 MiB. Now only values count. With pauses the greatest peak was 207, 110 and 282 MiB before, and at most 136 in nine runs after.
+- **Still so.** A pipeline of large values that follows a small one, like an `MGET` of many, can make a reply of 32 MiB, and its copies
+  can take a node with little memory past its bound.
+- **Tests.** `clients_that_ask_for_gigabytes_and_read_nothing_leave_memory_within_its_bound`, `a_refusal_is_not_taken_for_a_small_reply`.
 
 ## `status` said HEALTHY while every write was refused
 

@@ -136,7 +136,11 @@ impl Session {
     pub fn respond(&mut self, response: Response) {
         let awaited = self.client.awaited.take().expect("a response follows a call");
         let commands = self.client.reads.len().max(1);
-        let (was_read, unsent) = (!self.client.reads.is_empty(), self.output().len());
+        // An error is short however large the values are.
+        let shows_size = !self.client.reads.is_empty()
+            && matches!(response, Response::Answer(Answer::Snapshot { .. }))
+            && !may_succeed_singly(&response);
+        let unsent = self.output().len();
         self.retrying = commands > 1 && may_succeed_singly(&response);
         if self.retrying {
             probe::reached("merged reads are retried singly");
@@ -145,7 +149,7 @@ impl Session {
         } else if let Err(error) = self.client.resume(awaited, response) {
             (0..commands).for_each(|_| self.client.replies.error(error.clone()));
         }
-        if was_read
+        if shows_size
             && let Some(fit) =
                 (MAX_UNSENT_BYTES * commands).checked_div(self.output().len() - unsent)
         {
@@ -320,6 +324,17 @@ mod tests {
             session.written(session.output().len());
             steps.len()
         })
+    }
+
+    #[test]
+    fn a_refusal_is_not_taken_for_a_small_reply() {
+        let mut session = Session::new(1);
+        session.receive("GET k\r\n".repeat(100).as_bytes());
+        for _ in 0..2 {
+            let Some(Call::Request(Request::Read(steps))) = session.poll() else { panic!() };
+            assert_eq!(steps.len(), 1);
+            session.respond(Response::Answer(Answer::Overloaded));
+        }
     }
 
     #[test]
