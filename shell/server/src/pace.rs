@@ -9,7 +9,7 @@ use std::time::Duration;
 use tallyport_model::Instant;
 
 /// The least time from the start of one turn to the start of the next, while busy.
-const STRIDE: Duration = Duration::from_micros(150);
+const STRIDE: Duration = Duration::from_micros(100);
 /// A worker is busy while a stride brings it at least this many sockets and pieces of mail.
 const WORTH_A_NAP: u32 = 4;
 /// Busyness is judged afresh this often.
