@@ -14,7 +14,7 @@ mod timeline;
 use tallyport_model::{
     Blob, HashMap, Slot, Timestamp,
     request::{Answer, Outcome, Request},
-    step::{Edit, Fault, Lifetime, Op, Output, Reason, Step},
+    step::{Edit, Fault, Op, Output, Reason, Step},
     survey::{Cursor, Scope, Survey},
 };
 
@@ -328,24 +328,18 @@ impl<'a> Replay<'a> {
     fn may_have_lost_track(&self, key: &Blob, since: Timestamp, heard: Time) -> bool {
         let shard_of = |key: &Blob| Slot::of(key).shard(self.history.shards);
         let shard = shard_of(key);
-        let later = self.history.commits().filter(|commit| commit.at > since);
-        later.map(|commit| &self.calls[commit.call]).filter(|call| call.sent <= heard).any(|call| {
-            let mut steps = call.steps().iter().filter(|step| shard_of(&step.key) == shard);
-            let took_part = steps.clone().count() > 0 || call.id().map(shard_of) == Some(shard);
-            let mut elections = self.history.elections.iter().filter(|(group, _)| *group == shard);
-            steps.any(|step| deletes(&step.op))
-                || took_part && elections.any(|(_, at)| (call.sent..=heard).contains(at))
-        })
-    }
-}
-
-fn deletes(op: &Op) -> bool {
-    let Op::Edit { edit, .. } = op else { return matches!(op, Op::Delete { .. }) };
-    match **edit {
-        Edit::Store { lifetime, .. } | Edit::Expire { lifetime, .. } => {
-            matches!(lifetime, Lifetime::Over(_))
+        let neighbours = self.keys.iter().filter(|(key, _)| shard_of(key) == shard);
+        let mut versions = neighbours.flat_map(|(_, timeline)| timeline.later_than(since));
+        if versions.any(|version| version.value == Value::Missing && version.sent <= heard) {
+            return true;
         }
-        _ => matches!(**edit, Edit::Remove(_)),
+        let later = self.history.commits().filter(|commit| commit.at > since);
+        later.map(|commit| &self.calls[commit.call]).any(|call| {
+            let mut keys = call.steps().iter().map(|step| &step.key).chain(call.id());
+            let mut elections = self.history.elections.iter().filter(|(group, _)| *group == shard);
+            keys.any(|key| shard_of(key) == shard)
+                && elections.any(|(_, at)| (call.sent..=heard).contains(at))
+        })
     }
 }
 
