@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyport_model::{GroupId, placement::AdminRequest, users::Users};
+use tallyport_model::{GroupId, placement::AdminRequest, probe, users::Users};
 
 use crate::rig::{Rig, seconds};
 
@@ -36,4 +36,18 @@ fn only_the_next_edition_is_taken_and_it_outlives_its_planner() {
     rig.await_rest(seconds(60));
     let held = rig.nodes.iter().map(|node| &node.view.as_ref().unwrap().map.users);
     assert!(held.eq(&vec![table(2, "bob"); 6]));
+}
+
+#[test]
+fn a_node_that_has_missed_more_changes_than_are_kept_is_sent_the_whole_map() {
+    let mut rig = Rig::formed(4);
+    let absent = (0..4).find(|node| !rig.voters_of(GroupId::MAP).contains(node)).unwrap_or(3);
+    rig.kill(absent);
+    rig.run(seconds(5));
+    (1..=150).for_each(|edition| propose(&mut rig, (absent + 1) % 4, table(edition, "ann")));
+    probe::take();
+    rig.start(absent);
+    rig.run(seconds(2));
+    assert!(probe::take().contains_key("placement: a node is too far behind for deltas"));
+    assert_eq!(rig.nodes[absent].view.as_ref().unwrap().map.users, table(150, "ann"));
 }

@@ -124,6 +124,25 @@ fn a_watch_that_misses_a_change() {
 }
 
 #[test]
+fn a_watch_on_a_missing_key_may_fail_only_if_some_key_really_went() {
+    for (field, expected) in [(None, None), (Some("sword".into()), Some(Promise::TrueReasons))] {
+        let on = |key: &str, op| {
+            let step = Step { key: key.into(), op, position: 1, answered: false };
+            Request::Write { steps: vec![step], label: None }
+        };
+        let mut story = Story::new();
+        story.history.shards = 1;
+        for (field, at) in [("sword", 11), ("shield", 12)] {
+            let set = Op::Set { field: Some(field.into()), value: "1".into() };
+            story.tell(on("bag", set), Some(at), committed(None));
+        }
+        story.tell(on("bag", Op::Delete { field }), Some(20), committed(None));
+        let watch = on("missing", Op::Watch { since: Timestamp(15) });
+        assert_eq!(story.tell(watch, None, aborted(Reason::Watch, 4001)).breaks(), expected);
+    }
+}
+
+#[test]
 fn a_commit_after_its_fence() {
     let mut story = Story::new();
     story.tell(Request::Outcome { id: "a".into() }, None, aborted(Reason::Fenced, 0));

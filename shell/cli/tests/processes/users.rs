@@ -1,7 +1,7 @@
 //! Users in a real cluster: made on one node, known on all, revoked at once, and never forgotten.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     thread,
 };
 
@@ -113,25 +113,55 @@ fn a_node_restarted_alone_knows_the_users_and_not_the_first_password() {
     ops.expect("ACL USERS", "[admin late ops]");
 }
 
+/// Whether the guess was hashed, and not turned away.
+fn guess(cluster: &Cluster) -> bool {
+    let reply = Session::stranger(cluster, 0).send("AUTH admin guess");
+    let was_hashed = reply.starts_with("-WRONGPASS");
+    assert!(was_hashed || reply.starts_with("-OVERLOADED"), "{reply}");
+    was_hashed
+}
+
 #[test]
 fn trades_logins_and_revocations_go_on_through_a_flood_of_guesses() {
-    const HASHES: usize = 100;
+    const GUESSERS: usize = 150;
+    const TRADES: usize = 20;
     let cluster = Cluster::start_secure(1);
     let mut admin = Session::admin(&cluster, 0);
-    let (before, hashed) = (cluster.cpu_time(0, "worker"), AtomicUsize::new(0));
-    let guess = || {
-        let reply = Session::stranger(&cluster, 0).send("AUTH admin guess");
-        let was_hashed = reply.starts_with("-WRONGPASS");
-        assert!(was_hashed || reply.starts_with("-OVERLOADED"), "{reply}");
-        (hashed.fetch_add(was_hashed.into(), Relaxed) >= HASHES).then_some(())
-    };
+    let (over, guesses) = (AtomicBool::new(false), AtomicUsize::new(0));
     thread::scope(|scope| {
-        (0..50).for_each(|_| _ = scope.spawn(|| eventually("enough guesses", guess)));
-        eventually("the flood", || (hashed.load(Relaxed) > 0).then_some(()));
-        for trade in 0..10 {
-            admin.expect(&format!("TXN t{trade} ADD a 1 ADD b -1"), "[committed []]");
-            Session::admin(&cluster, 0).expect("ACL DELUSER nobody", ":0");
+        for _ in 0..GUESSERS {
+            scope.spawn(|| {
+                while !over.load(Relaxed) {
+                    guess(&cluster);
+                    guesses.fetch_add(1, Relaxed);
+                }
+            });
         }
+        let work = scope.spawn(|| {
+            eventually("the flood", || (guesses.load(Relaxed) > 10).then_some(()));
+            let before = guesses.load(Relaxed);
+            for trade in 0..TRADES {
+                admin.expect(&format!("TXN t{trade} ADD a 1 ADD b -1"), "[committed []]");
+                Session::admin(&cluster, 0).expect("ACL DELUSER nobody", ":0");
+                // Counted in guesses and not in seconds: a trade that queued behind them would
+                // see one from each guesser.
+                assert!(guesses.load(Relaxed) - before < GUESSERS * TRADES / 2);
+            }
+        });
+        let outcome = work.join();
+        over.store(true, Relaxed);
+        outcome.unwrap();
+    });
+}
+
+#[test]
+fn guesses_are_not_hashed_on_the_threads_that_trade() {
+    const HASHES: usize = 100;
+    let cluster = Cluster::start_secure(1);
+    let (before, hashed) = (cluster.cpu_time(0, "worker"), AtomicUsize::new(0));
+    let enough = || (hashed.fetch_add(guess(&cluster).into(), Relaxed) >= HASHES).then_some(());
+    thread::scope(|scope| {
+        (0..50).for_each(|_| _ = scope.spawn(|| eventually("enough guesses", enough)));
     });
     // Judged by where the CPU went, which is the same on a busy machine.
     assert!(cluster.cpu_time(0, "worker") - before < cluster.cpu_time(0, "passwords"));

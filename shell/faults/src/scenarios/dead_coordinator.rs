@@ -22,6 +22,8 @@ const READERS: usize = 5000;
 const SETTLE_WITHIN: Duration = Duration::from_secs(5);
 /// Time for the Prepares to leave, and too little for the coordinator to give them up.
 const LAST_WORDS: Duration = Duration::from_millis(150);
+/// A node's count of its intents may be this old, so an earlier zero would prove nothing.
+const STALEST_COUNT: Duration = Duration::from_millis(350);
 
 pub fn alone(stage: &mut Stage) -> Result<()> {
     [READERS / 10, READERS].into_iter().try_for_each(|readers| play(stage, readers, false))
@@ -65,6 +67,7 @@ fn play(stage: &mut Stage, readers: usize, leads_anchor: bool) -> Result<()> {
     stage.cluster.network.heal();
 
     let crowd = crowd.release(Duration::ZERO).sent();
+    sleep((killed + STALEST_COUNT).saturating_sub(stage.now()));
     let intents = stage.cluster.total("open_intents")?;
     stage.note(format!("{readers} readers have started, and {intents} intents are open"));
     stage.await_settlement()?;
