@@ -198,6 +198,34 @@ Pinned snapshots, retention and restores came later, and had a run of their own:
 | `expired_after_holders` | an attempt that prepared in time ends before its ID is called expired | `an_attempt_that_prepared_in_time_ends_before_its_id_is_called_expired` | 1 | 0 |
 | `restore_shuts_out` | a shard that is being restored serves nobody | `a_claimed_shard_stays_shut_until_it_is_finished` | 1 | 0 |
 
+So did the shortcuts for reads, and the fixes from the simulator's later campaigns. Only the simulator notices `voucher_checked`: it lets a
+zombie leader vouch for itself.
+
+| name | rule | a test that fails | tests | seeds of 300 |
+|---|---|---|--:|--:|
+| `newcomer_awaited` | even one that joined after the copy was made | `a_restored_disk_waits_for_a_witness_that_joined_after_it_was_copied` | 2 | 0 |
+| `witness_replaying` | a witness names the voters only once it has applied what is committed | `a_witness_that_is_replaying_its_log_cannot_say_who_votes` | 1 | 0 |
+| `inquirer_replaying` | and the restored disk trusts its own list only then | `nor_can_a_restored_disk_that_is_replaying_its_own` | 1 | 0 |
+| `promotion_replaying` | a witness that may yet apply its own promotion counts as a voter | `a_newcomer_that_is_replaying_its_promotion_is_still_a_witness` | 1 | 0 |
+| `voucher_term` | a voucher counts only in the leader's own term | `a_voucher_confirms_only_a_leader_that_has_no_successor` | 1 | 0 |
+| `voucher_majority` | and only if the two make a majority | `a_voucher_confirms_only_a_leader_that_has_no_successor` | 1 | 0 |
+| `voucher_silent` | a replica whose disk may be old gives none | `a_voucher_confirms_only_a_leader_that_has_no_successor` | 1 | 0 |
+| `voucher_checked` | a voucher is checked before the shard sees it | **none** | 0 | 2 |
+| `vouched_waits` | a vouched read still waits for the log | `a_voucher_spares_a_read_its_round_but_not_its_wait_for_the_log` | 1 | 18 |
+| `skip_raises_prepared` | a Prepared that is still held reports the highest read | `an_intent_that_is_not_yet_logged_holds_up_no_reader_and_commits_above_it` | 1 | 3 |
+| `skip_only_held` | a reader passes no intent whose Prepared has left | `a_participant_says_resolved_only_once_its_log_has_the_writes` | 7 | 148 |
+| `skip_not_inherited` | nor one that was inherited | `a_participant_says_resolved_only_once_its_log_has_the_writes` | 1 | 71 |
+| `inherited_creation` | a key that an inherited intent creates is as old as that commit | `a_key_that_an_inherited_intent_creates_is_as_old_as_that_commit` | 1 | 0 |
+| `emptied_hash` | unless it is a hash that was emptied meanwhile | `unless_it_is_a_hash_that_was_emptied_meanwhile` | 1 | 0 |
+| `start_floor` | and above the floor | `a_successors_clock_starts_above_the_floor` | 1 | 0 |
+| `start_births` | and above the attempts that will raise the floor | `and_above_the_attempts_that_will_raise_it` | 1 | 0 |
+| `lone_voter_waits` | a restored disk that lists no other voter waits too | `a_disk_restored_to_when_it_was_the_only_voter_does_not_elect_itself` | 1 | 0 |
+| `reprieve` | a hash too large to expire is not tried again at once | `a_hash_too_large_to_expire_is_left_alone_for_a_while_and_goes_once_it_has_shrunk` | 1 | 0 |
+| `usual_lag` | a follower that is an entry or two behind may still be handed the lead | `a_leader_can_leave_under_a_steady_load_though_no_follower_keeps_entries_in_memory` | 1 | 0 |
+| `joint_left_twice` | a change of voters is over only once a majority has saved that it is | `a_group_that_is_reported_to_have_grown_to_three_can_lose_its_leader` | 1 | 0 |
+| `earlier_occupant` | decommission speaks of an address's present occupant | `decommission_is_not_done_because_an_earlier_node_at_that_address_has_left` | 1 | 0 |
+| `done_in_touch` | and says that it has left only from a map that is current | `nor_does_a_node_say_so_that_may_have_missed_the_newcomer` | 1 | 0 |
+
 ## Fuzzing
 
 `core/simulator/src/fuzz` feeds a live one-node cluster Redis commands and raw bytes, forged peer messages, and restarts on garbled rows
@@ -228,3 +256,19 @@ When a fault test is itself wrong, what replaces it must be as strict. Each such
 
 With all of that restored and the bug fixed, seeds 0 to 15,000 passed. The livelock that backing off had hidden needs a `floor_lag` of
 10 ms, far below any request's life. It did not recur, and nothing was changed to prevent it, so it may.
+
+A second reader then went over those repairs, found them as strict as the originals, and checked what had changed since. The harness of real
+processes was committed only after its changes, so there the verdict is on what it asserts now.
+
+| change | verdict |
+|---|---|
+| Removing a set's member, or giving a key a past expiry, also excuses a false `WATCH` | Needed, but any such step excused it, even one that deleted nothing. Now some key of that shard must really have gone. |
+| `bad-disks` flips 1,000 bits, and single flips moved to `mixed` | As strict. A bit in an entry that nobody needs cannot be noticed. `mixed` checks every answer after one, and storage's tests check that one which is read is reported. |
+| Settlement is read from `INFO` and not from `status` | The limit is the same, but those counts can be 250 ms old, and a zero from before the Prepares would have passed. The scenario now waits that out, within the limit. |
+| Crowds are one thread, and the storm's steady traffic does not wait for answers | As strict, and a heavier load. Each request is still held to 3 seconds, and a silence fails. |
+| The dead coordinator's clients first commit once | As strict. It only makes sure that the Prepares leave. |
+| The coin sum of `workload check drop` | The check was wrong. It is still exact, and a test shows that it catches one unit. |
+| Crashes are timed by the run's own seconds | As strict, and the fault can no longer miss the run. |
+| `toolarge` blames clause 0 | As strict: an exact reply, and no one clause is at fault. |
+| The flood of guesses is judged by threads' CPU | Weakened: a third of the guessers, pausing, half the trades, and no check that logins do not queue behind them. The first test is back, beside the new one. |
+| A simulated calm ends only on a `status` whose live nodes are the ones running | One more condition, and the same limit. **Not yet read by anyone but its author.** |

@@ -95,6 +95,32 @@ Wrong guesses in the simulator itself, each of which failed a right system:
 Any change to the core moves every run, so a seed that stops failing proves nothing. Check a fix on the commit that failed, and
 give the bug a test of its own.
 
+## Later campaigns
+
+Each was run on the code of its moment, so its seeds no longer replay. The bugs are in [bugs.md](bugs.md), and each has a story of its own that
+`scripts/mutants` has shown to fail without the fix.
+
+| seeds | failed | why |
+|---|--:|---|
+| 0 to 3,000 | 1 | seed 2588 condemned a good disk. A restored one had not waited for a voter that joined after the copy, so two logs had diverged. |
+| 0 to 40,000 | 3 | a disk restored to when its node was alone; a new leader below its own floor; a false `WATCH` after an election |
+| from 100,000, stopped after about 20,000 | 2 | a group grown from two to three that could not lose its leader |
+| from 200,000, stopped after about 21,000 | 10 | nine leaders that found no heir; one drill that began on a stale `status`, which was the simulator's fault |
+| **300,000 to 400,000** | **0** | 90 minutes of CPU, for 547 simulated hours and 20 million commits |
+
+The three ways to lose a commit through a witness that is replaying its log were found by reading, and by no seed. Neither did a seed show that
+reading just below an unlogged commit breaks strict serializability: 100,000 passed with that in. Recency is checked only on a request's own keys.
+
+Six marked paths were reached by none of those 100,000, and two more by only 4 and 5 (`snapshot of the origin`, `snapshot outdated`).
+
+| path | why not | what is meant to cover it |
+|---|---|---|
+| an errand starts again; merged reads are retried singly | in sessions, which the simulator does not run | `errands.txt` and `pipelines.txt` among the transcripts |
+| a claim is denied | needs two `init`s that both get as far as claiming | placement's `racing_inits_crashes_and_lost_messages_never_make_two_clusters` |
+| a founder has forgotten its claim | no disk is copied before `init` | `a_disk_from_before_init_does_not_found_its_groups_again` |
+| a node is too far behind for deltas | needs 128 changes of the map during one absence | `a_node_that_has_missed_more_changes_than_are_kept_is_sent_the_whole_map` |
+| the map's group shrinks | needs a group of five to lose a node with no spare | `the_maps_group_has_five_replicas_only_while_there_are_nodes_for_them` |
+
 ## What it does not cover
 
 RESP and the shell's threads, sockets and real disks; values near the size limits; hashes of more than a few fields; more than
