@@ -332,3 +332,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Fix.** `Stop::Foreign`: a node that cannot decode its record, or a shard's rows, exits and erases nothing. The storage crate's own
   records are guarded only by its `FORMAT` number, and one that does not decode still counts as damage.
 - **Test.** `a_node_does_not_erase_what_another_version_wrote`, for the record. The rows have no test on real processes.
+
+## `RETENTION` could not be changed for hours
+
+- **Symptom.** Simulator, seed 415827, with clocks hours apart: every new setting was ignored, and the reply said to set it again.
+- **Cause.** A shard takes only a command born later than the one that made its setting, and the fast clock that bore that one was gone.
+- **Fix.** The leader raises its clock to that birth, and its reply carries it, so the second try succeeds.
+- **Test.** The shard's `a_setting_made_by_a_fast_clock_can_be_changed_once_that_clock_is_gone`.

@@ -114,7 +114,7 @@ impl Leader {
         is_expired
     }
 
-    pub(crate) fn retain(&mut self, caller: Caller, new: Option<Retention>, clock: &Clock) {
+    pub(crate) fn retain(&mut self, caller: Caller, new: Option<Retention>, clock: &mut Clock) {
         let archivist = &mut self.archivist;
         if let Some(new) = new.filter(|_| caller.call > archivist.logged.set_by) {
             (archivist.logged.seconds, archivist.logged.set_by) = (new.seconds, caller.call);
@@ -124,6 +124,9 @@ impl Leader {
             let goal = if new.seconds > 0 { archivist.goal(new.wall.min(clock.wall())) } else { 0 };
             archivist.raise(goal, &mut self.outbox);
         }
+        // The clock that made the setting may be gone. The reply carries this one, so that a command
+        // which seemed earlier is later when it is sent again.
+        clock.observe(archivist.logged.set_by.birth);
         let report = Report::Retains { seconds: archivist.logged.seconds };
         self.outbox.send_after(self.outbox.open_batch(), caller.told(report));
     }

@@ -85,3 +85,15 @@ fn an_attempt_that_prepared_in_time_ends_before_its_id_is_called_expired() {
     assert_eq!(rig.wait(asked), "Expired");
     assert_eq!(rig.run("RETAIN 0"), "retains");
 }
+
+#[test]
+fn a_setting_made_by_a_fast_clock_can_be_changed_once_that_clock_is_gone() {
+    let mut rig = Rig::new();
+    rig.use_coordinator_ahead_by(5);
+    assert_eq!(rig.run("RETAIN 0"), "retains");
+    rig.kill_coordinator();
+    rig.fail_over('b');
+    assert_eq!(rig.run("RETAIN 0"), "retains");
+    // Here replies carry no clock, so look at the one that they would carry.
+    assert!(rig.shard('b').clock.reading() > Timestamp(0) + Duration::from_secs(6 * 3600));
+}
