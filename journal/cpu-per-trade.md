@@ -58,11 +58,11 @@ With two workers at 19,000/s, no naps gave 387 µs and a read p99 of 2.6 ms, and
 |---|---|
 | syncing the log at most once a millisecond | 4 to 5% less CPU, for 1 ms more on every commit, and so on the reads that wait for one |
 | the engine's thread at idle priority | once a much better tail, once a collapse to 2 s as it starved |
-| the engine's thread at nice 5 | better twice, worse twice |
-| checkpoints every second, not five times a second | collapsed at 40,000/s, where the default kept up |
+| the engine's thread at nice 5 | a better tail twice, a worse one three times |
+| checkpoints every second, not five times a second | worse, in a run at 40,000/s that was overloaded already (p50 14 to 890 ms) |
 | four entries and eight rounds in flight, not two and two | the same |
 | huge pages, and an allocator that never returns memory | 332 µs either way |
-| one led shard for each worker, not two | 8 to 15% less CPU. Not the default, because shards cannot split, and a cluster must be able to grow |
+| one led shard for each worker, not two | 2 to 15% less CPU. Not the default, because shards cannot split, and a cluster must be able to grow |
 | clients that send to a key's leader | 0 to 6% less CPU; left to the client (`--to-leaders`) |
 
 These were settings changed by hand, so no commit holds them.

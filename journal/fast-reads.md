@@ -30,9 +30,9 @@ from after the read began. It costs no message.
 
 The lease was worth 7% of the CPU on `swap` before vouchers (743 to 688 µs), and 3% after (632 to
 612). On top of vouchers it helped the tail in the run above and hurt it in another (13.6 to 19.5 ms).
-So the title of the commit that removed it says too much: a lease is still a little quicker. It went
-because a frozen virtual machine would make it give a stale answer, and because in a large cluster
-vouchers are the ones that fall short: there, few reads enter at a replica, and rounds remain.
+So the title of the commit that removed it says too much: a lease is still a little quicker, and
+would be more so in a large cluster, where few reads enter at a replica (that was not measured). It
+went because a virtual machine that is frozen together with its clock would give a stale answer.
 
 ## Not waiting for the log
 
