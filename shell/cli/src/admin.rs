@@ -24,6 +24,8 @@ pub const ASK_EVERY: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How long after every shard serves to go on waiting for the last replicas to catch up.
 const STRAGGLERS: Duration = Duration::from_secs(5);
+/// Nodes that a change of the map does not concern hear of it when they next report, twice in this.
+const NEWS_SPREADS: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Host {
@@ -115,6 +117,7 @@ pub fn decommission(DecommissionArgs { node, host }: DecommissionArgs) -> Result
         }
         sleep(ASK_EVERY);
     }
+    sleep(NEWS_SPREADS);
     drop(progress);
     println!("{node} holds nothing and has left the cluster");
     Ok(())
