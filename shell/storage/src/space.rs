@@ -28,6 +28,8 @@ const RETRY: Duration = Duration::from_millis(200);
 pub(crate) struct Space {
     dir: PathBuf,
     reserve: u64,
+    /// A small node cannot have accepted more than this, and many may share a file system.
+    memory: u64,
     free: AtomicU64,
     /// Locked while a change is announced, so that workers hear changes in order.
     full: Mutex<bool>,
@@ -41,6 +43,7 @@ impl Space {
         Ok(Space {
             dir: config.dir.clone(),
             reserve: config.reserve.unwrap_or(RESERVE.min(volume.f_blocks * volume.f_frsize / 10)),
+            memory: config.memory as u64,
             free: AtomicU64::new(volume.f_bavail * volume.f_frsize),
             full: Mutex::new(false),
             stopping: AtomicBool::new(false),
@@ -117,7 +120,7 @@ impl Space {
     }
 
     fn ballast_size(&self) -> u64 {
-        MAX_BALLAST.min(self.reserve / 4)
+        MAX_BALLAST.min(self.reserve / 4).min(self.memory)
     }
 
     fn drop_ballast(&self) -> bool {
