@@ -107,8 +107,6 @@ pub struct Tuning {
     /// How many shards `init` gives each worker thread to lead, and the fewest that it makes.
     pub shards_per_worker: usize,
     pub min_shards: usize,
-    /// An experiment: `init` scatters each node's followers over the fleet instead of forming crews.
-    pub spread_widely: bool,
 }
 
 impl Default for Tuning {
@@ -129,7 +127,6 @@ impl Default for Tuning {
             busy_rate: 1000,
             shards_per_worker: 2,
             min_shards: 12,
-            spread_widely: false,
         }
     }
 }

@@ -81,11 +81,7 @@ pub(crate) fn found(
     let size = replicas_wanted(GroupId(0), nodes.len());
     let led_by: Vec<_> =
         (0..nodes.len()).map(|leader| assign(&crew(leader, size, &sites, &mut follows))).collect();
-    let mut held: Vec<_> = nodes.iter().map(|node| Tally::new(node.workers)).collect();
-    let leaders = leaders(&nodes, shards).map(|(group, leader)| match tuning.spread_widely {
-        true => (group, assign(&scatter(group, leader, size, &sites, &mut held))),
-        false => (group, led_by[leader].clone()),
-    });
+    let leaders = leaders(&nodes, shards).map(|(group, leader)| (group, led_by[leader].clone()));
     let mut groups: BTreeMap<_, _> = leaders.collect();
     // The last node is the likeliest to lead one shard fewer.
     let size = replicas_wanted(GroupId::MAP, nodes.len());
@@ -142,30 +138,6 @@ fn crew(leader: usize, size: usize, sites: &[Site], follows: &mut [usize]) -> Ve
             })
             .expect("a crew is no larger than the cluster");
         follows[follower] += 1;
-        crew.push(follower);
-        taken.push(sites[follower]);
-    }
-    crew
-}
-
-/// `leader` and followers drawn from anywhere. `held` counts the shards that each node follows.
-fn scatter(
-    group: GroupId,
-    leader: usize,
-    size: usize,
-    sites: &[Site],
-    held: &mut [Tally],
-) -> Vec<usize> {
-    let mut lots = fastrand::Rng::with_seed(group.0.into());
-    let (mut crew, mut taken) = (vec![leader], vec![sites[leader]]);
-    while crew.len() < size {
-        let follower = (0..sites.len())
-            .filter(|node| !crew.contains(node))
-            .min_by_key(|&node| {
-                (sites[node].clashes(&taken), held[node].with(group, 1).0, lots.u32(..))
-            })
-            .expect("a crew is no larger than the cluster");
-        held[follower].add(group, 1);
         crew.push(follower);
         taken.push(sites[follower]);
     }

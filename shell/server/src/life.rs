@@ -208,7 +208,6 @@ fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
     let config = &shared.config;
     let mut tuning = node::Tuning::default();
     tuning.placement.dead_after = config.dead_after;
-    tuning.placement.spread_widely = std::env::var_os("TALLYPORT_SPREAD_WIDELY").is_some();
     tuning.replication.strict_recovery = config.strict_recovery;
     tuning.replication.never_grown = config.never_grown;
     node::Config {
