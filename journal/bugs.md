@@ -339,3 +339,31 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** A shard takes only a command born later than the one that made its setting, and the fast clock that bore that one was gone.
 - **Fix.** The leader raises its clock to that birth, and its reply carries it, so the second try succeeds.
 - **Test.** The shard's `a_setting_made_by_a_fast_clock_can_be_changed_once_that_clock_is_gone`.
+
+## Two nodes used a connection for each direction
+
+- **Symptom.** Across machines, `ss` showed links that only sent, and others that only received and acknowledged.
+- **Cause.** A link dialled to an address, to greet a stranger, became the route back to its dialler, who never sent on it again.
+- **Fix.** Routes are kept by lane, and such links have a lane of their own.
+- **Test.** `nodes_that_met_as_strangers_share_one_link_too`.
+
+## Hails kept a large fleet's network choked
+
+- **Symptom.** 1,008 nodes on 12 machines stopped committing under a light load.
+- **Cause.** Every coordinator hailed every replica of every silent shard ten times a second. See [fleet.md](fleet.md#a-collapse-at-1008-nodes).
+- **Fix.** One hail at first, and a shared pace for many silent shards.
+- **Test.** The coordinator's `tests/hails.rs`.
+
+## A thousand small nodes filled a disk with ballast
+
+- **Symptom.** `dev --nodes 1000` took 67 GB to hold 100,000 players, and on an 80 GB disk it refused writes.
+- **Cause.** Each node laid 64 MiB of ballast, however small it was.
+- **Fix.** No more ballast than the node's storage has memory.
+- **Test.** None but that run.
+
+## `decommission` returned before every node knew
+
+- **Symptom.** Straight afterwards, another node's `status` still listed the node as leaving.
+- **Cause.** Presumably that node's copy of the map, which it renews twice a second.
+- **Fix.** The command waits a second more. A node that is cut off can still be behind.
+- **Test.** None forces the race.

@@ -31,7 +31,7 @@ shared**. When both ends dial at once, both send on the link that the lower node
 
 **Lanes.** A link between every pair of threads needs no hand-offs, but divides a pair of nodes' traffic among T × T packets. One link
 for each pair of nodes fills packets best, but in a cluster of three it would pass everything through two threads. So the number of
-lanes falls from T to 1 as peers multiply, aiming at four links a worker (`peers/lanes.rs`). The four is a guess that still has to be measured across machines.
+lanes falls from T to 1 as peers multiply (`peers/lanes.rs`). It first aimed at four links a worker. Across machines that was too many: see [fleet.md](fleet.md).
 
 **Dead links.** `TCP_USER_TIMEOUT` is Linux's alone, and sees nothing wrong when a proxy or a stopped process's kernel goes on acknowledging.
 Pings would cost an idle link something. Instead a node that has heard a message and had nothing to say for 250 ms sends an empty frame, and a link that has
