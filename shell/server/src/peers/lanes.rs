@@ -61,12 +61,12 @@ impl Lane {
 
 /// Spaces out one link's writes.
 #[derive(Default)]
-pub struct Pace {
+pub struct Spacing {
     /// When the writes so far would have ended, had each waited for its gap.
     booked: Instant,
 }
 
-impl Pace {
+impl Spacing {
     /// When the next write is due.
     pub fn due(&self, gap: Duration) -> Instant {
         Instant(self.booked.0.saturating_sub((gap * BURST).as_nanos() as u64))
@@ -128,9 +128,9 @@ mod tests {
         for peers in [4, 14, 39] {
             let mut packets = 0;
             for lane in lanes(peers) {
-                let (mut pace, gap) = (Pace::default(), lane.gap(peers, false));
+                let (mut spacing, gap) = (Spacing::default(), lane.gap(peers, false));
                 let turns = (0..100_000).map(|turn| Instant(turn * 10_000));
-                packets += peers * turns.filter(|&now| pace.admit(gap, now)).count();
+                packets += peers * turns.filter(|&now| spacing.admit(gap, now)).count();
             }
             assert!((10_000..10_200).contains(&packets), "{packets} to {peers} peers");
         }
@@ -138,7 +138,7 @@ mod tests {
 
     #[test]
     fn a_quiet_link_does_not_wait() {
-        let (mut pace, now) = (Pace::default(), Instant(1_000_000_000));
-        assert!((0..BURST).all(|_| pace.admit(LONGEST_GAP, now)));
+        let (mut spacing, now) = (Spacing::default(), Instant(1_000_000_000));
+        assert!((0..BURST).all(|_| spacing.admit(LONGEST_GAP, now)));
     }
 }

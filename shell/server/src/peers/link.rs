@@ -14,7 +14,7 @@ use super::{
     Fault, Lane, Roster, Target,
     frame::{Inbound, MAX_PAYLOAD, Outbound},
     handshake::Guest,
-    lanes::Pace,
+    lanes::Spacing,
 };
 use crate::socket::Socket;
 
@@ -41,7 +41,7 @@ pub struct Link {
     pub listed_to_flush: bool,
     inbound: Inbound,
     outbound: Outbound,
-    pace: Pace,
+    spacing: Spacing,
     /// Whether there is a Raft message among what is unsent.
     carries_raft: bool,
     /// Since when we have been sending without hearing anything.
@@ -71,7 +71,7 @@ impl Link {
             inbound: Inbound::default(),
             waiting_since: Some(now),
             owing_since: None,
-            pace: Pace::default(),
+            spacing: Spacing::default(),
             carries_raft: false,
             last_heard: now,
         }
@@ -90,7 +90,7 @@ impl Link {
             inbound,
             waiting_since: None,
             owing_since: None,
-            pace: Pace::default(),
+            spacing: Spacing::default(),
             carries_raft: false,
             last_heard: now,
         }
@@ -108,12 +108,12 @@ impl Link {
 
     /// When what is unsent should be written.
     pub fn due(&self, roster: &Roster) -> Instant {
-        self.pace.due(self.lane.gap(roster.peers(), self.carries_raft))
+        self.spacing.due(self.lane.gap(roster.peers(), self.carries_raft))
     }
 
     /// Whether to [`flush`](Link::flush) now, or to let more gather.
     pub fn take_turn(&mut self, roster: &Roster, now: Instant) -> bool {
-        self.pace.admit(self.lane.gap(roster.peers(), self.carries_raft), now)
+        self.spacing.admit(self.lane.gap(roster.peers(), self.carries_raft), now)
     }
 
     pub fn flush(&mut self, roster: &Roster) -> Result<(), Fault> {
