@@ -218,9 +218,9 @@ impl Coordinator {
         Some(routes.address(shard, clock.now())?.0)
     }
 
-    /// The shard's leader, if it has been heard from lately.
-    pub fn leader(&self, shard: GroupId, now: Instant) -> Option<NodeId> {
-        self.world.routes.heard_within(shard, self.world.tuning.fresh, now)
+    /// The shard's leader, if it has been heard from lately. If not, it is hailed.
+    pub fn leader(&mut self, shard: GroupId, now: Instant) -> Option<NodeId> {
+        self.world.reach_fresh(shard, now).then(|| self.world.routes.leader(shard))?
     }
 
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {

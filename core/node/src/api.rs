@@ -66,6 +66,8 @@ impl Default for Tuning {
 pub enum Input {
     /// Gets exactly one [`Effect::Answer`].
     Request(Ticket, Request),
+    /// Where a key lives. Gets exactly one [`Effect::Located`].
+    Locate(Ticket, Blob),
     /// For worker 0 only. Gets exactly one [`Effect::Admin`].
     Admin(Ticket, AdminRequest),
     /// For the worker that owns `to.place`. One that makes no sense there is dropped.
@@ -87,6 +89,8 @@ pub type QuickLoad<'a> = dyn FnMut(GroupId, &Query) -> Option<Vec<Row>> + 'a;
 pub enum Effect {
     Answer(Ticket, Answer),
     Admin(Ticket, AdminAnswer),
+    /// `None` until the node belongs to a cluster.
+    Located(Ticket, Option<Location>),
     /// For another node, or another worker of this one. It may be lost, late or repeated.
     Send(Envelope),
     /// For worker 0 of whichever node is at this peer address. Its `to.node` means nothing.

@@ -1,7 +1,7 @@
 //! The front desk: this worker's coordinator, and the map that it routes by. Every request that
 //! comes in here gets exactly one answer.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
@@ -13,11 +13,16 @@ use tallyport_model::{
 
 use crate::{Config, Effect, Location, post::Post};
 
+/// How long `LOCATE` waits for a shard that has not been heard from lately to answer a hail.
+const SEEK_PATIENCE: Duration = Duration::from_millis(100);
+
 pub(crate) struct Desk {
     coordinator: Coordinator,
     place: Place,
     map: Option<Arc<ShardMap>>,
     closed: bool,
+    /// The `LOCATE`s that wait, at most one for each connection, and until when.
+    seekers: Vec<(Ticket, GroupId, Instant)>,
 }
 
 struct Routes(Arc<ShardMap>);
@@ -39,6 +44,7 @@ impl Desk {
             place: Place::Coordinator(config.index),
             map: None,
             closed: false,
+            seekers: Vec::new(),
         }
     }
 
@@ -95,6 +101,7 @@ impl Desk {
 
     /// Posts whatever the coordinator has to say.
     pub fn relay(&mut self, post: &mut Post) {
+        self.answer_seekers(post);
         for effect in self.coordinator.effects() {
             match effect {
                 coordinator::Effect::Send { to, message } => {
@@ -111,18 +118,37 @@ impl Desk {
         &self.coordinator
     }
 
-    pub fn shard_of(&self, key: &[u8]) -> Option<GroupId> {
-        Some(Slot::of(key).shard(self.map.as_ref()?.shards))
+    /// `follows` tells whom this worker's own replica of a shard follows, if it has one.
+    pub fn locate(
+        &mut self,
+        ticket: Ticket,
+        key: &[u8],
+        follows: impl FnOnce(GroupId) -> Option<NodeId>,
+        post: &mut Post,
+    ) {
+        let Some(map) = &self.map else { return post.emit(Effect::Located(ticket, None)) };
+        let shard = Slot::of(key).shard(map.shards);
+        match follows(shard) {
+            None => self.seekers.push((ticket, shard, post.now() + SEEK_PATIENCE)),
+            leader => post.emit(Effect::Located(ticket, Some(location(map, shard, leader)))),
+        }
     }
 
-    pub fn leader(&self, shard: GroupId, now: Instant) -> Option<NodeId> {
-        self.coordinator.leader(shard, now)
+    fn answer_seekers(&mut self, post: &mut Post) {
+        let Some(map) = &self.map else { return };
+        self.seekers.retain(|&(ticket, shard, until)| {
+            let leader = self.coordinator.leader(shard, post.now());
+            let waits = leader.is_none() && post.now() < until;
+            if !waits {
+                post.emit(Effect::Located(ticket, Some(location(map, shard, leader))));
+            }
+            waits
+        });
     }
+}
 
-    pub fn location(&self, shard: GroupId, leader: Option<NodeId>) -> Option<Location> {
-        let map = self.map.as_ref()?;
-        let name = |node| Some(map.profile(node)?.client.clone());
-        let replicas = map.nodes_of(shard).into_iter().filter_map(name).collect();
-        Some(Location { shard, leader: leader.and_then(name), replicas })
-    }
+fn location(map: &ShardMap, shard: GroupId, leader: Option<NodeId>) -> Location {
+    let name = |node| Some(map.profile(node)?.client.clone());
+    let replicas = map.nodes_of(shard).into_iter().filter_map(name).collect();
+    Location { shard, leader: leader.and_then(name), replicas }
 }

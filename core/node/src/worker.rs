@@ -11,7 +11,7 @@ use tallyport_model::{
 use tallyport_placement::Agent;
 
 use crate::{
-    Config, Counters, Effect, Input, Location, Note, QuickLoad, Report, Stop, Tuning,
+    Config, Counters, Effect, Input, Note, QuickLoad, Report, Stop, Tuning,
     bulletin::Bulletins,
     desk::Desk,
     note::{Directive, Memo},
@@ -149,14 +149,6 @@ impl Worker {
         }
     }
 
-    /// `None` until the node belongs to a cluster.
-    pub fn locate(&self, key: &[u8]) -> Option<Location> {
-        let Surroundings { post, desk, .. } = &self.around;
-        let shard = desk.shard_of(key)?;
-        let follows = self.roster.get(shard).and_then(Replica::leader);
-        desk.location(shard, follows.or_else(|| desk.leader(shard, post.now())))
-    }
-
     pub fn report(&self) -> Report {
         let Surroundings { post, desk, .. } = &self.around;
         Report {
@@ -202,6 +194,10 @@ impl Worker {
         match input {
             Input::Request(ticket, request) => {
                 around.desk.submit(ticket, request, &mut around.post);
+            }
+            Input::Locate(ticket, key) => {
+                let follows = |shard| self.roster.get(shard).and_then(Replica::leader);
+                around.desk.locate(ticket, &key, follows, &mut around.post);
             }
             Input::Admin(ticket, request) => around.agent().admin(ticket, request, now),
             Input::Envelope(envelope) => self.deliver(envelope),

@@ -72,7 +72,8 @@ fn a_node_outside_any_cluster_refuses_requests() {
     let request = Input::Request(Ticket(7), Request::Outcome { id: "order-17".into() });
     let effects = turn(&mut worker, START, [request]);
     assert!(matches!(effects[0], Effect::Answer(Ticket(7), Answer::Unavailable)));
-    assert_eq!(worker.locate(b"key"), None);
+    let effects = turn(&mut worker, START, [Input::Locate(Ticket(8), "key".into())]);
+    assert!(matches!(effects[0], Effect::Located(Ticket(8), None)));
 }
 
 #[test]

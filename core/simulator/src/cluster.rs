@@ -363,6 +363,7 @@ impl Cluster {
                 self.history.hear(call as usize, answer, self.now);
                 self.notices.push_back(Notice::Ended(call as usize));
             }
+            Effect::Located(..) => unreachable!("no client asks where a key is"),
             Effect::Admin(ticket, answer) => {
                 say!(self, "m{index} admin answer {answer:?}");
                 self.notices.push_back(Notice::Admin(ticket, answer));

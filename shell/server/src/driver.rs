@@ -228,11 +228,9 @@ impl Driver {
                     Err(complaint) => Response::Admin(Err(complaint)),
                 },
                 Call::Locate(key) => {
-                    Response::Location(self.worker.locate(&key).map(|found| Location {
-                        shard: found.shard.0,
-                        leader: found.leader,
-                        replicas: found.replicas,
-                    }))
+                    self.worker.handle(now, Input::Locate(ticket, key));
+                    given = true;
+                    continue;
                 }
                 Call::Verify { password, hashes } => {
                     self.post.node.warden.verify(password, hashes, self.post.answer_later(ticket));
@@ -263,6 +261,14 @@ impl Post {
                 self.node.inquiries.answer(ticket, Heard::Admin(answer));
             }
             Effect::Answer(ticket, answer) => clients.respond(ticket, Response::Answer(answer)),
+            Effect::Located(ticket, found) => {
+                let location = found.map(|found| Location {
+                    shard: found.shard.0,
+                    leader: found.leader,
+                    replicas: found.replicas,
+                });
+                clients.respond(ticket, Response::Location(location));
+            }
             Effect::Admin(ticket, answer) => {
                 let response = Box::new(Response::Admin(Ok(admin::render(&answer))));
                 self.hand_to(clients::worker_of(ticket), Mail::Response(ticket, response));
