@@ -367,3 +367,17 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Presumably that node's copy of the map, which it renews twice a second.
 - **Fix.** The command waits a second more. A node that is cut off can still be behind.
 - **Test.** None forces the race.
+
+## `status` counted a restored disk that was about to be wiped
+
+- **Symptom.** In one simulator seed of 100,000, `status` said that a failure would be tolerated, a node was killed, and two shards stopped.
+- **Cause.** Another node's restored disk had caught up as an ordinary follower. The planner, which knew that disk to be old, had not heard from it yet, and had it wiped just then.
+- **Fix.** A node's replicas count only once a planner has answered that process.
+- **Test.** `a_restarted_node_does_not_count_until_the_planner_has_accepted_its_disk`.
+
+## The start of traffic moved leaders
+
+- **Symptom.** The fix above shifted the timing of a placement scenario, and even load then moved a leader.
+- **Cause.** Rates are smoothed from zero, so for a moment the shards that have reported look many times hotter than the median.
+- **Fix.** A shard's weight changes only after it has looked wrong for four reports.
+- **Test.** `hot_shards_get_threads_of_their_own_and_noise_moves_nothing`, unchanged.

@@ -108,11 +108,11 @@ Each was run on the code of its moment, so its seeds no longer replay. The bugs 
 | from 200,000, stopped after about 21,000 | 10 | nine leaders that found no heir; one drill that began on a stale `status`, which was the simulator's fault |
 | **300,000 to 400,000** | **0** | 90 minutes of CPU, for 547 simulated hours and 20 million commits |
 | from 400,000, once lookups had vouchers; stopped early | 1 | a retention that could not be changed |
-| 410,000 to 510,000 | 1 | seed 494742, **which is not fixed** |
+| 410,000 to 510,000 | 1 | seed 494742, below |
 
 In that seed a restored disk caught up as an ordinary follower, but its node had an old map and took over five seconds to reach the planner. `status`
 said that a failure would be tolerated, the drill killed a node, and in the same moment the planner recognised the old disk and had it wiped. The
-shards stopped for want of a majority. `status` should not count a node that the planner has yet to accept.
+shards stopped for want of a majority. `status` no longer counts a node that the planner has yet to accept.
 
 The three ways to lose a commit through a witness that is replaying its log were found by reading, and by no seed. Neither did a seed show that
 reading just below an unlogged commit breaks strict serializability: 100,000 passed with that in. Recency is checked only on a request's own keys.

@@ -99,6 +99,8 @@ pub struct Report {
     /// The disk's sync mark as this process found it, and as it is now.
     pub boot_mark: u64,
     pub mark: u64,
+    /// A planner has answered this process. Until then its disk may yet be found old, and wiped.
+    pub accepted: bool,
     /// About to exit, so it should lead nothing.
     pub draining: bool,
     pub disk_full: bool,

@@ -83,6 +83,7 @@ impl Reporter {
             sequence: self.sequence,
             boot_mark: self.boot_mark,
             mark: self.mark,
+            accepted: self.planner.is_some(),
             draining: self.draining,
             disk_full: self.disk_full,
             replicas: self.replicas.concat(),

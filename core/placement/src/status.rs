@@ -1,5 +1,6 @@
 //! Turns a roll call into a verdict. A replica counts only if its own node says that it runs
-//! and has room, and its leader says that it votes and has caught up.
+//! and has room, the planner has accepted that node's disk, and its leader says that it votes and
+//! has caught up.
 
 use std::collections::BTreeMap;
 
@@ -33,15 +34,20 @@ pub(crate) fn unformed() -> Overview {
 #[derive(Default)]
 struct Census<'a> {
     running: HashSet<(GroupId, ReplicaId)>,
-    full: HashSet<NodeId>,
+    /// Nodes whose disks are full, or may yet be wiped.
+    doubtful: HashSet<NodeId>,
     /// The claimant with the highest term.
     leaders: HashMap<GroupId, (NodeId, &'a Leading)>,
 }
 
 impl<'a> Census<'a> {
     fn take(reports: impl Iterator<Item = &'a Report> + Clone) -> Census<'a> {
-        let full = reports.clone().filter(|it| it.disk_full).map(|it| it.profile.id).collect();
-        let mut census = Census { full, ..Census::default() };
+        let doubtful = reports
+            .clone()
+            .filter(|it| it.disk_full || !it.accepted)
+            .map(|it| it.profile.id)
+            .collect();
+        let mut census = Census { doubtful, ..Census::default() };
         for replica in reports.flat_map(|report| &report.replicas) {
             census.running.insert((replica.group, replica.replica));
             if let Some(leading) = &replica.leading
@@ -66,7 +72,8 @@ impl<'a> Census<'a> {
     }
 
     fn sound_voters(&self, group: GroupId, leading: &Leading) -> usize {
-        let voters = leading.membership.voters.iter().filter(|it| !self.full.contains(&it.node()));
+        let voters =
+            leading.membership.voters.iter().filter(|it| !self.doubtful.contains(&it.node()));
         voters
             .filter(|&&it| self.running.contains(&(group, it)) && leading.caught_up.contains(&it))
             .count()

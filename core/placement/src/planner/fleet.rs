@@ -58,6 +58,8 @@ pub(super) struct Group {
     rate: u64,
     /// How many ordinary shards it counts as.
     weight: u32,
+    /// The sample since which `weight` has looked wrong.
+    misweighed: Option<Instant>,
     /// When its leader or its voters last changed.
     disturbed: Instant,
 }
@@ -129,6 +131,7 @@ impl Fleet {
             sample,
             rate: 0,
             weight: 1,
+            misweighed: None,
             disturbed: now,
         });
         if leading.term < group.leading.term {
@@ -157,7 +160,12 @@ impl Fleet {
         let median = rates.get(rates.len() / 2).copied().unwrap_or(0);
         let unit = median.max(self.tuning.busy_rate).max(1);
         for group in self.groups.values_mut() {
-            if group.rate.abs_diff(u64::from(group.weight) * unit) >= unit * 7 / 8 {
+            let is_wrong = group.rate.abs_diff(u64::from(group.weight) * unit) >= unit * 7 / 8;
+            let (sampled, _) = group.sample;
+            group.misweighed = is_wrong.then(|| group.misweighed.unwrap_or(sampled));
+            // When traffic begins, the shards that report first look hot for a moment.
+            let has_lasted = |since: &mut Instant| sampled - *since >= self.tuning.report_every * 4;
+            if group.misweighed.take_if(has_lasted).is_some() {
                 group.weight = ((group.rate + unit / 2) / unit).clamp(1, MAX_WEIGHT.into()) as u32;
             }
         }

@@ -33,6 +33,22 @@ fn open_intents_are_added_up() {
 }
 
 #[test]
+fn a_restarted_node_does_not_count_until_the_planner_has_accepted_its_disk() {
+    let mut rig = Rig::formed(9);
+    let keepers = rig.voters_of(GroupId::MAP);
+    keepers.iter().for_each(|&node| rig.kill(node));
+    let other = (0..9).find(|node| !keepers.contains(node)).unwrap();
+    let short_before = rig.status_at(other).shards.under_replicated;
+    rig.kill(other);
+    rig.start(other);
+    rig.run(seconds(2));
+    assert_eq!(rig.status_at(other).shards.under_replicated, short_before + 12);
+
+    keepers.iter().for_each(|&node| rig.start(node));
+    rig.await_status(seconds(5), |status| status.healthy);
+}
+
+#[test]
 fn without_the_maps_group_a_restarted_node_still_serves_and_explains() {
     let mut rig = Rig::formed(9);
     let keepers = rig.voters_of(GroupId::MAP);
