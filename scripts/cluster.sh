@@ -8,6 +8,7 @@
 #   SHARDS       how many (default: as `tallyport init` chooses)
 #   SECURE       if set, every connection uses TLS and clients log in
 #   NODE_FLAGS   more flags for each node, such as "--memory 4GiB"
+#   CONFINE      all the memory that each node may use, page cache included, such as 600M (Linux, root)
 
 root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 : "${BINARY:=${CARGO_TARGET_DIR:-$root/target}/release/tallyport}" "${NODES:=3}"
@@ -24,6 +25,7 @@ end_cluster() {
   { kill -KILL $children || true; wait; } 2>/dev/null
   ((status == 0 || status > 128)) || tail -n 5 "$scratch"/*.log >&2 || true
   rm -rf "$scratch"
+  [[ -z ${CONFINE:-} ]] || rmdir "$cgroup"-*
 }
 trap end_cluster EXIT
 trap 'exit 130' INT TERM
@@ -33,9 +35,20 @@ addresses_from() { for ((port = $1; port < $1 + NODES; port++)); do echo "127.0.
 # shellcheck disable=SC2046
 hosts=$(commas $(addresses_from "$PORT")) peers=$(commas $(addresses_from $((PORT + 50))))
 
+# Runs a command, as a node. With CONFINE, it gets a memory cgroup (version 1) inside the caller's.
+cgroup=/sys/fs/cgroup/memory$(sed -n 's/^[0-9]*:memory://p' /proc/self/cgroup 2>/dev/null || true)/${scratch##*/}
+as_node() {
+  if [[ ${CONFINE:-} ]]; then
+    mkdir -p "$cgroup-$1"
+    echo "$CONFINE" >"$cgroup-$1/memory.limit_in_bytes"
+    echo "$BASHPID" >"$cgroup-$1/cgroup.procs"
+  fi
+  exec "${node_prefix[@]}" "${@:2}"
+}
+
 start_node() {
   # shellcheck disable=SC2086
-  "${node_prefix[@]}" "$BINARY" node --dir "$scratch/node$1" --listen "127.0.0.1:$((PORT + $1))" \
+  as_node "$1" "$BINARY" node --dir "$scratch/node$1" --listen "127.0.0.1:$((PORT + $1))" \
     --peer-listen "127.0.0.1:$((PORT + 50 + $1))" --join "$peers" ${NODE_FLAGS:-} \
     ${HTTP_PORT:+--http "127.0.0.1:$((HTTP_PORT + $1))"} >>"$scratch/node$1.log" 2>&1 &
   pids[$1]=$!

@@ -1,6 +1,6 @@
 //! The command line. Every verb takes every option, so that one line can load, run and check.
 
-use std::{fmt, path::PathBuf, str::FromStr};
+use std::{fmt, num::NonZeroUsize, path::PathBuf, str::FromStr};
 
 use clap::{Subcommand, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,9 @@ pub enum Verb {
         /// Print the result as JSON
         #[arg(long)]
         json: bool,
+        /// First print a line for every so many seconds
+        #[arg(long, value_name = "SECONDS", conflicts_with = "json")]
+        timeline: Option<NonZeroUsize>,
     },
 }
 
@@ -70,6 +73,9 @@ pub struct Options {
     /// peak: further keys of 2 KB for each player
     #[arg(long, help_heading = "Data", default_value_t = 1, value_parser = value_parser!(u32).range(..=900))]
     pub filler: u32,
+    /// peak: items in each player's inventory
+    #[arg(long, help_heading = "Data", default_value_t = 40, value_parser = value_parser!(u32).range(1..=100_000))]
+    pub items: u32,
     /// drop: units of each product. Load few to see them run out [default: 1000000000]
     #[arg(long, help_heading = "Data")]
     pub stock: Option<u32>,
@@ -86,6 +92,9 @@ pub struct Options {
     /// Seconds after which a request is no longer resent
     #[arg(long, help_heading = "Traffic", default_value = "10", value_parser = seconds)]
     pub give_up: u32,
+    /// peak: nothing but trades, and no reads
+    #[arg(long, help_heading = "Traffic")]
+    pub trades_only: bool,
     /// drop: choose products evenly, not by Zipf 1.0
     #[arg(long, help_heading = "Traffic")]
     pub even: bool,

@@ -1,6 +1,6 @@
 //! What was loaded. It is described in the cluster itself, so that `run` and `check` need no reminder.
 
-use std::time::Instant;
+use std::{iter, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
@@ -23,6 +23,7 @@ pub struct Dataset {
     pub seed: u64,
     pub players: u32,
     pub filler: u32,
+    pub items: u32,
     pub stock: u32,
 }
 
@@ -73,7 +74,7 @@ fn key(workload: Name, what: &str) -> String {
     format!("workload:{{{workload}}}:{what}")
 }
 
-/// Creates each account in one transaction under a fixed ID. So a load can be repeated or resumed,
+/// Creates each account in transactions with fixed IDs. So a load can be repeated or resumed,
 /// and a stray copy of a request cannot land later and undo a trade.
 pub fn load<E: Economy>(cluster: &Cluster, options: &Options) -> Result<()> {
     let began = Instant::now();
@@ -83,8 +84,10 @@ pub fn load<E: Economy>(cluster: &Cluster, options: &Options) -> Result<()> {
         seed: options.seed.unwrap_or_else(rand::random),
         players: options.players.unwrap_or(E::PLAYERS),
         filler: options.filler,
+        items: options.items,
         stock: options.stock.unwrap_or(1_000_000_000),
     };
+    ensure!(proposal.players.checked_mul(proposal.items).is_some(), "that is too many items");
     // The first proposal wins, and every loader goes by that one.
     let description = key(options.workload, "dataset");
     let propose = Transaction::near(&description).require(&description, Test::Absent);
@@ -93,13 +96,18 @@ pub fn load<E: Economy>(cluster: &Cluster, options: &Options) -> Result<()> {
 
     let Share { index, of } = options.share;
     let economy = E::new(dataset, options);
-    let ask = |&account: &Tag| {
-        let mut command = Command::new(&[b"TXN", &account.key("load")]);
-        economy.endow(account, &mut command);
+    let ask = |&(account, instalment): &(Tag, u32)| {
+        let mut command = Command::new(&[b"TXN", &account.numbered_key("load", instalment)]);
+        economy.endow(account, instalment, &mut command);
         command
     };
-    let accounts = economy.accounts().skip(index as usize).step_by(of as usize);
-    cluster.sweep("loading", Kind::Write, accounts, ask, |account, mut reply| {
+    let instalments = || {
+        let accounts = economy.accounts().skip(index as usize).step_by(of as usize);
+        accounts.flat_map(|account| iter::repeat(account).zip(0..economy.instalments(account)))
+    };
+    // This tells the progress bar its length.
+    let instalments = instalments().take(instalments().count());
+    cluster.sweep("loading", Kind::Write, instalments, ask, |(account, _), mut reply| {
         let ending = reply.ending().with_context(|| format!("cannot load {account}"))?;
         ensure!(matches!(ending, Ending::Committed { .. }), "cannot load {account}");
         Ok(())

@@ -31,6 +31,7 @@ pub struct Schedule {
     pub start: Instant,
     pub seconds: u32,
     pub give_up_after: Duration,
+    pub reads_per_transaction: u32,
     /// This thread's transactions a second, in an open loop.
     pub rate: f64,
     /// This thread's workers, in a closed loop.
@@ -128,7 +129,7 @@ impl<'a, E: Economy> Generator<'a, E> {
     }
 
     fn admit_arrivals(&mut self, now: Instant) {
-        let kinds = 1 + E::PACE.reads_per_transaction;
+        let kinds = 1 + self.schedule.reads_per_transaction;
         while self.next_arrival <= now && self.next_arrival < self.end() {
             let at = self.next_arrival;
             self.second.counts.late += u64::from(now - at > LATE);
@@ -252,7 +253,7 @@ impl<'a, E: Economy> Generator<'a, E> {
             let next = arrival.read.map_or(0, |nth| nth + 1);
             self.enqueue(Arrival {
                 at: now,
-                read: (next < E::PACE.reads_per_transaction).then_some(next),
+                read: (next < self.schedule.reads_per_transaction).then_some(next),
             });
         }
     }

@@ -32,7 +32,13 @@ pub fn run(args: Args) -> Result<()> {
         Verb::Run(options) => (Action::Run, options),
         Verb::Check(options) => (Action::Check, options),
         Verb::Coins(options) => (Action::Coins, options),
-        Verb::Merge { results, json } => return measure::merge(&results)?.publish(json),
+        Verb::Merge { results, json, timeline } => {
+            let run = measure::merge(&results)?;
+            if let Some(seconds) = timeline {
+                run.publish_timeline(seconds.get());
+            }
+            return run.publish(json);
+        }
     };
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     match options.workload {

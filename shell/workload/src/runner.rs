@@ -34,12 +34,13 @@ pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -
     dataset.note_run(cluster, identity, options.share)?;
     let leaders = options.to_leaders.then(|| Leaders::follow(cluster)).transpose()?;
 
-    let requests = options.rate as usize * (1 + E::PACE.reads_per_transaction as usize);
+    let reads_per_transaction = if options.trades_only { 0 } else { E::PACE.reads_per_transaction };
+    let requests = options.rate as usize * (1 + reads_per_transaction as usize);
     let threads = cluster.threads(match E::PACE.closed_loop {
         true => cluster.write_connections.div_ceil(WORKERS_PER_THREAD),
         false => requests.div_ceil(REQUESTS_PER_THREAD),
     });
-    let kinds: &[Kind] = match E::PACE.reads_per_transaction {
+    let kinds: &[Kind] = match reads_per_transaction {
         0 => &[Kind::Write],
         _ => &[Kind::Write, Kind::Read],
     };
@@ -66,6 +67,7 @@ pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -
                 start,
                 seconds: options.warmup + options.duration,
                 give_up_after: Duration::from_secs(options.give_up.into()),
+                reads_per_transaction,
                 rate: f64::from(options.rate) / threads as f64,
                 workers: (thread..cluster.write_connections).step_by(threads).count(),
             };

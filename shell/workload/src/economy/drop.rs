@@ -59,7 +59,7 @@ impl Economy for ItemDrop {
             .chain([FEE_ACCOUNT])
     }
 
-    fn endow(&self, account: Tag, command: &mut Command) {
+    fn endow(&self, account: Tag, _: u32, command: &mut Command) {
         let purse = self.purse(account);
         command.push(&[b"SET", &purse.key, &number(purse.loaded)]);
     }

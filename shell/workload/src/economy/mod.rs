@@ -37,7 +37,12 @@ pub trait Economy: Sized + Sync {
     /// Everything that the load creates, one hash tag at a time.
     fn accounts(&self) -> impl Iterator<Item = Tag> + Send;
     /// Adds the clauses that create an account.
-    fn endow(&self, account: Tag, command: &mut Command);
+    fn endow(&self, account: Tag, instalment: u32, command: &mut Command);
+
+    /// How many transactions it takes to create this account.
+    fn instalments(&self, _: Tag) -> u32 {
+        1
+    }
     /// Every key that accounts for coins.
     fn purses(&self) -> impl Iterator<Item = Purse> + Send;
 
@@ -164,7 +169,7 @@ impl Tag {
     }
 
     /// Such as `filler:{p17}:3`.
-    fn numbered_key(self, kind: &str, nth: u32) -> Word {
+    pub fn numbered_key(self, kind: &str, nth: u32) -> Word {
         let mut word = self.key(kind);
         word.push(b':');
         word.extend_from_slice(&number(nth));

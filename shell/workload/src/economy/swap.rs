@@ -59,7 +59,7 @@ impl Economy for Swap {
         Tag::all(PLAYER, self.dataset.players)
     }
 
-    fn endow(&self, player: Tag, command: &mut Command) {
+    fn endow(&self, player: Tag, _: u32, command: &mut Command) {
         let items: Inventory = std::array::from_fn(|position| self.item(player.number, position));
         command.push(&[b"SET", &player.wallet(), &number(STARTING_COINS)]);
         command.push(&[b"SET", &player.inventory(), items.as_flattened()]);

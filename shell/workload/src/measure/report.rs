@@ -120,6 +120,22 @@ impl Run {
         Ok(())
     }
 
+    pub fn publish_timeline(&self, step: usize) {
+        say("second  committed/s   p99 ms  read p50  read p99  failures");
+        for (nth, seconds) in self.seconds.chunks(step).enumerate() {
+            let Second { counts, transactions, reads, .. } = Second::sum(seconds);
+            say(format_args!(
+                "{:6} {:12} {:8.1} {:9.1} {:9.1} {:9}",
+                nth * step,
+                counts.committed / seconds.len() as u64,
+                transactions.ms(0.99),
+                reads.ms(0.5),
+                reads.ms(0.99),
+                counts.failures()
+            ));
+        }
+    }
+
     fn join(mut self, later: Run) -> Result<Run> {
         let offset = (later.started_at - self.started_at) as usize;
         ensure!(self.workload == later.workload, "these results are of different workloads");

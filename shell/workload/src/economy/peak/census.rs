@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::{ITEM_BYTES, PLAYER, Peak, Place, filler_key, first_items, listing_key};
+use super::{ITEM_BYTES, LISTINGS_PER_TAG, PLAYER, Peak, Place, filler_key, listing_key};
 use crate::{
     args::Share,
     economy::{Roll, Tag},
@@ -68,8 +68,10 @@ impl Peak {
         sought: impl Fn(u32) -> bool + Sync,
         found: impl Fn(u32, Place) -> Result<()> + Sync,
     ) -> Result<()> {
-        let batches = (0..self.dataset.players)
-            .map(|player| first_items(player).filter(|&item| sought(item)).collect::<Vec<_>>())
+        let batches = (0..self.items())
+            .step_by(LISTINGS_PER_TAG as usize)
+            .map(|first| first..self.items().min(first + LISTINGS_PER_TAG))
+            .map(|items| items.filter(|&item| sought(item)).collect::<Vec<_>>())
             .filter(|items| !items.is_empty());
         let ask = |items: &Vec<u32>| Command::mget(items.iter().copied().map(listing_key));
         cluster.sweep("reading listings", Kind::Read, batches, ask, |items, mut reply| {

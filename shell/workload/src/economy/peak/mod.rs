@@ -26,7 +26,9 @@ const FEE_ACCOUNT: u8 = b'f';
 const CIRCLE_MEMBER: u8 = b'c';
 const LISTING: u8 = b'l';
 
-const ITEMS_PER_PLAYER: u32 = 40;
+/// With the most filler, this is within a transaction's limit on clauses.
+const ITEMS_PER_INSTALMENT: u32 = 99;
+const LISTINGS_PER_TAG: u32 = 40;
 const ITEM_BYTES: usize = 48;
 const FILLER_BYTES: usize = 2048;
 const FEE_ACCOUNTS: u32 = 64;
@@ -40,6 +42,7 @@ pub struct Peak {
     dataset: Dataset,
     players: Popularity,
     market: Market,
+    trades_only: bool,
 }
 
 pub enum Job {
@@ -69,9 +72,9 @@ impl Economy for Peak {
     const PLAYERS: u32 = 100_000;
     const PACE: Pace = Pace { closed_loop: false, reads_per_transaction: 5 };
 
-    fn new(dataset: Dataset, _: &Options) -> Peak {
+    fn new(dataset: Dataset, options: &Options) -> Peak {
         let players = Popularity::new(PLAYER, dataset.players, 0.6);
-        Peak { dataset, players, market: Market::new(dataset.players) }
+        Peak { dataset, players, market: Market::new(dataset.players), trades_only: options.trades_only }
     }
 
     fn accounts(&self) -> impl Iterator<Item = Tag> + Send {
@@ -80,17 +83,27 @@ impl Economy for Peak {
             .chain(Tag::all(CIRCLE_MEMBER, CIRCLES * CIRCLE_SIZE))
     }
 
-    fn endow(&self, account: Tag, command: &mut Command) {
-        command.push(&[b"SET", &account.wallet(), &number(starting_coins(account))]);
-        if account.family == PLAYER {
-            let inventory = account.inventory();
-            for item in first_items(account.number) {
-                command.push(&[b"HSET", &inventory, &number(item), &self.item_bytes(item)]);
-            }
+    fn endow(&self, account: Tag, instalment: u32, command: &mut Command) {
+        if instalment == 0 {
+            command.push(&[b"SET", &account.wallet(), &number(starting_coins(account))]);
+        }
+        if account.family != PLAYER {
+            return;
+        }
+        let (inventory, earlier) = (account.inventory(), instalment * ITEMS_PER_INSTALMENT);
+        let items = self.first_items(account.number).skip(earlier as usize);
+        for item in items.take(ITEMS_PER_INSTALMENT as usize) {
+            command.push(&[b"HSET", &inventory, &number(item), &self.item_bytes(item)]);
+        }
+        if instalment == 0 {
             for nth in 0..self.dataset.filler {
                 command.push(&[b"SET", &filler_key(account, nth), &self.filler(account, nth)]);
             }
         }
+    }
+
+    fn instalments(&self, account: Tag) -> u32 {
+        if account.family == PLAYER { self.dataset.items.div_ceil(ITEMS_PER_INSTALMENT) } else { 1 }
     }
 
     fn purses(&self) -> impl Iterator<Item = Purse> + Send {
@@ -102,7 +115,7 @@ impl Economy for Peak {
             return self.find_items(cluster, share);
         }
         for player in Tag::all(PLAYER, self.dataset.players) {
-            let ours = first_items(player.number).filter(|&item| share.has(item));
+            let ours = self.first_items(player.number).filter(|&item| share.has(item));
             ours.for_each(|item| self.market.put(item, Place::Held(player)));
         }
         Ok(())
@@ -110,6 +123,7 @@ impl Economy for Peak {
 
     fn transaction(&self, lane: &mut Lane) -> Call<Job> {
         let call = match lane.rng.random_range(0..100) {
+            _ if self.trades_only => self.trade(lane),
             0..55 => self.trade(lane),
             55..65 => self.list(lane),
             65..75 => self.buy(lane).or_else(|| self.list(lane)),
@@ -183,7 +197,7 @@ impl Economy for Peak {
 }
 
 impl Peak {
-    /// Of the two players drawn, the one with more items sells, which keeps inventories near 40.
+    /// Of the two players drawn, the one with more items sells, which keeps inventories near their first size.
     fn trade(&self, lane: &mut Lane) -> Option<Call<Job>> {
         let (item, seller, buyer) = redraw(|| {
             let mut pair = self.players.draw_distinct(2, &mut lane.rng);
@@ -306,7 +320,11 @@ impl Peak {
     }
 
     fn items(&self) -> u32 {
-        self.dataset.players * ITEMS_PER_PLAYER
+        self.dataset.players * self.dataset.items
+    }
+
+    fn first_items(&self, player: u32) -> std::ops::Range<u32> {
+        player * self.dataset.items..(player + 1) * self.dataset.items
     }
 }
 
@@ -324,13 +342,9 @@ fn starting_coins(account: Tag) -> i64 {
     if account.family == FEE_ACCOUNT { 0 } else { STARTING_COINS }
 }
 
-fn first_items(player: u32) -> std::ops::Range<u32> {
-    player * ITEMS_PER_PLAYER..(player + 1) * ITEMS_PER_PLAYER
-}
-
 /// A listing lives apart from its seller, but beside those of the items that were made with it.
 fn listing_key(item: u32) -> Word {
-    Tag::new(LISTING, item / ITEMS_PER_PLAYER).numbered_key("listing", item)
+    Tag::new(LISTING, item / LISTINGS_PER_TAG).numbered_key("listing", item)
 }
 
 fn filler_key(player: Tag, nth: u32) -> Word {
