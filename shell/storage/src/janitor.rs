@@ -102,6 +102,7 @@ impl Janitor<'_> {
         if std::mem::replace(&mut self.engine_version, version) == version {
             return Ok(());
         }
+        self.shared.engine.tend_blobs();
         let mut events = Vec::new();
         let told = std::mem::take(&mut self.flushed);
         for (group, Applied { replica, position, .. }) in self.shared.engine.flushed()? {

@@ -9,7 +9,10 @@ mod options;
 mod read;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use rocksdb::{Cache, ColumnFamily, DB, ReadOptions, ReadTier, WriteBatch, properties};
 use tallyport_model::{
@@ -27,12 +30,17 @@ use crate::{
     space::Space,
 };
 
+/// The share of blob files that is garbage when its collection starts, and when it stops.
+const COLLECT_FROM_PERCENT: u64 = 20;
+const COLLECT_UNTIL_PERCENT: u64 = 10;
+
 pub(crate) struct Engine {
     db: DB,
     cache: Cache,
     /// Made once, since every transaction uses it.
     without_io: ReadOptions,
     scan_luck: read::Luck,
+    collects_blobs: AtomicBool,
 }
 
 impl Engine {
@@ -43,7 +51,13 @@ impl Engine {
         let db = DB::open_cf_descriptors(&database, config.dir.join(ENGINE), families)
             .map_err(OpenError::from_library)?;
         let without_io = reading(ReadTier::BlockCache);
-        let engine = Engine { db, cache, without_io, scan_luck: Default::default() };
+        let engine = Engine {
+            db,
+            cache,
+            without_io,
+            scan_luck: Default::default(),
+            collects_blobs: false.into(),
+        };
         match engine.owner(directory).map_err(OpenError::from_library)? {
             Some(owner) if owner == codec::encode(&directory.node()) => Ok(engine),
             _ => Err(OpenError::Damaged("the engine is empty or another node's".into())),
@@ -94,6 +108,21 @@ impl Engine {
 
     fn try_flush(&self) -> Result<(), rocksdb::Error> {
         self.db.flush_cfs_opt(&Family::ALL.map(|family| self.family(family)), &Default::default())
+    }
+
+    /// While collection is on, every compaction moves the oldest blobs, even if they all live. So it
+    /// is on only while there is garbage enough to be worth that.
+    pub fn tend_blobs(&self) {
+        let garbage = self.total(c"rocksdb.live-blob-file-garbage-size");
+        let percent = garbage * 100 / self.total(c"rocksdb.live-blob-file-size").max(1);
+        let was_on = self.collects_blobs.load(Relaxed);
+        let on = percent >= if was_on { COLLECT_UNTIL_PERCENT } else { COLLECT_FROM_PERCENT };
+        let setting = [("enable_blob_garbage_collection", if on { "true" } else { "false" })];
+        let set = |family| self.db.set_options_cf(self.family(family), &setting).is_ok();
+        // A failure is tried again after the next flush.
+        if on != was_on && [Family::Data, Family::Receipts].into_iter().all(set) {
+            self.collects_blobs.store(on, Relaxed);
+        }
     }
 
     /// A number that changes with every flush.

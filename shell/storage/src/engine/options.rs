@@ -88,7 +88,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
         options.set_enable_blob_files(true);
         options.set_min_blob_size(BLOB_BYTES);
         options.set_blob_cache(cache);
-        options.set_enable_blob_gc(true);
+        // Collection is off until there is garbage: see `Engine::tend_blobs`.
         options.set_blob_gc_force_threshold(0.8);
     }
     if family == Family::Receipts {
