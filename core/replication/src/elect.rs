@@ -15,6 +15,10 @@ use crate::{Group, Tuning, lead::Peer, wire};
 const QUICK_RETRIES: u8 = 4;
 /// The wait between attempts to give the lead to the preferred replica doubles this many times.
 const MAX_DOUBLINGS: u32 = 6;
+/// A node that is fit again gets its leads back in this many turns. Being prime, it shares no
+/// pattern with the way that groups are dealt out.
+const RETURN_TURNS: u32 = 17;
+const TURNS_PER_SETTLE: u32 = 4;
 
 pub(crate) struct Elector {
     /// Ticks of silence before the next campaign, and the same for a quick retry.
@@ -175,7 +179,9 @@ impl Group {
         if since_offer > settle * (2 << MAX_DOUBLINGS) {
             self.elector.offers = 0;
         }
-        if fit_for < settle || since_offer < settle * (1 << self.elector.offers) {
+        // Each hand-over is a short pause and a cold cache, so a node's groups return in turn.
+        let turn = settle * (u32::from(self.group.0) % RETURN_TURNS) / TURNS_PER_SETTLE;
+        if fit_for < settle + turn || since_offer < settle * (1 << self.elector.offers) {
             return None;
         }
         self.elector.offers = (self.elector.offers + 1).min(MAX_DOUBLINGS);
