@@ -92,7 +92,9 @@ impl Office {
         if let Holder::Planner = self.holder {
             around.agent().deposed();
         }
-        self.holder = Holder::Nobody;
+        if let Holder::Shard(leader) = std::mem::replace(&mut self.holder, Holder::Nobody) {
+            around.post.emit(Effect::Dispose(leader));
+        }
         self.loads.clear();
         for snapshot in std::mem::take(&mut self.views).into_values() {
             self.give_disk(Work::CloseSnapshot { snapshot }, around);

@@ -36,6 +36,7 @@ pub struct Worker {
     around: Surroundings,
     bulletins: Bulletins,
     memory: usize,
+    cache_allowance: usize,
 }
 
 /// The rest of the worker, as a replica sees it.
@@ -82,6 +83,7 @@ impl Worker {
             bulletins: Bulletins::new(tuning.report_every, recovered.mark, now),
             around: Surroundings { post, desk, tuning, seeds, offices_changed: false, steward },
             memory,
+            cache_allowance: memory,
         })
     }
 
@@ -149,6 +151,12 @@ impl Worker {
         }
     }
 
+    /// Changes what the leaders' caches may hold between them, which at first is `Config::memory`.
+    pub fn allow_cache(&mut self, bytes: usize) {
+        self.cache_allowance = bytes;
+        self.roster.share_memory(bytes);
+    }
+
     pub fn report(&self) -> Report {
         let Surroundings { post, desk, .. } = &self.around;
         Report {
@@ -182,7 +190,7 @@ impl Worker {
     fn take_stock(&mut self) {
         let Surroundings { post, desk, offices_changed, .. } = &mut self.around;
         if std::mem::take(offices_changed) {
-            self.roster.share_memory(self.memory);
+            self.roster.share_memory(self.cache_allowance);
             self.bulletins.hurry();
         }
         self.bulletins.send_if_due(&self.roster, desk.is_finished(), post);

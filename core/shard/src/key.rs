@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// Roughly what a cached field costs besides its bytes, half-empty tree nodes included.
-const FIELD_OVERHEAD: usize = 96;
+const FIELD_OVERHEAD: usize = 120;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Value {

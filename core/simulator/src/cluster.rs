@@ -408,6 +408,7 @@ impl Cluster {
                 process.map = Some(map.clone());
                 return self.compare_map(index, map);
             }
+            Effect::Dispose(_) => {}
             Effect::Cleared => {
                 if std::mem::take(&mut machine.disk.contents.suspect) {
                     self.notices.push_back(Notice::Vouched(index));

@@ -15,7 +15,14 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, error::ErrorKind};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// jemalloc, which RocksDB uses too, reads this: free pages go back to the system within a second.
+#[expect(unsafe_code, reason = "nothing else defines this symbol, and it is a C string")]
+#[cfg(target_os = "linux")]
+#[unsafe(export_name = "malloc_conf")]
+static ALLOCATOR_OPTIONS: &[u8; 68] =
+    b"background_thread:true,max_background_threads:1,dirty_decay_ms:1000\0";
 
 /// A sharded, replicated key-value store where one transaction spans many shards.
 #[derive(Parser)]

@@ -64,6 +64,8 @@ pub enum Notice {
     Stop(Stop),
     /// A worker has answered all that it took before [`Mail::WindDown`].
     WoundDown,
+    /// Too large for a worker to stop and free.
+    Dispose(Box<dyn std::any::Any + Send>),
 }
 
 pub struct Door {

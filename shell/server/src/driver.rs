@@ -46,6 +46,8 @@ pub enum Mail {
     Client(Socket, u64),
     /// The users have changed.
     PolicyChanged,
+    /// The bytes that this worker's caches may now hold.
+    CacheAllowance(usize),
     Peer(Box<Guest>),
     Resolved(Box<Resolved>),
     /// Take no more calls, and tell the door once the last is answered.
@@ -146,6 +148,7 @@ impl Driver {
                     Mail::Response(ticket, response) => self.clients.respond(ticket, *response),
                     Mail::Client(socket, id) => self.clients.accept(socket, id),
                     Mail::PolicyChanged => self.clients.enforce(self.post.node.warden.policy()),
+                    Mail::CacheAllowance(bytes) => self.worker.allow_cache(bytes),
                     Mail::Peer(guest) => self.post.peers.accept(*guest, now),
                     Mail::Resolved(resolved) => self.post.peers.resolved(*resolved, now),
                     Mail::WindDown => self.winding_down = true,
@@ -288,6 +291,7 @@ impl Post {
                 clients.enforce(self.node.warden.policy());
                 self.learn(map);
             }
+            Effect::Dispose(garbage) => self.node.door.post(Notice::Dispose(garbage)),
             Effect::Cleared => self.node.door.post(Notice::Cleared),
             Effect::Delivered(_) => unreachable!("no echo was asked for"),
             Effect::Stop(stop) => self.node.door.post(Notice::Stop(stop)),

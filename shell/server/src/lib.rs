@@ -16,6 +16,7 @@ mod driver;
 mod http;
 mod life;
 mod mailbox;
+mod memory;
 mod monitor;
 mod pace;
 mod peers;

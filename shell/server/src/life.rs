@@ -1,7 +1,10 @@
 //! One life of a node: from opening its disk to closing it, with its workers running in between.
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
@@ -17,19 +20,13 @@ use crate::{
     door::{Door, Notice},
     driver::{Driver, Mail},
     mailbox::{Mailbox, Sleeper},
+    memory::{self, Shares},
     monitor::{self, Inquiries, Tally},
     once_released,
     peers::{CopyBudget, Roster},
     porter::{self, Arrival},
     users::Warden,
 };
-
-/// Eighths of `--memory`. The last is slack, for messages and log entries on their way.
-const CACHE_EIGHTHS: usize = 3;
-const STORAGE_EIGHTHS: usize = 3;
-const CLIENT_EIGHTHS: usize = 1;
-/// Room for the largest request, however little memory there is.
-const LEAST_FOR_CLIENTS: usize = 32 << 20;
 
 /// How long a node that leads nothing stays, to point other nodes' coordinators at its successors.
 const REDIRECT_FOR: Duration = Duration::from_millis(400);
@@ -48,6 +45,8 @@ pub struct Shared {
     pub porter: Arc<Mailbox<Option<Arrival>>>,
     pub warden: Arc<Warden>,
     pub inquiries: Inquiries,
+    /// What the workers' caches may hold between them just now.
+    pub cache_allowance: AtomicUsize,
     /// These two have an entry for each worker.
     pub mailboxes: Vec<Arc<Mailbox<Mail>>>,
     pub tallies: Vec<Mutex<Tally>>,
@@ -62,6 +61,17 @@ impl Shared {
         &self.mailboxes[usize::from(worker)]
     }
 
+    fn fit_caches(&self) {
+        let Some(resident) = memory::resident() else { return };
+        let cached =
+            |tally: &Mutex<Tally>| tally.lock().expect("a panic stops the node").cached_bytes;
+        let cached = self.tallies.iter().map(cached).sum::<u64>() as usize;
+        let allowance = Shares::of(self.config.memory).cache_allowance(cached, resident);
+        if self.cache_allowance.swap(allowance, Relaxed) != allowance {
+            self.tell_all(|| Mail::CacheAllowance(allowance / self.mailboxes.len()));
+        }
+    }
+
     fn tell_all(&self, mail: impl Fn() -> Mail) {
         self.mailboxes.iter().for_each(|mailbox| mailbox.post(mail()));
     }
@@ -74,18 +84,17 @@ pub enum Ending {
 }
 
 pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
-    let eighths = |count: usize| config.memory / 8 * count;
+    let shares = Shares::of(config.memory);
     let sleepers: Result<Vec<_>, _> = (0..config.threads).map(|_| Sleeper::new()).collect();
     let sleepers = sleepers.context("raise the limit on open files")?;
     let mailboxes: Vec<_> = sleepers.iter().map(Sleeper::mailbox).collect();
 
-    let storage = storage::Config::new(&config.dir, eighths(STORAGE_EIGHTHS), config.threads);
+    let storage = storage::Config::new(&config.dir, shares.storage, config.threads);
     let open = || Disk::open(&storage, deliver_to(mailboxes.clone()));
     let (disk, recovered) = match once_released(open, |error| matches!(error, OpenError::Locked)) {
         Err(OpenError::Damaged(reason)) => return Ok(Ending::Stopped(Stop::Failed(reason))),
         result => result.with_context(|| format!("cannot use --dir {}", config.dir.display()))?,
     };
-    let for_clients = eighths(CLIENT_EIGHTHS).max(LEAST_FOR_CLIENTS);
     let porter = Sleeper::new()?;
     let chunk_bytes = node::Tuning::default().replication.message_bytes;
     let shared = Arc::new(Shared {
@@ -94,18 +103,19 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
         roster: Arc::new(Roster::new(disk.node(), config.peer_advertise.clone())),
         copying: CopyBudget::new(config.copy_rate, chunk_bytes),
         disk,
-        clients: Arc::new(ClientLoad::new(config.threads, for_clients)),
+        clients: Arc::new(ClientLoad::new(config.threads, shares.clients)),
         door: door.mailbox(),
         porter: porter.mailbox(),
         warden: Arc::new(Warden::start(config, mailboxes.clone())?),
         inquiries: Inquiries::default(),
+        cache_allowance: shares.caches.into(),
         tallies: mailboxes.iter().map(|_| Mutex::default()).collect(),
         mailboxes,
     });
 
     let mut drivers = Vec::new();
     for (index, sleeper) in (0..).zip(sleepers) {
-        let memory = eighths(CACHE_EIGHTHS) / usize::from(config.threads);
+        let memory = shares.caches / usize::from(config.threads);
         match Worker::new(worker_config(&shared, index, memory), &recovered, shared.now()) {
             Ok(worker) => drivers.push(Driver::new(shared.clone(), index, worker, sleeper)?),
             Err(_) => return Ok(Ending::Stopped(Stop::Foreign("the node's record".into()))),
@@ -165,8 +175,12 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
                     tracing::warn!("the disk will be doubted again at the next start: {error}");
                 }
             }
+            Some(Notice::Dispose(garbage)) => drop(garbage),
             Some(Notice::Terminate | Notice::WoundDown) => {}
-            None => monitor::take_vitals(shared),
+            None => {
+                monitor::take_vitals(shared);
+                shared.fit_caches();
+            }
         }
     };
 
@@ -184,7 +198,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
         match door.serve(shared, deadline) {
             Some(Notice::WoundDown) => busy -= 1,
             Some(Notice::Interrupt) | None => break,
-            Some(Notice::Terminate | Notice::Cleared | Notice::Stop(_)) => {}
+            Some(Notice::Terminate | Notice::Cleared | Notice::Stop(_) | Notice::Dispose(_)) => {}
         }
     }
     Ending::Stopped(stop)

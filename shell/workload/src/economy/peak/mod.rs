@@ -74,7 +74,12 @@ impl Economy for Peak {
 
     fn new(dataset: Dataset, options: &Options) -> Peak {
         let players = Popularity::new(PLAYER, dataset.players, 0.6);
-        Peak { dataset, players, market: Market::new(dataset.players), trades_only: options.trades_only }
+        Peak {
+            dataset,
+            players,
+            market: Market::new(dataset.players),
+            trades_only: options.trades_only,
+        }
     }
 
     fn accounts(&self) -> impl Iterator<Item = Tag> + Send {

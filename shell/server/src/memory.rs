@@ -1,0 +1,67 @@
+//! How `--memory` is divided, and how the process as a whole is kept within it.
+//!
+//! Each user of memory has a share and counts its own bytes. What none of them can count, above
+//! all the allocator's half-empty pages, shows only in the resident size. So that is watched too,
+//! and the leaders' caches, which can always let go, give up whatever it takes.
+
+/// Room for the largest request, however little memory there is.
+const LEAST_FOR_CLIENTS: usize = 32 << 20;
+/// The caches keep this fraction of their share, whoever else is at fault.
+const LEAST_CACHE_DIVISOR: usize = 8;
+
+#[derive(Clone, Copy)]
+pub struct Shares {
+    pub caches: usize,
+    pub storage: usize,
+    pub clients: usize,
+    /// The resident size to stay under. The rest of the memory is for bursts between two looks.
+    aim: usize,
+}
+
+impl Shares {
+    pub fn of(memory: usize) -> Shares {
+        let eighth = memory / 8;
+        let clients = eighth.max(LEAST_FOR_CLIENTS);
+        Shares { caches: 3 * eighth, storage: 3 * eighth, clients, aim: 7 * eighth }
+    }
+
+    /// What the caches may hold next, given what they and the process hold now. They take only half
+    /// of any room, since a cached byte costs more than a byte.
+    pub fn cache_allowance(&self, cached: usize, resident: usize) -> usize {
+        let allowance = match self.aim.checked_sub(resident) {
+            Some(room) => cached + room / 2,
+            None => cached.saturating_sub(resident - self.aim),
+        };
+        allowance.clamp(self.caches / LEAST_CACHE_DIVISOR, self.caches)
+    }
+}
+
+/// The process's resident size, where the system tells it.
+pub fn resident() -> Option<usize> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib: usize = status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse().ok()?;
+    Some(kib << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    /// Where the caches settle beside `other` bytes, if each of theirs takes one and a half.
+    fn settle(mut cached: usize, other: usize) -> usize {
+        let shares = Shares::of(800 * MIB);
+        for _ in 0..20 {
+            cached = shares.cache_allowance(cached, other + cached * 3 / 2);
+        }
+        cached.div_ceil(MIB)
+    }
+
+    #[test]
+    fn caches_give_way_to_the_rest_of_the_process_and_grow_back() {
+        assert!((199..=201).contains(&settle(300 * MIB, 400 * MIB)));
+        assert_eq!(settle(300 * MIB, 900 * MIB), 38);
+        assert_eq!(settle(38 * MIB, 100 * MIB), 300);
+    }
+}
