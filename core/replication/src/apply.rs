@@ -18,6 +18,11 @@ use crate::Group;
 
 /// Bounds a page of entries that are too small to reach its limit in bytes.
 const MAX_PAGE_ENTRIES: u64 = 4096;
+/// While a group commits without them, followers catch up only this many times as fast as it does,
+/// since a flood would delay the requests that share their links, threads and disks.
+const CATCH_UP_PACE: usize = 3;
+/// But they may always have this much in a tick.
+const LEAST_CATCH_UP_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Applier {
@@ -32,6 +37,9 @@ pub(crate) struct Applier {
     pub flushed: u64,
     /// The fetch that is under way. One at a time keeps catching up from crowding the disk.
     fetching: Option<u64>,
+    applied_this_tick: usize,
+    /// The bytes that may still be fetched for followers in this tick, if they are being paced.
+    ration: Option<usize>,
 }
 
 struct Gathered {
@@ -51,6 +59,11 @@ impl Applier {
     pub fn new(applied: Option<Position>) -> Applier {
         let index = applied.map_or(0, |applied| applied.index);
         Applier { applied, stored: index, flushed: index, ..Applier::default() }
+    }
+
+    pub fn tick(&mut self) {
+        let applied = std::mem::take(&mut self.applied_this_tick);
+        self.ration = (applied > 0).then(|| LEAST_CATCH_UP_BYTES.max(CATCH_UP_PACE * applied));
     }
 
     pub fn longest_wait(&self, age: Instant) -> Duration {
@@ -76,6 +89,7 @@ impl Group {
                 EntryKind::Rows if body.is_empty() => {}
                 EntryKind::Rows => {
                     next.bytes += body.len();
+                    applier.applied_this_tick += body.len();
                     applier.unstored_bytes += body.len();
                     next.bodies.push(body);
                 }
@@ -152,8 +166,9 @@ impl Group {
         let own = own.map(|first| (first, self.tuning.checkpoint_bytes));
         // The follower that is least behind is the likeliest to be needed for a majority.
         let nearest = || self.followers_awaiting_disk().map(|(_, first)| first).max();
+        let ration = self.tuning.message_bytes.min(self.applier.ration.unwrap_or(usize::MAX));
         let Some((first, max_bytes)) =
-            own.or_else(|| Some((nearest()?, self.tuning.message_bytes)))
+            own.or_else(|| Some((nearest().filter(|_| ration > 0)?, ration)))
         else {
             return;
         };
@@ -167,6 +182,8 @@ impl Group {
         if self.applier.fetching.take_if(|awaited| *awaited == fetch).is_none() {
             return;
         }
+        let bytes = entries.iter().map(|entry| entry.body.len()).sum();
+        self.applier.ration = self.applier.ration.map(|ration| ration.saturating_sub(bytes));
         // A new leader may have replaced some of them while they were being read.
         let is_current = |entry: &&Entry| self.position(entry.position.index) == entry.position;
         entries.truncate(entries.iter().take_while(is_current).count());

@@ -207,6 +207,7 @@ impl Group {
 
     fn tick(&mut self, now: Instant) {
         self.age = self.age + self.tuning.tick;
+        self.applier.tick();
         self.tick_vetting();
         self.tick_election();
         self.pull();
