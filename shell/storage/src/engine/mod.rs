@@ -6,6 +6,7 @@
 mod coalesce;
 mod keys;
 mod options;
+mod packed;
 mod read;
 mod writer;
 
