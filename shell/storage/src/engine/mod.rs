@@ -6,7 +6,6 @@
 mod coalesce;
 mod keys;
 mod options;
-mod packed;
 mod read;
 mod writer;
 

@@ -10,10 +10,7 @@ use rocksdb::{
     LogLevel, Options, SliceTransform,
 };
 
-use super::{
-    keys::{Family, stem},
-    packed,
-};
+use super::keys::{Family, stem};
 use crate::{Config, config::MIB};
 
 /// Compaction yields to the workers, but still gets a quarter of a busy core. At the lowest
@@ -97,9 +94,6 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     if family == Family::Receipts {
         // Retired outcomes give their room back even when little else is being written.
         options.add_compact_on_deletion_collector_factory(4096, 2048, 0.5);
-    }
-    if family == Family::Data && *packed::ON {
-        options.set_merge_operator("tallyport.packed", packed::apply, packed::combine);
     }
     if family == Family::Data {
         options.set_prefix_extractor(SliceTransform::create(

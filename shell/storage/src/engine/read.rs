@@ -12,7 +12,7 @@ use tallyport_model::{
 use super::{
     Engine,
     keys::{self, Family, ROW_HEADER},
-    packed, reading,
+    reading,
 };
 use crate::error::Damage;
 
@@ -63,9 +63,6 @@ impl Luck {
 impl Engine {
     /// Any error, damage included, is left for the reader thread to meet and report.
     pub fn try_load(&self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
-        if let Some(rows) = self.unpack(group, query, &self.without_io) {
-            return rows.ok();
-        }
         match query {
             Query::Row(name) => self.row(group, name, &self.without_io).ok(),
             Query::Range(_) => None,
@@ -107,9 +104,6 @@ impl Engine {
         query: &Query,
         options: ReadOptions,
     ) -> Result<Vec<Row>, Damage> {
-        if let Some(rows) = self.unpack(group, query, &options) {
-            return rows;
-        }
         match query {
             Query::Row(name) => self.row(group, name, &options),
             Query::Range(range) => self.range(group, range, options),
@@ -153,26 +147,6 @@ impl Engine {
         let family = self.family(Family::of(name));
         let value = self.db.get_pinned_cf_opt(family, keys::row(group, name), options)?;
         Ok(value.iter().map(|value| Row { name: name.clone(), value: Blob::new(value) }).collect())
-    }
-
-    /// Answers a query for one field, or for all, from a packed hash.
-    fn unpack(
-        &self,
-        group: GroupId,
-        query: &Query,
-        options: &ReadOptions,
-    ) -> Option<Result<Vec<Row>, Damage>> {
-        let (name, all) = match query {
-            Query::Row(name) if *packed::ON => (name, false),
-            Query::Prefix(name) if *packed::ON => (name, true),
-            _ => return None,
-        };
-        let key = keys::row(group, name);
-        let (stem, wanted) = packed::split(&key)?;
-        let value = self.db.get_pinned_cf_opt(self.family(Family::Data), stem, options);
-        Some(value.map_err(Damage::from).map(|value| {
-            unpacked(stem, value.as_deref().unwrap_or_default(), |field| all || field == wanted)
-        }))
     }
 
     fn range(
@@ -236,27 +210,12 @@ impl Engine {
                 return Ok(false);
             }
             harvest.allowance = harvest.allowance.saturating_sub(key.len() + value.len());
-            if packed::split(key).is_some() {
-                harvest.rows.extend(unpacked(key, value, |_| true));
-            } else {
-                harvest.rows.push(Row { name: key[ROW_HEADER..].into(), value: value.into() });
-            }
+            harvest.rows.push(Row { name: key[ROW_HEADER..].into(), value: value.into() });
             cursor.next();
         }
         cursor.status()?;
         Ok(true)
     }
-}
-
-fn unpacked(stem: &[u8], value: &[u8], wanted: impl Fn(&[u8]) -> bool) -> Vec<Row> {
-    let mut name = stem[ROW_HEADER..].to_vec();
-    let rows =
-        packed::fields(value).filter(|(field, _)| wanted(field)).filter_map(|(field, value)| {
-            name.truncate(stem.len() - ROW_HEADER);
-            name.extend_from_slice(field);
-            Some(Row { name: Blob::new(&name), value: value?.into() })
-        });
-    rows.collect()
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use tallyport_model::{
 use super::{
     coalesce::{Outcome, coalesce},
     keys::{self, Family},
-    packed, patiently,
+    patiently,
 };
 use crate::{Asker, Shared, error::Damage, janitor::Chore, send};
 
@@ -151,26 +151,14 @@ impl Writer<'_> {
     ) -> Result<(), Damage> {
         let families = Family::ALL.map(|family| self.shared.engine.family(family));
         self.write(group, applied, |batch| {
-            let (mut key, mut hash, mut changes) = (Vec::new(), Vec::new(), Vec::new());
-            let data = families[Family::Data as usize];
+            let mut key = Vec::new();
             for &(name, value) in outcomes {
                 let family = families[Family::of(name) as usize];
                 keys::set_row(&mut key, group, name);
-                if let Some((stem, field)) = packed::split(&key) {
-                    if stem != hash && !changes.is_empty() {
-                        batch.merge_cf(data, &hash, std::mem::take(&mut changes));
-                    }
-                    stem.clone_into(&mut hash);
-                    packed::push(&mut changes, (field, value));
-                    continue;
-                }
                 match value {
                     Some(value) => batch.put_cf(family, &key, value),
                     None => batch.delete_cf(family, &key),
                 }
-            }
-            if !changes.is_empty() {
-                batch.merge_cf(data, &hash, changes);
             }
         })
     }
