@@ -73,6 +73,8 @@ These were settings changed by hand, so no commit holds them.
 - An intent no longer logs the value that a guard compared: a quarter of `swap`'s log, by arithmetic.
 - Reads carry vouchers ([fast-reads.md](fast-reads.md)).
 
+The allocator was later changed, for memory and not for speed ([endurance.md](endurance.md)).
+
 ## Not tried
 
 A participant still logs a large value twice. A hash's head row is rewritten with every field, for its
