@@ -34,7 +34,7 @@ read command therefore works in a snapshot with no code of its own, and an audit
 **Intents.** A reader gets past an intent by looking up its status. A pin instead waits until the intents that were open when it was
 fixed have ended. That adds nothing to the commit path, and costs a `BEGIN` about a second if a coordinator has just died.
 
-**Unused,** it costs a job two comparisons and a read one, and adds nothing to a message or a log entry. That was not measured.
+**Unused,** it costs a job two comparisons and a read one, and adds nothing to a message or a log entry ([measured](cost-when-unused.md) later).
 
 ## A backup is entries, and a restore is rows
 

@@ -26,7 +26,7 @@ Every run was over its latency budget or void. Only CPU for each commit means an
   behind, and a backlog changes how much a turn holds. The other three differ from their neighbours by +9%, +7% and -6%.
 - **Unused, no cost in CPU shows**, but these runs cannot resolve 3%. The open build committed less swap a second than the old one in five
   rounds of six, so four more pairs were run in mixed order. Before: 480, 479, 441, 498 µs at 2,142, 2,190, 2,372, 2,119 a second.
-  After: 455, 489, 425, 566 µs at 2,189, 1,947, 2,226, 2,090. That does not settle it either; it wants a quiet machine. What an open node
+  After: 455, 489, 425, 566 µs at 2,189, 1,947, 2,226, 2,090. That does not settle it either; [counting instructions](cost-when-unused.md) later found no cost. What an open node
   added to its hot path is a branch for each socket read and write, two for each command, and one for each call.
 - A handshake takes 0.6 ms of the server's CPU, and a password hash 19 to 25 ms. Checking a restricted user's key patterns was not measured.
 
