@@ -16,7 +16,7 @@ use tallyport_replication::{Effect, Group, Identity, Report, Tuning};
 use crate::disk::Disk;
 
 pub const NODES: usize = 5;
-const STEP_MS: u64 = 2;
+pub const STEP_MS: u64 = 2;
 
 pub fn replica(node: usize) -> ReplicaId {
     ReplicaId::new(NodeId(node as u64 + 1), 1)
@@ -50,6 +50,8 @@ pub struct Rig {
     pub rng: fastrand::Rng,
     now: Instant,
     pub tuning: Tuning,
+    /// What each new row holds.
+    pub value: Vec<u8>,
     network: Vec<(Instant, Message)>,
     elected_terms: BTreeSet<u64>,
     rows_proposed: i64,
@@ -75,6 +77,7 @@ impl Rig {
             rng: fastrand::Rng::with_seed(seed),
             now: Instant(0),
             tuning: Tuning { tail_bytes: 512, backlog_bytes: 2048, ..Tuning::default() },
+            value: b"sword".into(),
             network: Vec::new(),
             elected_terms: BTreeSet::new(),
             rows_proposed: 0,
@@ -157,7 +160,7 @@ impl Rig {
         let row = group.can_propose().then(|| Blob::from(self.rows_proposed))?;
         self.rows_proposed += 1;
         let mut changes = Changes::default();
-        changes.push(Change::Put { row: &row, value: b"sword" });
+        changes.push(Change::Put { row: &row, value: &self.value });
         group.propose(changes.take());
         proposals.push(row.clone());
         Some(row)

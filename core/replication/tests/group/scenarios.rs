@@ -9,7 +9,7 @@ use tallyport_replication::Effect;
 
 use crate::{
     disk::Disk,
-    rig::{Rig, replica},
+    rig::{Rig, STEP_MS, replica},
 };
 
 fn reached(path: &str) -> bool {
@@ -33,6 +33,33 @@ fn a_whole_group_restarts_within_a_second() {
         rig.write(40);
         (0..3).for_each(|node| rig.restart(node));
         rig.within(1000, |rig| rig.leader().is_some());
+    }
+}
+
+#[test]
+fn a_follower_catches_up_gently_unless_its_group_is_waiting_for_it() {
+    for needed in [false, true] {
+        let mut rig = Rig::new();
+        rig.kill(2);
+        rig.value = vec![0; 8 << 10];
+        rig.write(256);
+        rig.value.clear();
+        rig.write(100);
+        let missed = rig.report(0).last_index;
+        rig.tuning.backlog_bytes = 16 << 20;
+        rig.restart(2);
+        if needed {
+            rig.kill(1);
+        }
+        let mut catches_up_within = |millis| {
+            for _ in 0..millis / STEP_MS {
+                rig.propose(0);
+                rig.step();
+            }
+            rig.report(2).last_index >= missed
+        };
+        assert_eq!(catches_up_within(800), needed);
+        assert!(catches_up_within(2000));
     }
 }
 
