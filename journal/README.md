@@ -28,6 +28,9 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 |---|---|
 | [consensus-and-storage-libraries](consensus-and-storage-libraries.md) | Which libraries, and why Raft replicates rows. |
 | [storage-engine](storage-engine.md) | One log and one engine for each node, and how RocksDB is set. |
+| [hash-layout](hash-layout.md) | One row a field against one stored value, and what 10,000 items cost. |
+| [larger-than-memory](larger-than-memory.md) | Five times more data than memory, and making `--memory` a bound. |
+| [endurance](endurance.md) | Half an hour of `peak`, losing a node under load, and doubling the threads. |
 | [old-disks](old-disks.md) | Telling a rolled-back disk from a restart. |
 | [worker](worker.md) | What is pure, and what a turn costs. |
 | [threads-and-sockets](threads-and-sockets.md) | Who owns a connection, and how few wake-ups will do. |

@@ -381,3 +381,17 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Rates are smoothed from zero, so for a moment the shards that have reported look many times hotter than the median.
 - **Fix.** A shard's weight changes only after it has looked wrong for four reports.
 - **Test.** `hot_shards_get_threads_of_their_own_and_noise_moves_nothing`, unchanged.
+
+## Nodes used twice their `--memory`
+
+- **Symptom.** Confined to 512 MiB with `--memory 400MiB`, nodes were killed by the kernel during a load.
+- **Cause.** Each user of memory kept to its share, but two allocators' spare pages were nobody's.
+- **Fix.** One allocator, and caches that shrink when the resident size nears the bound. A bulk load can still overshoot ([larger-than-memory](larger-than-memory.md)).
+- **Test.** `caches_give_way_to_the_rest_of_the_process_and_grow_back`, and `scripts/bench` with `WATCH`.
+
+## A returning node was flooded
+
+- **Symptom.** In the second after a restart under load, p99 rose to 200 ms.
+- **Cause.** Every leader sent all that the node had missed, as fast as it could, on the links that requests use.
+- **Fix.** A follower that is not needed catches up at three times its group's rate.
+- **Test.** `a_follower_catches_up_gently_unless_its_group_is_waiting_for_it`.

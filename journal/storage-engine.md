@@ -69,6 +69,7 @@ pays in full, so the leader's own cache has to keep busy inventories.
 | **blob files, collected at 80% garbage** | 20.7 | 64% | 1,157 |
 | blob files, collected at 50% | 23.6 | 60% | 744 |
 
+(Collection now runs only while there is garbage; see [larger-than-memory](larger-than-memory.md).)
 At this size blobs only keep small rows dense in the cache. They should pay with more levels: the
 earlier study loaded 3 GB at 9.4 µs a row with them, and 10.3 to 16.6 without. Caching what a flush
 writes raised inline inventories from 47 to 76% for 4 µs more a trade; it is off, because the leader

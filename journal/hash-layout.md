@@ -1,0 +1,40 @@
+# A hash: one row a field, or one value?
+
+An inventory is traded one item at a time and read whole. With one row a field, a trade is cheap at any
+size, but a whole inventory lies scattered through the engine's levels and takes about 40 µs to load
+([storage-engine](storage-engine.md)). One stored value turns that round. Both were built. **Rows stay.**
+
+## The other side
+
+The commit "Try a hash as one stored value" keeps all of a hash's fields in one sorted RocksDB value when
+`TALLYPORT_PACKED_HASHES` is set, and the next commit removes it. The log still carries single fields,
+which reach the value as merge operands, so no write reads. Leaders were left as they are: one that
+lacks a field asks for that field. It passed the workload's checks. It was not made fit for `SCAN`.
+
+## Figures
+
+Three nodes of one worker share 4 cores. The files are on tmpfs, since the disk was in use, so these
+are costs in CPU and none in I/O. Single runs of 13 to 15 s on a busy machine; a repeat differed by 5%.
+
+    THREADS=1 SERVER_CPUS=0-3 NODE_FLAGS="--memory 256MiB" \
+      scripts/bench peak --trades-only --players 400 --items 10000 --rate 5000
+
+CPU µs a commit, all nodes together. Fixed costs weigh more at the lower rate, so compare along a row.
+
+| | offered/s | rows, 10 items | rows | one value |
+|---|---|---|---|---|
+| trades, 10,000 items, all in the leaders' caches (2 GiB) | 10,000 | 240 | 286, 296 | 254 |
+| trades, 10,000 items, mostly not cached (256 MiB) | 5,000 | 417 | 520 | 912, and **only 3,400/s**, p99 3.4 s |
+| `peak`, 100,000 inventories of 40, mostly not cached (256 MiB) | 5,000 | | 634, 667 | 617, 597 |
+
+- **A trade on 10,000 items costs 1.2 to 1.25 times one on 10.** The inventories' size is not the cause; their total is.
+  Four million items must be compacted (54 to 60 µs) and sometimes fetched (30 µs), and four thousand need neither.
+- **One value saves about 7% where small inventories miss the cache,** and loaded them in 6 s instead of 10.
+  The reader threads took 67 µs a commit instead of 89. We had expected more; its read p99 was no better
+  (36 and 39 ms against 28 and 22).
+- **One value fails on large hashes.** Every miss on one field reads and merges 550 KB. Its good figure in the
+  first row is flattered: nothing missed, and no flush fell within the run.
+
+Keeping the whole value in the leader after a miss would not cure that, since these hashes do not fit.
+Packing only small hashes would keep the 7%, for two layouts and a conversion between them in every
+path that reads rows. That was argued, not built.

@@ -1,0 +1,66 @@
+# Data larger than memory
+
+With five times as much data as memory, page cache included, `peak` should keep half its rate, and a
+miss should delay nobody else. The first attempt measured neither: **the kernel killed the nodes.**
+
+    CONFINE=640M NODE_FLAGS="--memory 512MiB" scripts/bench peak --players 32000 --filler 48 --rate 6000
+
+`CONFINE` gives each node a memory cgroup. Each holds 3,251 MiB of rows, 5.1 times its limit. The machine
+is a busy virtual one, whose host may cache what the guest cannot; a miss on a real device may be slower.
+
+## `--memory` was not a bound
+
+Every user of memory kept within its share, and nobody had looked at the sum. Resident MiB with
+`--memory 400MiB`, during a bulk load and then `peak`, when the parts counted 170 to 260:
+
+| allocator | resident | CPU µs a commit |
+|---|---|---|
+| mimalloc, with RocksDB on the C library's (26,000 players) | 710 to 940 | |
+| the same without huge pages (6,000 players, as below) | 550 to 760 | 613 |
+| and giving free pages back at once | 430 to 480 | 606 |
+| **jemalloc for both,** giving them back within a second | 330 to 480 | 602 |
+
+At 20,000 a second with default settings, alternating: jemalloc 324 and 332 µs a commit, mimalloc 325; three nodes
+held 1.6 GiB against 2.3. So the change is free, though we had feared the loss of huge pages.
+
+That was still too much, and counting cannot find an allocator's half-empty pages. So twice a second a node
+reads its resident size, and shrinks its leaders' caches to stay under seven eighths of `--memory`
+([`memory.rs`](../shell/server/src/memory.rs)). Under `peak` it then held 409 to 454 MiB of 512.
+
+**Still open.** A bulk load (512 connections, 100 KB a transaction, 80 MB/s) took such nodes to 580 to 680 MiB, and once to 869.
+Limits on links' backlogs and on a second's history do not shrink with `--memory`, and are suspects. So is the second for which freed pages are kept:
+giving them back at once lowered one peak from 543 to 485, but made the load 36% slower. With 2 GiB the same load peaked at 1,450. **The figures below were therefore loaded with 2 GiB, and the nodes restarted
+confined, with the page cache emptied;** the command above, which loads confined, can still get a node killed.
+
+## The rate
+
+Three nodes of one worker on 4 cores; 12 s a point. "In memory" is the same data with 2 GiB and no cgroup.
+
+| offered/s | | committed/s | CPU µs a commit | p99 ms | read p50 | read p99 |
+|---|---|---|---|---|---|---|
+| 6,000 | in memory (void) | 5,980 | 432 | 36 | 1.7 | 30 |
+| 6,000 | confined | 6,000 | 422 | 25 | 1.7 | 19 |
+| 10,000 | in memory | 10,030 | 304 | 123 | 4.8 | 126 |
+| 10,000 | confined (void) | 9,990 | 268 | 84 | 5.1 | 95 |
+@@MORE@@
+Void runs had a generator that was late for under 2% of arrivals. The shared disk kept *both* sides out of budget, so the
+ratio is of rates sustained, not of rates within budget. It is so high because of the workload's shape: 97% of a player's bytes are
+filler, which one read in ten wants. Wallets and inventories still fit. When they do not
+(100,000 players in 256 MiB) a commit costs about 650 µs at 5,000 a second; see [hash-layout](hash-layout.md).
+
+In the first confined profile, compaction took 10% of nine cores. With blob collection on, RocksDB moves the oldest quarter
+of the blobs whenever it compacts their keys, garbage or not, and filler lies between wallets that change all the time.
+Collection is now on only while a fifth of the blobs' bytes are garbage. That profile came soon after a load, so the gain is not
+known apart from the load's own backlog. Under `swap`, which rewrites 200 MB of blobs again and again, the engine levelled off at 530 to 710 MiB.
+
+## Misses and hits
+
+To make misses unmistakable, the three nodes together were throttled to 300 device reads a second (a `blkio` cgroup). 48 connections read random filler, while
+one more read cached wallets and another wrote them. Milliseconds, p50 and p99:
+
+| | misses | reads that hit | writes that hit |
+|---|---|---|---|
+| no misses | | 0.29, 0.54 | 1.08, 3.7 |
+| the device saturated | 393, 700 | 0.31, 0.61 | 1.03, 3.6 |
+
+Replies on one connection keep their order, so a hit that is pipelined behind a miss does wait for it.
