@@ -9,14 +9,36 @@ budget. "70% of the best" is therefore taken as 70% of the 2,250 a core that was
     SERVER_CPUS=0-5 CLIENT_CPUS=6 THREADS=2 WATCH=60 NODE_FLAGS="--memory 1GiB" \
       scripts/bench peak --rate 9500 --duration 1800 --warmup 10
 
-@@END@@
+**The aim was no ten seconds with a p99 over 100 ms, and this run missed it:** 14 of its 180 windows were over. In the median window,
+p99 was 20 ms for transactions and 12 for reads. 17.1 million committed, at 445 µs each, with no error and none given up.
+
+| seconds | worst p99 | what else happened |
+|---|---|---|
+| 320 to 410 | 8.9 s | A compiler took the servers' cores. Their priority was raised for the rest of the run. |
+| 570 | 135 ms | Nothing known. |
+| 900 to 920 | 3.5 s | A bulk load into tmpfs ran on other cores. |
+| 1,470 to 1,490 | 0.9 s | The same, and a build. |
+
+The last two are coincidences in time and no more, since other such loads did no harm. RocksDB logged no stall, no leader changed, and each
+backlog was cleared without help. The machine is the likely cause, but **only a run on a quiet one can show that.** This one was made before catching up was paced.
+
+| one node, MiB | 1 min | 10 | 20 | 30 |
+|---|---|---|---|---|
+| resident (`--memory` is 1,024; the most on any node was 841) | 553 | 769 | 781 | 796 |
+| log | 338 | 485 | 349 | 349 |
+| engine | 528 | 1,098 | 1,527 | 1,966 |
+
+The engine ended with 1,403 MB of receipts' tables, for 17.3 million: **81 bytes a receipt** on each replica, with this workload's IDs,
+index and filter included. Everything else stayed near its first size. A compaction briefly adds up to 400 MiB.
+
+Afterwards every acknowledged ID was found committed, and every coin and item was in its place.
 
 ## Losing a node
 
     SERVER_CPUS=0-8 THREADS=3 OUTAGE="5 12" scripts/bench peak --rate 14000 --duration 32
 
 The loss was never the trouble. In every run commits resumed after 0.7 to 0.8 s, no request failed, and within
-3 s the p99s were back where they had been. A new leader's cold cache did not show. **The return was the trouble.**
+4 s the p99s were back where they had been. A new leader's cold cache did not show. **The return was the trouble.**
 
 | worst second's p99, ms (transactions / reads) | as it catches up | as it takes its leads back |
 |---|---|---|
@@ -25,7 +47,8 @@ The loss was never the trouble. In every run commits resumed after 0.7 to 0.8 s,
 | and old caches are freed off the worker: 14,000/s | 204 / 193 | 51 / 57 |
 | the same on 4 cores and tmpfs, 7,000/s, three runs | 80 / 98, 144 / 180, 207 / 212 | 40 / 40, 59 / 60, 27 / 29 |
 | **and catching up is paced,** three runs | 23 / 11, 31 / 18, 46 / 36 | 31 / 33, 28 / 30, 27 / 28 |
-@@OUT@@
+| the same on 9 cores and the disk, 14,000/s | 36 / 44 | 44 / 55 |
+
 A fourth paced run was spoilt by a compiler on its cores, and reached 1.5 s.
 
 - **Pacing is what helped.** Eighteen leaders each sent twelve seconds' entries at once, ahead of requests on the same links.
@@ -33,12 +56,20 @@ A fourth paced run was spoilt by a compiler on its cores, and reached 1.5 s.
   The price is that a node which was away for ten seconds needs up to five to be a full replica again.
 - **Returning leads in turn showed no gain** that stands out from the noise, and nor did freeing caches elsewhere. Both stay on
   argument: six cold caches should not start together, and a worker should not stop to free hundreds of thousands of fields.
-- **The return still breaks the read budget** for about ten seconds, at 10 to 30 ms, much as the first seconds of any run do.
+- **The return still breaks the read budget** for about ten seconds, at 10 to 55 ms, much as the first seconds of any run do.
   The returned node has nothing cached at all. Warming a cache before the hand-over is the next thing to try.
 
 ## Twice the threads
 
-@@SCALE@@
+    THREADS=2 SERVER_CPUS=0-5 scripts/bench swap --players 50000 --connections 512 --duration 10
+
+| workers a node | cores | connections | committed/s | CPU µs a commit | cores busy |
+|---|---|---|---|---|---|
+| 1 | 3 | 256 | 6,220 | 400 | 2.5 |
+| 2 | 6 | 512 | 9,679 | 497 | 4.8 |
+
+**That is 1.56 times, against an aim of 1.7,** from one pair of runs. Neither filled its cores, and twice the connections
+on the same players conflict more, so the threads may not be what limits it.
 
 A first try offered 40,000 `peak` transactions a second to both, and got 11,600 and 21,100. That ratio of 1.8 is not
 to be trusted: overloaded nodes served 14 and 8 reads a commit, not 5.

@@ -42,7 +42,10 @@ Three nodes of one worker on 4 cores; 12 s a point. "In memory" is the same data
 | 6,000 | confined | 6,000 | 422 | 25 | 1.7 | 19 |
 | 10,000 | in memory | 10,030 | 304 | 123 | 4.8 | 126 |
 | 10,000 | confined (void) | 9,990 | 268 | 84 | 5.1 | 95 |
-@@MORE@@
+| 13,000 | in memory | 13,000 | 262 | 270 | 22 | 130 |
+| 13,000 | confined | 13,000 | 262 | 189 | 17 | 127 |
+
+At 13,000 both are close to their limit.
 Void runs had a generator that was late for under 2% of arrivals. The shared disk kept *both* sides out of budget, so the
 ratio is of rates sustained, not of rates within budget. It is so high because of the workload's shape: 97% of a player's bytes are
 filler, which one read in ten wants. Wallets and inventories still fit. When they do not
