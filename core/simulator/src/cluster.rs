@@ -99,7 +99,7 @@ impl Cluster {
             now: Time::default(),
             network: Network::new(dice.fork(), machines.len()),
             pinners: BTreeMap::new(),
-            history: History::of(setup.shards),
+            history: History::of(setup.shards, setup.skew),
             notices: VecDeque::new(),
             ambush: None,
             map: None,

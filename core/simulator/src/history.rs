@@ -73,13 +73,15 @@ pub struct History {
     attempts: HashMap<Attempt, usize>,
     commits: BTreeMap<(Timestamp, Attempt), Time>,
     pub shards: u16,
+    /// The most that any wall clock is ahead.
+    pub skew: std::time::Duration,
     /// When each new leader read its ledger.
     pub elections: Vec<(GroupId, Time)>,
 }
 
 impl History {
-    pub fn of(shards: u16) -> History {
-        History { shards, ..History::default() }
+    pub fn of(shards: u16, skew: std::time::Duration) -> History {
+        History { shards, skew, ..History::default() }
     }
 
     /// Records a call, and marks its request so that whatever comes of it can be traced back.

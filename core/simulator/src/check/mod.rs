@@ -230,7 +230,14 @@ impl<'a> Replay<'a> {
         let mut twins = self.calls.iter().filter(|other| other.id() == call.id());
         if call.id().is_some_and(|id| !self.outcomes.contains_key(id))
             && twins.clone().any(|other| other.answer() == Some(&Answer::Expired))
-            && twins.any(|other| other.label().is_some() && !same_body(other, call))
+            && twins.any(|other| {
+                let in_time = call.heard.as_ref().is_some_and(|(heard, _)| other.sent <= *heard);
+                in_time && other.label().is_some() && !same_body(other, call)
+            })
+            && call
+                .id()
+                .and_then(|id| self.committed_ids.get(id))
+                .is_none_or(|&owner| !same_body(&self.calls[owner], call))
         {
             return Ok(());
         }

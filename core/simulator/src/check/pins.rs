@@ -12,6 +12,7 @@ use tallyport_model::{
 
 use super::{Replay, sequential::Value};
 use crate::{
+    cluster::{millis_of, wall_time},
     dice::Time,
     history::Call,
     promise::{Promise, Verdict, ensure},
@@ -148,6 +149,23 @@ impl Replay<'_> {
     fn check_expiry(&self, number: usize, call: &Call, heard: Time) -> Verdict {
         let id = call.id().filter(|id| made_at(id).is_some());
         ensure!(id.is_some(), OneOutcome, "call {number} expired, with no UUIDv7");
+        let made = id.and_then(made_at).expect("it was just found");
+        let wall = millis_of(wall_time(heard) + self.history.skew);
+        let is_old = self.calls.iter().filter(|other| other.sent <= heard).any(|other| {
+            matches!(&other.request, Request::Order { order: Order::Retain(Some(period)), .. }
+                if period.seconds > 0 && made + i64::from(period.seconds) * 1000 <= wall)
+        });
+        ensure!(is_old, OneOutcome, "call {number} expired within every period that was set");
+        let revived = self.calls.iter().position(|other| {
+            other.id() == id
+                && other.sent > heard
+                && matches!(other.answer(), Some(Answer::Final(_)))
+        });
+        ensure!(
+            revived.is_none(),
+            OneOutcome,
+            "call {number} expired, and {revived:?} was answered"
+        );
         let later = id.and_then(|id| self.committed_ids.get(id));
         let later = later.filter(|&&other| self.calls[other].sent > heard);
         ensure!(later.is_none(), OneOutcome, "call {number} expired, and then {later:?} committed");
