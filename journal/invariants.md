@@ -271,4 +271,4 @@ processes was committed only after its changes, so there the verdict is on what 
 | Crashes are timed by the run's own seconds | As strict, and the fault can no longer miss the run. |
 | `toolarge` blames clause 0 | As strict: an exact reply, and no one clause is at fault. |
 | The flood of guesses is judged by threads' CPU | Weakened: a third of the guessers, pausing, half the trades, and no check that logins do not queue behind them. The first test is back, beside the new one. |
-| A simulated calm ends only on a `status` whose live nodes are the ones running | One more condition, and the same limit. **Not yet read by anyone but its author.** |
+| A simulated calm ends only on a `status` whose live nodes are the ones running | One more condition, and the same limit. A [third reader](independent-check.md#changed-fault-tests-read-by-someone-else) agrees. |
