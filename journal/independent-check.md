@@ -4,7 +4,7 @@ Tests written beside the code share its blind spots. So someone who had not writ
 documents promise, wrote a load and a checker from that list alone, and ran them while nodes failed. A second such person repeated it all
 on the round's last code, 457dbc7. That checker is not in this repository; [the fault harness](../docs/guarantees.md#checking-for-yourself) is the one that you can run.
 
-**On 457dbc7 the five promises held, and no answer was wrong.** One small promise about `--never-grown` did not hold.
+**On 457dbc7 the five promises held, and no answer was wrong.** One small promise about `--never-grown` did not hold, and was reworded.
 
 ## How
 
@@ -61,9 +61,10 @@ other nodes were restarted with SIGTERM, a decommissioned node that exits, and r
 
 - **Reads were not strictly serializable, even with one clock.** A shortcut let a read step below a commit that was being logged. It showed in
   4 of 4 full runs, after 100,000 seeds of the simulator had missed it. c9bf174 removed it; [fast-reads](fast-reads.md) tells the story.
-- **One start with `--never-grown` is not always enough. This is open on 457dbc7.** A copied lone node that is started with it, acknowledges a write,
+- **One start with `--never-grown` is not always enough.** A copied lone node that is started with it, acknowledges a write,
   and is killed with SIGKILL at once, may refuse to serve on its next start, and ask for the flag again. That happened in 3 of 4 such trials, on
   9ac9c6e and 457dbc7, and in none where it had run for a further second or was stopped with SIGTERM. It gives no wrong answer.
+  The code was left as it is, since it errs on the safe side, and the documents were corrected (7972f17).
 - **`status` on another node may briefly list a decommissioned one,** for at most 0.33 s in five idle trials. Nothing promises that `status` is fresh,
   so the check was wrong, and was replaced (below).
 
@@ -88,7 +89,7 @@ These follow the two readings in [invariants](invariants.md#changes-to-fault-tes
 | The simulator accepts `Expired`, in its audit too | As strict for IDs without a UUIDv7. **Too lax for the rest:** such an ID may be called expired at any age, even if no period was ever set, and may later be given an outcome. |
 
 The last two were tightened in a copy of 457dbc7, on each of those four points. Seeds 0 to 6,000 passed, with 146,319 answers of `Expired`, so the gaps
-hid nothing there. The tighter checks came too late to be read by a second person, and are not in the repository.
+hid nothing there. Someone else then read the tighter checks, and they went in with 7972f17.
 
 ## Not checked
 
