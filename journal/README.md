@@ -47,6 +47,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [simulator](simulator.md) | Whole clusters from a seed. |
 | [invariants](invariants.md) | Each rule taken out in turn, to see that a test fails. |
 | [independent-check](independent-check.md) | The promises, checked from outside by people who had not written the code. |
+| [baseline](baseline.md) | The first complete commit, and its figures on the three workloads. |
 | [load-generator](load-generator.md) | Offering load without flattering the server. |
 | [cost-when-unused](cost-when-unused.md) | Counting instructions, to see what TLS, expiry, the console and snapshots cost a trade. |
 | [bugs](bugs.md) | Every bug that a test found: symptom, cause, fix and guard. |

@@ -56,7 +56,9 @@ Every purchase got a final answer, none was resent, and each check of IDs, coins
 | longest gap on the top key, ms | 17 | 43 | 23 | 10 | 23 | 29 |
 | cores busy | 8.1 | 7.7 | 8.3 | 8.1 | 8.7 | 9.0 |
 
-The generator called two runs void. The reason was not kept; it had only four cores, and probably fell behind. The figures below are from slightly earlier builds.
+The generator called two runs void. The reason was not kept; it had only four cores, and probably fell behind.
+They were repeated at `e1a06c6` on 18 cores of another machine, with 14 for the generator, and neither was void: p99 was 54 ms for bundles and **123 ms with the fee, which is over budget**
+(11.5 for the plain drop; see [performance](../docs/performance.md#drop)). The figures below are from builds slightly before `e810eaa`.
 
 **At more than twice capacity.** To make that possible to offer, the nodes had 2 workers each on 6 cores, and there were 4,096 connections.
 
