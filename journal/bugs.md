@@ -395,3 +395,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Every leader sent all that the node had missed, as fast as it could, on the links that requests use.
 - **Fix.** A follower that is not needed catches up at three times its group's rate.
 - **Test.** `a_follower_catches_up_gently_unless_its_group_is_waiting_for_it`.
+
+## A node hung at start under libfaketime
+
+- **Symptom.** In the *clock-jumps* scenario no node ever listened.
+- **Cause.** jemalloc had just been made the process's `malloc`. It reads the clock while it starts, and libfaketime allocates when it is first asked the time.
+- **Fix.** jemalloc serves Rust alone, and RocksDB is back on the system's allocator.
+- **Test.** *clock-jumps*, unchanged.
