@@ -73,3 +73,7 @@ on the same players conflict more, so the threads may not be what limits it.
 
 A first try offered 40,000 `peak` transactions a second to both, and got 11,600 and 21,100. That ratio of 1.8 is not
 to be trusted: overloaded nodes served 14 and 8 reads a commit, not 5.
+
+Three more pairs on 12 quieter cores (`swap`, 768 workers, 15 s, 12 shards) did worse. One worker a node committed 13,982, 13,801 and 13,865 a second,
+and two committed 17,645, 17,449 and 16,621: **1.2 to 1.3 times.** With 60,000 `peak` transactions offered, the ratios were 1.8, 2.4 and 1.4, and as
+untrustworthy as before. So the aim of 1.7 has not been shown.

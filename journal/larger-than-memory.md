@@ -23,6 +23,10 @@ Every user of memory kept within its share, and nobody had looked at the sum. Re
 At 20,000 a second with default settings, alternating: jemalloc 324 and 332 µs a commit, mimalloc 325; three nodes
 held 1.6 GiB against 2.3. So the change is free, though we had feared the loss of huge pages.
 
+**That did not last.** As the process's `malloc`, jemalloc hung every node that ran under libfaketime ([bugs.md](bugs.md)). It now serves Rust
+alone. The figures here and in [endurance.md](endurance.md) are from before that. One check since, of 100 s at 7,000 a second
+with `--memory 1GiB`, left three nodes holding 1.7 GiB between them.
+
 That was still too much, and counting cannot find an allocator's half-empty pages. So twice a second a node
 reads its resident size, and shrinks its leaders' caches to stay under seven eighths of `--memory`
 ([`memory.rs`](../shell/server/src/memory.rs)). Under `peak` it then held 409 to 454 MiB of 512.

@@ -109,6 +109,8 @@ Each was run on the code of its moment, so its seeds no longer replay. The bugs 
 | **300,000 to 400,000** | **0** | 90 minutes of CPU, for 547 simulated hours and 20 million commits |
 | from 400,000, once lookups had vouchers; stopped early | 1 | a retention that could not be changed |
 | 410,000 to 510,000 | 1 | seed 494742, below |
+| **600,000 to 700,000** (1f46d29) | **0** | |
+| **700,000 to 800,000** (457dbc7) | **0** | the core has not changed since |
 
 In that seed a restored disk caught up as an ordinary follower, but its node had an old map and took over five seconds to reach the planner. `status`
 said that a failure would be tolerated, the drill killed a node, and in the same moment the planner recognised the old disk and had it wiped. The
