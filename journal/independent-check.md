@@ -102,3 +102,5 @@ hid nothing there. Someone else then read the tighter checks, and they went in w
 - The 32 MiB limits, retention under load or clock jumps, and that readers share status lookups.
 
 The project's own tests cover some of these; [guarantees](../docs/guarantees.md) says which.
+
+After a last change, to the allocator (78ec02d), the part on one machine was run once more, with the same result: everything held but the old wording about `--never-grown`.
