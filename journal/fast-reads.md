@@ -59,7 +59,8 @@ independent check of recorded histories found this cycle in three runs out of th
 So T1 comes before R2 in real time, R2 before T2, T2 before R1, and R1 before T1. That is serializable
 and not *strictly* so, on one machine with one clock, and the guarantees say otherwise. Mending it
 would mean raising T2's timestamp on all of its shards after it had been logged. It was removed in
-c9bf174, and `a_read_waits_for_a_commit_that_is_being_logged` keeps it out.
+c9bf174, and `a_read_waits_for_a_commit_that_is_being_logged` keeps it out. So does the
+simulator, which has since learnt to [look for such cycles](simulator.md#strict-order).
 
 The tail of reads therefore still follows the tail of the log's syncs. On a disk whose syncs take
 several milliseconds, `peak` will not meet its budget for reads at any interesting rate.

@@ -10,7 +10,7 @@ that order often nor repeat it. So `core/simulator` runs whole clusters of the r
 and makes up only the network, the disks and the clocks.
 
 A run forms a cluster with `init`, goes through one or two **storms**, each followed by a **calm** in which it must become
-healthy, then one **drill**, an audit of every key and ID, and a check that nothing is left over.
+healthy, then one **drill**, a race between slow logs, an audit of every key and ID, and a check that nothing is left over.
 
 - A storm draws its own mix of crashes, pauses, partitions, late and repeated messages, slow and full disks, joins and
   decommissions, and at most one empty, old or damaged disk. A fault hits anyone, a leader, or whoever next handles a chosen kind of
@@ -34,6 +34,20 @@ One reason is allowed to be untrue. `WATCH` on a *missing* key may fail although
 shard keeps no tombstones. The first version of the check forbade that and failed 12 of the first 200 seeds. The excuse holds only if
 the key's own shard has since deleted something, or has committed something and then changed leaders. A watch still may
 never miss a change, nor fail falsely on a key that exists.
+
+### Strict order
+
+Recency is checked on a request's own keys, and so 100,000 seeds passed with [a shortcut](fast-reads.md) that broke strict serializability.
+`StrictOrder` looks for a cycle among the conflicts of all commits and snapshots, and the order of real time. It is promised only while clocks agree.
+
+| how to know that they do | what became of it |
+|---|---|
+| Demand that timestamps follow real time | Argued, not built. It would forbid a right system to read at an earlier timestamp when nothing has changed since. |
+| Check only the seeds with no skew and no drift | Tried: 7,500 seeds passed. But that is one seed in twelve, and even there a new leader's clock leaps to the ceiling. |
+| Watch the clocks: B follows A if, when B is sent, every running worker's clock has reached the most that any showed when A was answered | **Chosen.** It applies to every seed, whenever the nodes happen to be in step. |
+
+Every seed also has a short race of 150 requests on eight keys, in which some logs are slow and some appends late. With the shortcut put back, for
+reads of one key only (`scripts/mutants read_below_unlogged`), 41 of 500 seeds fail, all as `StrictOrder`. Aborts and pinned reads are not in the graph.
 
 ## Can the checks fail?
 
@@ -117,7 +131,7 @@ said that a failure would be tolerated, the drill killed a node, and in the same
 shards stopped for want of a majority. `status` no longer counts a node that the planner has yet to accept.
 
 The three ways to lose a commit through a witness that is replaying its log were found by reading, and by no seed. Neither did a seed show that
-reading just below an unlogged commit breaks strict serializability: 100,000 passed with that in. Recency is checked only on a request's own keys.
+reading just below an unlogged commit breaks strict serializability: [now one does](#strict-order).
 
 Six marked paths were reached by none of the 100,000 that all passed, and two more by only 4 and 5 (`snapshot of the origin`, `snapshot outdated`).
 

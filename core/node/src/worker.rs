@@ -157,6 +157,12 @@ impl Worker {
         self.roster.share_memory(bytes);
     }
 
+    /// What the clock that timestamps come from shows at `now`, if it hears of no later one first.
+    pub fn clock(&self, now: Instant) -> Timestamp {
+        let post = &self.around.post;
+        post.clock.reading() + (now - post.now())
+    }
+
     pub fn report(&self) -> Report {
         let Surroundings { post, desk, .. } = &self.around;
         Report {

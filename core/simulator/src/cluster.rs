@@ -244,7 +244,9 @@ impl Cluster {
     }
 
     fn request_of(&mut self, index: usize, worker: usize, request: Request) -> usize {
-        let call = self.history.send(request, self.now);
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        let slowest = processes.map(|process| process.slowest_clock(self.now + TURN)).min();
+        let call = self.history.send(request, self.now, slowest.unwrap_or_default());
         let request = self.history.calls[call].request.clone();
         say!(self, "m{index} call {call} {request:?}");
         let turn = self.soon();
@@ -339,6 +341,7 @@ impl Cluster {
         worker.set_wall(now, wall_time(self.now) + process.wall_error);
         inbox.drain(..).for_each(|input| worker.handle(now, input));
         worker.turn(now, &mut |group, query| disk.try_load(group, query));
+        self.history.saw_clock(worker.clock(now));
         let effects: Vec<_> = worker.effects().collect();
         let deadline = worker.deadline().map_or(Time::NEVER, |due| process.clock.when(due));
         *restless_turns = if had_input || deadline > self.now { 0 } else { *restless_turns + 1 };

@@ -11,9 +11,10 @@ use tallyport_model::{
 
 use crate::{
     dice::{millis, seconds},
-    network::Kind,
+    disk::Lane,
+    network::{Kind, Storm},
     promise::{Verdict, ensure},
-    run::Run,
+    run::{Action, Run},
     trace::say,
     workload::{answered, set},
 };
@@ -102,9 +103,9 @@ impl Run {
         }
         let mut doomed = Vec::new();
         for &shard in &refusing {
-            let key = self.unused_key(shard);
+            let key = [self.unused_key(shard)];
             doomed.push(self.cluster.request(self.dice.pick(&near), read(&key)));
-            doomed.push(self.cluster.request(self.dice.pick(&near), write(&[key])));
+            doomed.push(self.cluster.request(self.dice.pick(&near), write(&key)));
         }
         for shard in serving {
             let key = self.unused_key(shard);
@@ -114,7 +115,7 @@ impl Run {
                 doomed.push(self.cluster.request(self.dice.pick(&near), write(&keys)));
                 self.pass(millis(20))?;
             }
-            for request in [write(std::slice::from_ref(&key)), read(&key)] {
+            for request in [write, read].map(|request| request(std::slice::from_ref(&key))) {
                 let machine = self.dice.pick(&near);
                 let answer = self.call(machine, request)?;
                 let served = matches!(
@@ -149,6 +150,37 @@ impl Run {
         self.pass(millis(1500))
     }
 
+    /// Strict order. Commits overtake one another on their way into the logs, while some clients
+    /// read one key and others all. Nothing here parts the clocks, and few requests conflict.
+    pub fn race_slow_logs(&mut self) -> Verdict {
+        say!(self.cluster, "== drill: slow logs");
+        let (length, lag) = (millis(self.dice.pick(&[30, 150])), millis(self.dice.pick(&[10, 60])));
+        self.play_until = self.cluster.now + length;
+        self.cluster.network.storm = self.dice.chance(0.5).then(|| Storm::of_late_appends(lag));
+        for machine in self.cluster.running() {
+            if self.dice.chance(0.5) {
+                self.cluster.machines[machine].disk.slow_down(Lane::Log, lag, self.play_until);
+            }
+        }
+        let shards = (0..self.cluster.setup.shards).map(GroupId).cycle().take(8);
+        let keys: Vec<_> = shards.map(|shard| self.unused_key(shard)).collect();
+        for number in 0..150 {
+            let mut some = keys.clone();
+            self.dice.shuffle(&mut some);
+            let request = if self.dice.chance(0.15) {
+                some.truncate(self.dice.pick(&[1, 1, 2]));
+                let steps = some.iter().map(|key| set(key, None, number.into())).collect();
+                Request::Write { steps, label: None }
+            } else {
+                some.truncate(self.dice.pick(&[1, 1, 2, 8]));
+                read(&some)
+            };
+            let delay = self.dice.up_to(length);
+            self.schedule(delay, Action::Request(request));
+        }
+        self.pass(length + lag)
+    }
+
     fn unused_key(&mut self, shard: GroupId) -> Blob {
         loop {
             let key = Blob::from(format!("drill:{:x}", self.dice.bits()).as_str());
@@ -166,6 +198,6 @@ fn write(keys: &[Blob]) -> Request {
     }
 }
 
-fn read(key: &Blob) -> Request {
-    Request::Read(vec![answered(key, Op::Get { field: None })])
+fn read(keys: &[Blob]) -> Request {
+    Request::Read(keys.iter().map(|key| answered(key, Op::Get { field: None })).collect())
 }

@@ -22,6 +22,9 @@ const POSITIONS_PER_CALL: u32 = 1000;
 pub struct Call {
     pub request: Request,
     pub sent: Time,
+    /// It must come after all that was answered before this, on any keys. That is when it was sent,
+    /// unless some clock had then yet to reach what another showed at one of those answers.
+    pub follows: Time,
     pub heard: Option<(Time, Answer)>,
     /// If no client sent it, but a shard deleted a key: the latest that any wall clock had shown.
     pub expiry: Option<UnixMillis>,
@@ -72,6 +75,9 @@ pub struct History {
     pub calls: Vec<Call>,
     attempts: HashMap<Attempt, usize>,
     commits: BTreeMap<(Timestamp, Attempt), Time>,
+    /// The most that any worker's clock has shown, and what that was at each answer.
+    fastest_clock: Timestamp,
+    fastest_at_answers: Vec<(Time, Timestamp)>,
     pub shards: u16,
     /// The most that any wall clock is ahead.
     pub skew: std::time::Duration,
@@ -85,7 +91,7 @@ impl History {
     }
 
     /// Records a call, and marks its request so that whatever comes of it can be traced back.
-    pub fn send(&mut self, mut request: Request, now: Time) -> usize {
+    pub fn send(&mut self, mut request: Request, now: Time, slowest_clock: Timestamp) -> usize {
         let call = self.calls.len();
         let first = call as u32 * POSITIONS_PER_CALL + 1;
         let number = |steps: &mut [Step]| {
@@ -101,13 +107,20 @@ impl History {
             Request::Abort { fault, .. } => fault.position = first,
             _ => {}
         }
-        self.calls.push(Call { request, sent: now, heard: None, expiry: None });
+        let reached = self.fastest_at_answers.partition_point(|(_, clock)| *clock <= slowest_clock);
+        let follows = self.fastest_at_answers.get(reached).map_or(now, |(answered, _)| *answered);
+        self.calls.push(Call { request, sent: now, follows, heard: None, expiry: None });
         call
     }
 
     pub fn hear(&mut self, call: usize, answer: Answer, now: Time) {
         let earlier = self.calls[call].heard.replace((now, answer));
         assert!(earlier.is_none(), "call {call} was answered twice");
+        self.fastest_at_answers.push((now, self.fastest_clock));
+    }
+
+    pub fn saw_clock(&mut self, reading: Timestamp) {
+        self.fastest_clock = self.fastest_clock.max(reading);
     }
 
     /// Learns which call an attempt serves.
@@ -132,7 +145,7 @@ impl History {
         let attempt = Attempt { birth: at, incarnation };
         if !self.attempts.contains_key(&attempt) {
             let steps = vec![step(key, Op::Delete { field: None })];
-            let call = self.send(Request::Write { steps, label: None }, now);
+            let call = self.send(Request::Write { steps, label: None }, now, Timestamp(0));
             self.calls[call].expiry = Some(wall);
             self.attempts.insert(attempt, call);
         }

@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
-use tallyport_model::{GroupId, Instant, NodeId, Place, disk::DiskEvent, placement::ShardMap};
+use tallyport_model::{
+    GroupId, Instant, NodeId, Place, Timestamp, disk::DiskEvent, placement::ShardMap,
+};
 use tallyport_node::{Input, Worker};
 
 use crate::{
@@ -90,6 +92,12 @@ impl Process {
 
     pub fn owner(&self, place: Place) -> u16 {
         place.worker(self.workers())
+    }
+
+    /// The least that any of its workers' clocks can show at `time`.
+    pub fn slowest_clock(&self, time: Time) -> Timestamp {
+        let readings = self.threads.iter().map(|thread| thread.worker.clock(self.clock.read(time)));
+        readings.min().expect("there is a worker")
     }
 
     pub fn knows(&self, node: NodeId) -> bool {

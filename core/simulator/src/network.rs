@@ -82,6 +82,13 @@ impl Storm {
             lateness: millis(dice.pick(&[0, 5, 50, 500, 3000])),
         }
     }
+
+    /// One group's entries may reach its followers after another's that were sent later.
+    pub fn of_late_appends(lateness: Duration) -> Storm {
+        let mut storm = Storm { lateness, ..Storm::default() };
+        storm.late[Kind::Replication as usize] = 0.5;
+        storm
+    }
 }
 
 pub struct Network {

@@ -20,6 +20,8 @@ pub enum Promise {
     SettledInTime,
     /// Each commit's guards hold and its outputs are right, at its place in one serial order.
     Serializable,
+    /// While clocks agree, some such order of all commits and snapshots follows real time too.
+    StrictOrder,
     /// The reason given for an abort was true while the request ran: no false "sold out".
     TrueReasons,
     /// `UNAVAILABLE` and `OVERLOADED` mean that nothing happened.

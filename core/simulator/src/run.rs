@@ -1,4 +1,4 @@
-//! One run from start to finish: form a cluster, put it through storms and a drill, let it calm
+//! One run from start to finish: form a cluster, put it through storms and drills, let it calm
 //! down, audit it, and judge all that clients heard.
 
 use std::{
@@ -99,6 +99,8 @@ impl Run {
             self.recover()?;
         }
         self.drill()?;
+        self.recover()?;
+        self.race_slow_logs()?;
         self.recover()?;
         self.await_expiries()?;
         self.audit()?;

@@ -1,12 +1,13 @@
 //! Judges a finished history: one serial order of the commits must explain every answer.
 //!
 //! The commits are replayed one at a time, in timestamp order, on a [sequential] model. Then each
-//! output, snapshot and reason for aborting is compared with the replay. Promises about time are
-//! checked while the cluster runs, in the drills.
+//! output, snapshot and reason for aborting is compared with the replay, and the order must be
+//! [strict]. Promises about time are checked while the cluster runs, in the drills.
 
 mod extras;
 mod pins;
 mod sequential;
+mod strict;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -20,6 +21,7 @@ use tallyport_model::{
 
 use self::{
     sequential::Value,
+    strict::{Access, Event},
     timeline::{Timeline, Version},
 };
 use crate::{
@@ -35,8 +37,14 @@ pub fn check(history: &History) -> Verdict {
     }
     for (number, call) in history.calls.iter().enumerate() {
         replay.judge(number, call)?;
+        if let Some((answered, Answer::Snapshot { at, .. })) = call.heard
+            && let Request::Read(steps) = &call.request
+        {
+            let accesses = steps.iter().map(|step| (step, Access::Read)).collect();
+            replay.events.push(Event { at, is_snapshot: true, call: number, answered, accesses });
+        }
     }
-    Ok(())
+    strict::check(&history.calls, replay.events)
 }
 
 struct Replay<'a> {
@@ -48,6 +56,7 @@ struct Replay<'a> {
     committed_ids: HashMap<&'a Blob, usize>,
     /// The first final answer that anyone heard for each ID, and when.
     outcomes: HashMap<&'a Blob, (Time, &'a Outcome)>,
+    events: Vec<Event<'a>>,
 }
 
 impl<'a> Replay<'a> {
@@ -62,8 +71,8 @@ impl<'a> Replay<'a> {
                 }
             }
         }
-        let (committed, committed_ids) = Default::default();
-        Replay { calls: &history.calls, history, keys, committed, committed_ids, outcomes }
+        let (committed, committed_ids, events) = Default::default();
+        Replay { calls: &history.calls, history, keys, committed, committed_ids, outcomes, events }
     }
 
     fn commit(&mut self, commit: Commit) -> Verdict {
@@ -79,8 +88,9 @@ impl<'a> Replay<'a> {
                 _ => None,
             },
         };
-        let known = stored.min(acknowledged.unwrap_or(Time::NEVER));
-        let mut outputs = Vec::new();
+        let answered = acknowledged.unwrap_or(Time::NEVER);
+        let known = stored.min(answered);
+        let (mut outputs, mut accesses) = (Vec::new(), Vec::new());
         let mut versions: HashMap<&Blob, Version> = HashMap::default();
         for step in call.steps() {
             let timeline = &self.keys[&step.key];
@@ -112,14 +122,18 @@ impl<'a> Replay<'a> {
                 op => matches!(op, Op::Delete { .. }),
             };
             let idle = may_idle && output == Output::Integer(0);
+            let mut access = Access::Read;
             if step.op.writes() && !idle {
                 version.writes.push(step.op.clone());
+                access = Access::Write;
             }
+            accesses.push((step, if may_share(step) { Access::Share } else { access }));
             outputs.extend(step.answered.then_some(output));
         }
         for (key, version) in versions.into_iter().filter(|(_, new)| !new.writes.is_empty()) {
             self.keys.get_mut(key).expect("every key has a timeline").push(version);
         }
+        self.events.push(Event { at, is_snapshot: false, call: number, answered, accesses });
         let earlier = self.committed.insert(number, (at, outputs));
         ensure!(earlier.is_none(), OneOutcome, "call {number} committed twice");
         Ok(())

@@ -25,7 +25,7 @@ impl Story {
 
     fn tell(&mut self, request: Request, commit: Option<u64>, answer: Answer) -> &mut Story {
         self.now += 2;
-        let call = self.history.send(request, Time(self.now - 1));
+        let call = self.history.send(request, Time(self.now - 1), Timestamp(0));
         if let Some(at) = commit.map(Timestamp) {
             let sent = &self.history.calls[call];
             let attempt = Attempt { birth: at, incarnation: call as u64 };
@@ -154,4 +154,29 @@ fn a_commit_after_its_fence() {
 fn a_refusal_that_took_effect() {
     let broken = Story::new().tell(buy(None), Some(20), Answer::Unavailable).breaks();
     assert_eq!(broken, Some(Promise::NoEffect));
+}
+
+/// The cycle in `journal/fast-reads.md`. No request misses an acknowledged commit on its own keys.
+#[test]
+fn a_read_below_a_slow_commit_is_out_of_order_unless_clocks_disagree() {
+    for (fastest_clock, expected) in [(0, Some(Promise::StrictOrder)), (1, None)] {
+        let mut story = Story::new();
+        story.history.saw_clock(Timestamp(fastest_clock));
+        let other = Blob::from("other");
+        let quick = Request::Write { steps: vec![step(&other, add(1))], label: None };
+        story.tell(quick, Some(30), committed(None)).tell(look(), None, saw(19, 1));
+        let both = ["stock".into(), other].map(|key| answered(&key, Op::Get { field: None }));
+        let outputs = vec![Output::Text(0.into()), Output::Nil];
+        story.tell(buy(None), Some(20), committed(None));
+        story.tell(
+            Request::Read(both.into()),
+            None,
+            Answer::Snapshot { at: Timestamp(25), outputs },
+        );
+        // The last two were under way all along.
+        for slow in &mut story.history.calls[3..] {
+            (slow.sent, slow.follows) = (Time(2), Time(2));
+        }
+        assert_eq!(story.breaks(), expected);
+    }
 }
