@@ -72,15 +72,28 @@ struct Shared {
 
 impl Shared {
     /// Reports a write that failed.
-    ///
-    /// Damage gets a disk wiped, and a shortage, of descriptors say, can strike every node at once.
-    /// So a shortage ends the process instead, with the data intact.
-    fn fail(&self, damage: Damage) {
-        if damage.is_shortage() {
-            assert!(self.space.is_stopping(), "cannot go on writing: {}", damage.0);
-        } else {
+    fn fail(&self, failure: Damage) {
+        if let Some(damage) = self.unless_shortage(failure) {
             self.notifier.condemn(damage);
         }
+    }
+
+    /// Reports how a read went.
+    fn answer_read(&self, asker: Asker, result: Result<Done, Damage>) {
+        self.notifier.notify(match result {
+            Ok(done) => Some(asker.answer(done)),
+            Err(failure) => self.unless_shortage(failure).map(|damage| damage.to(asker.group)),
+        });
+    }
+
+    /// Damage gets a disk wiped or a replica dropped, and a shortage, of descriptors say, can strike
+    /// every node at once. So a shortage ends the process instead, with the data intact.
+    fn unless_shortage(&self, failure: Damage) -> Option<Damage> {
+        if !failure.is_shortage() {
+            return Some(failure);
+        }
+        assert!(self.space.is_stopping(), "cannot go on using the disk: {}", failure.0);
+        None
     }
 }
 

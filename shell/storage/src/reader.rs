@@ -25,6 +25,6 @@ pub(crate) fn run(shared: &Shared, jobs: &Receiver<(Asker, Job)>) {
                 entries.map(|entries| Done::Fetched { fetch, entries })
             }
         };
-        shared.notifier.notify([done.map_or_else(|damage| damage.to(group), |d| asker.answer(d))]);
+        shared.answer_read(asker, done);
     }
 }

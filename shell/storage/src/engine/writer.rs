@@ -86,7 +86,7 @@ fn copy(shared: &Shared, chunks: &Receiver<Chunk>) {
                 engine.load_view(&view, group, &query).map(|rows| Done::Loaded { load, rows })
             }
         };
-        shared.notifier.notify([done.map_or_else(|damage| damage.to(group), |d| asker.answer(d))]);
+        shared.answer_read(asker, done);
     }
 }
 
