@@ -402,3 +402,24 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** jemalloc had just been made the process's `malloc`. It reads the clock while it starts, and libfaketime allocates when it is first asked the time.
 - **Fix.** jemalloc serves Rust alone, and RocksDB is back on the system's allocator.
 - **Test.** *clock-jumps*, unchanged.
+
+## A read that found no file descriptor cost a replica
+
+- **Symptom.** Found by reading, and then shown by a test: `Too many open files`, while a large value was read, was reported as damage. The replica would be dropped, and so could the next leader's.
+- **Cause.** Writes and opening told a shortage from damage, and reads did not. RocksDB opens a file of large values only when it is first read.
+- **Fix.** A shortage ends the process, with the data intact, whichever thread meets it.
+- **Test.** `a_read_that_finds_no_file_descriptor_costs_no_replica`.
+
+## The project's clients called a committed trade refused
+
+- **Symptom.** Found by reading. After a lost reply, the Rust client gave `Refused` if the next node had no room for another client, and the Python client raised `AuthenticationError` if its user had been revoked meanwhile. A caller would take either to mean that nothing had happened.
+- **Cause.** Those errors speak of one node or one connection, and not of the copy that went before.
+- **Fix.** A full node is passed over, and a lockout after an earlier copy is `Unsettled`, in both.
+- **Test.** `a_node_with_no_room_for_another_client_is_passed_over`, `test_being_locked_out_after_a_lost_reply_is_not_taken_for_a_refusal`.
+
+## A numbered bundle of eight could end a workload's run
+
+- **Symptom.** Found by reading: its record could take over 64 bytes, and the generator would stop with "buffer full".
+- **Cause.** The buffer was sized when bundles had two products.
+- **Fix.** A larger one.
+- **Test.** `a_record_cut_short_still_spells_the_ids_before_the_cut` now records the largest bundle.

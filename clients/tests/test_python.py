@@ -52,6 +52,23 @@ def test_a_lost_reply_is_fetched_from_the_next_node(cluster):
         assert proxy.copies == 1 and b"committed" in proxy.dropped
 
 
+def test_being_locked_out_after_a_lost_reply_is_not_taken_for_a_refusal(cluster):
+    class Revoking(Proxy):
+        def finish_request(self, client, address):
+            if not self.copies:
+                return super().finish_request(client, address)
+            client.recv(65536)
+            client.sendall(b"-NOAUTH Authentication required.\r\n")
+
+    with Revoking(cluster.ports[0], "TXN") as proxy:
+        client = Client([f"127.0.0.1:{proxy.port}"], patience=PATIENCE)
+        with pytest.raises(Unsettled, match="Authentication"):
+            client.run(Transaction.near("revoked").add("revoked", 1))
+        assert cluster.redis.get("revoked") == "1"
+        with pytest.raises(redis.AuthenticationError):
+            client.run(payment())
+
+
 def test_each_payment_happens_once_though_the_node_in_use_is_killed(own_cluster):
     client, paid, done = Client(own_cluster.hosts, patience=PATIENCE), [], threading.Event()
 

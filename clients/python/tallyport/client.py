@@ -13,6 +13,7 @@ from redis.retry import Retry
 from .transaction import Outcome, Transaction, Value
 
 NOT_FINAL = ("UNAVAILABLE", "OVERLOADED", "UNKNOWN")
+LOCKED_OUT = (redis.AuthenticationError, redis.exceptions.NoPermissionError)
 BACKOFF_MIN, BACKOFF_MAX = 0.005, 0.5
 DEFAULTS = {
     "socket_connect_timeout": 1,
@@ -65,13 +66,18 @@ class Client:
     def insist(self, *command: Value):
         """Sends a command that is harmless to repeat, such as a read, until its answer is final."""
         deadline, backoff = time.monotonic() + self._patience, BACKOFF_MIN
+        resent = False
         while True:
             current = self._current
             try:
                 return self._nodes[current].execute_command(*command)
             except redis.RedisError as error:
+                # Being locked out says nothing of a copy that went out before.
+                if resent and isinstance(error, LOCKED_OUT):
+                    raise Unsettled(f"no final answer to {command[0]}: {error}") from error
                 if is_final(error):
                     raise
+                resent = True
                 self._current = (current + 1) % len(self._nodes)
                 if time.monotonic() + backoff > deadline:
                     raise Unsettled(f"no final answer to {command[0]}: {error}") from error

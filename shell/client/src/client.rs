@@ -14,6 +14,8 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(30);
 const BACKOFF_MIN: Duration = Duration::from_millis(5);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// How the errors begin that speak of one node at one moment, and not of the request.
+const NOT_FINAL: [&str; 4] = ["UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max number of clients"];
 
 /// A blocking client for one cluster. It connects when it is first used.
 pub struct Client {
@@ -188,7 +190,6 @@ impl Client {
 
 /// The error, if it is the server's last word.
 fn refusal(cause: &RedisError) -> Option<Error> {
-    let code =
-        cause.code().filter(|code| !["UNAVAILABLE", "OVERLOADED", "UNKNOWN"].contains(code))?;
-    Some(Error::Refused(format!("{code} {}", cause.detail().unwrap_or(""))))
+    let line = format!("{} {}", cause.code()?, cause.detail().unwrap_or(""));
+    (!NOT_FINAL.iter().any(|start| line.starts_with(start))).then_some(Error::Refused(line))
 }

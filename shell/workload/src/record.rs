@@ -17,6 +17,9 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::{args::Options, dataset::Dataset, economy::Tag, wire::Word};
 
+/// Room for an ID and the serial numbers of the largest bundle.
+const MAX_ENTRY_BYTES: usize = 128;
+
 /// An ID in short. Its [`Series`] spells it out.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Id {
@@ -98,7 +101,7 @@ impl Recorder {
     }
 
     pub fn note(&mut self, entry: &Entry) -> Result<()> {
-        let mut bytes = [0; 64];
+        let mut bytes = [0; MAX_ENTRY_BYTES];
         let bytes = postcard::to_slice(entry, &mut bytes)?;
         self.file.write_all(bytes).context("cannot record an ID")
     }
@@ -153,7 +156,7 @@ mod tests {
         let mut recorder = Recorder::create(directory.path(), 7, false).unwrap();
         let (first, word) = recorder.new_id(Tag::new(b'p', 12));
         let (second, _) = recorder.new_id(Tag::new(b'p', 13));
-        let entry = Entry::Committed(first, Serials::from_slice(&[(3, 999)]));
+        let entry = Entry::Committed(first, Serials::from_slice(&[(199, u32::MAX); 8]));
         recorder.note(&entry).unwrap();
         recorder.note(&Entry::InDoubt(second)).unwrap();
         recorder.flush().unwrap();

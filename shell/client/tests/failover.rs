@@ -1,0 +1,42 @@
+//! What the client makes of nodes that will not serve it. The nodes here only say one thing each.
+
+use std::{
+    io::{Read, Write},
+    net::TcpListener,
+};
+
+use tallyport_client::{Client, Error, Transaction};
+
+const HANGS_UP: &str = "";
+const FULL: &str = "-ERR max number of clients reached\r\n";
+const LOCKED: &str = "-NOAUTH Authentication required.\r\n";
+const COMMITS: &str = "*2\r\n$9\r\ncommitted\r\n*0\r\n";
+
+/// A client of nodes that each take one request, give their reply, and hang up.
+fn client_of<const N: usize>(replies: [&'static str; N]) -> Client {
+    Client::new(replies.map(|reply| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                _ = stream.read(&mut [0; 1024]).and_then(|_| stream.write(reply.as_bytes()));
+            }
+        });
+        address
+    }))
+}
+
+fn payment() -> Transaction {
+    Transaction::near("{ann}").add("{ann}", -1).add("{bob}", 1)
+}
+
+#[test]
+fn a_node_with_no_room_for_another_client_is_passed_over() {
+    assert!(client_of([HANGS_UP, FULL, COMMITS]).run(&payment()).unwrap().is_committed());
+}
+
+#[test]
+fn being_locked_out_is_a_refusal_only_if_no_copy_went_before() {
+    assert!(matches!(client_of([LOCKED]).run(&payment()), Err(Error::Refused(_))));
+    assert!(matches!(client_of([HANGS_UP, LOCKED]).run(&payment()), Err(Error::Unsettled { .. })));
+}
