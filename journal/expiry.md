@@ -57,9 +57,7 @@ together: 3,000 two-shard trades took 227.0 and then 230.0 million (+1.3%), and 
 storage, parsing and sockets are not counted. The first version cost 9% and 18% there, nearly all in `deadline` and `stored`, which
 the rig calls far more often than a node does; making `deadline` cheaper than it had been offsets part of what is left.
 
-## Known limit
+## Hashes too large to delete
 
-A hash too large to delete in one log entry (32 MiB) does not expire, and its leader tries again once a minute.
-A change that deletes a prefix of rows was argued and not built. It would shrink the entry, but the leader would still load every field, to
-undo the deletion for older snapshots, and a checkpoint's changes could no longer be merged row by row.
-Deleting it in pieces needs a head that disowns its fields.
+At first a hash too large to delete in one log entry (32 MiB) did not expire, and its leader tried again once a minute.
+Now one change deletes all of its rows: see [hash-layout](hash-layout.md#deleting-a-vast-hash).

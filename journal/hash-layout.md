@@ -38,3 +38,14 @@ CPU µs a commit, all nodes together. Fixed costs weigh more at the lower rate, 
 Keeping the whole value in the leader after a miss would not cure that, since these hashes do not fit.
 Packing only small hashes would keep the 7%, for two layouts and a conversion between them in every
 path that reads rows. That was argued, not built.
+
+## Deleting a vast hash
+
+Deleting a hash named each of its rows, so one of more than 32 MiB could be neither deleted nor left to expire, and any large one was first loaded whole.
+Now a hash or set of more than 1,024 fields goes by one logged change, `DeleteAll`, which the engine turns into a RocksDB range deletion. Nothing is loaded.
+
+- **Older snapshots cannot undo it,** since the leader never saw the fields. A read from just before the deletion is told that its versions are gone, and starts again,
+  as it does after an election. A pin that is being made at that moment is lost and tried again. A finished pin keeps the hash.
+- **Smaller hashes go row by row as before,** because every range deletion slows all reads a little until it is compacted away.
+- **A generation number in each field's name,** with a sweeper, would avoid range deletions. It would also lengthen every row and add a kind of garbage to
+  track through moves and backups. That was argued, not built.

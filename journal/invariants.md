@@ -220,7 +220,6 @@ zombie leader vouch for itself.
 | `start_floor` | and above the floor | `a_successors_clock_starts_above_the_floor` | 1 | 0 |
 | `start_births` | and above the attempts that will raise the floor | `and_above_the_attempts_that_will_raise_it` | 1 | 0 |
 | `lone_voter_waits` | a restored disk that lists no other voter waits too | `a_disk_restored_to_when_it_was_the_only_voter_does_not_elect_itself` | 1 | 0 |
-| `reprieve` | a hash too large to expire is not tried again at once | `a_hash_too_large_to_expire_is_left_alone_for_a_while_and_goes_once_it_has_shrunk` | 1 | 0 |
 | `usual_lag` | a follower that is an entry or two behind may still be handed the lead | `a_leader_can_leave_under_a_steady_load_though_no_follower_keeps_entries_in_memory` | 1 | 0 |
 | `joint_left_twice` | a change of voters is over only once a majority has saved that it is | `a_group_that_is_reported_to_have_grown_to_three_can_lose_its_leader` | 1 | 0 |
 | `earlier_occupant` | decommission speaks of an address's present occupant | `decommission_is_not_done_because_an_earlier_node_at_that_address_has_left` | 1 | 0 |

@@ -29,6 +29,27 @@ pub enum Change<'a> {
     Delete {
         row: &'a [u8],
     },
+    /// Deletes every row whose name starts with `prefix`, which is not empty. It slows the engine's reads a little, so it
+    /// is only for rows too many to name.
+    DeleteAll {
+        prefix: &'a [u8],
+    },
+}
+
+impl Change<'_> {
+    /// What an engine that holds these rows must do.
+    pub fn apply(self, rows: &mut BTreeMap<Blob, Blob>) {
+        match self {
+            Change::Put { row, value } => drop(rows.insert(row.into(), value.into())),
+            Change::Create { row, value } => {
+                // A real engine would cancel this against a later delete, and keep the old row.
+                let old = rows.insert(row.into(), value.into());
+                assert!(old.is_none(), "row {:?} was created, but existed", Blob::from(row));
+            }
+            Change::Delete { row } => drop(rows.remove(row)),
+            Change::DeleteAll { prefix } => rows.retain(|name, _| !name.starts_with(prefix)),
+        }
+    }
 }
 
 /// Changes that apply in order and atomically: the body of one log entry.
@@ -41,6 +62,7 @@ impl Changes {
             Change::Put { row, value } => (0, row, Some(value)),
             Change::Create { row, value } => (1, row, Some(value)),
             Change::Delete { row } => (2, row, None),
+            Change::DeleteAll { prefix } => (3, prefix, None),
         };
         self.0.push(variant);
         codec::put_bytes(row, &mut self.0);

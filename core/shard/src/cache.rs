@@ -64,6 +64,8 @@ pub struct Cache {
     stored: u64,
     pub bytes: usize,
     pub budget: usize,
+    /// See [`Tuning::vast`](crate::Tuning::vast).
+    pub vast: u64,
 }
 
 impl Cache {
@@ -84,6 +86,7 @@ impl Cache {
             stored: 0,
             bytes: 0,
             budget: 16 << 20,
+            vast: u64::MAX,
         }
     }
 
@@ -104,6 +107,16 @@ impl Cache {
     /// For an ID that may have outlived its pin.
     pub fn get(&self, id: KeyId) -> Option<&Key> {
         self.keys.get(id.0 as usize)
+    }
+
+    /// Whether the key is a hash that is deleted without loading or naming its fields.
+    pub fn is_vast(&self, id: KeyId) -> bool {
+        matches!(self[id].value, Value::Hash { fields } if fields > self.vast)
+    }
+
+    /// What must be in memory, besides its head, before the key is deleted or replaced.
+    pub fn part_to_delete(&self, id: KeyId) -> Part {
+        if self.is_vast(id) { Part::Head } else { Part::AllFields }
     }
 
     pub fn pin(&mut self, id: KeyId) {
@@ -237,6 +250,7 @@ impl Cache {
             *self = Cache {
                 stored: self.stored,
                 budget: self.budget,
+                vast: self.vast,
                 ..Cache::new(vanished, population)
             };
         }

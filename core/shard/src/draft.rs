@@ -15,6 +15,10 @@ pub struct Draft {
     pub traits: Traits,
     pub fields: BTreeMap<Blob, Option<Blob>>,
     pub written: bool,
+    /// Whether the key is a hash too large to delete field by field, and whether it has been
+    /// deleted: then none of its fields shows through.
+    pub vast: bool,
+    pub razed: bool,
 }
 
 impl Draft {
@@ -24,6 +28,8 @@ impl Draft {
             traits: key.traits,
             fields: BTreeMap::new(),
             written: false,
+            vast: false,
+            razed: false,
         }
     }
 
@@ -117,7 +123,8 @@ impl Draft {
             (Value::Missing, _) => Ok(None),
             (Value::Text(text), None) => Ok(Some(text)),
             (Value::Hash { .. }, Some(name)) => {
-                Ok(self.fields.get(name).map_or_else(|| key.get(field), Option::as_ref))
+                let beneath = || key.get(field).filter(|_| !self.razed);
+                Ok(self.fields.get(name).map_or_else(beneath, Option::as_ref))
             }
             _ => Err(Reason::WrongType),
         }
@@ -143,10 +150,10 @@ impl Draft {
     }
 
     pub fn pairs(&self, key: &Key) -> Pairs {
-        if self.fields.is_empty() {
+        if self.fields.is_empty() && !self.razed {
             return key.fields().map(|(name, value)| (&**name, &**value)).collect();
         }
-        let mut merged: BTreeMap<_, _> = key.fields().collect();
+        let mut merged = if self.razed { BTreeMap::new() } else { key.fields().collect() };
         for (name, value) in &self.fields {
             match value {
                 Some(value) => merged.insert(name, value),
@@ -171,7 +178,9 @@ impl Draft {
             self.value = self.value.grown(i64::from(value.is_some()) - i64::from(existed));
             self.fields.insert(name.clone(), value);
         } else {
-            if let Value::Hash { .. } = self.value {
+            if self.vast {
+                (self.razed, self.fields) = (true, BTreeMap::new());
+            } else if let Value::Hash { .. } = self.value {
                 self.fields = key.fields().map(|(name, _)| (name.clone(), None)).collect();
             }
             self.value = value.map_or(Value::Missing, Value::Text);

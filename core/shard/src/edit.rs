@@ -15,7 +15,18 @@ use crate::{
 
 type Result<T = Output> = std::result::Result<T, Reason>;
 
-/// What a look or an edit needs in memory, besides the key's head.
+/// Whether a step may delete its whole key, or put a string in its place.
+pub fn replaces_key(op: &Op) -> bool {
+    match op {
+        Op::Set { field: None, .. } | Op::Delete { field: None } => true,
+        Op::Edit { field: None, edit } => {
+            matches!(**edit, Edit::Store { .. } | Edit::Expire { lifetime: Lifetime::Over(_), .. })
+        }
+        _ => false,
+    }
+}
+
+/// What any other look or edit needs in memory, besides the key's head.
 pub fn part(op: &Op) -> Option<Part> {
     match op {
         Op::Look(Look::Kind | Look::Expiry | Look::Cardinality) => None,
@@ -23,9 +34,7 @@ pub fn part(op: &Op) -> Option<Part> {
         Op::Edit { field: Some(field), .. } => Some(Part::Field(field.clone())),
         Op::Edit { edit, .. } => match &**edit {
             Edit::Insert(member) | Edit::Remove(member) => Some(Part::Field(member.clone())),
-            Edit::Store { .. }
-            | Edit::Pop { .. }
-            | Edit::Expire { lifetime: Lifetime::Over(_), .. } => Some(Part::AllFields),
+            Edit::Pop { .. } => Some(Part::AllFields),
             _ => None,
         },
         _ => Some(Part::AllFields),

@@ -22,7 +22,7 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     cache::Sleeper,
-    key::{self, Part},
+    key,
     layout::{self, Space},
     ledger::Record,
     plan::{Plan, Trial, Wants},
@@ -36,8 +36,6 @@ pub const REAPER: u64 = 0;
 const PAGE: usize = 256;
 /// How often a shard that has expiring keys looks at the wall clock.
 const PERIOD: Duration = Duration::from_millis(100);
-/// How long to leave alone a hash that was too large to delete. Finding that out reads all of it.
-const REPRIEVE: Duration = Duration::from_secs(60);
 
 /// What a leader knows of its index.
 pub struct Calendar {
@@ -49,16 +47,14 @@ pub struct Calendar {
     resume: Option<Blob>,
     next_look: Instant,
     loading: bool,
-    /// Overdue keys that are left alone, and until when. Each is tens of megabytes, so they are few.
-    reprieved: Vec<(Blob, Instant)>,
 }
 
 impl Calendar {
     /// A new leader's, which must look once to learn whether there are any rows.
     pub fn unknown() -> Calendar {
         let (earliest, next_look) = (Some(0), Instant(0));
-        let (unstored, resume, loading, reprieved) = Default::default();
-        Calendar { earliest, unstored, resume, next_look, loading, reprieved }
+        let (unstored, resume, loading) = Default::default();
+        Calendar { earliest, unstored, resume, next_look, loading }
     }
 
     pub fn add(&mut self, at: UnixMillis, batch: u64) {
@@ -75,15 +71,6 @@ impl Calendar {
 
     pub fn deadline(&self) -> Option<Instant> {
         (self.earliest.is_some() && !self.loading).then_some(self.next_look)
-    }
-
-    pub fn reprieve(&mut self, key: Blob, now: Instant) {
-        self.reprieved.retain(|(_, until)| now < *until);
-        self.reprieved.push((key, now + REPRIEVE));
-    }
-
-    fn is_reprieved(&self, key: &[u8], now: Instant) -> bool {
-        self.reprieved.iter().any(|(name, until)| **name == *key && now < *until)
     }
 
     fn expect(&mut self, at: UnixMillis) {
@@ -108,14 +95,11 @@ impl Leader {
     fn find_overdue(&mut self, plan: &Plan, sleeper: Sleeper, clock: &mut Clock) -> usize {
         let mut loads = 0;
         for id in plan.keys() {
-            let key = &self.cache[id];
-            if !key.traits.is_overdue(clock)
-                || self.cache.calendar.is_reprieved(&key.name, clock.now())
-            {
+            if !self.cache[id].traits.is_overdue(clock) {
                 continue;
             }
             probe::reached("a request meets an overdue key");
-            if self.cache.load(id, Part::AllFields, sleeper, &mut self.outbox) {
+            if self.cache.load(id, self.cache.part_to_delete(id), sleeper, &mut self.outbox) {
                 loads += 1;
             } else {
                 self.start_expiry(self.cache[id].name.clone(), clock);
@@ -191,9 +175,7 @@ impl Leader {
             if at >= clock.wall() {
                 return Ok(());
             }
-            if !self.cache.calendar.is_reprieved(key, clock.now()) {
-                self.start_expiry(key.into(), clock);
-            }
+            self.start_expiry(key.into(), clock);
         }
         if let Some(last) = rows.last().filter(|_| Range::is_full(PAGE, &rows)) {
             self.cache.calendar.resume = Some(Blob::new(&layout::after(&last.name)));

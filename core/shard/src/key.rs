@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, Clock, Slot, Timestamp,
     codec::{self, Malformed},
+    probe,
     rows::Change,
 };
 
@@ -232,13 +233,13 @@ impl Key {
 
     /// The key as it was at `at`, unless that is too long ago.
     pub fn rewind(&self, at: Timestamp) -> Option<Draft> {
-        let mut draft = Draft::of(self);
+        let mut draft = (at >= self.known_from).then(|| Draft::of(self))?;
         for past in self.history.iter().rev().take_while(|past| past.highest > at) {
             if past.at > at {
                 draft.undo(self, &past.undo);
             }
         }
-        (at >= self.known_from).then_some(draft)
+        Some(draft)
     }
 
     /// Makes `draft` the newest version and logs its rows. `shared` tells the counters that were
@@ -254,6 +255,11 @@ impl Key {
         self.written_in = outbox.open_batch();
         self.version = self.version.max(at);
 
+        if draft.razed {
+            probe::reached("a vast hash is deleted whole");
+            outbox.log(Change::DeleteAll { prefix: &layout::field(&row, &[]) });
+            self.raze();
+        }
         if draft.traits != self.traits {
             self.change_traits(draft.traits, at, &row, outbox);
         }
@@ -297,6 +303,12 @@ impl Key {
             self.mark_complete();
         }
         self.history.len() - history_before
+    }
+
+    /// Drops every field, in memory or not. That cannot be undone, so older snapshots start again.
+    fn raze(&mut self) {
+        self.drop_fields(|_| true);
+        (self.complete, self.known_from) = (true, self.version);
     }
 
     fn change_traits(&mut self, traits: Traits, at: Timestamp, head: &[u8], outbox: &mut Outbox) {

@@ -88,9 +88,11 @@ impl Leader {
             }
         }
         clock.observe(ledger.start());
+        let mut cache = Cache::new(ledger.marks().highest_commit, ledger.marks().population);
+        cache.vast = tuning.vast;
         let mut leader = Leader {
             tuning,
-            cache: Cache::new(ledger.marks().highest_commit, ledger.marks().population),
+            cache,
             ledger,
             outbox: Outbox::default(),
             intents: HashMap::default(),

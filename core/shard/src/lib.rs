@@ -114,6 +114,8 @@ pub struct Tuning {
     pub max_batch_bytes: usize,
     /// A larger reply to a read is sent only if the coordinator has made room for it.
     pub bulky: usize,
+    /// A hash or set with more fields than this is deleted by one change that names none of them.
+    pub vast: u64,
     /// Further writes, or reads, are refused while this many are parked.
     pub max_parked: usize,
     /// The most that may wait for one key.
@@ -146,6 +148,7 @@ impl Default for Tuning {
             linger: ms(20),
             max_batch_bytes: 4 << 20,
             bulky: 64 << 10,
+            vast: 1024,
             max_parked: 16_384,
             max_queue: 2048,
             max_exclusive_queue: 64,

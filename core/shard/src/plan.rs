@@ -108,14 +108,17 @@ impl Plan {
         if heads > 0 {
             return heads;
         }
-        let parts = self.steps_with_keys().filter_map(|(step, key)| match &step.op {
-            Op::Fields | Op::Set { field: None, .. } | Op::Delete { field: None } => {
-                Some((key, Part::AllFields))
-            }
-            op @ (Op::Look(_) | Op::Edit { .. }) => Some((key, edit::part(op)?)),
-            op => Some((key, Part::Field(op.field()?.clone()))),
-        });
-        parts.map(|(key, part)| usize::from(cache.load(key, part, sleeper, outbox))).sum()
+        let mut loads = 0;
+        for (step, key) in self.steps_with_keys() {
+            let part = match &step.op {
+                op if edit::replaces_key(op) => Some(cache.part_to_delete(key)),
+                Op::Fields => Some(Part::AllFields),
+                op @ (Op::Look(_) | Op::Edit { .. }) => edit::part(op),
+                op => op.field().cloned().map(Part::Field),
+            };
+            loads += usize::from(part.is_some_and(|part| cache.load(key, part, sleeper, outbox)));
+        }
+        loads
     }
 
     /// The least that must be claimed for the steps to stay true.
@@ -160,7 +163,8 @@ impl Plan {
     }
 
     fn run(&self, cache: &Cache, chosen: impl Fn(&Step) -> bool) -> Result<Trial, Fault> {
-        let mut drafts: Drafts = self.keys.iter().map(|&key| Draft::of(&cache[key])).collect();
+        let draft = |&key: &KeyId| Draft { vast: cache.is_vast(key), ..Draft::of(&cache[key]) };
+        let mut drafts: Drafts = self.keys.iter().map(draft).collect();
         let (mut outputs, mut size) = (Vec::new(), 0);
         for (step, &place) in self.steps.iter().zip(&self.places).filter(|(step, _)| chosen(step)) {
             let fault = |reason| Fault { reason, position: step.position };
@@ -179,8 +183,10 @@ impl Plan {
 
     /// Runs the steps on the snapshot at `at`, unless that is too long ago.
     pub fn read(&self, at: Timestamp, cache: &Cache) -> Option<Vec<Output>> {
-        let mut drafts: Drafts =
-            self.keys.iter().map(|&key| cache[key].rewind(at)).collect::<Option<_>>()?;
+        // A block may try out its writes in a read, so these too must know what was not loaded.
+        let draft =
+            |&key: &KeyId| Some(Draft { vast: cache.is_vast(key), ..cache[key].rewind(at)? });
+        let mut drafts: Drafts = self.keys.iter().map(draft).collect::<Option<_>>()?;
         let mut size = 0;
         let outputs = self.steps.iter().zip(&self.places).filter_map(|(step, &place)| {
             if size > MAX_OUTPUT_BYTES {

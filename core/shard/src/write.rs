@@ -352,9 +352,6 @@ impl Leader {
                 let message = ToCoordinator::Decided { attempt, result: Err(refusal) };
                 self.outbox.send_after(self.outbox.open_batch(), reply(message));
             }
-            (Task::Expire, Refusal::Failed(Fault { reason: Reason::TooLarge, .. })) => {
-                self.cache.calendar.reprieve(job.plan.steps[0].key.clone(), clock.now());
-            }
             (Task::Expire, _) => {}
             (Task::Seal(_), refusal) => {
                 let result = match refusal {

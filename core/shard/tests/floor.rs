@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Address, Blob, Clock, Instant, NodeId, Place, Timestamp,
+    Address, Clock, Instant, NodeId, Place, Timestamp,
     protocol::{Attempt, ToShard},
-    rows::{Change, Changes, Row},
+    rows::{Changes, Row},
 };
 use tallyport_shard::{Leader, Tuning};
 
@@ -24,12 +24,7 @@ fn fail_over_after(seconds: usize) -> usize {
         clock.advance(clock.now() + Duration::from_secs(1));
         leader.tick(&mut clock);
         for change in Changes::decode(&leader.take_batch(clock.now()).unwrap_or_default()) {
-            match change.unwrap() {
-                Change::Put { row, value } | Change::Create { row, value } => {
-                    rows.insert(Blob::new(row), Blob::new(value))
-                }
-                Change::Delete { row } => rows.remove(row),
-            };
+            change.unwrap().apply(&mut rows);
         }
     }
 

@@ -82,6 +82,7 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         shard.linger => [millis(0), millis(2)];
         shard.hot => [1, 10];
         shard.bulky => [0, 20];
+        shard.vast => [0, 1, 2];
         shard.cleanup_budget => [8, 32];
 
         coordinator.resend => [millis(100)];

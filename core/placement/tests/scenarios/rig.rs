@@ -17,7 +17,7 @@ use tallyport_model::{
     disk::Recovered,
     placement::{AdminAnswer, AdminRequest, Message, ReplicaReport, ShardMap, Status},
     request::Ticket,
-    rows::{Change, Changes, Row},
+    rows::{Changes, Row},
 };
 use tallyport_placement::{Agent, Effect, Identity, Stop, Tuning, View};
 
@@ -319,12 +319,7 @@ impl Rig {
         });
         let Some(batch) = agent.take_batch() else { return };
         for change in Changes::decode(&batch) {
-            match change.unwrap() {
-                Change::Put { row, value } | Change::Create { row, value } => {
-                    self.rows.insert(row.into(), value.into())
-                }
-                Change::Delete { row } => self.rows.remove(row),
-            };
+            change.unwrap().apply(&mut self.rows);
         }
         *batches += 1;
         agent.committed(*batches, self.now);

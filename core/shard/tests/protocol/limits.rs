@@ -96,29 +96,11 @@ fn writes_that_wake_together_make_no_entry_too_large_to_send() {
 }
 
 #[test]
-fn a_hash_too_large_to_delete_in_one_entry_is_refused_and_left_whole() {
+fn a_deletion_too_large_for_one_entry_is_refused_whole() {
     let mut rig = Rig::new();
     let hash = format!("d{}", "_".repeat(60_000));
     fill(&mut rig, &hash, 0..300);
     fill(&mut rig, &hash, 300..600);
     assert_eq!(rig.run(&format!("DEL {hash}")), "aborted: TooLarge");
     assert_eq!(rig.run(&format!("ALL {hash}")), "600-fields");
-}
-
-#[test]
-fn a_hash_too_large_to_expire_is_left_alone_for_a_while_and_goes_once_it_has_shrunk() {
-    let mut rig = Rig::new();
-    let hash = format!("d{}", "_".repeat(60_000));
-    fill(&mut rig, &hash, 0..300);
-    fill(&mut rig, &hash, 300..600);
-    let soon = rig.shard('d').clock.wall() + 100;
-    assert_eq!(rig.run(&format!("EXPIRE {hash} {soon}")), "ok");
-    rig.pass(5000);
-    rig.shard('d').evict();
-    rig.pass(500);
-    assert_eq!(rig.report('d').cached_bytes, 0, "it was read again");
-    let half: Vec<_> = (0..300).map(|field| format!("DEL {hash}.{field}")).collect();
-    assert_eq!(rig.run(&half.join(", ")), "ok");
-    rig.pass(60_000);
-    assert_eq!(rig.run(&format!("ALL {hash}")), "0-fields");
 }

@@ -18,3 +18,4 @@ mod retention;
 mod rig;
 mod script;
 mod shard;
+mod vast;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tallyport_model::{
     Blob, Clock,
-    rows::{Change, Changes, Row},
+    rows::{Changes, Row},
 };
 use tallyport_shard::{Effect, Leader, Tuning};
 
@@ -122,12 +122,6 @@ impl Shard {
 
 fn apply(rows: &mut BTreeMap<Blob, Blob>, batch: &[u8]) {
     for change in Changes::decode(batch) {
-        match change.expect("batches decode") {
-            Change::Put { row, value } => drop(rows.insert(row.into(), value.into())),
-            Change::Delete { row } => drop(rows.remove(row)),
-            Change::Create { row, value } => {
-                assert_eq!(rows.insert(row.into(), value.into()), None, "{row:?} is not new");
-            }
-        }
+        change.expect("batches decode").apply(rows);
     }
 }

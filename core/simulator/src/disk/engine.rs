@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tallyport_model::{
     Blob,
     disk::Applied,
-    rows::{Change, Changes, Query, Row},
+    rows::{Changes, Query, Row},
 };
 
 use crate::dice::Dice;
@@ -49,7 +49,7 @@ impl Rows {
         match write {
             Write::Checkpoint(bodies, applied) => {
                 for change in bodies.iter().flat_map(|body| Changes::decode(body)) {
-                    self.change(change.expect("a committed entry decodes"));
+                    change.expect("a committed entry decodes").apply(&mut self.rows);
                 }
                 self.applied = Some(applied.clone());
             }
@@ -60,18 +60,6 @@ impl Rows {
                 self.rows.extend(rows.iter().map(|row| (row.name.clone(), row.value.clone())));
             }
             Write::Install(applied) => self.applied = Some(applied.clone()),
-        }
-    }
-
-    fn change(&mut self, change: Change) {
-        match change {
-            Change::Put { row, value } => drop(self.rows.insert(row.into(), value.into())),
-            Change::Create { row, value } => {
-                // A real engine would cancel this against a later delete, and keep the old row.
-                let old = self.rows.insert(row.into(), value.into());
-                assert!(old.is_none(), "row {:?} was created, but existed", Blob::from(row));
-            }
-            Change::Delete { row } => drop(self.rows.remove(row)),
         }
     }
 }

@@ -9,6 +9,13 @@ use tallyport_model::{
 /// A row's name, and its new value or `None` to delete it.
 pub type Outcome<'a> = (&'a [u8], Option<&'a [u8]>);
 
+/// What a checkpoint comes to. The prefixes are to be deleted first.
+#[derive(Default)]
+pub struct Net<'a> {
+    pub prefixes: Vec<&'a [u8]>,
+    pub rows: Vec<Outcome<'a>>,
+}
+
 struct Step<'a> {
     /// The start of the name, which settles most comparisons without following a pointer.
     head: u128,
@@ -17,13 +24,18 @@ struct Step<'a> {
     creates: bool,
 }
 
-pub fn coalesce(bodies: &[Bytes]) -> Result<Vec<Outcome<'_>>, Malformed> {
-    let mut steps = Vec::new();
+pub fn coalesce(bodies: &[Bytes]) -> Result<Net<'_>, Malformed> {
+    let (mut steps, mut prefixes) = (Vec::<Step>::new(), Vec::new());
     for change in bodies.iter().flat_map(|body| Changes::decode(body)) {
         let (name, value, creates) = match change? {
             Change::Put { row, value } => (row, Some(value), false),
             Change::Create { row, value } => (row, Some(value), true),
             Change::Delete { row } => (row, None, false),
+            Change::DeleteAll { prefix } => {
+                steps.retain(|step| !step.name.starts_with(prefix));
+                prefixes.push(prefix);
+                continue;
+            }
         };
         steps.push(Step { head: head(name), name, value, creates });
     }
@@ -35,7 +47,7 @@ pub fn coalesce(bodies: &[Bytes]) -> Result<Vec<Outcome<'_>>, Malformed> {
         // Only a first change can say that the engine does not hold the row.
         (last.value.is_some() || !first.creates).then_some((last.name, last.value))
     });
-    Ok(outcomes.collect())
+    Ok(Net { prefixes, rows: outcomes.collect() })
 }
 
 fn head(name: &[u8]) -> u128 {
@@ -62,14 +74,14 @@ mod tests {
             body(&[Change::Put { row: b"b", value: b"2" }, Change::Put { row: b"a", value: b"3" }]),
         ];
         let expected: [Outcome; 3] = [(b"a", Some(b"3")), (b"a\0", None), (b"b", Some(b"2"))];
-        assert_eq!(coalesce(&bodies).unwrap(), expected);
+        assert_eq!(coalesce(&bodies).unwrap().rows, expected);
     }
 
     #[test]
     fn a_create_cancels_a_delete_only_if_it_came_first() {
         let (create, delete) =
             (Change::Create { row: b"a", value: b"" }, Change::Delete { row: b"a" });
-        assert_eq!(coalesce(&[body(&[create]), body(&[delete])]).unwrap(), []);
-        assert_eq!(coalesce(&[body(&[delete, create, delete])]).unwrap(), [(&b"a"[..], None)]);
+        assert_eq!(coalesce(&[body(&[create]), body(&[delete])]).unwrap().rows, []);
+        assert_eq!(coalesce(&[body(&[delete, create, delete])]).unwrap().rows, [(&b"a"[..], None)]);
     }
 }

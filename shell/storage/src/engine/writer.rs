@@ -12,7 +12,7 @@ use tallyport_model::{
 };
 
 use super::{
-    coalesce::{Outcome, coalesce},
+    coalesce::{Net, coalesce},
     keys::{self, Family},
     patiently,
 };
@@ -96,8 +96,8 @@ impl Writer<'_> {
         match job {
             Job::Checkpoint { .. } if self.broken.contains(&group) => {}
             Job::Checkpoint { bodies, applied } => match coalesce(&bodies) {
-                Ok(outcomes) => {
-                    self.store(group, &outcomes, Some(&applied))?;
+                Ok(net) => {
+                    self.store(group, &net, Some(&applied))?;
                     self.events.push(asker.answer(Done::Stored { index: applied.position.index }));
                 }
                 Err(malformed) => {
@@ -119,12 +119,12 @@ impl Writer<'_> {
             Job::CloseSnapshot { snapshot } => drop(self.views.remove(&(group, snapshot))),
             Job::Wipe { applied } => self.clear(group, Some(&applied))?,
             Job::Ingest { chunk, rows } => {
-                let puts: Vec<_> = rows.iter().map(|row| (&*row.name, Some(&*row.value))).collect();
-                self.store(group, &puts, None)?;
+                let rows = rows.iter().map(|row| (&*row.name, Some(&*row.value))).collect();
+                self.store(group, &Net { rows, ..Net::default() }, None)?;
                 self.events.push(asker.answer(Done::Ingested { chunk }));
             }
             Job::Install { applied } => {
-                self.store(group, &[], Some(&applied))?;
+                self.store(group, &Net::default(), Some(&applied))?;
                 // Earlier answers go first, since the janitor gives this one.
                 self.shared.notifier.notify(self.events.drain(..));
                 send(self.chores, Chore::Install(asker, applied.position.index));
@@ -143,16 +143,15 @@ impl Writer<'_> {
         }
     }
 
-    fn store(
-        &self,
-        group: GroupId,
-        outcomes: &[Outcome],
-        applied: Option<&Applied>,
-    ) -> Result<(), Damage> {
+    fn store(&self, group: GroupId, net: &Net, applied: Option<&Applied>) -> Result<(), Damage> {
         let families = Family::ALL.map(|family| self.shared.engine.family(family));
         self.write(group, applied, |batch| {
+            for &prefix in &net.prefixes {
+                let (first, end) = (keys::row(group, prefix), keys::after_rows(group, prefix));
+                batch.delete_range_cf(families[Family::of(prefix) as usize], first, end);
+            }
             let mut key = Vec::new();
-            for &(name, value) in outcomes {
+            for &(name, value) in &net.rows {
                 let family = families[Family::of(name) as usize];
                 keys::set_row(&mut key, group, name);
                 match value {

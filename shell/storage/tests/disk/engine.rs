@@ -39,7 +39,10 @@ fn random_checkpoints_read_back_like_a_map() {
             for _ in 0..200 {
                 let row = &some_name(&mut random);
                 let value = &vec![random.u8(..); [0, 9, 2000][random.usize(..3)]];
-                let change = if random.bool() {
+                let change = if row.len() > 1 && random.u8(..20) == 0 {
+                    model.retain(|name, _| !name.starts_with(row));
+                    Change::DeleteAll { prefix: row }
+                } else if random.bool() {
                     model.remove(row);
                     Change::Delete { row }
                 } else if model.insert(row.clone(), value.clone()).is_none() {
