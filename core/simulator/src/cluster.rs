@@ -419,7 +419,9 @@ impl Cluster {
             }
             Effect::Stop(stop) => {
                 say!(self, "m{index} exits: {stop:?}");
-                let gives_up = matches!(stop, Stop::Wipe(_) | Stop::Failed(_) | Stop::Foreign(_));
+                // No fault makes bytes that are intact and senseless, and a real node would stay down.
+                ensure!(!matches!(stop, Stop::Foreign(_)), Recovers, "m{index} exits: {stop:?}");
+                let gives_up = matches!(stop, Stop::Wipe(_) | Stop::Failed(_));
                 ensure!(
                     !gives_up || machine.disk_spoiled,
                     Durable,
