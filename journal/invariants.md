@@ -254,7 +254,7 @@ When a fault test is itself wrong, what replaces it must be as strict. Each such
 | Placement's `form()` first waits for the planner's first map | As strict: the same ten seconds, and one more condition. |
 
 With all of that restored and the bug fixed, seeds 0 to 15,000 passed. The livelock that backing off had hidden needs a `floor_lag` of
-10 ms, far below any request's life. It did not recur, and nothing was changed to prevent it, so it may.
+10 ms, far below any request's life. It was [fixed later](bugs.md#one-late-transaction-made-every-retry-late).
 
 A second reader then went over those repairs, found them as strict as the originals, and checked what had changed since. The harness of real
 processes was committed only after its changes, so there the verdict is on what it asserts now.

@@ -391,11 +391,14 @@ impl Leader {
             probe::reached("a push aborts an attempt");
             self.ledger.decide(attempt, Record::refused(Refusal::Wounded), &mut self.outbox);
         }
-        let (status, batch) = self.standing(attempt, asker).expect("a pushed attempt has ended");
-        self.outbox.send_after(
-            batch,
-            Effect::Tell { to: asker, message: ToShard::Status { attempt, status } },
-        );
+        self.tell_standing(attempt, asker);
+    }
+
+    /// For an attempt that has a record, or is below the floor.
+    pub(crate) fn tell_standing(&mut self, attempt: Attempt, to: Slot) {
+        let (status, batch) = self.standing(attempt, to).expect("the attempt has ended");
+        let message = ToShard::Status { attempt, status };
+        self.outbox.send_after(batch, Effect::Tell { to, message });
     }
 
     pub(crate) fn answer_lookup(&mut self, lookup: Lookup, clock: &mut Clock) {

@@ -375,6 +375,11 @@ impl Leader {
     ) -> Refusal {
         if refusal == Refusal::TooOld {
             probe::reached("a Decide is born below the floor");
+            // The coordinator cannot release its intents, and a retry that waited until they were
+            // pushed would be too old in its turn.
+            for &participant in &decide.participants {
+                self.tell_standing(decide.contender.attempt, participant);
+            }
             return refusal;
         }
         // With the receipt here and unclaimed, a failure can be made final in the same batch.

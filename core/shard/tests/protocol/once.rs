@@ -125,6 +125,26 @@ fn too_old_leaves_a_coordinator_without_an_id_in_doubt() {
     assert_eq!(rig.run("GET a, GET b"), "9 11");
 }
 
+/// Each try used to wait for the last one's intent, and so grow too old in its turn.
+#[test]
+fn an_attempt_that_is_too_old_does_not_make_the_next_one_so() {
+    const SWAP: &str = "SET b shield, SET a a-long-sword";
+    let mut rig = forgetful_rig();
+    let late = rig.prepare(SWAP);
+    assert_eq!(rig.run("SET a2 raises-the-floor"), "ok");
+    rig.pass(50);
+    assert_eq!(rig.decide(&late), "Unknown");
+    let tries = (0..5).map(|_| {
+        let swap = rig.send(SWAP);
+        while rig.answer(swap) == WAITING {
+            assert_eq!(rig.run("SET a2 raises-the-floor"), "ok");
+            rig.pass(5);
+        }
+        rig.answer(swap)
+    });
+    assert_eq!(tries.collect::<Vec<_>>(), ["ok"; 5]);
+}
+
 #[test]
 fn too_old_sends_a_coordinator_with_an_id_to_the_receipt() {
     let mut rig = forgetful_rig();
