@@ -64,7 +64,7 @@ other nodes were restarted with SIGTERM, a decommissioned node that exits, and r
 - **One start with `--never-grown` is not always enough.** A copied lone node that is started with it, acknowledges a write,
   and is killed with SIGKILL at once, may refuse to serve on its next start, and ask for the flag again. That happened in 3 of 4 such trials, on
   9ac9c6e and 457dbc7, and in none where it had run for a further second or was stopped with SIGTERM. It gives no wrong answer.
-  The code was left as it is, since it errs on the safe side, and the documents were corrected (7972f17).
+  The code was left as it is, since it errs on the safe side, and the documents were corrected (7972f17). It has [since been fixed](bugs.md#--never-grown-had-to-be-given-twice).
 - **`status` on another node may briefly list a decommissioned one,** for at most 0.33 s in five idle trials. Nothing promises that `status` is fresh,
   so the check was wrong, and was replaced (below).
 

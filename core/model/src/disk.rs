@@ -19,7 +19,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, GroupId, ReplicaId,
+    Blob, GroupId, NodeId, ReplicaId,
     rows::{Query, Row},
 };
 
@@ -224,6 +224,19 @@ pub struct Recovered {
     pub mark: u64,
     /// The files look copied or restored, so they may be old.
     pub suspect: bool,
+}
+
+impl Recovered {
+    /// Whether every replica was, when last stored, in a group with no other node.
+    pub fn names_only(&self, node: NodeId) -> bool {
+        self.replicas.iter().all(|replica| {
+            let members = match replica.applied.as_ref().map(|applied| &applied.membership) {
+                Some(it) => [&it.voters[..], &it.outgoing, &it.learners].concat(),
+                None => replica.record.founders.clone(),
+            };
+            !members.is_empty() && members.iter().all(|member| member.node() == node)
+        })
+    }
 }
 
 #[derive(Debug, Clone)]

@@ -95,6 +95,10 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
         Err(OpenError::Damaged(reason)) => return Ok(Ending::Stopped(Stop::Failed(reason))),
         result => result.with_context(|| format!("cannot use --dir {}", config.dir.display()))?,
     };
+    // Recorded before anything is served, so that no crash can make the operator say it twice.
+    if config.never_grown && recovered.suspect && recovered.names_only(disk.node()) {
+        disk.vouch().with_context(|| format!("cannot write to --dir {}", config.dir.display()))?;
+    }
     let porter = Sleeper::new()?;
     let chunk_bytes = node::Tuning::default().replication.message_bytes;
     let shared = Arc::new(Shared {

@@ -49,6 +49,12 @@ fn a_copy_of_the_only_node_serves_on_its_operators_word() {
     cluster.kill(&[0]);
     cluster.add_flags(0, "--never-grown");
     cluster.restart(0);
+    Session::open(cluster.host(0)).expect("GET a", "1");
+
+    // That word is needed once, however soon the node dies.
+    cluster.kill(&[0]);
+    cluster.remove_flags(0, "--never-grown");
+    cluster.restart(0);
     cluster.await_calm();
     Session::open(cluster.host(0)).expect("GET a", "1");
 }

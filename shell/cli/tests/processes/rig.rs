@@ -92,6 +92,10 @@ impl Cluster {
         self.nodes[node].command += &format!(" {flags}");
     }
 
+    pub fn remove_flags(&mut self, node: usize, flags: &str) {
+        self.nodes[node].command = self.nodes[node].command.replace(flags, "");
+    }
+
     /// A place for the test's own files, removed with the cluster.
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
