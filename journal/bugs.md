@@ -423,3 +423,19 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** The buffer was sized when bundles had two products.
 - **Fix.** A larger one.
 - **Test.** `a_record_cut_short_still_spells_the_ids_before_the_cut` now records the largest bundle.
+
+## One late transaction made every retry late
+
+- **Symptom.** Simulator, with `floor_lag` shrunk to 10 ms: a write got `UNKNOWN` however often it was sent. No later seed showed it, but a story does every time.
+- **Cause.** A coordinator whose Decide is "too old" may release nothing, since an earlier copy may have committed. So the intents stood for a second, until they
+  were pushed. The next try waited for them, was too old in its turn, and left intents of its own. With the default of 3 s this cannot sustain itself,
+  since no attempt waits so long for its keys, but the keys were still blocked for nothing.
+- **Fix.** The anchor tells the participants at once what a push would have told them.
+- **Test.** The shard's `an_attempt_that_is_too_old_does_not_make_the_next_one_so`.
+
+## `--never-grown` had to be given twice
+
+- **Symptom.** Found by the [independent check](independent-check.md): a copied lone node served a write, was killed, and asked for the flag again.
+- **Cause.** Its files were sealed only once every replica had reported that its disk was not old, which is some time after the first of them serves.
+- **Fix.** If the flag is given and the disk names no other node, it is sealed before any worker starts. A disk that names others is vetted as before.
+- **Test.** `a_copy_of_the_only_node_serves_on_its_operators_word` now kills the node straight after its first answer.
