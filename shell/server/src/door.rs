@@ -6,74 +6,51 @@
 use std::{
     collections::VecDeque,
     io::{ErrorKind, Write},
-    net::SocketAddr,
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use mio::{
     Events, Interest, Token,
     net::{TcpListener, TcpStream},
 };
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
     iterator::Signals,
 };
 use slab::Slab;
-use socket2::{Domain, TcpKeepalive, Type};
-use tallyport_node::Stop;
 use tallyport_tls::NodeTls;
 
 use crate::{
-    Config, Security,
-    driver::Mail,
-    http,
-    life::Shared,
+    config::{Config, Security},
+    mail::{Arrival, Mail, Notice},
     mailbox::{Mailbox, Sleeper},
-    monitor::Monitor,
-    once_released,
-    peers::{self, Stranger},
-    porter::Arrival,
+    monitor::{self, Window},
+    peers::Stranger,
+    ports,
+    shared::Shared,
     socket::Socket,
+    system,
 };
 
 /// Tokens below these are strangers'.
 const CLIENT_PORT: Token = Token(usize::MAX - 1);
 const PEER_PORT: Token = Token(usize::MAX - 2);
 
-const BACKLOG: i32 = 16_384;
-/// The most that a ticket has room for, and more than any machine has.
-const MAX_FILES: u64 = 1 << 24;
 /// With this many connections yet to greet, a new one displaces the oldest.
 const MAX_STRANGERS: usize = 1024;
 const GREET_WITHIN: Duration = Duration::from_secs(5);
 /// How soon to accept again after running out of file descriptors.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// A client whose machine has vanished is noticed some time after this.
-const KEEPALIVE: Duration = Duration::from_secs(300);
-
-pub enum Notice {
-    /// SIGTERM: stop, once others have taken over.
-    Terminate,
-    /// SIGINT: stop now.
-    Interrupt,
-    /// The disk is not old. Recording that takes a sync, which no worker may wait for.
-    Cleared,
-    Stop(Stop),
-    /// A worker has answered all that it took before [`Mail::WindDown`].
-    WoundDown,
-    /// Too large for a worker to stop and free.
-    Dispose(Box<dyn std::any::Any + Send>),
-}
 
 pub struct Door {
     sleeper: Sleeper<Notice>,
     notices: VecDeque<Notice>,
     client_port: TcpListener,
     peer_port: TcpListener,
-    monitor: Option<Arc<Monitor>>,
+    /// Through which the pages of `--http` see the node.
+    window: Option<Arc<Window>>,
     strangers: Slab<(Stranger, Instant)>,
     max_strangers: usize,
     max_clients: usize,
@@ -84,26 +61,25 @@ pub struct Door {
 
 impl Door {
     pub fn open(config: &Config) -> Result<Door> {
-        let files = raise_file_limit();
+        let files = system::raise_file_limit();
         let sleeper = Sleeper::new()?;
         hear_signals(sleeper.mailbox())?;
-        check_exposure(config)?;
-        check_advertised("--advertise", &config.advertise)?;
-        check_advertised("--peer-advertise", &config.peer_advertise)?;
+        ports::check(config)?;
 
         let port = |option, address, token| -> Result<TcpListener> {
-            let listener = listen(option, address)?;
+            let listener = ports::listen(option, address)?;
             listener.set_nonblocking(true)?;
             let mut listener = TcpListener::from_std(listener);
             sleeper.registry().register(&mut listener, token, Interest::READABLE)?;
             Ok(listener)
         };
-        let http = config.http.as_ref().map(|address| listen("--http", address));
+        let http =
+            config.http.as_ref().map(|address| ports::listen("--http", address)).transpose()?;
         Ok(Door {
             client_port: port("--listen", &config.listen, CLIENT_PORT)?,
             peer_port: port("--peer-listen", &config.peer_listen, PEER_PORT)?,
-            monitor: http
-                .map(|listener| http::serve(listener?, config.tls().cloned()))
+            window: http
+                .map(|listener| monitor::serve(listener, config.tls().cloned()))
                 .transpose()?,
             sleeper,
             notices: VecDeque::new(),
@@ -121,8 +97,8 @@ impl Door {
 
     /// Lets go of a node whose workers have exited, and of what they had to say. Signals stand.
     pub fn forget_workers(&mut self) {
-        if let Some(monitor) = &self.monitor {
-            monitor.describe(Weak::new());
+        if let Some(window) = &self.window {
+            window.show(Weak::new());
         }
         let is_signal = |notice: &Notice| matches!(notice, Notice::Terminate | Notice::Interrupt);
         self.notices.retain(is_signal);
@@ -131,8 +107,8 @@ impl Door {
 
     /// Lets connections in until there is a notice, or until `deadline`.
     pub fn serve(&mut self, node: &Arc<Shared>, deadline: Instant) -> Option<Notice> {
-        if let Some(monitor) = &self.monitor {
-            monitor.describe(Arc::downgrade(node));
+        if let Some(window) = &self.window {
+            window.show(Arc::downgrade(node));
         }
         let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
         while self.notices.is_empty() && Instant::now() < deadline {
@@ -219,48 +195,6 @@ fn accept(listener: &TcpListener, stalled: &mut bool) -> Option<TcpStream> {
     // After any other error, such as having no descriptor, the rest of the queue raises no event.
     let note = |error: &std::io::Error| *stalled |= error.kind() != ErrorKind::WouldBlock;
     listener.accept().inspect_err(note).ok().map(|(stream, _)| stream)
-}
-
-fn listen(option: &str, address: &str) -> Result<std::net::TcpListener> {
-    let context = || format!("choose another {option}: cannot listen on {address}");
-    let found = peers::resolve(address).with_context(context)?;
-    let bind = || {
-        let socket = socket2::Socket::new(Domain::for_address(found), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-        socket.bind(&found.into())?;
-        socket.listen(BACKLOG)?;
-        Ok(socket.into())
-    };
-    once_released(bind, |error: &std::io::Error| error.kind() == ErrorKind::AddrInUse)
-        .with_context(context)
-}
-
-fn check_exposure(config: &Config) -> Result<()> {
-    let ports = [("--listen", &config.listen), ("--peer-listen", &config.peer_listen)];
-    let ports = ports.into_iter().chain(config.http.iter().map(|address| ("--http", address)));
-    for (option, address) in ports.filter(|_| !config.insecure && config.security.is_none()) {
-        let found = peers::resolve(address).with_context(|| format!("check {option} {address}"))?;
-        ensure!(
-            found.ip().is_loopback(),
-            "{option} {address} reaches beyond this machine, unencrypted and open to anyone; \
-             add --certs (see `tallyport certs`), or --insecure if the network is trusted"
-        );
-    }
-    Ok(())
-}
-
-fn check_advertised(option: &str, address: &str) -> Result<()> {
-    let is_wildcard = address.parse().is_ok_and(|found: SocketAddr| found.ip().is_unspecified());
-    ensure!(!is_wildcard, "nobody can dial {address}; give {option} this machine's own address");
-    Ok(())
-}
-
-/// Takes all the file descriptors that the system allows, and says how many that is.
-fn raise_file_limit() -> usize {
-    let limit = getrlimit(Resource::Nofile);
-    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    getrlimit(Resource::Nofile).current.unwrap_or(MAX_FILES).min(MAX_FILES) as usize
 }
 
 fn hear_signals(door: Arc<Mailbox<Notice>>) -> Result<()> {

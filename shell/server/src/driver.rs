@@ -16,14 +16,15 @@ use tallyport_redis::{Call, Location, Moment, Response};
 use crate::{
     admin,
     clients::{self, Clients},
-    door::Notice,
-    life::{self, Shared},
+    inquiries::Heard,
+    mail::{Mail, Notice},
     mailbox::{MAIL, Sleeper},
-    monitor::{self, Heard, Meter},
+    meter::Meter,
+    monitor,
     pace::Pace,
-    peers::{self, Copies, Guest, Lane, Peers, Resolved, Target},
-    socket::Socket,
-    users,
+    peers::{self, Copies, Lane, Peers, Target},
+    shared::Shared,
+    system, users,
 };
 
 /// The most that one read takes from a peer.
@@ -35,25 +36,6 @@ const EVENTS_PER_TURN: usize = 1024;
 const BUSY_MAILBOX: usize = 1 << 16;
 const FULL_MAILBOX: usize = 1 << 18;
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
-
-pub enum Mail {
-    Input(Input),
-    /// For a peer, on a lane that this worker owns.
-    Outgoing(Lane, Envelope),
-    /// From worker 0 or the warden, for a client of this worker's.
-    Response(Ticket, Box<Response>),
-    /// A new connection, and its `CLIENT ID`.
-    Client(Socket, u64),
-    /// The users have changed.
-    PolicyChanged,
-    /// The bytes that this worker's caches may now hold.
-    CacheAllowance(usize),
-    Peer(Box<Guest>),
-    Resolved(Box<Resolved>),
-    /// Take no more calls, and tell the door once the last is answered.
-    WindDown,
-    Exit,
-}
 
 pub struct Driver {
     worker: Worker,
@@ -132,7 +114,7 @@ impl Driver {
         loop {
             self.sleeper.sleep(self.time_to_spare(), &mut events, &mut mail);
             let now = self.post.node.now();
-            self.worker.set_wall(now, life::wall_time());
+            self.worker.set_wall(now, system::wall_time());
             let inputs = events.iter().count() + mail.len();
             for event in events.iter().filter(|event| event.token() != MAIL) {
                 if event.token().0 < peers::FIRST_TOKEN {
@@ -244,7 +226,7 @@ impl Driver {
                     continue;
                 }
                 Call::Moment => {
-                    Response::Moment(Moment { now, wall: life::wall_time(), serial: ticket.0 })
+                    Response::Moment(Moment { now, wall: system::wall_time(), serial: ticket.0 })
                 }
                 Call::Facts => Response::Facts(monitor::facts(&self.post.node)),
             };

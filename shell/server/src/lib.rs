@@ -7,86 +7,47 @@
 //! disk threads         tallyport_storage; their results come back as mail
 //! ```
 //!
-//! Start with `driver.rs`, which is one turn of a worker from wake-up to sleep.
+//! `life.rs` starts and stops them, `mail.rs` is what they tell each other, and `shared.rs` is what
+//! they have in common. Start with `driver.rs`, which is one turn of a worker from wake-up to sleep.
 
 mod admin;
 mod clients;
+mod config;
 mod door;
 mod driver;
-mod http;
+mod inquiries;
 mod life;
+mod mail;
 mod mailbox;
 mod memory;
+mod meter;
 mod monitor;
 mod pace;
 mod peers;
 mod porter;
+mod ports;
+mod shared;
 mod socket;
+mod system;
 mod users;
 mod web;
 
-use std::{
-    path::PathBuf,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use tallyport_node::Stop;
 use tallyport_redis::Hasher;
-use tallyport_tls::NodeTls;
 
-pub use crate::users::new_password;
+pub use crate::{
+    config::{Config, FIRST_ADMIN, Security},
+    system::once_released,
+    users::new_password,
+};
 use crate::{door::Door, life::Ending};
-
-/// The user that a secure cluster begins with.
-pub const FIRST_ADMIN: &str = "admin";
-
-/// What `tallyport node` was told. Addresses are `HOST:PORT`.
-#[derive(Clone)]
-pub struct Config {
-    pub dir: PathBuf,
-    pub listen: String,
-    pub advertise: String,
-    pub peer_listen: String,
-    pub peer_advertise: String,
-    pub http: Option<String>,
-    pub join: Vec<String>,
-    /// From 1 to 256.
-    pub threads: u16,
-    /// In bytes, for all caches and buffers together.
-    pub memory: usize,
-    pub zone: String,
-    pub dead_after: Duration,
-    /// In bytes a second, for the replicas that the node sends, and again for those it receives.
-    pub copy_rate: u64,
-    pub strict_recovery: bool,
-    pub never_grown: bool,
-    pub security: Option<Security>,
-    /// Whether to listen beyond loopback even without `security`.
-    pub insecure: bool,
-    pub require_ids: bool,
-}
-
-/// With this, every port speaks TLS and every client must log in.
-#[derive(Clone)]
-pub struct Security {
-    pub tls: NodeTls,
-    /// Of [`FIRST_ADMIN`]'s password. It counts until the cluster's users are first changed.
-    pub admin_hash: String,
-    pub require_client_certificates: bool,
-}
-
-impl Config {
-    fn tls(&self) -> Option<&NodeTls> {
-        self.security.as_ref().map(|security| &security.tls)
-    }
-}
 
 /// A disk that needs erasing more often than this is itself the fault.
 const MAX_WIPES: usize = 3;
 const MAX_WIPES_WITHIN: Duration = Duration::from_secs(600);
-/// How long a process that was just killed may take to let go of its ports and files.
-const RELEASE_WITHIN: Duration = Duration::from_secs(3);
 
 /// Runs a node until it is told to stop. If its disk proves old or damaged, the node erases it and
 /// carries on, in the same process, as a new member that its peers fill again.
@@ -127,29 +88,4 @@ pub fn run(config: &Config) -> Result<()> {
     }
     tracing::info!("stopped");
     Ok(())
-}
-
-/// Repeats `take` for a moment while what it wants `is_held`, so that a restart can follow a kill
-/// immediately.
-pub fn once_released<T, E>(
-    mut take: impl FnMut() -> Result<T, E>,
-    is_held: impl Fn(&E) -> bool,
-) -> Result<T, E> {
-    let began = Instant::now();
-    loop {
-        match take() {
-            Err(error) if is_held(&error) && began.elapsed() < RELEASE_WITHIN => {
-                std::thread::sleep(Duration::from_millis(20));
-            }
-            result => return result,
-        }
-    }
-}
-
-/// Lets the threads that trade go ahead of the calling one.
-fn give_way(niceness: i32) {
-    // Elsewhere it would slow the whole process.
-    if cfg!(target_os = "linux") {
-        _ = rustix::process::nice(niceness);
-    }
 }

@@ -1,30 +1,30 @@
 //! One life of a node: from opening its disk to closing it, with its workers running in between.
 
 use std::{
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::{Duration, Instant, SystemTime},
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use tallyport_model::{Timestamp, disk::DiskEvent};
+use tallyport_model::disk::DiskEvent;
 use tallyport_node::{self as node, Input, Stop, Worker};
 use tallyport_placement::Identity;
 use tallyport_storage::{self as storage, Disk, OpenError};
 
 use crate::{
-    Config,
     clients::ClientLoad,
-    door::{Door, Notice},
-    driver::{Driver, Mail},
+    config::Config,
+    door::Door,
+    driver::Driver,
+    inquiries::Inquiries,
+    mail::{Mail, Notice},
     mailbox::{Mailbox, Sleeper},
-    memory::{self, Shares},
-    monitor::{self, Inquiries, Tally},
-    once_released,
+    memory::Shares,
+    monitor,
     peers::{CopyBudget, Roster},
-    porter::{self, Arrival},
+    porter,
+    shared::Shared,
+    system::{once_released, wall_time},
     users::Warden,
 };
 
@@ -32,50 +32,6 @@ use crate::{
 const REDIRECT_FOR: Duration = Duration::from_millis(400);
 /// A little over the time within which every request is answered.
 const ANSWER_WITHIN: Duration = Duration::from_millis(3200);
-
-/// What all the threads of a node have in common.
-pub struct Shared {
-    pub config: Config,
-    pub born: Instant,
-    pub roster: Arc<Roster>,
-    pub copying: CopyBudget,
-    pub disk: Disk,
-    pub clients: Arc<ClientLoad>,
-    pub door: Arc<Mailbox<Notice>>,
-    pub porter: Arc<Mailbox<Option<Arrival>>>,
-    pub warden: Arc<Warden>,
-    pub inquiries: Inquiries,
-    /// What the workers' caches may hold between them just now.
-    pub cache_allowance: AtomicUsize,
-    /// These two have an entry for each worker.
-    pub mailboxes: Vec<Arc<Mailbox<Mail>>>,
-    pub tallies: Vec<Mutex<Tally>>,
-}
-
-impl Shared {
-    pub fn now(&self) -> tallyport_model::Instant {
-        tallyport_model::Instant(self.born.elapsed().as_nanos() as u64)
-    }
-
-    pub fn mailbox(&self, worker: u16) -> &Mailbox<Mail> {
-        &self.mailboxes[usize::from(worker)]
-    }
-
-    fn fit_caches(&self) {
-        let Some(resident) = memory::resident() else { return };
-        let cached =
-            |tally: &Mutex<Tally>| tally.lock().expect("a panic stops the node").cached_bytes;
-        let cached = self.tallies.iter().map(cached).sum::<u64>() as usize;
-        let allowance = Shares::of(self.config.memory).cache_allowance(cached, resident);
-        if self.cache_allowance.swap(allowance, Relaxed) != allowance {
-            self.tell_all(|| Mail::CacheAllowance(allowance / self.mailboxes.len()));
-        }
-    }
-
-    fn tell_all(&self, mail: impl Fn() -> Mail) {
-        self.mailboxes.iter().for_each(|mailbox| mailbox.post(mail()));
-    }
-}
 
 pub enum Ending {
     Stopped(Stop),
@@ -161,9 +117,9 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
 
 /// Minds the door until the node should stop, and lets it stop gracefully if it can.
 fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
-    let mut draining = false;
+    let (mut draining, mut next_look) = (false, Instant::now() + monitor::VITALS_EVERY);
     let stop = loop {
-        match door.serve(shared, Instant::now() + monitor::VITALS_EVERY) {
+        match door.serve(shared, next_look) {
             Some(Notice::Terminate) if !draining => {
                 tracing::info!("handing over leadership before stopping");
                 shared.mailbox(0).post(Mail::Input(Input::Drain));
@@ -184,6 +140,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
             None => {
                 monitor::take_vitals(shared);
                 shared.fit_caches();
+                next_look = Instant::now() + monitor::VITALS_EVERY;
             }
         }
     };
@@ -245,8 +202,4 @@ fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
         echo_local: false,
         tuning,
     }
-}
-
-pub fn wall_time() -> Timestamp {
-    Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

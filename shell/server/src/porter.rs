@@ -11,7 +11,12 @@ use std::{
 use mio::{Events, Token};
 use slab::Slab;
 
-use crate::{driver::Mail, life::Shared, mailbox::Sleeper, socket::Socket};
+use crate::{
+    mail::{Arrival, Mail},
+    mailbox::Sleeper,
+    shared::Shared,
+    system,
+};
 
 /// With this many handshakes unfinished, a new one displaces the oldest.
 const MAX_ARRIVALS: usize = 4096;
@@ -21,17 +26,9 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 /// On a core that a worker wants too, handshakes get about a quarter.
 const NICENESS: i32 = 5;
 
-/// A client that the door has counted in.
-pub struct Arrival {
-    pub socket: Socket,
-    pub id: u64,
-    pub worker: u16,
-    pub since: Instant,
-}
-
 /// Runs until it is mailed `None`.
 pub fn run(node: &Shared, mut sleeper: Sleeper<Option<Arrival>>) {
-    crate::give_way(NICENESS);
+    system::give_way(NICENESS);
     let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
     let mut arrivals = Slab::<Arrival>::new();
     let turn_away = |arrival: &Arrival| {

@@ -34,6 +34,10 @@ pub struct Reply {
 }
 
 impl Reply {
+    pub fn found(content_type: &'static str, body: impl Into<String>) -> Reply {
+        Reply { status: 200, content_type, body: body.into() }
+    }
+
     pub fn text(status: u16, body: impl Into<String>) -> Reply {
         Reply { status, content_type: "text/plain; charset=utf-8", body: body.into() }
     }

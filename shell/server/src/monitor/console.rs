@@ -2,7 +2,10 @@
 //!
 //! An overview costs one roll call, however many are watching, and nothing while nobody is.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::{
+    sync::Mutex,
+    time::{Duration, Instant, SystemTime},
+};
 
 use serde_json::{Value, json};
 use tallyport_model::{
@@ -14,33 +17,33 @@ use tallyport_model::{
 use tallyport_node::{Input, Latency};
 use tallyport_redis::limits::MAX_ID_BYTES;
 
-use super::{
-    Monitor, found,
-    inquiries::{Heard, ask},
-    meter::{Pulse, Vitals},
-};
-use crate::web::Reply;
+use super::{vitals::Vitals, window::Window};
+use crate::{inquiries::Heard, meter::Pulse, web::Reply};
 
 const JSON: &str = "application/json";
 /// An overview is reused for this long, and for longer in a larger cluster, where it costs more.
 const FRESH_FOR: Duration = Duration::from_millis(900);
 const FRESH_FOR_EACH_NODE: Duration = Duration::from_millis(4);
 
-pub fn overview(monitor: &Monitor) -> Result<Reply, Reply> {
-    let mut last = monitor.overview.lock().expect("a panic stops the node");
+/// The last overview and when it expires. All viewers share it.
+#[derive(Default)]
+pub struct Overviews(Mutex<Option<(String, Instant)>>);
+
+pub fn overview(window: &Window, overviews: &Overviews) -> Result<Reply, Reply> {
+    let mut last = overviews.0.lock().expect("a panic stops the node");
     if let Some((page, _)) = last.as_ref().filter(|(_, expires)| Instant::now() < *expires) {
-        return Ok(found(JSON, page));
+        return Ok(Reply::found(JSON, page));
     }
     let asked = Instant::now();
     let Heard::Admin(AdminAnswer::Overview(overview)) =
-        ask(monitor, |ticket| Input::Admin(ticket, AdminRequest::Overview))?
+        window.ask(|ticket| Input::Admin(ticket, AdminRequest::Overview))?
     else {
         return Err(Reply::text(503, "the node is too busy to ask the others\n"));
     };
     let lasts = FRESH_FOR + FRESH_FOR_EACH_NODE * overview.status.nodes.len() as u32;
     let page = describe(&overview, lasts).to_string();
     *last = Some((page.clone(), asked + lasts));
-    Ok(found(JSON, page))
+    Ok(Reply::found(JSON, page))
 }
 
 fn describe(Overview { status, vitals, shards }: &Overview, lasts: Duration) -> Value {
@@ -97,14 +100,14 @@ fn percentile(counts: &[u64], share: f64) -> Option<f64> {
 }
 
 /// Looks an ID up without fencing it.
-pub fn transaction(monitor: &Monitor, query: &str) -> Result<Reply, Reply> {
+pub fn transaction(window: &Window, query: &str) -> Result<Reply, Reply> {
     let id = query.strip_prefix("id=").map(|id| percent_encoding::percent_decode_str(id).collect());
     let id: Vec<u8> = id.unwrap_or_default();
     if !(1..=MAX_ID_BYTES).contains(&id.len()) {
         return Err(Reply::text(400, format!("an ID is 1 to {MAX_ID_BYTES} bytes\n")));
     }
     let peek = Request::Peek { id: Blob::new(&id) };
-    let outcome = match ask(monitor, |ticket| Input::Request(ticket, peek))? {
+    let outcome = match window.ask(|ticket| Input::Request(ticket, peek))? {
         Heard::Answer(Answer::NoOutcome) => json!({"outcome": null}),
         Heard::Answer(Answer::Final(Outcome::Committed { outputs, .. })) => {
             json!({"outcome": "committed", "values": outputs.iter().map(value).collect::<Vec<_>>()})
@@ -118,7 +121,7 @@ pub fn transaction(monitor: &Monitor, query: &str) -> Result<Reply, Reply> {
         }
         _ => return Err(Reply::text(503, "the shard that holds this ID cannot answer now\n")),
     };
-    Ok(found(JSON, outcome.to_string()))
+    Ok(Reply::found(JSON, outcome.to_string()))
 }
 
 fn value(output: &Output) -> Value {

@@ -6,8 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tallyport_node::Latency;
 use tallyport_redis::Fact;
 
-use super::meter::{Tally, tallies};
-use crate::life::Shared;
+use crate::{memory, meter::Tally, shared::Shared};
 
 /// Every figure, under its heading in `INFO`. Names that begin with `total_` only rise.
 fn figures(node: &Shared, tallies: &[Tally]) -> Vec<(&'static str, &'static str, u64)> {
@@ -20,7 +19,7 @@ fn figures(node: &Shared, tallies: &[Tally]) -> Vec<(&'static str, &'static str,
         ("Clients", "connected_clients", node.clients.total_connections() as u64),
         ("Clients", "requests_in_flight", sum(|tally| tally.in_flight)),
         ("Memory", "maxmemory", node.config.memory as u64),
-        ("Memory", "used_memory_rss", crate::memory::resident().unwrap_or(0) as u64),
+        ("Memory", "used_memory_rss", memory::resident().unwrap_or(0) as u64),
         ("Memory", "cache_allowance_bytes", node.cache_allowance.load(Relaxed) as u64),
         ("Memory", "client_buffer_bytes", node.clients.buffered.load(Relaxed) as u64),
         ("Memory", "cache_bytes", sum(|tally| tally.cached_bytes)),
@@ -66,7 +65,7 @@ pub fn facts(node: &Shared) -> Vec<Fact> {
         Fact { section: "Server", name: "tcp_port", value: port.to_owned() },
         Fact { section: "Server", name: "node_id", value: format!("{:?}", node.roster.node) },
     ];
-    let figures = figures(node, &tallies(node)).into_iter();
+    let figures = figures(node, &node.tallies()).into_iter();
     facts.extend(figures.map(|(section, name, value)| Fact {
         section,
         name,
@@ -77,7 +76,7 @@ pub fn facts(node: &Shared) -> Vec<Fact> {
 
 /// The same figures and the latencies, in Prometheus's text format.
 pub fn prometheus(node: &Shared) -> String {
-    let tallies = tallies(node);
+    let tallies = node.tallies();
     let mut text: String = figures(node, &tallies).into_iter().map(metric).collect();
     let answers = || tallies.iter().map(|tally| &tally.counters.answers);
     text += &histogram("read", answers().map(|it| &it.read_latency).collect());

@@ -3,26 +3,29 @@
 //!
 //! | module | story |
 //! |---|---|
-//! | `meter` | what each worker publishes, a few times a second |
+//! | `window` | how a page sees the node, and puts a question to it |
 //! | `figures` | the node's numbers, for `INFO` and Prometheus |
-//! | `inquiries` | how a page puts a question to worker 0 |
+//! | `vitals` | what it tells the other nodes' consoles |
 //! | `console` | the cluster's overview, and the look-up of an ID |
 
 mod console;
 mod figures;
-mod inquiries;
-mod meter;
+mod vitals;
+mod window;
 
-use std::{
-    sync::{Mutex, Weak},
-    time::{Duration, Instant},
-};
+use std::{io, net::TcpListener, sync::Arc, time::Duration};
 
+use console::Overviews;
 pub use figures::facts;
-pub use inquiries::{Heard, Inquiries};
-pub use meter::{Meter, Tally, VITALS_EVERY, take_vitals};
+use tallyport_tls::NodeTls;
+pub use vitals::{VITALS_EVERY, take_vitals};
+pub use window::Window;
 
-use crate::{life::Shared, web::Reply};
+use crate::{
+    shared::Shared,
+    users::Need,
+    web::{self, Reply, Request},
+};
 
 /// A worker publishes at least once a second, so one that has not for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
@@ -34,45 +37,42 @@ const STYLE: &str = include_str!("../../console/console.css");
 const SCRIPT: &str = include_str!("../../console/console.js");
 const DRAWING: &str = include_str!("../../console/draw.js");
 
-#[derive(Default)]
-pub struct Monitor {
-    /// It is held only while locked, so it is never kept from closing.
-    node: Mutex<Weak<Shared>>,
-    /// The last overview and when it expires. All viewers share it.
-    overview: Mutex<Option<(String, Instant)>>,
+/// Serves the pages of whichever node is shown in the window that it returns.
+pub fn serve(listener: TcpListener, tls: Option<NodeTls>) -> io::Result<Arc<Window>> {
+    let (window, overviews) = (Arc::<Window>::default(), Overviews::default());
+    let node = window.clone();
+    web::serve(listener, tls, move |request| {
+        let page = admit(request, &node).and_then(|()| page(request.url, &node, &overviews));
+        page.unwrap_or_else(|refusal| refusal)
+    })?;
+    Ok(window)
 }
 
-impl Monitor {
-    pub fn describe(&self, node: Weak<Shared>) {
-        *self.node.lock().expect("a panic stops the node") = node;
-    }
-
-    /// `target` is a path and any query. The pages under `/api` may take a few seconds.
-    pub fn page(&self, target: &str) -> Result<Reply, Reply> {
-        let (path, query) = target.split_once('?').unwrap_or((target, ""));
-        match path {
-            "/" => Ok(found("text/html; charset=utf-8", INDEX)),
-            "/console.css" => Ok(found("text/css; charset=utf-8", STYLE)),
-            "/console.js" => Ok(found(JAVASCRIPT, SCRIPT)),
-            "/draw.js" => Ok(found(JAVASCRIPT, DRAWING)),
-            "/health" => Ok(verdict(self.with_node(stuck).unwrap_or(None))),
-            "/ready" => self.with_node(|node| verdict(stuck(node).or_else(|| unready(node)))),
-            "/metrics" => self.with_node(|node| found(PROMETHEUS, figures::prometheus(node))),
-            "/api/overview" => console::overview(self),
-            "/api/transaction" => console::transaction(self, query),
-            _ => Err(Reply::text(404, "try /, /metrics, /health or /ready\n")),
-        }
-    }
-
-    pub fn with_node<T>(&self, look: impl FnOnce(&Shared) -> T) -> Result<T, Reply> {
-        let node = self.node.lock().expect("a panic stops the node");
-        let seen = node.upgrade().as_deref().map(look);
-        seen.ok_or_else(|| Reply::text(503, "opening its disk\n"))
-    }
+/// A page that is not named here is for admins.
+fn admit(request: &Request, window: &Window) -> Result<(), Reply> {
+    let need = match request.url {
+        "/health" | "/ready" => return Ok(()),
+        "/metrics" => Need::User,
+        _ => Need::Admin,
+    };
+    window.look(|node| node.warden.clone())?.authorize(request.authorization, need)
 }
 
-fn found(content_type: &'static str, body: impl Into<String>) -> Reply {
-    Reply { status: 200, content_type, body: body.into() }
+/// The pages under `/api` may take a few seconds.
+fn page(url: &str, window: &Window, overviews: &Overviews) -> Result<Reply, Reply> {
+    let (path, query) = url.split_once('?').unwrap_or((url, ""));
+    match path {
+        "/" => Ok(Reply::found("text/html; charset=utf-8", INDEX)),
+        "/console.css" => Ok(Reply::found("text/css; charset=utf-8", STYLE)),
+        "/console.js" => Ok(Reply::found(JAVASCRIPT, SCRIPT)),
+        "/draw.js" => Ok(Reply::found(JAVASCRIPT, DRAWING)),
+        "/health" => Ok(verdict(window.look(stuck).unwrap_or(None))),
+        "/ready" => window.look(|node| verdict(stuck(node).or_else(|| unready(node)))),
+        "/metrics" => window.look(|node| Reply::found(PROMETHEUS, figures::prometheus(node))),
+        "/api/overview" => console::overview(window, overviews),
+        "/api/transaction" => console::transaction(window, query),
+        _ => Err(Reply::text(404, "try /, /metrics, /health or /ready\n")),
+    }
 }
 
 fn verdict(complaint: Option<&str>) -> Reply {
@@ -81,13 +81,13 @@ fn verdict(complaint: Option<&str>) -> Reply {
 
 /// Only what a restart might cure. A node that is recovering or cut off is healthy.
 fn stuck(node: &Shared) -> Option<&'static str> {
-    let (tallies, now) = (meter::tallies(node), node.now());
+    let (tallies, now) = (node.tallies(), node.now());
     tallies.iter().any(|tally| now - tally.at >= STUCK_AFTER).then_some("a worker is stuck")
 }
 
 /// Why clients would do better to ask another node.
 fn unready(node: &Shared) -> Option<&'static str> {
-    let tallies = meter::tallies(node);
+    let tallies = node.tallies();
     let holds_replicas = tallies.iter().any(|tally| tally.replicas > 0);
     if node.roster.cluster().is_none() {
         Some("not in a cluster yet")

@@ -10,8 +10,9 @@ use std::{
 
 use tallyport_redis::{Response, UserEdit};
 
-use super::{Argon, OVERLOADED, policy::Register};
+use super::{passwords::Argon, policy::Register};
 
+pub const OVERLOADED: &str = "OVERLOADED too many logins or changes to users are waiting";
 const PROPOSE_EVERY: Duration = Duration::from_millis(200);
 
 /// An error is the line to answer with.

@@ -17,13 +17,14 @@ use std::{
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use edit::OVERLOADED;
 use passwords::Proven;
 pub use passwords::{Argon, new_password};
 use policy::Register;
 use tallyport_model::users::{DEFAULT_USER, Users};
 use tallyport_redis::{Password, Policy, Response, UserEdit, limits::MAX_CREDENTIAL_BYTES};
 
-use crate::{Config, driver::Mail, mailbox::Mailbox, web::Reply};
+use crate::{config::Config, mail::Mail, mailbox::Mailbox, system, web::Reply};
 
 /// Further logins, or edits, are answered `OVERLOADED`.
 const MAX_LOGINS_WAITING: usize = 4096;
@@ -32,7 +33,6 @@ const MAX_EDITS_WAITING: usize = 64;
 const STALE_AFTER: Duration = Duration::from_secs(2);
 /// On a core that a worker wants too, hashing gets about a tenth.
 const NICENESS: i32 = 10;
-const OVERLOADED: &str = "OVERLOADED too many logins or changes to users are waiting";
 
 pub type Answer = Box<dyn FnOnce(Response) + Send>;
 
@@ -141,7 +141,7 @@ impl<T: Send + 'static> Queue<T> {
     ) -> io::Result<Queue<T>> {
         let (sender, jobs) = mpsc::sync_channel::<(T, Instant, Answer)>(cap);
         let serve = move || {
-            crate::give_way(NICENESS);
+            system::give_way(NICENESS);
             jobs.iter().for_each(|(job, since, answer)| answer(work(job, since)));
         };
         std::thread::Builder::new().name(name.into()).spawn(serve)?;

@@ -16,7 +16,12 @@ use tallyport_model::{
 use tallyport_node::Input;
 use tallyport_redis::Policy;
 
-use crate::{Config, FIRST_ADMIN, clients::NOBODY, driver::Mail, mailbox::Mailbox};
+use crate::{
+    clients::NOBODY,
+    config::{Config, FIRST_ADMIN},
+    mail::Mail,
+    mailbox::Mailbox,
+};
 
 pub struct Register {
     /// The hash of the founder's password, on a secure node.

@@ -4,13 +4,10 @@
 use std::{sync::Mutex, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Blob, GroupId, HashMap, Instant, codec};
-use tallyport_node::{Counters, Input, Latency, Report, ShardCounters, Worker};
-
-use crate::{driver::Mail, life::Shared};
+use tallyport_model::{Blob, GroupId, HashMap, Instant};
+use tallyport_node::{Counters, Latency, Report, ShardCounters, Worker};
 
 const TALLY_EVERY: Duration = Duration::from_millis(250);
-pub const VITALS_EVERY: Duration = Duration::from_millis(500);
 const PULSE_EVERY: Duration = Duration::from_secs(1);
 /// How many of the hottest keys are shown, and how much of each.
 const HOT_KEYS: usize = 5;
@@ -52,17 +49,6 @@ pub struct Pulse {
     pub read_latency: Vec<u64>,
     pub write_latency: Vec<u64>,
     pub hot_keys: Vec<(Blob, u32)>,
-}
-
-/// What a node adds to its answer to a roll call.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Vitals {
-    pub pulse: Pulse,
-    pub clients: usize,
-    pub uptime_seconds: u64,
-    pub disk_used: u64,
-    pub disk_free: u64,
-    pub disk_full: bool,
 }
 
 /// A worker's side of its [`Tally`].
@@ -182,25 +168,6 @@ impl Pulse {
         self.hot_keys.sort_by_key(|(_, heat)| std::cmp::Reverse(*heat));
         self.hot_keys.truncate(HOT_KEYS);
     }
-}
-
-pub fn tallies(node: &Shared) -> Vec<Tally> {
-    node.tallies.iter().map(|tally| tally.lock().expect("a panic stops the node").clone()).collect()
-}
-
-/// Not for a worker to call, since asking the disk for its size may take a lock.
-pub fn take_vitals(node: &Shared) {
-    let (tallies, disk, mut pulse) = (tallies(node), node.disk.usage(), Pulse::default());
-    tallies.iter().for_each(|tally| pulse.add(&tally.pulse));
-    let vitals = Vitals {
-        pulse,
-        clients: node.clients.total_connections(),
-        uptime_seconds: node.born.elapsed().as_secs(),
-        disk_used: disk.log_bytes + disk.engine_bytes,
-        disk_free: disk.free_bytes,
-        disk_full: tallies.iter().any(|tally| tally.disk_full),
-    };
-    node.mailbox(0).post(Mail::Input(Input::Vitals(codec::encode(&vitals).into())));
 }
 
 #[cfg(test)]

@@ -1,0 +1,55 @@
+//! What a node's threads send to each other.
+
+use std::time::Instant;
+
+use tallyport_model::{Envelope, request::Ticket};
+use tallyport_node::{Input, Stop};
+use tallyport_redis::Response;
+
+use crate::{
+    peers::{Guest, Lane, Resolved},
+    socket::Socket,
+};
+
+/// For a worker.
+pub enum Mail {
+    Input(Input),
+    /// For a peer, on a lane that this worker owns.
+    Outgoing(Lane, Envelope),
+    /// From worker 0 or the warden, for a client of this worker's.
+    Response(Ticket, Box<Response>),
+    /// A new connection, and its `CLIENT ID`.
+    Client(Socket, u64),
+    /// The users have changed.
+    PolicyChanged,
+    /// The bytes that this worker's caches may now hold.
+    CacheAllowance(usize),
+    Peer(Box<Guest>),
+    Resolved(Box<Resolved>),
+    /// Take no more calls, and tell the door once the last is answered.
+    WindDown,
+    Exit,
+}
+
+/// For the door.
+pub enum Notice {
+    /// SIGTERM: stop, once others have taken over.
+    Terminate,
+    /// SIGINT: stop now.
+    Interrupt,
+    /// The disk is not old. Recording that takes a sync, which no worker may wait for.
+    Cleared,
+    Stop(Stop),
+    /// A worker has answered all that it took before [`Mail::WindDown`].
+    WoundDown,
+    /// Too large for a worker to stop and free.
+    Dispose(Box<dyn std::any::Any + Send>),
+}
+
+/// For the porter: a client that the door has counted in.
+pub struct Arrival {
+    pub socket: Socket,
+    pub id: u64,
+    pub worker: u16,
+    pub since: Instant,
+}

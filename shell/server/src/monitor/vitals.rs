@@ -1,0 +1,37 @@
+//! What a node tells the others of itself, so that any console can show the whole cluster.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::codec;
+use tallyport_node::Input;
+
+use crate::{mail::Mail, meter::Pulse, shared::Shared};
+
+pub const VITALS_EVERY: Duration = Duration::from_millis(500);
+
+/// What a node adds to its answer to a roll call.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vitals {
+    pub pulse: Pulse,
+    pub clients: usize,
+    pub uptime_seconds: u64,
+    pub disk_used: u64,
+    pub disk_free: u64,
+    pub disk_full: bool,
+}
+
+/// Not for a worker to call, since asking the disk for its size may take a lock.
+pub fn take_vitals(node: &Shared) {
+    let (tallies, disk, mut pulse) = (node.tallies(), node.disk.usage(), Pulse::default());
+    tallies.iter().for_each(|tally| pulse.add(&tally.pulse));
+    let vitals = Vitals {
+        pulse,
+        clients: node.clients.total_connections(),
+        uptime_seconds: node.born.elapsed().as_secs(),
+        disk_used: disk.log_bytes + disk.engine_bytes,
+        disk_free: disk.free_bytes,
+        disk_full: tallies.iter().any(|tally| tally.disk_full),
+    };
+    node.mailbox(0).post(Mail::Input(Input::Vitals(codec::encode(&vitals).into())));
+}

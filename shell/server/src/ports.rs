@@ -1,0 +1,55 @@
+//! Opening a node's ports. None reaches beyond the machine unprotected, unless the operator says so.
+
+use std::{io::ErrorKind, net::SocketAddr, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use socket2::{Domain, TcpKeepalive, Type};
+
+use crate::{config::Config, peers, system::once_released};
+
+const BACKLOG: i32 = 16_384;
+/// A client whose machine has vanished is noticed some time after this.
+const KEEPALIVE: Duration = Duration::from_secs(300);
+
+/// Refuses addresses that would expose the node, or that nobody could dial.
+pub fn check(config: &Config) -> Result<()> {
+    check_exposure(config)?;
+    check_advertised("--advertise", &config.advertise)?;
+    check_advertised("--peer-advertise", &config.peer_advertise)
+}
+
+/// `option` is the flag that named the address.
+pub fn listen(option: &str, address: &str) -> Result<std::net::TcpListener> {
+    let context = || format!("choose another {option}: cannot listen on {address}");
+    let found = peers::resolve(address).with_context(context)?;
+    let bind = || {
+        let socket = socket2::Socket::new(Domain::for_address(found), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+        socket.bind(&found.into())?;
+        socket.listen(BACKLOG)?;
+        Ok(socket.into())
+    };
+    once_released(bind, |error: &std::io::Error| error.kind() == ErrorKind::AddrInUse)
+        .with_context(context)
+}
+
+fn check_exposure(config: &Config) -> Result<()> {
+    let ports = [("--listen", &config.listen), ("--peer-listen", &config.peer_listen)];
+    let ports = ports.into_iter().chain(config.http.iter().map(|address| ("--http", address)));
+    for (option, address) in ports.filter(|_| !config.insecure && config.security.is_none()) {
+        let found = peers::resolve(address).with_context(|| format!("check {option} {address}"))?;
+        ensure!(
+            found.ip().is_loopback(),
+            "{option} {address} reaches beyond this machine, unencrypted and open to anyone; \
+             add --certs (see `tallyport certs`), or --insecure if the network is trusted"
+        );
+    }
+    Ok(())
+}
+
+fn check_advertised(option: &str, address: &str) -> Result<()> {
+    let is_wildcard = address.parse().is_ok_and(|found: SocketAddr| found.ip().is_unspecified());
+    ensure!(!is_wildcard, "nobody can dial {address}; give {option} this machine's own address");
+    Ok(())
+}

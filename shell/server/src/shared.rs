@@ -1,0 +1,71 @@
+//! What all the threads of a node have in common, for one life.
+
+use std::{
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Instant,
+};
+
+use tallyport_storage::Disk;
+
+use crate::{
+    clients::ClientLoad,
+    config::Config,
+    inquiries::Inquiries,
+    mail::{Arrival, Mail, Notice},
+    mailbox::Mailbox,
+    memory::{self, Shares},
+    meter::Tally,
+    peers::{CopyBudget, Roster},
+    users::Warden,
+};
+
+pub struct Shared {
+    pub config: Config,
+    pub born: Instant,
+    pub roster: Arc<Roster>,
+    pub copying: CopyBudget,
+    pub disk: Disk,
+    pub clients: Arc<ClientLoad>,
+    pub door: Arc<Mailbox<Notice>>,
+    pub porter: Arc<Mailbox<Option<Arrival>>>,
+    pub warden: Arc<Warden>,
+    pub inquiries: Inquiries,
+    /// What the workers' caches may hold between them just now.
+    pub cache_allowance: AtomicUsize,
+    /// These two have an entry for each worker.
+    pub mailboxes: Vec<Arc<Mailbox<Mail>>>,
+    pub tallies: Vec<Mutex<Tally>>,
+}
+
+impl Shared {
+    pub fn now(&self) -> tallyport_model::Instant {
+        tallyport_model::Instant(self.born.elapsed().as_nanos() as u64)
+    }
+
+    pub fn mailbox(&self, worker: u16) -> &Mailbox<Mail> {
+        &self.mailboxes[usize::from(worker)]
+    }
+
+    /// A copy of what each worker last published.
+    pub fn tallies(&self) -> Vec<Tally> {
+        let copy = |tally: &Mutex<Tally>| tally.lock().expect("a panic stops the node").clone();
+        self.tallies.iter().map(copy).collect()
+    }
+
+    /// Gives the workers' caches whatever memory the rest of the process leaves.
+    pub fn fit_caches(&self) {
+        let Some(resident) = memory::resident() else { return };
+        let cached = self.tallies().iter().map(|tally| tally.cached_bytes).sum::<u64>() as usize;
+        let allowance = Shares::of(self.config.memory).cache_allowance(cached, resident);
+        if self.cache_allowance.swap(allowance, Relaxed) != allowance {
+            self.tell_all(|| Mail::CacheAllowance(allowance / self.mailboxes.len()));
+        }
+    }
+
+    pub fn tell_all(&self, mail: impl Fn() -> Mail) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.post(mail()));
+    }
+}

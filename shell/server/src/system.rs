@@ -1,0 +1,47 @@
+//! The few things that a node asks of the operating system, besides sockets and files.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tallyport_model::Timestamp;
+
+/// The most that a ticket has room for, and more than any machine has.
+const MAX_FILES: u64 = 1 << 24;
+/// How long a process that was just killed may take to let go of its ports and files.
+const RELEASE_WITHIN: Duration = Duration::from_secs(3);
+
+/// Repeats `take` for a moment while what it wants `is_held`, so that a restart can follow a kill
+/// immediately.
+pub fn once_released<T, E>(
+    mut take: impl FnMut() -> Result<T, E>,
+    is_held: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    let began = Instant::now();
+    loop {
+        match take() {
+            Err(error) if is_held(&error) && began.elapsed() < RELEASE_WITHIN => {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Lets the threads that trade go ahead of the calling one.
+pub fn give_way(niceness: i32) {
+    // Elsewhere it would slow the whole process.
+    if cfg!(target_os = "linux") {
+        _ = rustix::process::nice(niceness);
+    }
+}
+
+/// Takes all the file descriptors that the system allows, and says how many that is.
+pub fn raise_file_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    getrlimit(Resource::Nofile).current.unwrap_or(MAX_FILES).min(MAX_FILES) as usize
+}
+
+pub fn wall_time() -> Timestamp {
+    Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
