@@ -3,8 +3,11 @@
 mod admin;
 mod backup;
 mod certs;
+mod decommission;
 mod dev;
+mod init;
 mod node;
+mod options;
 mod progress;
 mod settings;
 mod status;
@@ -34,11 +37,11 @@ enum Command {
     /// Run one node
     Node(node::Args),
     /// Form a cluster from nodes that are running, once
-    Init(admin::InitArgs),
+    Init(init::Args),
     /// Say whether the cluster is well, and how many more failures it can take
     Status(status::Args),
     /// Move everything off a node, and remove it from the cluster
-    Decommission(admin::DecommissionArgs),
+    Decommission(decommission::Args),
     /// Copy one snapshot of the whole cluster, outcomes included, while it goes on serving
     Backup(backup::BackupArgs),
     /// Put a backup into an empty cluster of any size
@@ -72,9 +75,9 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),
-        Command::Init(args) => admin::init(args),
+        Command::Init(args) => init::run(args),
         Command::Status(args) => status::run(args),
-        Command::Decommission(args) => admin::decommission(args),
+        Command::Decommission(args) => decommission::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
         Command::Workload(args) => tallyport_workload::run(args),
@@ -96,20 +99,4 @@ fn misuse(error: clap::Error) -> ExitCode {
         text.lines().take_while(|line| !line.is_empty()).map(str::trim).collect();
     eprintln!("{}; see --help", complaint.join(" "));
     ExitCode::from(2)
-}
-
-/// Checks the shape of a `HOST:PORT` argument.
-fn address(text: &str) -> Result<String, &'static str> {
-    match text.rsplit_once(':') {
-        Some((host, port))
-            if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0) =>
-        {
-            Ok(text.to_owned())
-        }
-        _ => Err("write it as HOST:PORT"),
-    }
-}
-
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
 }

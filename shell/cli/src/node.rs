@@ -8,12 +8,14 @@ use clap::value_parser;
 use tallyport_server::Config;
 use tracing_subscriber::EnvFilter;
 
-use crate::{address, certs};
+use crate::{certs, options::address};
 
 pub const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
 pub const LEAST_MEMORY: ByteSize = ByteSize::mib(16);
 const LEAST_COPY_RATE: ByteSize = ByteSize::mib(4);
 pub const MAX_THREADS: i64 = 256;
+/// Set for a node that `dev` started.
+pub const STARTED_BY_DEV: &str = "TALLYPORT_STARTED_BY_DEV";
 /// Beyond this, more threads make batches thinner faster than they add capacity.
 const MOST_THREADS_BY_DEFAULT: usize = 16;
 
@@ -101,7 +103,7 @@ pub fn run(args: Args) -> Result<()> {
     );
     let security =
         args.certs.map(|own| certs::load(&own, args.require_client_certs)).transpose()?;
-    crate::dev::die_with_dev();
+    die_with_dev();
     start_logging(args.log_format);
     tallyport_server::run(&Config {
         dir: args.dir,
@@ -111,7 +113,7 @@ pub fn run(args: Args) -> Result<()> {
         peer_listen: args.peer_listen,
         http: args.http,
         join: args.join,
-        threads: args.threads.unwrap_or_else(|| threads_for(crate::cores()) as u16),
+        threads: args.threads.unwrap_or_else(|| threads_for(cores()) as u16),
         memory: args.memory.as_u64() as usize,
         zone: args.zone.unwrap_or_default(),
         dead_after: args.dead_after,
@@ -141,4 +143,17 @@ fn start_logging(format: LogFormat) {
 /// request that passes through it.
 fn threads_for(cores: usize) -> usize {
     cores.div_ceil(2).clamp(1, MOST_THREADS_BY_DEFAULT)
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// In a node that `dev` started, has the kernel end this process when `dev` ends.
+fn die_with_dev() {
+    #[cfg(target_os = "linux")]
+    if std::env::var_os(STARTED_BY_DEV).is_some() {
+        rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))
+            .expect("SIGKILL is a valid signal");
+    }
 }

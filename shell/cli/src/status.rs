@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use anyhow::Result;
 use tallyport_model::placement::{NodeStatus, Role, Status};
 
-use crate::admin::{Admin, Host};
+use crate::{admin::Admin, options::Host};
 
 /// With more nodes than this, only those that need attention are listed.
 const LIST_ALL_UP_TO: usize = 50;

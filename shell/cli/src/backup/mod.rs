@@ -25,7 +25,7 @@ pub use self::{
     restore::{RestoreArgs, restore},
     take::{BackupArgs, backup},
 };
-use crate::{admin::Host, progress::Progress};
+use crate::{options::Host, progress::Progress};
 
 #[derive(clap::Args)]
 struct Cluster {

@@ -1,0 +1,83 @@
+//! `tallyport init`: forms a cluster, and returns once it serves.
+
+use std::{
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+use tallyport_model::placement::{AdminAnswer, Status};
+
+use crate::{
+    admin::{ASK_EVERY, Admin, reason_to_wait},
+    options::{Host, Shards},
+    progress::Progress,
+};
+
+/// How long after every shard serves to go on waiting for the last replicas to catch up.
+const STRAGGLERS: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    host: Host,
+    /// How many nodes to wait for
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    nodes: u16,
+    #[command(flatten)]
+    shards: Shards,
+    /// How long to wait for them
+    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let mut admin = Admin::patient(args.host.client()?);
+    let mut progress = Progress::new();
+    let began = Instant::now();
+    let formed = loop {
+        let reason = match admin.init(args.nodes, args.shards.shards)? {
+            AdminAnswer::Formed(formed) => break formed,
+            other => reason_to_wait(other)?,
+        };
+        ensure!(began.elapsed() < args.timeout, "gave up waiting: {reason}");
+        progress.say(reason);
+        sleep(ASK_EVERY);
+    };
+    let began = Instant::now();
+    let mut readiness = Readiness::new(formed.nodes);
+    while let Some(lack) = readiness.lacks(&admin.status()?) {
+        ensure!(began.elapsed() < args.timeout, "formed, but {lack}; see `tallyport status`");
+        progress.say(lack);
+        sleep(ASK_EVERY);
+    }
+    drop(progress);
+    println!("{formed}");
+    Ok(())
+}
+
+/// Decides when a cluster that is starting may be called ready.
+pub struct Readiness {
+    nodes: usize,
+    serving_since: Option<Instant>,
+}
+
+impl Readiness {
+    pub fn new(nodes: usize) -> Readiness {
+        Readiness { nodes, serving_since: None }
+    }
+
+    /// What is still missing. Every shard must serve; full health is awaited only for a while.
+    pub fn lacks(&mut self, status: &Status) -> Option<String> {
+        let shards = &status.shards;
+        if status.cluster.is_none() || shards.unavailable > 0 {
+            let serving = shards.total - shards.unavailable;
+            return Some(format!("{serving} of {} shards serve", shards.total));
+        }
+        let up = status.nodes.iter().filter(|node| node.up).count();
+        let waited = self.serving_since.get_or_insert_with(Instant::now).elapsed();
+        let whole = status.healthy && up >= self.nodes;
+        (!whole && waited < STRAGGLERS).then(|| "replicas are catching up".to_owned())
+    }
+}

@@ -1,0 +1,41 @@
+//! The options that several commands have.
+
+use anyhow::Result;
+use clap::value_parser;
+use tallyport_client::{Client, CredentialOptions};
+use tallyport_model::Slot;
+
+#[derive(clap::Args)]
+pub struct Host {
+    /// Any node's client address
+    #[arg(long, value_name = "HOST:PORT", value_parser = address, default_value = "127.0.0.1:6379")]
+    #[arg(env = "TALLYPORT_HOST")]
+    pub host: String,
+    #[command(flatten)]
+    pub credentials: CredentialOptions,
+}
+
+impl Host {
+    pub fn client(&self) -> Result<Client> {
+        Ok(Client::new([&self.host]).with_credentials(self.credentials.load()?))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Shards {
+    /// How many shards a new cluster has, for good [default: two for each worker thread]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(Slot::COUNT)))]
+    pub shards: Option<u16>,
+}
+
+/// Checks the shape of a `HOST:PORT` argument.
+pub fn address(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port))
+            if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0) =>
+        {
+            Ok(text.to_owned())
+        }
+        _ => Err("write it as HOST:PORT"),
+    }
+}
