@@ -10,7 +10,6 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
-use serde::Serialize;
 use serde_json::json;
 use tallyport_client::redis::cmd;
 
@@ -18,44 +17,15 @@ use crate::{
     args::Options,
     dataset::Dataset,
     economy::{Economy, Purse, sum_coins},
+    findings::{Finding, Findings, Promises},
     record::{self, Entry, Record, Serials},
     say,
     wire::{Cluster, Command, Ending, Kind, Reply, Word},
 };
 
-/// What the cluster told buyers during the runs, which its present state must bear out.
-#[derive(Default)]
-pub struct Promises {
-    /// Products and their serial numbers.
-    pub serials: Vec<(u32, u32)>,
-    pub sold_out: BTreeSet<u32>,
-}
-
-pub struct Findings {
-    list: Vec<Finding>,
-    quiet: bool,
-}
-
-#[derive(Serialize)]
-struct Finding {
-    subject: &'static str,
-    ok: bool,
-    detail: String,
-}
-
-impl Findings {
-    pub fn add(&mut self, subject: &'static str, verdict: Result<String>) {
-        let (ok, detail) = (verdict.is_ok(), verdict.unwrap_or_else(|error| format!("{error:#}")));
-        if !self.quiet {
-            say(format_args!("{:6} {subject}: {detail}", if ok { "ok" } else { "FAILED" }));
-        }
-        self.list.push(Finding { subject, ok, detail });
-    }
-}
-
 pub fn check<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -> Result<()> {
     let economy = E::new(dataset, options);
-    let mut findings = Findings { list: Vec::new(), quiet: options.json };
+    let mut findings = Findings::new(options.json);
     let mut promises = Promises::default();
     let acknowledged = AtomicU64::new(0);
     // IDs come first, since asking settles those in doubt: nothing can land while the rest is read.

@@ -1,6 +1,4 @@
-//! What was loaded. It is described in the cluster itself, so that `run` and `check` need no reminder.
-
-use std::{iter, time::Instant};
+//! What was loaded. The cluster itself describes it, so that `run` and `check` need no reminder.
 
 use anyhow::{Context, Result, ensure};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
@@ -10,9 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     args::{Name, Options, Share},
-    economy::{Economy, Tag},
-    say,
-    wire::{Cluster, Command, Ending, Kind},
+    wire::Cluster,
 };
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -28,6 +24,14 @@ pub struct Dataset {
 }
 
 impl Dataset {
+    /// The first proposal wins, and every loader goes by that one.
+    pub fn propose(&self, cluster: &Cluster) -> Result<()> {
+        let description = key(self.workload, "dataset");
+        let propose = Transaction::near(&description).require(&description, Test::Absent);
+        cluster.client().run(&propose.set(&description, serde_json::to_string(self)?))?;
+        Ok(())
+    }
+
     pub fn find(cluster: &Cluster, options: &Options) -> Result<Dataset> {
         let name = options.workload;
         let stored: Option<String> =
@@ -72,57 +76,4 @@ impl Dataset {
 
 fn key(workload: Name, what: &str) -> String {
     format!("workload:{{{workload}}}:{what}")
-}
-
-/// Creates each account in transactions with fixed IDs. So a load can be repeated or resumed,
-/// and a stray copy of a request cannot land later and undo a trade.
-pub fn load<E: Economy>(cluster: &Cluster, options: &Options) -> Result<()> {
-    let began = Instant::now();
-    let proposal = Dataset {
-        workload: options.workload,
-        identity: rand::random(),
-        seed: options.seed.unwrap_or_else(rand::random),
-        players: options.players.unwrap_or(E::PLAYERS),
-        filler: options.filler,
-        items: options.items,
-        stock: options.stock.unwrap_or(1_000_000_000),
-    };
-    ensure!(proposal.players.checked_mul(proposal.items).is_some(), "that is too many items");
-    // The first proposal wins, and every loader goes by that one.
-    let description = key(options.workload, "dataset");
-    let propose = Transaction::near(&description).require(&description, Test::Absent);
-    cluster.client().run(&propose.set(&description, serde_json::to_string(&proposal)?))?;
-    let dataset = Dataset::find(cluster, options)?;
-
-    let Share { index, of } = options.share;
-    let economy = E::new(dataset, options);
-    let ask = |&(account, instalment): &(Tag, u32)| {
-        let mut command = Command::new(&[b"TXN", &account.numbered_key("load", instalment)]);
-        economy.endow(account, instalment, &mut command);
-        command
-    };
-    let instalments = || {
-        let accounts = economy.accounts().skip(index as usize).step_by(of as usize);
-        accounts.flat_map(|account| iter::repeat(account).zip(0..economy.instalments(account)))
-    };
-    // This tells the progress bar its length.
-    let instalments = instalments().take(instalments().count());
-    cluster.sweep("loading", Kind::Write, instalments, ask, |(account, _), mut reply| {
-        let ending = reply.ending().with_context(|| format!("cannot load {account}"))?;
-        ensure!(matches!(ending, Ending::Committed { .. }), "cannot load {account}");
-        Ok(())
-    })?;
-
-    let (Dataset { workload, players, seed, .. }, seconds) =
-        (dataset, began.elapsed().as_secs_f64());
-    if options.json {
-        say(
-            serde_json::json!({ "workload": workload, "players": players, "seed": seed, "seconds": seconds }),
-        );
-    } else {
-        say(format_args!(
-            "loaded {workload}: {players} players from seed {seed} in {seconds:.1} s"
-        ));
-    }
-    Ok(())
 }

@@ -9,10 +9,13 @@ mod args;
 mod check;
 mod dataset;
 mod economy;
+mod findings;
 mod generator;
+mod load;
 mod measure;
 mod record;
 mod runner;
+mod tag;
 mod wire;
 
 use std::{fmt::Display, io::Write};
@@ -61,7 +64,7 @@ impl Action {
         cluster.warn_if_unreachable();
         let loaded = || Dataset::find(&cluster, options);
         match self {
-            Action::Load => dataset::load::<E>(&cluster, options),
+            Action::Load => load::load::<E>(&cluster, options),
             Action::Run => runner::run::<E>(&cluster, loaded()?, options)?.publish(options.json),
             Action::Check => check::check::<E>(&cluster, loaded()?, options),
             Action::Coins => check::count_coins::<E>(&cluster, loaded()?, options),

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::{args::Options, dataset::Dataset, economy::Tag, wire::Word};
+use crate::{args::Options, dataset::Dataset, tag::Tag, wire::Word};
 
 /// Room for an ID and the serial numbers of the largest bundle.
 const MAX_ENTRY_BYTES: usize = 128;

@@ -10,12 +10,15 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use smallvec::SmallVec;
 
-use super::{Call, Economy, Lane, Pace, Popularity, Purse, STARTING_COINS, Tag, Verdict, balance};
+use super::{
+    Call, Economy, Lane, Pace, Purse, STARTING_COINS, Verdict, balance, popularity::Popularity,
+};
 use crate::{
     args::Options,
-    check::{Findings, Promises},
     dataset::Dataset,
+    findings::{Findings, Promises},
     record::Serials,
+    tag::Tag,
     wire::{Cluster, Command, Ending, Kind, Reply, Word, number, parse},
 };
 

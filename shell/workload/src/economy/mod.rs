@@ -2,24 +2,21 @@
 
 pub mod drop;
 pub mod peak;
+mod popularity;
+mod roll;
 pub mod swap;
 
-use std::{
-    fmt,
-    sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed},
-};
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
-use rand::{Rng, rngs::SmallRng};
-use rand_distr::Zipf;
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use rand::rngs::SmallRng;
 
 use crate::{
     args::{Options, Share},
-    check::{Findings, Promises},
     dataset::Dataset,
+    findings::{Findings, Promises},
     record::{Id, Recorder, Serials},
+    tag::Tag,
     wire::{Cluster, Command, Kind, Reply, Word, number},
 };
 
@@ -138,65 +135,6 @@ impl<J> Verdict<J> {
     }
 }
 
-/// The hash tag that an account's keys share, such as `{p17}`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tag {
-    family: u8,
-    number: u32,
-}
-
-impl Tag {
-    pub const fn new(family: u8, number: u32) -> Tag {
-        Tag { family, number }
-    }
-
-    fn all(family: u8, count: u32) -> impl Iterator<Item = Tag> + Send {
-        (0..count).map(move |number| Tag { family, number })
-    }
-
-    pub fn braced(self) -> Word {
-        let mut word = Word::new();
-        self.append_to(&mut word);
-        word
-    }
-
-    /// Such as `wallet:{p17}`.
-    pub fn key(self, kind: &str) -> Word {
-        let mut word = Word::from_slice(kind.as_bytes());
-        word.push(b':');
-        self.append_to(&mut word);
-        word
-    }
-
-    /// Such as `filler:{p17}:3`.
-    pub fn numbered_key(self, kind: &str, nth: u32) -> Word {
-        let mut word = self.key(kind);
-        word.push(b':');
-        word.extend_from_slice(&number(nth));
-        word
-    }
-
-    fn wallet(self) -> Word {
-        self.key("wallet")
-    }
-
-    fn inventory(self) -> Word {
-        self.key("inv")
-    }
-
-    fn append_to(self, word: &mut Word) {
-        word.extend_from_slice(&[b'{', self.family]);
-        word.extend_from_slice(itoa::Buffer::new().format(self.number).as_bytes());
-        word.push(b'}');
-    }
-}
-
-impl fmt::Display for Tag {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.braced().escape_ascii().fmt(f)
-    }
-}
-
 /// A counter that accounts for some of the economy's coins.
 pub struct Purse {
     pub key: Word,
@@ -241,91 +179,4 @@ pub fn sum_coins(economy: &impl Economy, cluster: &Cluster) -> Result<(i64, i64)
         Ok(())
     })?;
     Ok((found.into_inner(), loaded.into_inner()))
-}
-
-/// Draws accounts of one family by Zipf's law, over scrambled numbers.
-struct Popularity {
-    family: u8,
-    count: u32,
-    ranks: Zipf<f64>,
-}
-
-impl Popularity {
-    fn new(family: u8, count: u32, exponent: f64) -> Popularity {
-        let ranks = Zipf::new(f64::from(count), exponent).expect("a positive count and exponent");
-        Popularity { family, count, ranks }
-    }
-
-    fn draw(&self, rng: &mut SmallRng) -> Tag {
-        self.ranked(rng.sample(self.ranks) as u64)
-    }
-
-    fn draw_distinct(&self, count: usize, rng: &mut SmallRng) -> SmallVec<[Tag; 8]> {
-        let mut drawn = SmallVec::new();
-        while drawn.len() < count {
-            let account = self.draw(rng);
-            if !drawn.contains(&account) {
-                drawn.push(account);
-            }
-        }
-        drawn
-    }
-
-    fn hottest(&self) -> Tag {
-        self.ranked(1)
-    }
-
-    fn ranked(&self, rank: u64) -> Tag {
-        // A prime above any count, so no two ranks get the same number.
-        const SCRAMBLER: u64 = 2_654_435_761;
-        Tag::new(self.family, (rank * SCRAMBLER % u64::from(self.count)) as u32)
-    }
-}
-
-/// A roll call of numbered items, at one bit each.
-struct Roll {
-    count: u64,
-    seen: Vec<AtomicU64>,
-}
-
-impl Roll {
-    fn new(count: u64) -> Roll {
-        Roll { count, seen: (0..count.div_ceil(64)).map(|_| AtomicU64::new(0)).collect() }
-    }
-
-    /// Says whether this is the first sight of the item.
-    fn tick(&self, item: u64) -> bool {
-        let bit = 1 << (item % 64);
-        self.seen[(item / 64) as usize].fetch_or(bit, Relaxed) & bit == 0
-    }
-
-    fn has(&self, item: u64) -> bool {
-        self.seen[(item / 64) as usize].load(Relaxed) & (1 << (item % 64)) != 0
-    }
-
-    fn all_present(&self) -> Result<String> {
-        let mut missing = (0..self.count).filter(|&item| !self.has(item));
-        match missing.next() {
-            Some(item) => {
-                anyhow::bail!("item {item} is nowhere, nor are {} others", missing.count())
-            }
-            None => Ok(format!("each of {} is in exactly one place", self.count)),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-
-    use super::*;
-
-    #[test]
-    fn the_top_product_of_200_gets_17_percent() {
-        let (products, mut rng) = (Popularity::new(b'k', 200, 1.0), SmallRng::seed_from_u64(1));
-        let mut draws = [0; 200];
-        (0..50_000).for_each(|_| draws[products.draw(&mut rng).number as usize] += 1);
-        assert!((8_200..8_800).contains(&draws[products.hottest().number as usize]));
-        assert!(draws.iter().all(|&count| count > 0));
-    }
 }

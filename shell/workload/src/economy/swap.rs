@@ -8,12 +8,14 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 
 use super::{
-    Call, Economy, Lane, Pace, Popularity, Purse, Roll, STARTING_COINS, Tag, Verdict, balance,
+    Call, Economy, Lane, Pace, Purse, STARTING_COINS, Verdict, balance, popularity::Popularity,
+    roll::Roll,
 };
 use crate::{
     args::Options,
-    check::{Findings, Promises},
     dataset::Dataset,
+    findings::{Findings, Promises},
+    tag::Tag,
     wire::{Cluster, Command, Ending, Kind, Reply, number},
 };
 

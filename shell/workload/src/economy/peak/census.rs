@@ -5,7 +5,8 @@ use anyhow::{Context, Result, ensure};
 use super::{ITEM_BYTES, LISTINGS_PER_TAG, PLAYER, Peak, Place, filler_key, listing_key};
 use crate::{
     args::Share,
-    economy::{Roll, Tag},
+    economy::roll::Roll,
+    tag::Tag,
     wire::{Cluster, Command, Kind, parse},
 };
 

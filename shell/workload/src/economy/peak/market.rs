@@ -10,7 +10,7 @@ use std::{
 
 use rand::{Rng, rngs::SmallRng};
 
-use crate::economy::Tag;
+use crate::tag::Tag;
 
 #[derive(Clone, Copy)]
 pub enum Place {

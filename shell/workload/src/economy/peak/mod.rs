@@ -12,11 +12,14 @@ mod market;
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 
-use super::{Call, Economy, Lane, Pace, Popularity, Purse, STARTING_COINS, Tag, Verdict, balance};
+use super::{
+    Call, Economy, Lane, Pace, Purse, STARTING_COINS, Verdict, balance, popularity::Popularity,
+};
 use crate::{
     args::{Options, Share},
-    check::{Findings, Promises},
     dataset::Dataset,
+    findings::{Findings, Promises},
+    tag::Tag,
     wire::{Cluster, Command, Ending, Reply, Word, number, parse},
 };
 use market::{Market, Place};

@@ -1,0 +1,62 @@
+//! Which accounts the traffic goes to.
+
+use rand::{Rng, rngs::SmallRng};
+use rand_distr::Zipf;
+use smallvec::SmallVec;
+
+use crate::tag::Tag;
+
+/// Draws accounts of one family by Zipf's law, over scrambled numbers.
+pub struct Popularity {
+    family: u8,
+    count: u32,
+    ranks: Zipf<f64>,
+}
+
+impl Popularity {
+    pub fn new(family: u8, count: u32, exponent: f64) -> Popularity {
+        let ranks = Zipf::new(f64::from(count), exponent).expect("a positive count and exponent");
+        Popularity { family, count, ranks }
+    }
+
+    pub fn draw(&self, rng: &mut SmallRng) -> Tag {
+        self.ranked(rng.sample(self.ranks) as u64)
+    }
+
+    pub fn draw_distinct(&self, count: usize, rng: &mut SmallRng) -> SmallVec<[Tag; 8]> {
+        let mut drawn = SmallVec::new();
+        while drawn.len() < count {
+            let account = self.draw(rng);
+            if !drawn.contains(&account) {
+                drawn.push(account);
+            }
+        }
+        drawn
+    }
+
+    pub fn hottest(&self) -> Tag {
+        self.ranked(1)
+    }
+
+    fn ranked(&self, rank: u64) -> Tag {
+        // A prime above any count, so no two ranks get the same number.
+        const SCRAMBLER: u64 = 2_654_435_761;
+        Tag::new(self.family, (rank * SCRAMBLER % u64::from(self.count)) as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn the_top_product_of_200_gets_17_percent() {
+        let (products, mut rng) = (Popularity::new(b'k', 200, 1.0), SmallRng::seed_from_u64(1));
+        let mut draws = [0; 200];
+        (0..50_000).for_each(|_| draws[products.draw(&mut rng).number as usize] += 1);
+        assert!((8_200..8_800).contains(&draws[products.hottest().number as usize]));
+        assert!(draws.iter().all(|&count| count > 0));
+    }
+}

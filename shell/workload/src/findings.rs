@@ -1,0 +1,43 @@
+//! What an audit starts from, and what it finds.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use serde::Serialize;
+
+use crate::say;
+
+/// What the cluster told buyers during the runs, which its present state must bear out.
+#[derive(Default)]
+pub struct Promises {
+    /// Products and their serial numbers.
+    pub serials: Vec<(u32, u32)>,
+    pub sold_out: BTreeSet<u32>,
+}
+
+pub struct Findings {
+    pub list: Vec<Finding>,
+    quiet: bool,
+}
+
+#[derive(Serialize)]
+pub struct Finding {
+    pub subject: &'static str,
+    pub ok: bool,
+    pub detail: String,
+}
+
+impl Findings {
+    /// Unless it is `quiet`, each finding is printed as it is made.
+    pub fn new(quiet: bool) -> Findings {
+        Findings { list: Vec::new(), quiet }
+    }
+
+    pub fn add(&mut self, subject: &'static str, verdict: Result<String>) {
+        let (ok, detail) = (verdict.is_ok(), verdict.unwrap_or_else(|error| format!("{error:#}")));
+        if !self.quiet {
+            say(format_args!("{:6} {subject}: {detail}", if ok { "ok" } else { "FAILED" }));
+        }
+        self.list.push(Finding { subject, ok, detail });
+    }
+}
