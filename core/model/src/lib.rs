@@ -3,6 +3,7 @@
 //! Nothing here does anything by itself. Start with [`request`] for what a client may ask, and
 //! [`protocol`] for how coordinators and shards settle it.
 
+mod attempt;
 mod blob;
 pub mod codec;
 pub mod disk;
@@ -12,6 +13,7 @@ pub mod order;
 pub mod placement;
 pub mod probe;
 pub mod protocol;
+mod receipt;
 pub mod replication;
 pub mod request;
 pub mod rows;

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, Slot, Timestamp,
-    protocol::Attempt,
-    request::Receipt,
+    attempt::Attempt,
+    receipt::Receipt,
     step::{Output, Step, UnixMillis},
     survey::Scope,
 };

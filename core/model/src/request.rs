@@ -1,16 +1,12 @@
 //! What a client may ask of a coordinator, and what it may hear back.
 
-use serde::{Deserialize, Serialize};
-
+pub use crate::receipt::{Label, MAX_RECEIPT_BYTES, Outcome, Receipt};
 use crate::{
     Blob, GroupId, Instant, Timestamp,
     order::{Order, Pin, Report},
     step::{Fault, Output, Step},
     survey::{Scope, Survey},
 };
-
-/// The most that a transaction with an ID may return, since it is kept for ever.
-pub const MAX_RECEIPT_BYTES: usize = 64 << 10;
 
 /// Chosen by the caller to match an [`Answer`] to its [`Request`]; unique among those in flight.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -57,17 +53,6 @@ pub enum Request {
     },
 }
 
-/// The client's ID for a transaction, and what its receipt must remember.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Label {
-    pub id: Blob,
-    /// A hash of the request, which tells a resend from a reused ID.
-    #[serde(with = "postcard::fixint::le")]
-    pub fingerprint: u64,
-    /// Whatever the client protocol needs to turn the outputs into the same reply again.
-    pub memo: Blob,
-}
-
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Answer {
     /// One output for each answered step of a read.
@@ -99,22 +84,4 @@ pub enum Answer {
     SnapshotLost,
     /// One from each shard that was given the order, by number. An `Unpin` waits for none.
     Reports(Vec<Report>),
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
-    /// One output for each answered step, and the label's memo (empty without a label).
-    Committed {
-        outputs: Vec<Output>,
-        memo: Blob,
-    },
-    Aborted(Fault),
-}
-
-/// The final reply, stored under the client's ID.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    #[serde(with = "postcard::fixint::le")]
-    pub fingerprint: u64,
-    pub outcome: Outcome,
 }

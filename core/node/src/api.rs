@@ -105,9 +105,9 @@ pub enum Effect {
     Cleared,
     /// A copy of an envelope that never left this worker, for an observer.
     Delivered(Envelope),
-    /// From any worker: stop them all.
     /// Drop this, on another thread if there is one: freeing a whole cache takes a long time.
     Dispose(Box<dyn std::any::Any + Send>),
+    /// From any worker: stop them all.
     Stop(Stop),
 }
 

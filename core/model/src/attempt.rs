@@ -1,0 +1,33 @@
+//! How one try at a transaction is named, and how it ranks against others.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Slot, Timestamp};
+
+/// One try at a transaction. Attempts sort by birth.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Attempt {
+    pub birth: Timestamp,
+    /// Random for each start of a coordinator.
+    #[serde(with = "postcard::fixint::le")]
+    pub incarnation: u64,
+}
+
+/// An attempt, with what others need in order to compete with it or settle it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contender {
+    pub attempt: Attempt,
+    /// The birth of the transaction's first attempt.
+    pub first_birth: Timestamp,
+    /// Where its status record is, or will be.
+    pub anchor: Slot,
+}
+
+impl Contender {
+    /// The lower, the older; the older wins a conflict.
+    pub fn priority(&self) -> Attempt {
+        Attempt { birth: self.first_birth, ..self.attempt }
+    }
+}

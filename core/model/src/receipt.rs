@@ -1,0 +1,40 @@
+//! What is remembered of a transaction under its client's ID.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Blob,
+    step::{Fault, Output},
+};
+
+/// The most that a transaction with an ID may return, since it is kept for ever.
+pub const MAX_RECEIPT_BYTES: usize = 64 << 10;
+
+/// The client's ID for a transaction, and what its receipt must remember.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub id: Blob,
+    /// A hash of the request, which tells a resend from a reused ID.
+    #[serde(with = "postcard::fixint::le")]
+    pub fingerprint: u64,
+    /// Whatever the client protocol needs to turn the outputs into the same reply again.
+    pub memo: Blob,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// One output for each answered step, and the label's memo (empty without a label).
+    Committed {
+        outputs: Vec<Output>,
+        memo: Blob,
+    },
+    Aborted(Fault),
+}
+
+/// The final reply, stored under the client's ID.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    #[serde(with = "postcard::fixint::le")]
+    pub fingerprint: u64,
+    pub outcome: Outcome,
+}
