@@ -16,12 +16,11 @@ use tallyport_model::{
 
 use crate::{
     Effect,
+    calendar::Calendar,
     draft::Draft,
-    expiry::Calendar,
     key::{self, Key, Part, Traits, Value},
     layout::{self, Space},
     outbox::Outbox,
-    plan::Stamp,
 };
 
 /// The most keys that a sweep, and that a load, looks at for something to evict. When all of them
@@ -42,6 +41,15 @@ pub enum Sleeper {
 }
 
 pub type Sleepers = SmallVec<[Sleeper; 1]>;
+
+/// When a write happened.
+#[derive(Debug, Clone, Copy)]
+pub struct Stamp {
+    pub at: Timestamp,
+    pub now: Instant,
+    /// The batch that makes it certain: none for a Resolve, whose anchor has already logged it.
+    pub certain_after: u64,
+}
 
 pub struct Cache {
     keys: Slab<Key>,

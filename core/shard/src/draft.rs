@@ -10,6 +10,9 @@ use tallyport_model::{
 
 use crate::key::{Key, Traits, Undo, Value};
 
+/// The most that one shard returns for one request, so that the reply fits in a message.
+pub const MAX_OUTPUT_BYTES: usize = 32 << 20;
+
 pub struct Draft {
     pub value: Value,
     pub traits: Traits,

@@ -8,9 +8,8 @@ use tallyport_model::{
 };
 
 use crate::{
-    draft::Draft,
+    draft::{Draft, MAX_OUTPUT_BYTES},
     key::{Key, Part, Value},
-    plan::MAX_OUTPUT_BYTES,
 };
 
 type Result<T = Output> = std::result::Result<T, Reason>;

@@ -8,10 +8,10 @@
 //! A request that meets an overdue key starts the job. For keys that nobody touches, each has a row
 //! in an index by time, which the leader reads whenever the earliest is due.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use tallyport_model::{
-    Blob, Clock, Instant, Slot, Timestamp,
+    Blob, Clock, Slot, Timestamp,
     codec::Malformed,
     probe,
     protocol::{Attempt, Done},
@@ -22,61 +22,19 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     cache::Sleeper,
+    calendar::Calendar,
     key,
     layout::{self, Space},
-    ledger::Record,
+    ledger::{REAPER, Record},
     plan::{Plan, Trial, Wants},
 };
 
 /// The number of the one load that reads the index.
 pub const INDEX_LOAD: u64 = u64::MAX;
-/// In place of a coordinator's incarnation, in the attempt that deletes an expired key.
-pub const REAPER: u64 = 0;
 /// How many keys one look at the index may expire.
 const PAGE: usize = 256;
 /// How often a shard that has expiring keys looks at the wall clock.
 const PERIOD: Duration = Duration::from_millis(100);
-
-/// What a leader knows of its index.
-pub struct Calendar {
-    /// No row is earlier, except those that the pass under way has yet to report.
-    earliest: Option<UnixMillis>,
-    /// For each batch that the engine may lack, the earliest row that it adds.
-    unstored: VecDeque<(u64, UnixMillis)>,
-    /// Where the pass under way goes on.
-    resume: Option<Blob>,
-    next_look: Instant,
-    loading: bool,
-}
-
-impl Calendar {
-    /// A new leader's, which must look once to learn whether there are any rows.
-    pub fn unknown() -> Calendar {
-        let (earliest, next_look) = (Some(0), Instant(0));
-        let (unstored, resume, loading) = Default::default();
-        Calendar { earliest, unstored, resume, next_look, loading }
-    }
-
-    pub fn add(&mut self, at: UnixMillis, batch: u64) {
-        self.expect(at);
-        match self.unstored.back_mut() {
-            Some((last, earliest)) if *last == batch => *earliest = at.min(*earliest),
-            _ => self.unstored.push_back((batch, at)),
-        }
-    }
-
-    pub fn stored(&mut self, batch: u64) {
-        while self.unstored.pop_front_if(|(added_in, _)| *added_in <= batch).is_some() {}
-    }
-
-    pub fn deadline(&self) -> Option<Instant> {
-        (self.earliest.is_some() && !self.loading).then_some(self.next_look)
-    }
-
-    fn expect(&mut self, at: UnixMillis) {
-        self.earliest = Some(self.earliest.map_or(at, |earliest| earliest.min(at)));
-    }
-}
 
 impl Leader {
     /// Expires those of a loaded plan's keys whose time has passed, at once unless an intent holds

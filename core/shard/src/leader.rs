@@ -24,7 +24,7 @@ use crate::{
     retention::{self, Archivist},
     settle::Intent,
     survey::{self, Listing},
-    view,
+    view::{self, Visit},
     write::Job,
 };
 
@@ -41,6 +41,8 @@ pub struct Leader {
     /// Surveys that wait for the engine.
     pub(crate) listings: Slab<Listing>,
     pub(crate) pins: Pins,
+    /// Reads of pins that wait for the engine.
+    pub(crate) visits: Slab<Visit>,
     pub(crate) restoration: Restoration,
     pub(crate) archivist: Archivist,
     /// Keys whose waiters should look again.
@@ -100,6 +102,7 @@ impl Leader {
             readers: HashMap::default(),
             listings: Slab::new(),
             pins: Pins::default(),
+            visits: Slab::new(),
             restoration,
             archivist,
             stirred: Vec::new(),

@@ -24,10 +24,12 @@ use tallyport_model::{
 
 use crate::{
     Effect, Tuning,
-    expiry::REAPER,
     layout::{self, LedgerRow},
     outbox::Outbox,
 };
+
+/// In place of a coordinator's incarnation, in the attempt that deletes an expired key.
+pub const REAPER: u64 = 0;
 
 /// The one place that says how an attempt ended.
 #[derive(Debug, Serialize, Deserialize)]

@@ -12,13 +12,14 @@
 //! | `read` | snapshots, and readers that meet intents |
 //! | `claim`, `escrow` | who conflicts with whom, and which adds may share a counter |
 //! | `ledger` | status records, resolved attempts, the floor and the ceiling |
-//! | `expiry`, `survey` | keys whose time has passed; listing and counting keys |
+//! | `expiry`, `calendar`, `survey` | keys whose time has passed; listing and counting keys |
 //! | `pin`, `view` | making a pinned snapshot; reading it, and exporting it |
 //! | `restore`, `retention` | taking in a backup; retiring old outcomes |
 //! | `key`, `draft`, `edit`, `plan`, `cache` | values, their recent past, and what steps do to them |
 //! | `outbox`, `layout` | the open log entry, held messages, and the names of rows |
 
 mod cache;
+mod calendar;
 mod claim;
 mod draft;
 mod edit;

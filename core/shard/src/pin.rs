@@ -11,7 +11,6 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, HashSet, Instant, Timestamp, codec,
     order::{Order, Pin, Report},
@@ -24,7 +23,6 @@ use crate::{
     Effect, Leader,
     key::Value,
     layout::{self, Space},
-    view::Visit,
 };
 
 /// Further pins are refused. Each keeps the engine from discarding what is overwritten.
@@ -53,7 +51,6 @@ impl Caller {
 pub struct Pins {
     held: BTreeMap<Attempt, Held>,
     views_opened: u64,
-    pub visits: Slab<Visit>,
 }
 
 struct Held {

@@ -10,9 +10,9 @@ use tallyport_model::{
 };
 
 use crate::{
-    cache::{Cache, KeyId, Sleeper},
+    cache::{Cache, KeyId, Sleeper, Stamp},
     claim::Want,
-    draft::Draft,
+    draft::{Draft, MAX_OUTPUT_BYTES},
     edit,
     escrow::Escrow,
     key::Part,
@@ -22,8 +22,6 @@ use crate::{
 
 /// A request that names more fields of one hash than this claims the whole hash.
 const MAX_FIELD_CLAIMS: usize = 64;
-/// The most that one shard returns for one request, so that the reply fits in a message.
-pub const MAX_OUTPUT_BYTES: usize = 32 << 20;
 /// The most that one request may change in one shard, so that its log entry fits in a message.
 const MAX_CHANGED_BYTES: usize = 32 << 20;
 
@@ -240,13 +238,4 @@ impl Plan {
         draft.set(&cache[key], None, Some(Blob::new(&codec::encode(receipt))));
         cache.commit(key, draft, stamp, |_| false, outbox);
     }
-}
-
-/// When a write happened.
-#[derive(Debug, Clone, Copy)]
-pub struct Stamp {
-    pub at: Timestamp,
-    pub now: tallyport_model::Instant,
-    /// The batch that makes it certain: none for a Resolve, whose anchor has already logged it.
-    pub certain_after: u64,
 }

@@ -18,12 +18,12 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
-    cache::Sleeper,
+    cache::{Sleeper, Stamp},
     claim::Claim,
     key::Value,
     layout,
     ledger::Record,
-    plan::{Plan, Stamp, Wants},
+    plan::{Plan, Wants},
 };
 
 /// An attempt's durable claim on its keys in this shard.

@@ -94,9 +94,9 @@ impl Leader {
             }));
         }
         // A slow read is sent again, and must not then be done twice.
-        let is_new = self.pins.visits.iter().all(|(_, it)| it.caller.call != visit.caller.call);
-        if is_new && self.pins.visits.len() < MAX_VISITS {
-            let first = FIRST_LOAD + ((self.pins.visits.vacant_key() as u64) << 32);
+        let is_new = self.visits.iter().all(|(_, it)| it.caller.call != visit.caller.call);
+        if is_new && self.visits.len() < MAX_VISITS {
+            let first = FIRST_LOAD + ((self.visits.vacant_key() as u64) << 32);
             for (own, query) in &visit.asked {
                 self.outbox.send(Effect::LoadView {
                     view,
@@ -104,21 +104,21 @@ impl Leader {
                     query: query.clone(),
                 });
             }
-            self.pins.visits.insert(visit);
+            self.visits.insert(visit);
         }
     }
 
     pub(crate) fn visit_loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<(), Malformed> {
         let (place, own) = (((load - FIRST_LOAD) >> 32) as usize, u64::from(load as u32));
-        let query = self.pins.visits[place].asked.remove(&own).expect("a load is answered once");
-        let frozen = self.pins.frozen(self.pins.visits[place].pin);
+        let query = self.visits[place].asked.remove(&own).expect("a load is answered once");
+        let frozen = self.pins.frozen(self.visits[place].pin);
         if let (Some(frozen), Query::Range(range)) = (frozen, &query) {
             let page = frozen.page(range, rows)?;
-            self.outbox.send(self.pins.visits.remove(place).caller.told(Report::Page(page)));
+            self.outbox.send(self.visits.remove(place).caller.told(Report::Page(page)));
             return Ok(());
         }
         let rows = frozen.map(|frozen| frozen.correct(&query, rows));
-        let visit = &mut self.pins.visits[place];
+        let visit = &mut self.visits[place];
         if let (Some(rows), Some((_, cache))) = (rows, visit.reading.as_deref_mut()) {
             cache.loaded(own, rows)?;
         } else {
@@ -126,7 +126,7 @@ impl Leader {
             visit.reading = None;
         }
         if visit.asked.is_empty() {
-            let visit = self.pins.visits.remove(place);
+            let visit = self.visits.remove(place);
             match visit.reading {
                 Some(_) => self.visit(visit),
                 None => self.outbox.send(visit.caller.told(Report::Lost)),

@@ -13,10 +13,10 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
-    cache::{Cache, KeyId, Sleeper},
+    cache::{Cache, KeyId, Sleeper, Stamp},
     claim::Admission,
     ledger::{OwedReceipt, Record},
-    plan::{Plan, Stamp, Trial, Wants},
+    plan::{Plan, Trial, Wants},
 };
 
 /// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
