@@ -5,19 +5,13 @@ use std::time::Duration;
 
 use tallyport_model::{Instant, placement::ReplicaReport};
 
-use crate::{ReplicaState, note::News, post::Post, replica::Replica, roster::Roster};
-
-/// All that the steward needs to know of one worker.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) struct Bulletin {
-    pub replicas: Vec<ReplicaReport>,
-    /// The highest sync mark that the disk has reported.
-    pub mark: u64,
-    /// Every replica is running, and knows that its disk is not old.
-    pub cleared: bool,
-    /// The worker was told to drain, and has nothing left to finish or hand over.
-    pub drained: bool,
-}
+use crate::{
+    ReplicaState,
+    note::{Bulletin, News},
+    post::Post,
+    replica::Replica,
+    roster::Roster,
+};
 
 pub(crate) struct Bulletins {
     every: Duration,

@@ -22,6 +22,7 @@ mod post;
 mod replica;
 mod roster;
 mod steward;
+mod surroundings;
 mod worker;
 
 pub use api::{

@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use tallyport_model::{GroupId, ReplicaId};
+use tallyport_model::{GroupId, ReplicaId, placement::ReplicaReport};
 use tallyport_placement::View;
-
-use crate::bulletin::Bulletin;
 
 /// A message between two workers of one node. The driver only carries it.
 #[derive(Debug, Clone)]
@@ -30,4 +28,16 @@ pub(crate) enum News {
     Bulletin(Bulletin),
     /// This replica is damaged and has been stopped.
     Lost(GroupId, ReplicaId),
+}
+
+/// All that the steward needs to know of one worker.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Bulletin {
+    pub replicas: Vec<ReplicaReport>,
+    /// The highest sync mark that the disk has reported.
+    pub mark: u64,
+    /// Every replica is running, and knows that its disk is not old.
+    pub cleared: bool,
+    /// The worker was told to drain, and has nothing left to finish or hand over.
+    pub drained: bool,
 }

@@ -17,7 +17,7 @@ use tallyport_model::{
 use tallyport_placement as placement;
 use tallyport_shard::{self as shard, Leader};
 
-use crate::{Effect, QuickLoad, Stop, worker::Surroundings};
+use crate::{Effect, QuickLoad, Stop, surroundings::Surroundings};
 
 pub(crate) struct Office {
     group: GroupId,

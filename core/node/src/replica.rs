@@ -14,7 +14,7 @@ use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
 use tallyport_shard as shard;
 
 use crate::{
-    Effect, QuickLoad, ReplicaState, Stop, office::Office, post::Post, worker::Surroundings,
+    Effect, QuickLoad, ReplicaState, Stop, office::Office, post::Post, surroundings::Surroundings,
 };
 
 pub(crate) struct Replica {

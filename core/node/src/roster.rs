@@ -11,7 +11,9 @@ use tallyport_model::{
 use tallyport_placement::{Duty, View};
 use tallyport_replication::{Group, Identity};
 
-use crate::{Effect, QuickLoad, note::News, post::Post, replica::Replica, worker::Surroundings};
+use crate::{
+    Effect, QuickLoad, note::News, post::Post, replica::Replica, surroundings::Surroundings,
+};
 
 pub(crate) struct Roster {
     running: BTreeMap<GroupId, Box<Seat>>,

@@ -13,8 +13,7 @@ use tallyport_placement::{self as placement, Agent};
 
 use crate::{
     Config, Effect, Stop,
-    bulletin::Bulletin,
-    note::{Directive, News},
+    note::{Bulletin, Directive, News},
     post::Post,
 };
 

@@ -8,10 +8,9 @@ use tallyport_model::{
     disk::{DiskEvent, Done, Recovered},
     protocol::ToCoordinator,
 };
-use tallyport_placement::Agent;
 
 use crate::{
-    Config, Counters, Effect, Input, Note, QuickLoad, Report, Stop, Tuning,
+    Config, Counters, Effect, Input, Note, QuickLoad, Report, Stop,
     bulletin::Bulletins,
     desk::Desk,
     note::{Directive, Memo},
@@ -19,6 +18,7 @@ use crate::{
     replica::{self, Replica},
     roster::Roster,
     steward::Steward,
+    surroundings::Surroundings,
 };
 
 /// How many times in a row a worker's parts may answer each other. What is left waits for the
@@ -37,27 +37,6 @@ pub struct Worker {
     bulletins: Bulletins,
     memory: usize,
     cache_allowance: usize,
-}
-
-/// The rest of the worker, as a replica sees it.
-pub(crate) struct Surroundings {
-    pub post: Post,
-    pub desk: Desk,
-    pub tuning: Tuning,
-    pub seeds: fastrand::Rng,
-    /// A leadership began or ended during this turn.
-    pub offices_changed: bool,
-    steward: Option<Steward>,
-}
-
-impl Surroundings {
-    pub fn agent(&mut self) -> &mut Agent {
-        self.steward().0.agent()
-    }
-
-    pub fn steward(&mut self) -> (&mut Steward, &mut Post) {
-        (self.steward.as_mut().expect("only worker 0 is given the steward's work"), &mut self.post)
-    }
 }
 
 impl Worker {

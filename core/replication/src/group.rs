@@ -2,7 +2,7 @@
 
 use std::vec::Drain;
 
-use raft::{Raft, RaftState, eraftpb::HardState};
+use raft::{Raft, eraftpb::HardState};
 use tallyport_model::{
     GroupId, Instant, ReplicaId,
     disk::{
@@ -12,12 +12,17 @@ use tallyport_model::{
 };
 
 use crate::{
-    Effect, Identity, Report, Tuning, apply::Applier, elect::Elector, lead::Leadership, log::Log,
-    members, restart::Vetting, snapshot::Incoming, write::Writer,
+    Effect, Identity, Report, Tuning,
+    apply::Applier,
+    elect::Elector,
+    lead::Leadership,
+    log::{Log, ORIGIN},
+    members,
+    restart::Vetting,
+    snapshot::Incoming,
+    wire::start_raft,
+    write::Writer,
 };
-
-/// Where a new group's log starts. It is past a blank replica's, so those always take a snapshot.
-pub(crate) const ORIGIN: Position = Position { term: 1, index: 1 };
 
 /// One replica of a Raft group. Give it its inputs, then a [`turn`](Group::turn), then take its
 /// [`effects`](Group::effects).
@@ -328,32 +333,4 @@ impl Group {
 /// Ticks fall on multiples of their length, so that a thread's groups share one wake-up.
 fn tick_after(now: Instant, tuning: &Tuning) -> Instant {
     Instant(now.0 - now.0 % tuning.tick.as_nanos() as u64) + tuning.tick
-}
-
-pub(crate) fn start_raft(
-    replica: ReplicaId,
-    mut log: Log,
-    mut hard_state: HardState,
-    membership: &Membership,
-    applied: Option<Position>,
-    tuning: &Tuning,
-) -> Raft<Log> {
-    let applied = applied.unwrap_or(log.start()).index;
-    hard_state.commit = hard_state.commit.clamp(applied, log.last_index);
-    log.initial = RaftState::new(hard_state, members::to_raft(membership));
-    let config = raft::Config {
-        id: replica.0,
-        applied,
-        heartbeat_tick: tuning.election_ticks.start - 1,
-        election_tick: tuning.election_ticks.start,
-        max_size_per_msg: tuning.message_bytes as u64,
-        max_inflight_msgs: tuning.appends_in_flight,
-        check_quorum: true,
-        pre_vote: true,
-        // Followers serve nothing, so they can learn of a commit from whatever is sent next.
-        skip_bcast_commit: true,
-        ..raft::Config::default()
-    };
-    let logger = slog::Logger::root(slog::Discard, slog::o!());
-    Raft::new(&config, log, &logger).expect("the tuning and the membership are valid")
 }

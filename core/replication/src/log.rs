@@ -6,6 +6,9 @@ use std::collections::VecDeque;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use tallyport_model::disk::{Entry, EntryKind, Position};
 
+/// Where a new group's log starts. It is past a blank replica's, so those always take a snapshot.
+pub(crate) const ORIGIN: Position = Position { term: 1, index: 1 };
+
 #[derive(Default)]
 pub(crate) struct Log {
     /// The position before the first entry, and then where each later term begins.

@@ -20,8 +20,8 @@ use tallyport_model::{
 use crate::{
     Group,
     apply::Applier,
-    group::{ORIGIN, start_raft},
-    log::Log,
+    log::{Log, ORIGIN},
+    wire::start_raft,
 };
 
 /// Chunks that may wait for the engine before the next is pulled.

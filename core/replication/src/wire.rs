@@ -4,17 +4,22 @@
 //! another replica or that no correct peer could have sent.
 
 use raft::{
-    StateRole,
-    eraftpb::{self, MessageType as Type},
+    Raft, RaftState, StateRole,
+    eraftpb::{self, HardState, MessageType as Type},
 };
 use tallyport_model::{
     NodeId, ReplicaId,
-    disk::{Entry, Position},
+    disk::{Entry, Membership, Position},
     probe,
     replication::{Body, Health, Message},
 };
 
-use crate::{Group, log, members, restart::Vetting};
+use crate::{
+    Group, Tuning,
+    log::{self, Log},
+    members,
+    restart::Vetting,
+};
 
 /// No real term or index gets this far, and arithmetic below it cannot overflow.
 const MAX_NUMBER: u64 = 1 << 60;
@@ -216,4 +221,32 @@ pub(crate) fn from_raft(message: eraftpb::Message) -> Option<(ReplicaId, u64, Bo
         _ => return None,
     };
     Some((ReplicaId(message.to), message.term, body))
+}
+
+pub(crate) fn start_raft(
+    replica: ReplicaId,
+    mut log: Log,
+    mut hard_state: HardState,
+    membership: &Membership,
+    applied: Option<Position>,
+    tuning: &Tuning,
+) -> Raft<Log> {
+    let applied = applied.unwrap_or(log.start()).index;
+    hard_state.commit = hard_state.commit.clamp(applied, log.last_index);
+    log.initial = RaftState::new(hard_state, members::to_raft(membership));
+    let config = raft::Config {
+        id: replica.0,
+        applied,
+        heartbeat_tick: tuning.election_ticks.start - 1,
+        election_tick: tuning.election_ticks.start,
+        max_size_per_msg: tuning.message_bytes as u64,
+        max_inflight_msgs: tuning.appends_in_flight,
+        check_quorum: true,
+        pre_vote: true,
+        // Followers serve nothing, so they can learn of a commit from whatever is sent next.
+        skip_bcast_commit: true,
+        ..raft::Config::default()
+    };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    Raft::new(&config, log, &logger).expect("the tuning and the membership are valid")
 }
