@@ -17,6 +17,7 @@ use crate::{
     errand::Errand,
     error::Result,
     outcome::{self, settled},
+    overlap::Overlap,
     resp::Replies,
     shape::{self, Shape},
 };
@@ -40,12 +41,14 @@ pub struct Client {
     pub awaited: Option<Awaited>,
     /// One for each command in the read that is in flight.
     pub reads: Vec<Shape>,
+    pub overlap: Overlap,
 }
 
 /// What the call in flight was made for.
 pub enum Awaited {
     Reads,
-    Write(Shape),
+    /// One command, outside any block.
+    Lone(Shape),
     /// `TXN`, `OUTCOME` or `PEEK`.
     Outcome,
     Watch(Vec<Blob>),
@@ -76,6 +79,17 @@ impl Client {
 
     pub fn request(&mut self, request: Request, awaited: Awaited) -> Result {
         self.call(Call::Request(request), awaited)
+    }
+
+    /// The call as this connection's user and snapshot allow it, if they do.
+    pub fn vet(&self, call: Call) -> Result<Call> {
+        self.access.permit(&call)?;
+        match (self.pin, call) {
+            (Some(pin), Call::Request(request)) => {
+                snapshots::confine(request, pin).map(Call::Request)
+            }
+            (_, call) => Ok(call),
+        }
     }
 
     pub fn ok(&mut self) -> Result {
@@ -112,7 +126,7 @@ impl Client {
             (Awaited::Reads, Response::Answer(answer)) => {
                 reply_to_commands(&self.reads, answer, replies)?;
             }
-            (Awaited::Write(shape), Response::Answer(answer)) => {
+            (Awaited::Lone(shape), Response::Answer(answer)) => {
                 reply_to_commands(&[shape], answer, replies)?;
             }
             (Awaited::Watch(keys), Response::Answer(Answer::Snapshot { at, .. })) => {

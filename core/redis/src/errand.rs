@@ -104,7 +104,7 @@ impl Errand {
                 self.ask(request, Some(Awaited::Exec(shapes)), client)
             }
             Exec::Ask(request, mut shapes) => {
-                self.ask(request, Some(Awaited::Write(shapes.remove(0))), client)
+                self.ask(request, Some(Awaited::Lone(shapes.remove(0))), client)
             }
             Exec::Trivial(shapes) if !self.block.open => {
                 shapes[0].reply(&[], &mut client.replies);

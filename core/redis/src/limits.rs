@@ -33,6 +33,8 @@ pub const MAX_STRANGER_BYTES: usize = 16 << 10;
 
 /// Pipelined reads stop joining one request when it has this many steps.
 pub const MAX_MERGED_STEPS: usize = 128;
+/// With this many `ASYNC` commands unanswered, the next waits its turn.
+pub const MAX_ASYNC: usize = 4096;
 /// With this much output unsent, a session runs no more commands.
 pub const MAX_UNSENT_BYTES: usize = 256 << 10;
 /// With this much input waiting its turn, a session wants no more.

@@ -2,6 +2,7 @@
 //!
 //! Commands take effect in the order sent, because each call is answered before the next is made.
 //! The one shortcut keeps that order: reads that follow each other in the buffer share a snapshot.
+//! A client that wants no order says so with [`ASYNC`](crate::overlap).
 
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use crate::{
     access::{Access, NOT_LOGGED_IN},
     block::Block,
     client::{Awaited, Client},
-    commands::{self, Command, Run, connection::FOR_STRANGERS, snapshots},
+    commands::{self, Command, Run, connection::FOR_STRANGERS},
     errand::Errand,
     error::{Error, Result},
     inquiry::DEFERRED,
@@ -24,6 +25,7 @@ use crate::{
         MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_STALLED_INPUT_BYTES, MAX_STRANGER_BYTES,
         MAX_UNSENT_BYTES,
     },
+    overlap::{self, Stub},
     plan::Plan,
     resp::{Arguments, Frame, Parser, is},
 };
@@ -89,14 +91,7 @@ impl Session {
     /// `written`. `None` means that the session awaits a response, input, or room for output.
     pub fn poll(&mut self) -> Option<Call> {
         while let Some(call) = self.next_call() {
-            let permitted =
-                self.client.access.permit(&call).and_then(|()| match (self.client.pin, call) {
-                    (Some(pin), Call::Request(request)) => {
-                        snapshots::confine(request, pin).map(Call::Request)
-                    }
-                    (_, call) => Ok(call),
-                });
-            match permitted {
+            match self.client.vet(call) {
                 Ok(call) => return Some(call),
                 Err(error) => self.respond(Response::Refused(error.0.into_owned())),
             }
@@ -108,8 +103,13 @@ impl Session {
     }
 
     fn next_call(&mut self) -> Option<Call> {
-        while !self.is_waiting() && !self.client.closing && !self.is_output_full() {
-            let read = match self.parser.peek()? {
+        while self.client.awaited.is_none() && !self.client.closing && !self.is_output_full() {
+            let frame = self.parser.peek()?;
+            let is_async = matches!(frame, Frame::Command(words) if is(&words[0], "async"));
+            if self.client.overlap.holds_back(is_async) {
+                return None;
+            }
+            let read = match frame {
                 Frame::Command(words) => run(&mut self.client, words).unwrap_or_else(|error| {
                     refuse(&mut self.client, &words[0], error);
                     None
@@ -159,6 +159,19 @@ impl Session {
         self.parser.unmark();
     }
 
+    /// The next of the `ASYNC` requests that [`Session::poll`] has found.
+    pub fn take_async(&mut self) -> Option<(Stub, Request)> {
+        self.client.overlap.uncollected.pop_front()
+    }
+
+    pub fn has_async(&self) -> bool {
+        !self.client.overlap.uncollected.is_empty()
+    }
+
+    pub fn respond_async(&mut self, stub: Stub, response: Response) {
+        overlap::finish(&mut self.client, stub, response);
+    }
+
     /// Bytes for the client. Send them even while a call is in flight: a client that has seen
     /// `QUEUED` is less likely to resend its block.
     pub fn output(&self) -> &[u8] {
@@ -177,9 +190,9 @@ impl Session {
         !self.client.closing && (self.parser.is_starved() || self.parser.backlog() < room)
     }
 
-    /// Whether a call is in flight.
+    /// Whether a call or an `ASYNC` request is in flight.
     pub fn is_waiting(&self) -> bool {
-        self.client.awaited.is_some()
+        self.client.awaited.is_some() || self.client.overlap.len() > 0
     }
 
     /// Whether the command at the head of the pipeline was in the last call too, and so has used up
@@ -207,7 +220,8 @@ impl Session {
             Some(Awaited::Errand(errand)) => errand.memory(),
             _ => 0,
         };
-        self.parser.memory() + self.client.replies.memory() + self.client.block.memory() + errand
+        let Client { replies, block, overlap, .. } = &self.client;
+        self.parser.memory() + replies.memory() + block.memory() + overlap.memory() + errand
     }
 
     fn is_output_full(&self) -> bool {
@@ -286,7 +300,7 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
         Run::Write(compile) => {
             let shape = compile(arguments, &mut plan)?;
             let request = Request::Write { steps: plan.steps, label: None };
-            client.request(request, Awaited::Write(shape))?;
+            client.request(request, Awaited::Lone(shape))?;
         }
         Run::Read(compile) => {
             client.reads.push(compile(arguments, &mut plan)?);

@@ -5,6 +5,8 @@
 //! < the session's output, with a space for each CRLF
 //! ? the session's call: each step is position:key op, and a star if it is answered
 //! ! the node's response
+//! & an ASYNC request
+//! 2 the node's response to the third of those
 //! ~ the client reconnects, perhaps to another node
 //! ```
 //!
@@ -28,10 +30,13 @@ macro_rules! transcripts {
     )*};
 }
 
-transcripts!(blocks, commands, errands, handshakes, ids, pipelines, snapshots, txn, watches);
+transcripts!(
+    blocks, commands, errands, handshakes, ids, overlap, pipelines, snapshots, txn, watches
+);
 
 fn play(transcript: &str) {
     let (mut session, mut node, mut call) = (Session::new(7), Node::default(), None);
+    let mut stubs = Vec::new();
     for (line, number) in transcript.lines().chain(["~ the end"]).zip(1..) {
         let Some((mark, text)) = line.split_once(' ').filter(|(mark, _)| *mark != "#") else {
             continue;
@@ -49,10 +54,16 @@ fn play(transcript: &str) {
         }
         let shown = call.take().map(|call| node.show(call)).unwrap_or_default();
         assert_eq!(shown, if mark == "?" { text } else { "" }, "line {number}");
+        let overlapped = session.take_async().map(|(stub, request)| {
+            stubs.push(stub);
+            node.show(Call::Request(request))
+        });
+        assert_eq!(overlapped.as_deref(), (mark == "&").then_some(text), "line {number}");
         match mark {
+            "?" | "&" => {}
             "!" => session.respond(node.response(text)),
             "~" => session = Session::new(7),
-            _ => assert_eq!(mark, "?", "line {number}"),
+            nth => session.respond_async(stubs[nth.parse::<usize>().unwrap()], node.response(text)),
         }
     }
 }

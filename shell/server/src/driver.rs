@@ -149,7 +149,8 @@ impl Driver {
             return Duration::ZERO;
         }
         let Post { peers, copies, .. } = &self.post;
-        let deadlines = [self.worker.deadline(), peers.deadline(), copies.deadline()];
+        let deadlines =
+            [self.worker.deadline(), peers.deadline(), copies.deadline(), self.clients.deadline()];
         deadlines
             .into_iter()
             .flatten()
@@ -173,7 +174,7 @@ impl Driver {
             }
         }
         self.post.flush(&self.worker, now);
-        self.clients.flush();
+        self.clients.flush(now);
 
         if self.winding_down && self.clients.wind_down() {
             self.winding_down = false;

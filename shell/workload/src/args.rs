@@ -117,6 +117,12 @@ pub struct Options {
     /// Connections for reads [default: 16 x connections / pipeline, up to --connections]
     #[arg(long, help_heading = "Connections", value_parser = value_parser!(u32).range(1..))]
     pub read_connections: Option<u32>,
+    /// Instead, give each thread one connection to each node, and send it everything with ASYNC
+    #[arg(long = "async", help_heading = "Connections")]
+    pub overlap: bool,
+    /// With --async: how long requests gather before they are sent together
+    #[arg(long, help_heading = "Connections", value_name = "MICROSECONDS", default_value_t = 500)]
+    pub gather: u64,
     /// Use random IDs without a hash tag, so that a receipt may involve one more shard
     #[arg(long, help_heading = "Connections")]
     pub plain_ids: bool,

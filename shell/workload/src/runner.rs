@@ -135,7 +135,9 @@ fn describe(cluster: &Cluster, options: &Options, kinds: &[Kind], threads: usize
         format!("{threads} threads"),
         format!("{} connections for one transaction at a time", count(Kind::Write)),
     ];
-    if kinds.contains(&Kind::Read) {
+    if let Some(gather) = cluster.gather {
+        parts[1] = format!("{} ASYNC connections written every {gather:?}", count(Kind::Write));
+    } else if kinds.contains(&Kind::Read) {
         parts.push(format!("{} for up to {} pipelined reads", count(Kind::Read), cluster.pipeline));
     }
     let target = if options.to_leaders { "the leader among" } else { "any of" };

@@ -1,4 +1,4 @@
-//! Transactions: Tallyport's own `TXN`, `OUTCOME`, `PEEK` and `TXID`, and Redis's `MULTI` and `WATCH`.
+//! Transactions: Tallyport's own `TXN`, `OUTCOME`, `PEEK`, `ASYNC` and `TXID`, and Redis's `MULTI` and `WATCH`.
 
 use std::mem;
 
@@ -13,6 +13,7 @@ use crate::{
     block::Block,
     client::{Awaited, Client},
     error::Result,
+    overlap,
     plan::{Plan, transaction_id},
     resp::Arguments,
     shape::Shape,
@@ -25,6 +26,10 @@ pub const COMMANDS: &[Command] = &[
         .doc("id", "Returns an ID's final reply, fencing the ID if it has none."),
     Command::new("peek", 2, Keys::None, Alone(peek))
         .doc("id", "Returns an ID's final reply, or nil if it has none yet. Changes nothing."),
+    Command::new("async", -3, Keys::None, Alone(overlap::begin)).doc(
+        "n command [argument...]",
+        "Runs a command beside the connection's others, and replies [n, reply] when it is done.",
+    ),
     Command::new("multi", 1, Keys::None, Control(multi)).doc("", "Starts a block of commands."),
     Command::new("txid", 2, Keys::None, Control(txid))
         .doc("id", "Gives a block an ID, so that it takes effect at most once."),

@@ -69,7 +69,7 @@ fn generators_share_a_run_and_a_later_run_finds_the_items_where_they_left_them()
     }
     let shared = [
         "peak --rate 200 --duration 6 --seed 1 --share 0/2",
-        "peak --rate 200 --duration 6 --seed 1 --share 1/2",
+        "peak --rate 200 --duration 6 --seed 1 --share 1/2 --async",
     ];
     let results = run_together(&cluster, &shared);
     let mut merge = tallyport("workload merge --json");

@@ -3,6 +3,9 @@
 //! A connection gets at most one read, one write and a few calls in a turn, however much it has
 //! pipelined, and is not read at all while its replies go untaken. So no client delays another.
 //! When a node's connections together hold too much memory, the greediest are closed.
+//!
+//! A connection with many `ASYNC` requests in flight is written only now and then, so that its
+//! replies share packets.
 
 use std::{
     io::ErrorKind,
@@ -16,10 +19,10 @@ use std::{
 use mio::{Registry, Token, event::Event};
 use slab::Slab;
 use tallyport_model::{
-    Instant,
+    HashMap, Instant,
     request::{Answer, Request, Ticket},
 };
-use tallyport_redis::{Call, Policy, Response, Session};
+use tallyport_redis::{Call, Policy, Response, Session, Stub};
 
 use crate::socket::Socket;
 
@@ -29,6 +32,11 @@ const READ_PER_TURN: usize = 64 << 10;
 const CALLS_PER_TURN: u8 = 8;
 /// What a second try adds to a request's deadline, which leaves it short of the promised 3 seconds.
 const SECOND_TRY: Duration = Duration::from_millis(250);
+/// While this many `ASYNC` requests are in flight, more replies will soon be ready.
+const WORTH_GATHERING: usize = 8;
+/// For so long after a write, or until they fill a packet, they are gathered.
+const GATHER_FOR: Duration = Duration::from_micros(500);
+const FULL_PACKET: usize = 48 << 10;
 /// A ticket is a count of calls, then 8 bits for the worker, then these for the connection.
 const KEY_BITS: u32 = 24;
 
@@ -77,6 +85,11 @@ struct Connection {
     deferred: Option<Call>,
     /// The call in flight.
     ticket: Option<Ticket>,
+    /// The `ASYNC` requests in flight.
+    stubs: HashMap<Ticket, Stub>,
+    /// When their replies may next be written, and whether some are waiting for that.
+    write_at: Instant,
+    gathering: bool,
     /// When the last call was made.
     called: Instant,
     /// It is on the list of connections to attend to in this turn.
@@ -98,6 +111,8 @@ pub struct Clients {
     listed: Vec<usize>,
     /// Connections that may have a call to make.
     to_poll: Vec<usize>,
+    /// Connections whose replies are gathering, and until when.
+    gathering: Vec<(Instant, usize)>,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
     farewells: Vec<Request>,
     calls: u64,
@@ -124,6 +139,7 @@ impl Clients {
             connections: Slab::new(),
             listed: Vec::new(),
             to_poll: Vec::new(),
+            gathering: Vec::new(),
             farewells: Vec::new(),
             calls: 0,
             evicted: 0,
@@ -139,6 +155,9 @@ impl Clients {
             session: Session::new(client_id).under(self.policy.clone()),
             deferred: None,
             ticket: None,
+            stubs: HashMap::default(),
+            write_at: Instant(0),
+            gathering: false,
             called: Instant(0),
             listed: false,
             calls_left: CALLS_PER_TURN,
@@ -198,10 +217,12 @@ impl Clients {
             if connection.calls_left == 0 || self.closing {
                 continue;
             }
-            if let Some(call) = connection.deferred.take().or_else(|| connection.session.poll()) {
+            let mut new_ticket = || {
                 self.calls += 1;
-                let ticket =
-                    Ticket((self.calls << 8 | self.worker as u64) << KEY_BITS | key as u64);
+                Ticket((self.calls << 8 | self.worker as u64) << KEY_BITS | key as u64)
+            };
+            if let Some(call) = connection.deferred.take().or_else(|| connection.session.poll()) {
+                let ticket = new_ticket();
                 connection.ticket = Some(ticket);
                 connection.calls_left -= 1;
                 let begun = now.min(std::mem::replace(&mut connection.called, now) + SECOND_TRY);
@@ -215,6 +236,12 @@ impl Clients {
                 };
                 return Some((ticket, call));
             }
+            if let Some((stub, request)) = connection.session.take_async() {
+                let ticket = new_ticket();
+                connection.stubs.insert(ticket, stub);
+                self.to_poll.push(key);
+                return Some((ticket, Call::Request(request)));
+            }
         }
         None
     }
@@ -222,21 +249,36 @@ impl Clients {
     /// If the client has gone, so must a snapshot that was pinned for it.
     pub fn respond(&mut self, ticket: Ticket, response: Response) {
         let key = (ticket.0 % (1 << KEY_BITS)) as usize;
-        if let Some(connection) = self.connections.get_mut(key)
+        let mut connection = self.connections.get_mut(key);
+        if let Some(connection) = &mut connection
             && connection.ticket.take_if(|awaited| *awaited == ticket).is_some()
         {
             connection.session.respond(response);
-            self.to_poll.push(key);
-            self.list(key);
-        } else if let Response::Answer(Answer::Pinned(pin)) = response {
-            self.farewells.push(Request::Unpin(pin));
+        } else if let Some(connection) = connection
+            && let Some(stub) = connection.stubs.remove(&ticket)
+        {
+            connection.session.respond_async(stub, response);
+        } else {
+            if let Response::Answer(Answer::Pinned(pin)) = response {
+                self.farewells.push(Request::Unpin(pin));
+            }
+            return;
         }
+        self.to_poll.push(key);
+        self.list(key);
     }
 
     /// Ends the turn: writes once to each connection that has something.
-    pub fn flush(&mut self) {
+    pub fn flush(&mut self, now: Instant) {
+        while let Some(place) = self.gathering.iter().position(|&(until, _)| until <= now) {
+            let (_, key) = self.gathering.swap_remove(place);
+            if let Some(connection) = self.connections.get_mut(key) {
+                connection.gathering = false;
+                self.list(key);
+            }
+        }
         let mut listed = std::mem::take(&mut self.listed);
-        listed.retain(|&key| self.flush_one(key));
+        listed.retain(|&key| self.flush_one(key, now));
         self.listed = listed;
         self.to_poll.clear();
         self.keep_within_budget();
@@ -247,29 +289,46 @@ impl Clients {
         !self.listed.is_empty() || !self.farewells.is_empty()
     }
 
+    /// When some replies will have gathered for long enough.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.gathering.iter().map(|&(until, _)| until).min()
+    }
+
     /// Stops taking calls, and says whether all those taken have been answered.
     pub fn wind_down(&mut self) -> bool {
         self.closing = true;
-        self.connections.iter().all(|(_, connection)| connection.ticket.is_none())
+        self.connections
+            .iter()
+            .all(|(_, connection)| connection.ticket.is_none() && connection.stubs.is_empty())
     }
 
     /// Says whether the connection stays listed for the next turn.
-    fn flush_one(&mut self, key: usize) -> bool {
+    fn flush_one(&mut self, key: usize, now: Instant) -> bool {
         let Some(connection) = self.connections.get_mut(key) else { return false };
         let Connection { socket, session, .. } = connection;
-        let Ok(written) = socket.write(session.output()) else {
-            self.close(key);
-            return false;
-        };
-        session.written(written);
+        let gathers = connection.stubs.len() >= WORTH_GATHERING
+            && now < connection.write_at
+            && (1..FULL_PACKET).contains(&session.output().len());
+        if !gathers {
+            let Ok(written) = socket.write(session.output()) else {
+                self.close(key);
+                return false;
+            };
+            session.written(written);
+            if written > 0 {
+                connection.write_at = now + GATHER_FOR;
+            }
+        } else if !std::mem::replace(&mut connection.gathering, true) {
+            self.gathering.push((connection.write_at, key));
+        }
 
         // The session may have stopped for want of room or of calls, and no event will say so.
         let unsent = session.output().len();
         if !self.closing && connection.deferred.is_none() {
             connection.deferred = session.poll();
         }
-        let has_more =
-            connection.deferred.is_some() && !self.closing || session.output().len() > unsent;
+        let has_more = (connection.deferred.is_some() || session.has_async()) && !self.closing
+            || session.output().len() > unsent;
         let may_read = socket.is_readable() && session.wants_input() && !connection.ended;
         let idle = !session.is_waiting() && session.output().is_empty();
         if session.is_finished() || connection.ended && idle {

@@ -55,7 +55,7 @@ impl Node {
                 let answer = Answer::Snapshot { at: Timestamp(1), outputs };
                 self.clients.respond(ticket, Response::Answer(answer));
             }
-            self.clients.flush();
+            self.clients.flush(Instant(0));
         }
     }
 }
@@ -123,4 +123,44 @@ fn a_read_that_is_retried_alone_does_not_get_its_time_over_again() {
     };
     assert!(matches!(refuse(at(3)), Request::Sequel { begun, .. } if begun == at(1) + SECOND_TRY));
     assert!(matches!(refuse(at(4)), Request::Read(_)), "the next has only now reached the head");
+}
+
+#[test]
+fn more_async_commands_than_run_at_once_are_each_answered_once_and_before_what_follows() {
+    let mut node = Node::new(usize::MAX);
+    let requests: String = (0..20_000).map(|n| format!("ASYNC {n} GET k\r\n")).collect();
+    let replies = converse(node.connect(), requests + "PING\r\n");
+    node.serve_until_only(0);
+    let replies = replies.join().unwrap();
+    let each = replies.strip_suffix("+PONG\r\n").unwrap().split_terminator("\r\n$1\r\nv\r\n");
+    let mut numbers: Vec<u32> = each.map(|it| it["*2\r\n:".len()..].parse().unwrap()).collect();
+    numbers.sort_unstable();
+    assert!(numbers.into_iter().eq(0..20_000));
+}
+
+#[test]
+fn async_replies_gather_for_a_moment_while_many_more_are_due() {
+    let (mut node, mut events) = (Node::new(usize::MAX), Events::with_capacity(16));
+    let mut client = node.connect();
+    client.write_all("ASYNC 1 GET k\r\n".repeat(3 * WORTH_GATHERING).as_bytes()).unwrap();
+    let mut tickets = Vec::new();
+    while tickets.len() < 3 * WORTH_GATHERING {
+        node.poll.poll(&mut events, None).unwrap();
+        events.iter().for_each(|event| node.clients.note(event));
+        node.clients.read(&mut node.scratch);
+        tickets.extend(std::iter::from_fn(|| Some(node.clients.next_call(Instant(0))?.0)));
+    }
+    let mut is_held_after = |answers: usize, now| {
+        for ticket in tickets.drain(..answers) {
+            node.clients.respond(ticket, Response::Answer(Answer::Overloaded));
+        }
+        node.clients.flush(now);
+        !node.clients.connections[0].session.output().is_empty()
+    };
+    let (start, later) = (Instant(0), Instant(0) + GATHER_FOR);
+    assert!(!is_held_after(1, start), "the first goes at once");
+    assert!(is_held_after(1, start));
+    assert!(!is_held_after(0, later));
+    assert!(is_held_after(1, later));
+    assert!(!is_held_after(2 * WORTH_GATHERING, later), "too few are left to wait for");
 }

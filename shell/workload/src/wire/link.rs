@@ -9,6 +9,7 @@ use std::{
 };
 
 use mio::{Interest, Registry, Token, net::TcpStream};
+use slab::Slab;
 use tallyport_tls::{ClientTls, Tunnel};
 
 use super::{Command, Kind, Reply, Request};
@@ -16,6 +17,8 @@ use super::{Command, Kind, Reply, Request};
 /// A node that is running answers within 3 seconds.
 const SILENCE_MAX: Duration = Duration::from_secs(4);
 const REDIAL_AFTER: Duration = Duration::from_millis(250);
+/// As many `ASYNC` requests as a node works on for one connection.
+pub const ASYNC_MAX: usize = 4096;
 
 /// A node, and what it takes to be let in.
 #[derive(Clone)]
@@ -32,9 +35,11 @@ pub struct Link<T> {
     stream: Option<TcpStream>,
     tunnel: Option<Tunnel>,
     greeted: bool,
-    /// When it last connected, closed, sent a batch or heard a reply.
+    /// When it last connected, closed, began to wait or heard a reply.
     stirred: Instant,
     awaiting: VecDeque<Request<T>>,
+    /// Those sent with `ASYNC`, by their numbers.
+    overlapping: Slab<Request<T>>,
     input: Vec<u8>,
     output: Vec<u8>,
 }
@@ -49,13 +54,19 @@ impl<T> Link<T> {
             greeted: false,
             stirred: now - REDIAL_AFTER,
             awaiting: VecDeque::new(),
+            overlapping: Slab::new(),
             input: Vec::new(),
             output: Vec::new(),
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.greeted && self.awaiting.is_empty()
+        self.greeted && self.awaiting.is_empty() && self.overlapping.is_empty()
+    }
+
+    /// How many more `ASYNC` requests it can take.
+    pub fn room(&self) -> usize {
+        if self.greeted { ASYNC_MAX - self.overlapping.len() } else { 0 }
     }
 
     /// Dials if it is time to, and fails if the node has been silent for too long.
@@ -94,6 +105,21 @@ impl<T> Link<T> {
         for request in batch {
             request.command.write_to(&mut self.output);
             self.awaiting.push_back(request);
+        }
+        self.flush()
+    }
+
+    pub fn send_async(
+        &mut self,
+        batch: impl Iterator<Item = Request<T>>,
+        now: Instant,
+    ) -> io::Result<()> {
+        if self.is_idle() {
+            self.stirred = now;
+        }
+        for request in batch {
+            request.command.write_async(self.overlapping.vacant_key(), &mut self.output);
+            self.overlapping.insert(request);
         }
         self.flush()
     }
@@ -144,12 +170,16 @@ impl<T> Link<T> {
             }
         }
         let mut unread = self.input.as_slice();
-        while let Some(reply) = Reply::split(&mut unread) {
+        while let Some(mut reply) = Reply::split(&mut unread) {
             self.stirred = now;
             match self.awaiting.pop_front() {
                 Some(request) => answered(request, reply),
                 None if !self.greeted && reply.error().is_none() => self.greeted = true,
-                None => return Err(ErrorKind::InvalidData.into()),
+                None => {
+                    let stub = reply.array_of(2).and_then(|()| reply.integer()).ok();
+                    let request = stub.and_then(|stub| self.overlapping.try_remove(stub));
+                    answered(request.ok_or(ErrorKind::InvalidData)?, reply);
+                }
             }
         }
         self.input.drain(..self.input.len() - unread.len());
@@ -158,10 +188,10 @@ impl<T> Link<T> {
     }
 
     /// Hangs up, and gives back the requests whose replies will now never come.
-    pub fn close(&mut self, now: Instant) -> VecDeque<Request<T>> {
+    pub fn close(&mut self, now: Instant) -> Vec<Request<T>> {
         (self.stream, self.greeted, self.stirred) = (None, false, now);
         self.input.clear();
         self.output.clear();
-        std::mem::take(&mut self.awaiting)
+        self.awaiting.drain(..).chain(self.overlapping.drain()).collect()
     }
 }

@@ -23,7 +23,8 @@ pub use resp::{Command, Ending, Reply, Word, number, parse};
 pub use sweep::progress_bar;
 
 /// A node runs one connection's writes one at a time, but serves its pipelined reads together.
-/// So each kind has its own connections, and a read never waits behind a write.
+/// So each kind has its own connections, and a read never waits behind a write. With `ASYNC`
+/// nothing waits for anything, and both kinds share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Write,
@@ -38,6 +39,8 @@ pub struct Cluster {
     pub write_connections: usize,
     pub read_connections: usize,
     pub pipeline: usize,
+    /// If requests are sent with `ASYNC`, how long they gather first.
+    pub gather: Option<Duration>,
     threads: Option<usize>,
 }
 
@@ -62,6 +65,7 @@ impl Cluster {
             write_connections: writes as usize,
             read_connections: reads as usize,
             pipeline: options.pipeline as usize,
+            gather: options.overlap.then(|| Duration::from_micros(options.gather)),
             threads: options.threads.map(|threads| threads as usize),
         })
     }
@@ -90,6 +94,7 @@ impl Cluster {
     /// One thread's part of the connections of a kind. Each thread has one to every host at least.
     pub fn connections_per_host(&self, kind: Kind, threads: usize) -> usize {
         let total = match kind {
+            _ if self.gather.is_some() => 0,
             Kind::Write => self.write_connections,
             Kind::Read => self.read_connections,
         };

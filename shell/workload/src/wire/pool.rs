@@ -6,6 +6,8 @@
 //! single write, or the reads that gathered while others were in flight. Only a quarter of a host's
 //! connections may be busy before a batch has to be full, so reads are pipelined when the cluster is
 //! quick, and are not starved of connections when it is slow.
+//!
+//! With `ASYNC` there is one connection to each host, and all that has gathered is dealt among them.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,7 +19,7 @@ use mio::{Events, Poll, Token};
 
 use super::{
     Cluster, Command, Kind, Reply,
-    link::{Destination, Link},
+    link::{ASYNC_MAX, Destination, Link},
 };
 
 const TEND_EVERY: Duration = Duration::from_millis(20);
@@ -42,6 +44,9 @@ pub struct Pool<T> {
     destinations: Vec<Destination>,
     links: Vec<Link<T>>,
     lines: [Line<T>; 2],
+    /// With `ASYNC`: how long requests gather, and when they are next sent.
+    gather: Option<Duration>,
+    send_at: Instant,
     /// Requests that are backing off, by when they are due. Their deadlines bound their number.
     resting: BTreeMap<(Instant, u64), Request<T>>,
     rests: u64,
@@ -70,13 +75,14 @@ impl<T> Pool<T> {
     pub fn new(cluster: &Cluster, kinds: &[Kind], threads: usize) -> io::Result<Pool<T>> {
         let (hosts, now) = (cluster.hosts(), Instant::now());
         let count = |kind| cluster.connections_per_host(kind, threads) * hosts;
+        let kinds = if cluster.gather.is_some() { &[Kind::Write] } else { kinds };
         let links = kinds
             .iter()
             .flat_map(|&kind| (0..count(kind)).map(move |nth| Link::new(nth % hosts, kind, now)));
         let line = |kind, batch_max| Line {
             batch_max,
             reserved: count(kind) / hosts * 3 / 4,
-            waiting_max: count(kind) * batch_max,
+            waiting_max: count(kind) * cluster.gather.map_or(batch_max, |_| ASYNC_MAX / 4),
             waiting: 0,
             for_any: VecDeque::new(),
             for_host: (0..hosts).map(|_| VecDeque::new()).collect(),
@@ -89,6 +95,8 @@ impl<T> Pool<T> {
             destinations: cluster.destinations.clone(),
             links: links.collect(),
             lines: [line(Kind::Write, 1), line(Kind::Read, cluster.pipeline)],
+            gather: cluster.gather,
+            send_at: now,
             resting: BTreeMap::new(),
             rests: 0,
             unfinished: 0,
@@ -138,11 +146,16 @@ impl<T> Pool<T> {
         if now >= self.tend_at {
             self.tend(now, &mut ended);
         }
-        self.dispatch(Kind::Write, now);
-        self.dispatch(Kind::Read, now);
+        match self.gather {
+            Some(gather) => self.dispatch_async(gather, now),
+            None => [Kind::Write, Kind::Read].into_iter().for_each(|kind| self.dispatch(kind, now)),
+        }
 
         let rested_at = self.resting.first_key_value().map(|(&(due, _), _)| due);
-        let wake_at = [wake_at, rested_at].into_iter().flatten().fold(self.tend_at, Instant::min);
+        let waiting = self.lines.iter().any(|line| line.waiting > 0);
+        let send_at = self.gather.filter(|_| waiting).map(|_| self.send_at);
+        let wake_at =
+            [wake_at, rested_at, send_at].into_iter().flatten().fold(self.tend_at, Instant::min);
         let before = Instant::now();
         match self.poll.poll(&mut self.events, Some(wake_at - before)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
@@ -218,6 +231,34 @@ impl<T> Pool<T> {
         broken.into_iter().for_each(|index| self.close(index, now));
     }
 
+    fn dispatch_async(&mut self, gather: Duration, now: Instant) {
+        if now < self.send_at || self.lines.iter().all(|line| line.waiting == 0) {
+            return;
+        }
+        self.send_at = now + gather;
+        let hosts = self.links.len();
+        let mut open = self.links.iter().filter(|link| link.room() > 0).count();
+        let first = rand::random_range(0..hosts);
+        for host in (first..hosts).chain(0..first) {
+            let mut room = self.links[host].room();
+            if room == 0 {
+                continue;
+            }
+            let batch = self.lines.iter_mut().flat_map(|line| {
+                let loyal = line.for_host[host].len().min(room);
+                let others = line.for_any.len().div_ceil(open).min(room - loyal);
+                room -= loyal + others;
+                line.waiting -= loyal + others;
+                let loyal = line.for_host[host].drain(..loyal).map(|(_, request)| request);
+                loyal.chain(line.for_any.drain(..others))
+            });
+            if self.links[host].send_async(batch, now).is_err() {
+                self.close(host, now);
+            }
+            open -= 1;
+        }
+    }
+
     fn receive(&mut self, ended: &mut impl FnMut(Request<T>, Option<Reply>, Instant)) {
         let (mut broken, mut turned_away) = (Vec::new(), Vec::new());
         for event in &self.events {
@@ -236,7 +277,7 @@ impl<T> Pool<T> {
             }
             if health.is_err() || event.is_read_closed() || event.is_error() {
                 broken.push(index);
-            } else if link.is_idle() && !was_idle {
+            } else if link.is_idle() && !was_idle && self.gather.is_none() {
                 self.lines[link.kind as usize].idle[link.host].push_back(index);
             }
         }

@@ -40,17 +40,26 @@ impl Command {
 
     pub fn push(&mut self, words: &[&[u8]]) {
         self.words += words.len();
-        for word in words {
-            write_header(b'$', word.len(), &mut self.body);
-            self.body.extend_from_slice(word);
-            self.body.extend_from_slice(b"\r\n");
-        }
+        words.iter().for_each(|word| write_word(word, &mut self.body));
     }
 
     pub fn write_to(&self, output: &mut Vec<u8>) {
         write_header(b'*', self.words, output);
         output.extend_from_slice(&self.body);
     }
+
+    pub fn write_async(&self, stub: usize, output: &mut Vec<u8>) {
+        write_header(b'*', self.words + 2, output);
+        write_word(b"ASYNC", output);
+        write_word(&number(stub), output);
+        output.extend_from_slice(&self.body);
+    }
+}
+
+fn write_word(word: &[u8], output: &mut Vec<u8>) {
+    write_header(b'$', word.len(), output);
+    output.extend_from_slice(word);
+    output.extend_from_slice(b"\r\n");
 }
 
 fn write_header(mark: u8, count: usize, output: &mut Vec<u8>) {

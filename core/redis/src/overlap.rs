@@ -1,0 +1,104 @@
+//! `ASYNC n command`: many requests in flight on one connection, each answered when it is ready.
+//!
+//! A connection otherwise runs one write at a time, so every transaction costs a packet each way,
+//! and between machines those packets cost more than the transaction. Each `ASYNC` command gets one
+//! reply, `[n, reply]`, and is ordered against the others only as if it had a connection of its own.
+//! Any other command waits until they have all been answered.
+
+use std::collections::VecDeque;
+
+use slab::Slab;
+use tallyport_model::request::Request;
+
+use crate::{
+    Call, Response,
+    client::{Awaited, Client},
+    commands::{self, Run},
+    error::Result,
+    inquiry::DEFERRED,
+    limits::MAX_ASYNC,
+    plan::Plan,
+    resp::{Arguments, integer},
+};
+
+/// Of the commands that cannot be part of a block, those that leave the connection as it was.
+const SELF_CONTAINED: [&str; 3] = ["txn", "outcome", "peek"];
+const UNFIT: &str = "ERR this command cannot be ASYNC";
+
+/// Which of a session's `ASYNC` requests a response is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stub(usize);
+
+#[derive(Default)]
+pub struct Overlap {
+    /// The client's number for each unanswered command, and what it waits for.
+    unanswered: Slab<(i64, Awaited)>,
+    /// Those of their requests that the node has yet to collect.
+    pub uncollected: VecDeque<(Stub, Request)>,
+}
+
+impl Overlap {
+    pub fn len(&self) -> usize {
+        self.unanswered.len()
+    }
+
+    /// Whether a command must wait for earlier ones to be answered.
+    pub fn holds_back(&self, is_async: bool) -> bool {
+        self.len() >= if is_async { MAX_ASYNC } else { 1 }
+    }
+
+    pub fn memory(&self) -> usize {
+        self.unanswered.capacity() * size_of::<(i64, Awaited)>()
+            + self.uncollected.capacity() * size_of::<(Stub, Request)>()
+    }
+}
+
+pub fn begin(client: &mut Client, arguments: Arguments) -> Result {
+    let number = integer(&arguments[0])?;
+    match compile(client, arguments.skip(1)) {
+        Ok((request, awaited)) => {
+            let stub = Stub(client.overlap.unanswered.insert((number, awaited)));
+            client.overlap.uncollected.push_back((stub, request));
+        }
+        Err(error) => {
+            head_reply(client, number);
+            client.replies.error(if error == DEFERRED { UNFIT.into() } else { error });
+        }
+    }
+    Ok(())
+}
+
+pub fn finish(client: &mut Client, Stub(place): Stub, response: Response) {
+    let (number, awaited) = client.overlap.unanswered.remove(place);
+    head_reply(client, number);
+    if let Err(error) = client.resume(awaited, response) {
+        client.replies.error(error);
+    }
+}
+
+fn compile(client: &mut Client, words: Arguments) -> Result<(Request, Awaited)> {
+    let (command, arguments) = (commands::resolve(words)?, words.skip(1));
+    let mut plan = Plan { position: 1, ..Plan::default() };
+    let (call, awaited) = match command.run {
+        Run::Read(compile) => {
+            let shape = compile(arguments, &mut plan)?;
+            (Call::Request(Request::Read(plan.steps)), Awaited::Lone(shape))
+        }
+        Run::Write(compile) => {
+            let shape = compile(arguments, &mut plan)?;
+            (Call::Request(Request::Write { steps: plan.steps, label: None }), Awaited::Lone(shape))
+        }
+        Run::Alone(handle) if SELF_CONTAINED.contains(&command.name) => {
+            handle(client, arguments)?;
+            client.call.take().zip(client.awaited.take()).expect("it makes a call or fails")
+        }
+        _ => return Err(UNFIT.into()),
+    };
+    let Call::Request(request) = client.vet(call)? else { unreachable!("all three are requests") };
+    Ok((request, awaited))
+}
+
+fn head_reply(client: &mut Client, number: i64) {
+    client.replies.array(2);
+    client.replies.integer(number);
+}
