@@ -94,7 +94,7 @@ impl Janitor<'_> {
     }
 
     fn flush(&self) -> Result<(), Damage> {
-        self.shared.engine.flush(&self.shared.space)
+        self.shared.engine.flush()
     }
 
     fn report_flushes(&mut self) -> Result<(), Damage> {

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! submit ─┬─ log writer      all that is queued, in one write and one fsync
-//!         ├─ engine writer   checkpoints, coalesced and sorted ── copier: reads snapshots
+//!         ├─ engine writer   checkpoints, staged and then spilled ── copier: reads snapshots
 //!         └─ readers         loads that missed the cache, and old log entries
 //!            janitor         flushes, trims the log, watches free space
 //! ```

@@ -24,7 +24,7 @@ pub(crate) fn recover(
     space.check();
 
     let (log, writer, node) = log::recover(config, &directory, &space, &notifier)?;
-    let engine = Engine::open(config, &directory)?;
+    let engine = Engine::open(config, &directory, space.clone())?;
     let mut stored = engine.flushed().map_err(OpenError::from_library)?;
 
     let mut replicas = Vec::new();

@@ -1,17 +1,23 @@
-//! Every replica's rows, in one RocksDB with no write-ahead log of its own.
+//! Every replica's rows, in one RocksDB with no write-ahead log of its own and a [`stage`] before it.
 //!
 //! Each write carries its group's [`Applied`], and a flush takes whole writes. So a crash leaves a
 //! group at the end of some write, and the Raft log supplies the rest.
 
-mod coalesce;
+mod change;
+mod cursor;
 mod keys;
 mod options;
 mod read;
+mod run;
+mod stage;
 mod writer;
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use rocksdb::{Cache, ColumnFamily, DB, ReadOptions, ReadTier, WriteBatch, properties};
@@ -21,8 +27,8 @@ use tallyport_model::{
     disk::Applied,
 };
 
-use self::keys::Family;
 pub(crate) use self::writer::{Job, write};
+use self::{keys::Family, stage::Stages};
 use crate::{
     Config, OpenError,
     directory::{Directory, ENGINE},
@@ -36,7 +42,9 @@ const COLLECT_UNTIL_PERCENT: u64 = 10;
 
 pub(crate) struct Engine {
     db: DB,
+    stages: Stages,
     cache: Cache,
+    space: Arc<Space>,
     /// Made once, since every transaction uses it.
     without_io: ReadOptions,
     scan_luck: read::Luck,
@@ -44,7 +52,11 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    pub fn open(config: &Config, directory: &Directory) -> Result<Engine, OpenError> {
+    pub fn open(
+        config: &Config,
+        directory: &Directory,
+        space: Arc<Space>,
+    ) -> Result<Engine, OpenError> {
         let cache = options::cache(config);
         let database = options::database(config, directory.is_new());
         let families = Family::ALL.map(|family| options::family(family, config, &cache));
@@ -53,7 +65,9 @@ impl Engine {
         let without_io = reading(ReadTier::BlockCache);
         let engine = Engine {
             db,
+            stages: Stages::new(options::write_buffer(config)),
             cache,
+            space,
             without_io,
             scan_luck: Default::default(),
             collects_blobs: false.into(),
@@ -95,15 +109,15 @@ impl Engine {
 
     /// Deletes these groups' rows, durably.
     pub fn forget(&self, groups: impl Iterator<Item = GroupId>) -> Result<(), OpenError> {
-        let mut batch = WriteBatch::default();
-        groups.for_each(|group| self.stage_removal(&mut batch, group));
-        let written = self.db.write_without_wal(batch).and_then(|()| self.try_flush());
+        let written =
+            self.db.write_without_wal(self.removal(groups)).and_then(|()| self.try_flush());
         written.map_err(OpenError::from_library)
     }
 
     /// Makes every finished write durable.
-    pub fn flush(&self, space: &Space) -> Result<(), Damage> {
-        patiently(space, || self.try_flush())
+    pub fn flush(&self) -> Result<(), Damage> {
+        self.stages.groups().into_iter().try_for_each(|group| self.spill(group))?;
+        self.patiently(|| self.try_flush())
     }
 
     fn try_flush(&self) -> Result<(), rocksdb::Error> {
@@ -135,7 +149,8 @@ impl Engine {
     }
 
     pub fn memory(&self) -> u64 {
-        self.total(properties::SIZE_ALL_MEM_TABLES) + self.cache.get_usage() as u64
+        self.total(properties::SIZE_ALL_MEM_TABLES)
+            + (self.cache.get_usage() + self.stages.size()) as u64
     }
 
     fn total(&self, property: impl rocksdb::CStrLike + Copy) -> u64 {
@@ -147,12 +162,19 @@ impl Engine {
         self.db.cf_handle(family.name()).expect("opened with every family")
     }
 
-    fn stage_removal(&self, batch: &mut WriteBatch, group: GroupId) {
-        let (start, end) = (keys::row(group, &[]), keys::after_rows(group, &[]));
-        for family in Family::ALL {
-            batch.delete_range_cf(self.family(family), &start, &end);
+    /// Repeats a write while RocksDB is out of space. It resumes by itself when there is room, and
+    /// writes the files that failed afresh.
+    fn patiently(
+        &self,
+        mut write: impl FnMut() -> Result<(), rocksdb::Error>,
+    ) -> Result<(), Damage> {
+        loop {
+            match write() {
+                Err(error)
+                    if error.as_ref().contains("No space left") && self.space.wait_for_room() => {}
+                result => return Ok(result?),
+            }
         }
-        batch.delete_cf(self.family(Family::Ledger), keys::applied(group));
     }
 }
 
@@ -160,18 +182,4 @@ fn reading(tier: ReadTier) -> ReadOptions {
     let mut options = ReadOptions::default();
     options.set_read_tier(tier);
     options
-}
-
-/// Repeats a write while RocksDB is out of space. It resumes by itself when there is room, and
-/// writes the files that failed afresh.
-fn patiently(
-    space: &Space,
-    mut write: impl FnMut() -> Result<(), rocksdb::Error>,
-) -> Result<(), Damage> {
-    loop {
-        match write() {
-            Err(error) if error.as_ref().contains("No space left") && space.wait_for_room() => {}
-            result => return Ok(result?),
-        }
-    }
 }

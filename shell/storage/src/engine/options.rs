@@ -1,7 +1,7 @@
 //! How RocksDB is set up. journal/storage-engine.md has the measurements behind each choice.
 //!
 //! Half of the memory budget is the one cache that rows, indexes and filters compete for. The
-//! other half holds three write buffers: one filling, and up to two being flushed.
+//! other half is in thirds: the stage, a write buffer that is filling, and one being flushed.
 
 use std::{sync::Once, thread};
 
@@ -70,7 +70,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     let mut options = Options::default();
     options.set_compression_type(DBCompressionType::None);
     options.set_write_buffer_size(buffer);
-    options.set_max_write_buffer_number(3);
+    options.set_max_write_buffer_number(2);
     options.set_arena_block_size((buffer / 32).min(1 << 20));
     options.set_max_bytes_for_level_base(4 * buffer as u64);
 
@@ -117,6 +117,6 @@ fn add_filters(options: &mut Options, table: &mut BlockBasedOptions) {
 }
 
 /// What the families may gather between them before they are flushed together.
-fn write_buffer(config: &Config) -> usize {
+pub fn write_buffer(config: &Config) -> usize {
     (config.memory / 6).clamp(1 << 20, 256 << 20)
 }

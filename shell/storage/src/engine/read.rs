@@ -1,6 +1,9 @@
 //! Reading rows: at once from memory, patiently from files, or in chunks from a frozen view.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{
+    RwLockReadGuard,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use rocksdb::{ReadOptions, ReadTier, Snapshot};
 use tallyport_model::{
@@ -11,8 +14,10 @@ use tallyport_model::{
 
 use super::{
     Engine,
+    cursor::Cursor,
     keys::{self, Family, ROW_HEADER},
     reading,
+    stage::Runs,
 };
 use crate::error::Damage;
 
@@ -20,6 +25,9 @@ use crate::error::Damage;
 const INLINE_BYTES: usize = 32 << 10;
 /// Nor does it step over more deleted or overwritten rows than this in a row.
 const INLINE_SKIPS: u64 = 256;
+
+/// What lies over RocksDB's rows: a stage's runs, or nothing for a view.
+type Staged<'a> = Option<RwLockReadGuard<'a, Runs>>;
 
 /// Rows being gathered, until they use up an allowance of bytes.
 struct Harvest {
@@ -30,6 +38,19 @@ struct Harvest {
 impl Harvest {
     fn new(allowance: usize) -> Harvest {
         Harvest { rows: Vec::new(), allowance }
+    }
+
+    /// Gathers rows from `start` to the cursor's end. Returns whether it got that far.
+    fn reap(&mut self, cursor: &mut Cursor, start: &[u8]) -> Result<bool, Damage> {
+        cursor.seek(start);
+        while let Some((name, value)) = cursor.next()? {
+            if self.allowance == 0 {
+                return Ok(false);
+            }
+            self.allowance = self.allowance.saturating_sub(ROW_HEADER + name.len() + value.len());
+            self.rows.push(Row { name: name.into(), value: value.into() });
+        }
+        Ok(true)
     }
 }
 
@@ -63,16 +84,23 @@ impl Luck {
 impl Engine {
     /// Any error, damage included, is left for the reader thread to meet and report.
     pub fn try_load(&self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
+        let stage = self.stages.of(group);
         match query {
-            Query::Row(name) => self.row(group, name, &self.without_io).ok(),
+            Query::Row(name) => {
+                self.row(group, name, Some(stage.runs_at_once()?), &self.without_io).ok()
+            }
             Query::Range(_) => None,
             Query::Prefix(prefix) if Family::of(prefix) == Family::Ledger => None,
             Query::Prefix(prefix) => self.scan_luck.attempt(|| {
-                let mut options = reading(ReadTier::BlockCache);
+                let mut options = for_whole_prefix(group, prefix, reading(ReadTier::BlockCache));
                 options.set_max_skippable_internal_keys(INLINE_SKIPS);
                 let mut harvest = Harvest::new(INLINE_BYTES);
-                let whole = self.scan_prefix(group, prefix, options, &mut harvest).ok()?;
-                whole.then_some(harvest.rows)
+                let whole =
+                    self.walk(group, prefix, Some(stage.runs_at_once()?), options, |rows| {
+                        rows.patience = INLINE_SKIPS;
+                        harvest.reap(rows, prefix)
+                    });
+                whole.ok()?.then_some(harvest.rows)
             }),
         }
     }
@@ -81,10 +109,19 @@ impl Engine {
         match query {
             // This one spans the families, which must be read at one moment.
             Query::Prefix(prefix) if prefix.is_empty() => {
-                Ok(self.read_view(&self.db.snapshot(), group, None, usize::MAX)?.0)
+                Ok(self.read_view(&self.view(group)?, group, None, usize::MAX)?.0)
             }
-            query => self.answer(group, query, ReadOptions::default()),
+            query => {
+                let stage = self.stages.of(group);
+                self.answer(group, query, Some(stage.runs()), ReadOptions::default())
+            }
         }
+    }
+
+    /// Freezes a group's rows. Nothing staged is part of a view, so it holds on to no memory.
+    pub(super) fn view(&self, group: GroupId) -> Result<Snapshot<'_>, Damage> {
+        self.spill(group)?;
+        Ok(self.db.snapshot())
     }
 
     pub(super) fn load_view(
@@ -95,21 +132,28 @@ impl Engine {
     ) -> Result<Vec<Row>, Damage> {
         let mut options = ReadOptions::default();
         options.set_snapshot(view);
-        self.answer(group, query, options)
+        self.answer(group, query, None, options)
     }
 
     fn answer(
         &self,
         group: GroupId,
         query: &Query,
-        options: ReadOptions,
+        staged: Staged,
+        mut options: ReadOptions,
     ) -> Result<Vec<Row>, Damage> {
         match query {
-            Query::Row(name) => self.row(group, name, &options),
-            Query::Range(range) => self.range(group, range, options),
+            Query::Row(name) => self.row(group, name, staged, &options),
+            Query::Range(range) => {
+                // A pass over every row would push what trades need out of the cache.
+                options.fill_cache(range.heads);
+                options.set_total_order_seek(true);
+                self.walk(group, &range.prefix, staged, options, |rows| page(rows, range))
+            }
             Query::Prefix(prefix) => {
+                let options = for_whole_prefix(group, prefix, options);
                 let mut harvest = Harvest::new(usize::MAX);
-                self.scan_prefix(group, prefix, options, &mut harvest)?;
+                self.walk(group, prefix, staged, options, |rows| harvest.reap(rows, prefix))?;
                 Ok(harvest.rows)
             }
         }
@@ -123,99 +167,87 @@ impl Engine {
         after: Option<&[u8]>,
         max_bytes: usize,
     ) -> Result<(Vec<Row>, bool), Damage> {
-        let mut start = keys::row(group, after.unwrap_or_default());
-        start.extend(after.map(|_| 0));
+        let start = after.map(|after| [after, &[0]].concat()).unwrap_or_default();
         let mut harvest = Harvest::new(max_bytes.max(1));
         for family in Family::ALL {
             let mut options = ReadOptions::default();
             options.set_snapshot(view);
             options.fill_cache(false);
             options.set_iterate_upper_bound(keys::after_rows(group, &[]));
-            if !self.scan(family, &start, options, &mut harvest)? {
+            let stored = self.db.raw_iterator_cf_opt(self.family(family), options);
+            if !harvest.reap(&mut Cursor::new(group, &[], stored, &[]), &start)? {
                 return Ok((harvest.rows, false));
             }
         }
         Ok((harvest.rows, true))
     }
 
+    /// The state that a group was in when it was last spilled.
     pub(super) fn applied(&self, group: GroupId) -> Result<Option<Applied>, Damage> {
         let stored = self.db.get_pinned_cf(self.family(Family::Ledger), keys::applied(group))?;
         Ok(stored.map(|applied| codec::decode(&applied)).transpose()?)
     }
 
-    fn row(&self, group: GroupId, name: &Blob, options: &ReadOptions) -> Result<Vec<Row>, Damage> {
-        let family = self.family(Family::of(name));
-        let value = self.db.get_pinned_cf_opt(family, keys::row(group, name), options)?;
-        Ok(value.iter().map(|value| Row { name: name.clone(), value: Blob::new(value) }).collect())
-    }
-
-    fn range(
+    fn row(
         &self,
         group: GroupId,
-        range: &Range,
-        mut options: ReadOptions,
+        name: &Blob,
+        staged: Staged,
+        options: &ReadOptions,
     ) -> Result<Vec<Row>, Damage> {
-        // A pass over every row would push what trades need out of the cache.
-        options.fill_cache(range.heads);
-        options.set_total_order_seek(true);
-        options.set_iterate_upper_bound(keys::after_rows(group, &range.prefix));
-        let mut cursor =
-            self.db.raw_iterator_cf_opt(self.family(Family::of(&range.prefix)), options);
-        cursor.seek(keys::row(group, &range.from));
-        let (mut rows, mut bytes) = (Vec::<Row>::new(), 0);
-        while let Some((key, value)) = cursor.item() {
-            let name = &key[ROW_HEADER..];
-            if let Some(last) =
-                rows.last().filter(|last| range.heads && name.starts_with(&last.name))
-            {
-                cursor.seek(keys::after_rows(group, &last.name));
-                continue;
-            }
-            bytes += name.len() + value.len();
-            rows.push(Row { name: name.into(), value: value.into() });
-            if rows.len() >= range.limit || bytes >= Range::MAX_BYTES {
-                break;
-            }
-            cursor.next();
+        let answer = |value: Option<&[u8]>| {
+            value.iter().map(|value| Row { name: name.clone(), value: Blob::new(value) }).collect()
+        };
+        // The stage is let go before RocksDB is asked, which may take I/O.
+        if let Some(runs) = staged
+            && let Some(outcome) = runs.iter().rev().find_map(|run| run.find(name))
+        {
+            return Ok(answer(outcome.value()));
         }
-        cursor.status()?;
-        Ok(rows)
+        let family = self.family(Family::of(name));
+        Ok(answer(self.db.get_pinned_cf_opt(family, keys::row(group, name), options)?.as_deref()))
     }
 
-    fn scan_prefix(
+    /// Gives `visit` a cursor over the rows whose names start with `prefix`, as of one moment.
+    fn walk<T>(
         &self,
         group: GroupId,
         prefix: &[u8],
+        staged: Staged,
         mut options: ReadOptions,
-        harvest: &mut Harvest,
-    ) -> Result<bool, Damage> {
-        let start = keys::row(group, prefix);
+        visit: impl FnOnce(&mut Cursor) -> T,
+    ) -> T {
         options.set_iterate_upper_bound(keys::after_rows(group, prefix));
-        options.set_prefix_same_as_start(keys::stem(&start).is_some());
-        self.scan(Family::of(prefix), &start, options, harvest)
+        let stored = self.db.raw_iterator_cf_opt(self.family(Family::of(prefix)), options);
+        // Only now that RocksDB's moment is fixed may the stage change.
+        let runs = staged.map(|runs| runs.clone()).unwrap_or_default();
+        visit(&mut Cursor::new(group, prefix, stored, &runs))
     }
+}
 
-    /// Gathers rows from `start` to the options' upper bound. Returns whether it got that far.
-    fn scan(
-        &self,
-        family: Family,
-        start: &[u8],
-        options: ReadOptions,
-        harvest: &mut Harvest,
-    ) -> Result<bool, Damage> {
-        let mut cursor = self.db.raw_iterator_cf_opt(self.family(family), options);
-        cursor.seek(start);
-        while let Some((key, value)) = cursor.item() {
-            if harvest.allowance == 0 {
-                return Ok(false);
+/// Lets the filters pass over files, if the prefix is one that they know.
+fn for_whole_prefix(group: GroupId, prefix: &[u8], mut options: ReadOptions) -> ReadOptions {
+    options.set_prefix_same_as_start(keys::stem(&keys::row(group, prefix)).is_some());
+    options
+}
+
+fn page(cursor: &mut Cursor, range: &Range) -> Result<Vec<Row>, Damage> {
+    cursor.seek(&range.from);
+    let (mut rows, mut bytes) = (Vec::<Row>::new(), 0);
+    while let Some((name, value)) = cursor.next()? {
+        if let Some(last) = rows.last().filter(|last| range.heads && name.starts_with(&last.name)) {
+            if cursor.skip(&last.name) {
+                continue;
             }
-            harvest.allowance = harvest.allowance.saturating_sub(key.len() + value.len());
-            harvest.rows.push(Row { name: key[ROW_HEADER..].into(), value: value.into() });
-            cursor.next();
+            break;
         }
-        cursor.status()?;
-        Ok(true)
+        bytes += name.len() + value.len();
+        rows.push(Row { name: name.into(), value: value.into() });
+        if rows.len() >= range.limit || bytes >= Range::MAX_BYTES {
+            break;
+        }
     }
+    Ok(rows)
 }
 
 #[cfg(test)]

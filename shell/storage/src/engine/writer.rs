@@ -1,21 +1,17 @@
-//! The one thread that changes the engine, and so puts each group's writes and views in order.
+//! The one thread that changes a group's rows, and so puts its writes and views in order.
 
 use std::{sync::Arc, thread};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, unbounded};
-use rocksdb::{Snapshot, WriteBatch};
+use rocksdb::Snapshot;
 use tallyport_model::{
-    Blob, GroupId, HashMap, HashSet, codec,
+    Blob, GroupId, HashMap, HashSet,
     disk::{Applied, DiskEvent, Done},
     rows::{Query, Row},
 };
 
-use super::{
-    coalesce::{Net, coalesce},
-    keys::{self, Family},
-    patiently,
-};
+use super::run::Net;
 use crate::{Asker, Shared, error::Damage, janitor::Chore, send};
 
 /// Answers are held back for at most this many jobs, to share a worker's wake-up.
@@ -95,10 +91,11 @@ impl Writer<'_> {
         let (engine, group) = (&self.shared.engine, asker.group);
         match job {
             Job::Checkpoint { .. } if self.broken.contains(&group) => {}
-            Job::Checkpoint { bodies, applied } => match coalesce(&bodies) {
+            Job::Checkpoint { bodies, applied } => match Net::of(&bodies) {
                 Ok(net) => {
-                    self.store(group, &net, Some(&applied))?;
-                    self.events.push(asker.answer(Done::Stored { index: applied.position.index }));
+                    let index = applied.position.index;
+                    engine.checkpoint(group, net, applied)?;
+                    self.events.push(asker.answer(Done::Stored { index }));
                 }
                 Err(malformed) => {
                     self.broken.insert(group);
@@ -106,7 +103,7 @@ impl Writer<'_> {
                 }
             },
             Job::OpenSnapshot { snapshot } => {
-                self.views.insert((group, snapshot), Arc::new(engine.db.snapshot()));
+                self.views.insert((group, snapshot), Arc::new(engine.view(group)?));
                 let applied = engine.applied(group)?;
                 self.events.push(asker.answer(Done::SnapshotOpened { snapshot, applied }));
             }
@@ -119,12 +116,11 @@ impl Writer<'_> {
             Job::CloseSnapshot { snapshot } => drop(self.views.remove(&(group, snapshot))),
             Job::Wipe { applied } => self.clear(group, Some(&applied))?,
             Job::Ingest { chunk, rows } => {
-                let rows = rows.iter().map(|row| (&*row.name, Some(&*row.value))).collect();
-                self.store(group, &Net { rows, ..Net::default() }, None)?;
+                engine.put(group, &rows, None)?;
                 self.events.push(asker.answer(Done::Ingested { chunk }));
             }
             Job::Install { applied } => {
-                self.store(group, &Net::default(), Some(&applied))?;
+                engine.put(group, &[], Some(&applied))?;
                 // Earlier answers go first, since the janitor gives this one.
                 self.shared.notifier.notify(self.events.drain(..));
                 send(self.chores, Chore::Install(asker, applied.position.index));
@@ -143,52 +139,8 @@ impl Writer<'_> {
         }
     }
 
-    fn store(&self, group: GroupId, net: &Net, applied: Option<&Applied>) -> Result<(), Damage> {
-        let families = Family::ALL.map(|family| self.shared.engine.family(family));
-        self.write(group, applied, |batch| {
-            for &prefix in &net.prefixes {
-                let (first, end) = (keys::row(group, prefix), keys::after_rows(group, prefix));
-                batch.delete_range_cf(families[Family::of(prefix) as usize], first, end);
-            }
-            let mut key = Vec::new();
-            for &(name, value) in &net.rows {
-                let family = families[Family::of(name) as usize];
-                keys::set_row(&mut key, group, name);
-                match value {
-                    Some(value) => batch.put_cf(family, &key, value),
-                    None => batch.delete_cf(family, &key),
-                }
-            }
-        })
-    }
-
     fn clear(&mut self, group: GroupId, applied: Option<&Applied>) -> Result<(), Damage> {
         self.broken.remove(&group);
-        // A range deletion slows every group's reads for a while, so a new replica is spared it.
-        let has_rows = self.shared.engine.applied(group)?.is_some();
-        self.write(group, applied, |batch| {
-            if has_rows {
-                self.shared.engine.stage_removal(batch, group);
-            }
-        })
-    }
-
-    /// Writes what `stage` puts in a batch and then `applied`, atomically.
-    fn write(
-        &self,
-        group: GroupId,
-        applied: Option<&Applied>,
-        stage: impl Fn(&mut WriteBatch),
-    ) -> Result<(), Damage> {
-        let engine = &self.shared.engine;
-        patiently(&self.shared.space, || {
-            let mut batch = WriteBatch::default();
-            stage(&mut batch);
-            if let Some(applied) = applied {
-                let ledger = engine.family(Family::Ledger);
-                batch.put_cf(ledger, keys::applied(group), codec::encode(applied));
-            }
-            engine.db.write_without_wal(batch)
-        })
+        self.shared.engine.clear(group, applied)
     }
 }

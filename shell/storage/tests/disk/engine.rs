@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use tallyport_model::{
     Blob, GroupId,
     disk::*,
@@ -39,7 +40,8 @@ fn random_checkpoints_read_back_like_a_map() {
             for _ in 0..200 {
                 let row = &some_name(&mut random);
                 let value = &vec![random.u8(..); [0, 9, 2000][random.usize(..3)]];
-                let change = if row.len() > 1 && random.u8(..20) == 0 {
+                // Such a change bypasses the stage, so only some groups have any.
+                let change = if group % 2 == 0 && row.len() > 1 && random.u8(..20) == 0 {
                     model.retain(|name, _| !name.starts_with(row));
                     Change::DeleteAll { prefix: row }
                 } else if random.bool() {
@@ -77,6 +79,58 @@ fn random_checkpoints_read_back_like_a_map() {
             }
         }
     }
+}
+
+/// Checkpoint `index` sets one of each family's rows, and replaces one field of a hash by the next.
+fn numbered(index: u64) -> (Vec<Bytes>, Vec<Row>) {
+    let field = |index: u64| [b"\x01hash", &index.to_be_bytes()[..]].concat();
+    let (old, new, number) = (field(index - 1), field(index), index.to_be_bytes());
+    let rows = [&b"\0a"[..], b"\x01hash", &new, b"\x02a"].map(|name| row(name, &number));
+    let changes = rows.iter().map(|row| match &*row.name {
+        name if name == new => Change::Create { row: name, value: &number },
+        name => put(name, &row.value),
+    });
+    let bulk = [&[3], &number[..]].concat();
+    let more = [Change::Delete { row: &old }, put(&bulk, &[0; 40_000])];
+    (vec![body(changes.chain(more))], rows.into())
+}
+
+#[test]
+fn reads_and_crashes_meet_only_whole_checkpoints_while_stages_spill() {
+    const CHECKPOINTS: u64 = 1500;
+    let number = |rows: &[Row]| u64::from_be_bytes(rows[0].value[..].try_into().unwrap());
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    rig.append(1, Discard::Nothing, vec![]);
+    rig.checkpoint(1, 1, numbered(1).0);
+    for index in 2..=CHECKPOINTS {
+        rig.tell(1, Work::Checkpoint { bodies: numbered(index).0, applied: applied(index) });
+    }
+    let (mut stored, mut seen) = (1, 1);
+    while seen < CHECKPOINTS {
+        let query = Query::Prefix(b"\x01hash"[..].into());
+        let least = stored.max(seen);
+        let inline = rig.disk.try_load(GroupId(1), &query);
+        rig.tell(1, Work::Load { load: 0, query });
+        let loaded = loop {
+            match rig.next_event() {
+                DiskEvent::Replica { done: Done::Stored { index }, .. } => stored = index,
+                DiskEvent::Replica { done: Done::Loaded { rows, .. }, .. } => break rows,
+                _ => {}
+            }
+        };
+        for rows in inline.into_iter().chain([loaded]) {
+            seen = number(&rows);
+            assert!(seen >= least);
+            assert_eq!(rows, numbered(seen).1[1..3]);
+        }
+    }
+
+    let image = rig.crash_image();
+    let mut after = Rig::open(image.path());
+    let index = after.recovered.replicas[0].applied.as_ref().unwrap().position.index;
+    let rows = after.all_rows(1);
+    assert_eq!((&rows[..4], rows.len()), (&numbered(index).1[..], 4 + index as usize));
 }
 
 #[test]

@@ -1,0 +1,126 @@
+//! Changing rows: checkpoints by way of the stage, and all else straight into RocksDB behind them.
+
+use std::sync::Arc;
+
+use rocksdb::WriteBatch;
+use tallyport_model::{GroupId, codec, disk::Applied, rows::Row};
+
+use super::{
+    Engine,
+    keys::{self, Family},
+    run::{Net, Outcomes, Run},
+};
+use crate::error::Damage;
+
+impl Engine {
+    pub(super) fn checkpoint(
+        &self,
+        group: GroupId,
+        net: Net,
+        applied: Applied,
+    ) -> Result<(), Damage> {
+        if !net.prefixes.is_empty() {
+            // These are too rare to be worth staging.
+            self.spill(group)?;
+            return self.write_runs(group, &net.prefixes, &[Arc::new(net.run)], &applied);
+        }
+        self.stages.add(group, net.run, applied);
+        while let Some(overfull) = self.stages.overfull(group) {
+            self.spill(overfull)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn put(
+        &self,
+        group: GroupId,
+        rows: &[Row],
+        applied: Option<&Applied>,
+    ) -> Result<(), Damage> {
+        self.spill(group)?;
+        self.write(group, applied, || {
+            let rows = rows.iter().map(|row| (&*row.name, Some(&*row.value)));
+            self.with_rows(WriteBatch::default(), group, rows)
+        })
+    }
+
+    pub(super) fn clear(&self, group: GroupId, applied: Option<&Applied>) -> Result<(), Damage> {
+        self.spill(group)?;
+        // A range deletion slows every group's reads for a while, so a new replica is spared it.
+        let has_rows = self.applied(group)?.is_some();
+        self.write(group, applied, || self.removal(has_rows.then_some(group)))
+    }
+
+    pub(super) fn spill(&self, group: GroupId) -> Result<(), Damage> {
+        self.stages.spill(group, |runs, applied| self.write_runs(group, &[], runs, applied))
+    }
+
+    fn write_runs(
+        &self,
+        group: GroupId,
+        deleted_first: &[&[u8]],
+        runs: &[Arc<Run>],
+        applied: &Applied,
+    ) -> Result<(), Damage> {
+        self.write(group, Some(applied), || {
+            let mut batch =
+                WriteBatch::with_capacity_bytes(runs.iter().map(|run| run.size()).sum());
+            for prefix in deleted_first {
+                let (first, end) = (keys::row(group, prefix), keys::after_rows(group, prefix));
+                batch.delete_range_cf(self.family(Family::of(prefix)), first, end);
+            }
+            let outcomes = Outcomes::starting_at(runs, &[]);
+            self.with_rows(batch, group, outcomes.map(|outcome| (outcome.name, outcome.value())))
+        })
+    }
+
+    /// Puts each row, or deletes it if it has no value.
+    fn with_rows<'a>(
+        &self,
+        mut batch: WriteBatch,
+        group: GroupId,
+        rows: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> WriteBatch {
+        let families = Family::ALL.map(|family| self.family(family));
+        let mut key = Vec::new();
+        for (name, value) in rows {
+            let family = families[Family::of(name) as usize];
+            keys::set_row(&mut key, group, name);
+            match value {
+                Some(value) => batch.put_cf(family, &key, value),
+                None => batch.delete_cf(family, &key),
+            }
+        }
+        batch
+    }
+
+    /// A batch that deletes these groups' rows and their [`Applied`].
+    pub(super) fn removal(&self, groups: impl IntoIterator<Item = GroupId>) -> WriteBatch {
+        let mut batch = WriteBatch::default();
+        for group in groups {
+            let (start, end) = (keys::row(group, &[]), keys::after_rows(group, &[]));
+            for family in Family::ALL {
+                batch.delete_range_cf(self.family(family), &start, &end);
+            }
+            batch.delete_cf(self.family(Family::Ledger), keys::applied(group));
+        }
+        batch
+    }
+
+    /// Writes a batch and then `applied`, atomically.
+    fn write(
+        &self,
+        group: GroupId,
+        applied: Option<&Applied>,
+        batch: impl Fn() -> WriteBatch,
+    ) -> Result<(), Damage> {
+        self.patiently(|| {
+            let mut batch = batch();
+            if let Some(applied) = applied {
+                let ledger = self.family(Family::Ledger);
+                batch.put_cf(ledger, keys::applied(group), codec::encode(applied));
+            }
+            self.db.write_without_wal(batch)
+        })
+    }
+}

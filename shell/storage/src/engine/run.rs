@@ -1,0 +1,279 @@
+//! A run: what some checkpoints did to each row in the end, packed in the order of the rows' names.
+//!
+//! Runs never change. They are built and merged front to back, which the processor's caches make
+//! many times cheaper than finding each row's place in a tree.
+
+use std::{cmp::Ordering, sync::Arc};
+
+use bytes::Bytes;
+use tallyport_model::{
+    codec::Malformed,
+    rows::{Change, Changes},
+};
+
+/// A value of this size has an allocation of its own, so that merging does not copy it.
+const LARGE_BYTES: usize = 512;
+
+#[derive(Default)]
+pub struct Run {
+    slots: Vec<Slot>,
+    /// Each row's name, and then its value if that is small.
+    packed: Vec<u8>,
+    large: Vec<Arc<[u8]>>,
+    large_bytes: usize,
+}
+
+struct Slot {
+    head: u64,
+    start: u32,
+    name_length: u32,
+    /// A length or an index, as `kind` says.
+    value: u32,
+    kind: Kind,
+    fresh: bool,
+}
+
+enum Kind {
+    Deleted,
+    Packed,
+    Large,
+}
+
+/// What became of one row.
+#[derive(Clone, Copy)]
+pub struct Outcome<'a> {
+    /// The start of the name, which settles most comparisons without following a pointer.
+    head: u64,
+    pub name: &'a [u8],
+    value: Value<'a>,
+    /// The row did not exist before, so if it is deleted nobody need hear of it.
+    fresh: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Value<'a> {
+    Deleted,
+    Plain(&'a [u8]),
+    Shared(&'a Arc<[u8]>),
+}
+
+impl<'a> Outcome<'a> {
+    /// `None` if the row was deleted.
+    pub fn value(&self) -> Option<&'a [u8]> {
+        match self.value {
+            Value::Deleted => None,
+            Value::Plain(value) => Some(value),
+            Value::Shared(value) => Some(value),
+        }
+    }
+
+    fn order(&self, other: &Outcome) -> Ordering {
+        self.head.cmp(&other.head).then_with(|| self.name.cmp(other.name))
+    }
+
+    fn then(self, later: Outcome<'a>) -> Outcome<'a> {
+        Outcome { fresh: self.fresh, ..later }
+    }
+
+    fn matters(&self) -> bool {
+        !(self.fresh && matches!(self.value, Value::Deleted))
+    }
+}
+
+/// What a checkpoint comes to.
+pub struct Net<'a> {
+    /// Every row under these is deleted first.
+    pub prefixes: Vec<&'a [u8]>,
+    pub run: Run,
+}
+
+impl Net<'_> {
+    pub fn of(bodies: &[Bytes]) -> Result<Net<'_>, Malformed> {
+        let (mut steps, mut prefixes) = (Vec::<Outcome>::new(), Vec::new());
+        for change in bodies.iter().flat_map(|body| Changes::decode(body)) {
+            let (name, value, fresh) = match change? {
+                Change::Put { row, value } => (row, Value::Plain(value), false),
+                Change::Create { row, value } => (row, Value::Plain(value), true),
+                Change::Delete { row } => (row, Value::Deleted, false),
+                Change::DeleteAll { prefix } => {
+                    steps.retain(|step| !step.name.starts_with(prefix));
+                    prefixes.push(prefix);
+                    continue;
+                }
+            };
+            steps.push(Outcome { head: head(name), name, value, fresh });
+        }
+        // The sort is stable, so each row's changes stay in the order of the log.
+        steps.sort_by(Outcome::order);
+        let histories = steps.chunk_by(|a, b| a.order(b).is_eq());
+        let outcomes = histories.map(|history| history[0].then(history[history.len() - 1]));
+        Ok(Net { prefixes, run: Run::gather(outcomes.filter(Outcome::matters), steps.len(), 0) })
+    }
+}
+
+impl Run {
+    /// One run in place of these, which are listed oldest first.
+    pub fn merged(runs: &[Arc<Run>]) -> Run {
+        let rows = runs.iter().map(|run| run.rows()).sum();
+        let bytes = runs.iter().map(|run| run.packed.len()).sum();
+        Run::gather(Outcomes::starting_at(runs, &[]), rows, bytes)
+    }
+
+    fn gather<'a>(outcomes: impl Iterator<Item = Outcome<'a>>, rows: usize, bytes: usize) -> Run {
+        let (slots, packed) = (Vec::with_capacity(rows), Vec::with_capacity(bytes));
+        let mut run = Run { slots, packed, ..Run::default() };
+        outcomes.for_each(|outcome| run.push(outcome));
+        run.slots.shrink_to_fit();
+        run.packed.shrink_to_fit();
+        run
+    }
+
+    fn push(&mut self, Outcome { head, name, value, fresh }: Outcome) {
+        let narrow = |number: usize| u32::try_from(number).expect("a run is far below 4 GiB");
+        let (start, name_length) = (narrow(self.packed.len()), narrow(name.len()));
+        self.packed.extend_from_slice(name);
+        let (kind, value) = match value {
+            Value::Deleted => (Kind::Deleted, 0),
+            Value::Plain(value) if value.len() < LARGE_BYTES => {
+                self.packed.extend_from_slice(value);
+                (Kind::Packed, value.len())
+            }
+            Value::Plain(value) => (Kind::Large, self.keep(value.into())),
+            Value::Shared(value) => (Kind::Large, self.keep(value.clone())),
+        };
+        self.slots.push(Slot { head, start, name_length, value: narrow(value), kind, fresh });
+    }
+
+    fn keep(&mut self, value: Arc<[u8]>) -> usize {
+        self.large_bytes += value.len();
+        self.large.push(value);
+        self.large.len() - 1
+    }
+
+    pub fn rows(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn size(&self) -> usize {
+        size_of_val(&*self.slots) + self.packed.len() + size_of_val(&*self.large) + self.large_bytes
+    }
+
+    pub fn find(&self, name: &[u8]) -> Option<Outcome<'_>> {
+        let (head, place) = (head(name), self.place_of(name));
+        self.slots.get(place).filter(|slot| slot.head == head)?;
+        self.at(place).filter(|outcome| outcome.name == name)
+    }
+
+    /// How many rows come before this name.
+    fn place_of(&self, name: &[u8]) -> usize {
+        let head = head(name);
+        let order = |slot: &Slot| slot.head.cmp(&head).then_with(|| self.split(slot).0.cmp(name));
+        self.slots.partition_point(|slot| order(slot).is_lt())
+    }
+
+    fn at(&self, place: usize) -> Option<Outcome<'_>> {
+        let slot = self.slots.get(place)?;
+        let (name, rest) = self.split(slot);
+        let value = match slot.kind {
+            Kind::Deleted => Value::Deleted,
+            Kind::Packed => Value::Plain(&rest[..slot.value as usize]),
+            Kind::Large => Value::Shared(&self.large[slot.value as usize]),
+        };
+        Some(Outcome { head: slot.head, name, value, fresh: slot.fresh })
+    }
+
+    /// A slot's name, and all that follows it.
+    fn split(&self, slot: &Slot) -> (&[u8], &[u8]) {
+        self.packed[slot.start as usize..].split_at(slot.name_length as usize)
+    }
+}
+
+fn head(name: &[u8]) -> u64 {
+    let padded = || std::array::from_fn(|index| name.get(index).copied().unwrap_or(0));
+    u64::from_be_bytes(name.first_chunk().copied().unwrap_or_else(padded))
+}
+
+/// What several runs did between them, in the order of names.
+pub struct Outcomes<'a> {
+    /// For each run that has rows left, oldest first: the next of them, and its place.
+    fronts: Vec<(Outcome<'a>, &'a Run, usize)>,
+}
+
+impl<'a> Outcomes<'a> {
+    pub fn starting_at(runs: &'a [Arc<Run>], name: &[u8]) -> Outcomes<'a> {
+        let front = |run: &'a Arc<Run>| {
+            let place = run.place_of(name);
+            Some((run.at(place)?, &**run, place))
+        };
+        Outcomes { fronts: runs.iter().filter_map(front).collect() }
+    }
+}
+
+impl<'a> Iterator for Outcomes<'a> {
+    type Item = Outcome<'a>;
+
+    fn next(&mut self) -> Option<Outcome<'a>> {
+        loop {
+            // Of equals this gives the first, which is the oldest.
+            let (mut index, &(mut outcome, ..)) =
+                self.fronts.iter().enumerate().min_by(|(_, a), (_, b)| a.0.order(&b.0))?;
+            loop {
+                let (front, run, place) = &mut self.fronts[index];
+                *place += 1;
+                if let Some(next) = run.at(*place) {
+                    (*front, index) = (next, index + 1);
+                } else {
+                    self.fronts.remove(index);
+                }
+                let newer = &self.fronts[index..];
+                let Some(same) = newer.iter().position(|it| it.0.order(&outcome).is_eq()) else {
+                    break;
+                };
+                (outcome, index) = (outcome.then(newer[same].0), index + same);
+            }
+            if outcome.matters() {
+                return Some(outcome);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run(changes: &[Change]) -> Arc<Run> {
+        let mut body = Changes::default();
+        changes.iter().for_each(|change| body.push(*change));
+        Arc::new(Net::of(&[body.take()]).unwrap().run)
+    }
+
+    /// Checks both ways in which changes meet: within a run, and as runs are merged.
+    fn assert_outcomes(changes: &[Change], expected: &[(&[u8], Option<&[u8]>)]) {
+        let apart: Vec<_> = changes.iter().map(|change| run(&[*change])).collect();
+        for run in [run(changes), Arc::new(Run::merged(&apart))] {
+            let outcomes = (0..run.rows()).map(|place| run.at(place).unwrap());
+            assert_eq!(outcomes.map(|it| (it.name, it.value())).collect::<Vec<_>>(), expected);
+        }
+    }
+
+    #[test]
+    fn the_last_change_wins_and_rows_come_in_order() {
+        let large = [7; LARGE_BYTES];
+        let changes = [
+            Change::Put { row: b"b", value: b"1" },
+            Change::Delete { row: b"a\0" },
+            Change::Put { row: b"b", value: &large },
+            Change::Put { row: b"a", value: b"3" },
+        ];
+        assert_outcomes(&changes, &[(b"a", Some(b"3")), (b"a\0", None), (b"b", Some(&large))]);
+    }
+
+    #[test]
+    fn a_create_cancels_a_delete_only_if_it_came_first() {
+        let (create, delete) =
+            (Change::Create { row: b"a", value: b"" }, Change::Delete { row: b"a" });
+        assert_outcomes(&[create, delete], &[]);
+        assert_outcomes(&[delete, create, delete], &[(b"a", None)]);
+    }
+}
