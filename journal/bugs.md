@@ -296,7 +296,7 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Symptom.** Found by reading: ten times a second, and for each request that named it, the leader went through the whole hash to find
   again that deleting it would not fit in a log entry.
 - **Fix.** It is left alone for a minute. It still does not expire: see [expiry.md](expiry.md).
-- **Test.** The shard's `a_hash_too_large_to_expire_is_left_alone_for_a_while_and_goes_once_it_has_shrunk`.
+- **Test.** Now `it_expires_without_being_loaded`, since a hash of any size can be deleted.
 
 ## One lost disk stopped a shard that had grown from two replicas to three
 
@@ -439,3 +439,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Its files were sealed only once every replica had reported that its disk was not old, which is some time after the first of them serves.
 - **Fix.** If the flag is given and the disk names no other node, it is sealed before any worker starts. A disk that names others is vetted as before.
 - **Test.** `a_copy_of_the_only_node_serves_on_its_operators_word` now kills the node straight after its first answer.
+
+## One small block froze a worker for half a minute
+
+- **Symptom.** Found by reading, and then tried: a block of 1,000 `SRANDMEMBER s -2000000000` on a set of one member was answered after 34 s, and cost an election. So did 1,000 `HRANDFIELD` on 100,000 fields, after 5 s. 1,000 `LCS` took 4 s.
+- **Cause.** What a request returns was limited, but not what it went through to find that.
+- **Fix.** A request's steps may pass over about a million fields in a shard, and a block may have 8 `LCS`. A crafted pattern against crafted keys is still slow: see [security.md](../docs/security.md#what-is-not-defended).
+- **Test.** `a_request_may_go_through_only_so_many_fields_that_it_does_not_return`, `a_request_holds_only_a_few_comparisons`.

@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 
 use crate::limits::{
-    MAX_ARGUMENTS, MAX_CLAUSES, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_LISTED_KEYS, MAX_REQUEST_BYTES,
-    MAX_VALUE_BYTES,
+    MAX_ARGUMENTS, MAX_CLAUSES, MAX_COMPARISONS, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_LISTED_KEYS,
+    MAX_REQUEST_BYTES, MAX_VALUE_BYTES,
 };
 
 /// The text of an error reply, prefix included.
@@ -64,6 +64,7 @@ pub enum Limit {
     Arguments,
     Clauses,
     Commands,
+    Comparisons,
     Id,
     Listing,
 }
@@ -82,6 +83,7 @@ impl From<Limit> for Error {
             Limit::Arguments => ("request too large", MAX_ARGUMENTS, "arguments"),
             Limit::Clauses => ("too many clauses", MAX_CLAUSES, "clauses"),
             Limit::Commands => ("too many commands", MAX_CLAUSES, "queued commands"),
+            Limit::Comparisons => ("too many LCS", MAX_COMPARISONS, "in a block"),
             Limit::Id => ("ID too large", MAX_ID_BYTES, "bytes"),
         };
         format!("ERR {fault}: the limit is {most} {unit}").into()

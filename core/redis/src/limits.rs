@@ -10,6 +10,8 @@ pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 pub const MAX_ARGUMENTS: usize = 250_000;
 /// A `TXN` with more clauses, or a block with more commands, is refused.
 pub const MAX_CLAUSES: usize = 1000;
+/// So is a block with more `LCS` commands, each of which may hold up its thread for milliseconds.
+pub const MAX_COMPARISONS: usize = 8;
 /// With more keys than this in the cluster, `KEYS` and `FLUSHALL` are refused.
 pub const MAX_LISTED_KEYS: u32 = 50_000;
 /// A scan with a greater `COUNT` is given this one.

@@ -20,6 +20,8 @@ pub struct Plan {
     pub position: u32,
     /// A command names its key once, but each of its fields' steps carries a copy.
     pub key_bytes: usize,
+    /// How many `LCS` commands there are.
+    pub comparisons: usize,
     /// Only while an errand compiles.
     pub inquiry: Option<Box<Inquiry>>,
 }

@@ -223,7 +223,7 @@ impl Shape {
                 format!(
                     "ERR reply too large: the limit is {most} KiB for a transaction with an ID, \
                      and from each shard 8 MiB for any other or 32 MiB for a read; or the request \
-                     changes over 32 MiB in one shard"
+                     changes over 32 MiB in one shard, or searches over a million fields there"
                 )
                 .into()
             }

@@ -288,6 +288,20 @@ fn merged_reads_are_bounded() {
 }
 
 #[test]
+fn a_request_holds_only_a_few_comparisons() {
+    let many = "LCS a b LEN\r\n".repeat(100);
+    let pipelined = Rig::run(many.as_bytes(), &[usize::MAX]);
+    assert_eq!(
+        (pipelined.widest_read, pipelined.replies),
+        (2 * MAX_COMPARISONS, b":0\r\n".repeat(100))
+    );
+    let queued = Rig::run(format!("MULTI\r\n{many}EXEC\r\n").as_bytes(), &[usize::MAX]);
+    let replies = String::from_utf8(queued.replies).unwrap();
+    assert_eq!(replies.matches("QUEUED").count(), MAX_COMPARISONS);
+    assert!(replies.contains("too many LCS") && replies.contains("EXECABORT"));
+}
+
+#[test]
 fn a_client_that_sends_faster_than_it_is_served_is_held_back() {
     let fill = |command: &[u8]| {
         let (mut session, mut accepted) = (Session::new(1), 0);

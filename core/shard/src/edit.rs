@@ -41,6 +41,18 @@ pub fn part(op: &Op) -> Option<Part> {
 }
 
 impl Draft {
+    /// How many fields a step would go through or draw, apart from those that it returns.
+    #[inline]
+    pub fn effort(&self, op: &Op) -> u64 {
+        let draws = match op {
+            Op::Look(Look::Sample { count: repeating @ ..0, .. }) => repeating.unsigned_abs(),
+            Op::Look(Look::Sample { .. } | Look::Slice { .. } | Look::Weight) => 0,
+            Op::Edit { edit, .. } if matches!(**edit, Edit::Pop { .. }) => 0,
+            _ => return 0,
+        };
+        draws.saturating_add(self.count().unwrap_or(0))
+    }
+
     pub fn look(&self, key: &Key, look: &Look) -> Result {
         Ok(match *look {
             Look::Kind => Output::Integer(self.kind() as i64),

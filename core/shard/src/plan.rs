@@ -15,7 +15,7 @@ use crate::{
     draft::{Draft, MAX_OUTPUT_BYTES},
     edit,
     escrow::Escrow,
-    key::Part,
+    key::{Key, Part},
     layout::Space,
     outbox::Outbox,
 };
@@ -24,6 +24,9 @@ use crate::{
 const MAX_FIELD_CLAIMS: usize = 64;
 /// The most that one request may change in one shard, so that its log entry fits in a message.
 const MAX_CHANGED_BYTES: usize = 32 << 20;
+/// Once a request's steps have taken this much [effort](Draft::effort), any that would take more
+/// fails, since everything else on the thread waits for them.
+const MAX_EFFORT: u64 = 1 << 20;
 
 pub type Wants = Vec<(KeyId, Want)>;
 type Drafts = SmallVec<[Draft; 4]>;
@@ -163,11 +166,12 @@ impl Plan {
     fn run(&self, cache: &Cache, chosen: impl Fn(&Step) -> bool) -> Result<Trial, Fault> {
         let draft = |&key: &KeyId| Draft { vast: cache.is_vast(key), ..Draft::of(&cache[key]) };
         let mut drafts: Drafts = self.keys.iter().map(draft).collect();
-        let (mut outputs, mut size) = (Vec::new(), 0);
+        let (mut outputs, mut size, mut effort) = (Vec::new(), 0, 0);
         for (step, &place) in self.steps.iter().zip(&self.places).filter(|(step, _)| chosen(step)) {
             let fault = |reason| Fault { reason, position: step.position };
             let key = &cache[self.keys[place as usize]];
-            let output = drafts[place as usize].run(key, &step.op).map_err(fault)?;
+            let output =
+                run_step(&mut drafts[place as usize], key, step, &mut effort).map_err(fault)?;
             if step.answered {
                 size += output.size();
                 if size > MAX_OUTPUT_BYTES / 4 {
@@ -185,13 +189,14 @@ impl Plan {
         let draft =
             |&key: &KeyId| Some(Draft { vast: cache.is_vast(key), ..cache[key].rewind(at)? });
         let mut drafts: Drafts = self.keys.iter().map(draft).collect::<Option<_>>()?;
-        let mut size = 0;
+        let (mut size, mut effort) = (0, 0);
         let outputs = self.steps.iter().zip(&self.places).filter_map(|(step, &place)| {
             if size > MAX_OUTPUT_BYTES {
                 return step.answered.then_some(Output::Failed(Reason::TooLarge));
             }
             let key = &cache[self.keys[place as usize]];
-            let output = drafts[place as usize].run(key, &step.op).unwrap_or_else(Output::Failed);
+            let output = run_step(&mut drafts[place as usize], key, step, &mut effort);
+            let output = output.unwrap_or_else(Output::Failed);
             size += output.size();
             let fits = size <= MAX_OUTPUT_BYTES;
             step.answered.then_some(if fits { output } else { Output::Failed(Reason::TooLarge) })
@@ -238,4 +243,15 @@ impl Plan {
         draft.set(&cache[key], None, Some(Blob::new(&codec::encode(receipt))));
         cache.commit(key, draft, stamp, |_| false, outbox);
     }
+}
+
+/// `spent` is the effort of the request's steps so far.
+#[inline]
+fn run_step(draft: &mut Draft, key: &Key, step: &Step, spent: &mut u64) -> Result<Output, Reason> {
+    let effort = draft.effort(&step.op);
+    if effort > 0 && *spent > MAX_EFFORT {
+        return Err(Reason::TooLarge);
+    }
+    *spent = spent.saturating_add(effort);
+    draft.run(key, &step.op)
 }

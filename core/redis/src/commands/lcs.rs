@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::step::Op;
 
 use crate::{
-    error::{Result, SYNTAX},
+    error::{Limit, Result, SYNTAX},
+    limits::MAX_COMPARISONS,
     plan::Plan,
     resp::{Arguments, Replies, integer},
     shape::Shape,
@@ -42,6 +43,10 @@ pub fn compile(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     }
     if lcs.length && lcs.ranges {
         return Err("ERR If you want both the length and indexes, please just use IDX.".into());
+    }
+    plan.comparisons += 1;
+    if plan.comparisons > MAX_COMPARISONS {
+        return Err(Limit::Comparisons.into());
     }
     arguments.first(2).iter().try_for_each(|key| plan.ask(key, Op::Get { field: None }))?;
     Ok(Shape::Lcs(lcs))

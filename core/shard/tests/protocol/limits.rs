@@ -104,3 +104,15 @@ fn a_deletion_too_large_for_one_entry_is_refused_whole() {
     assert_eq!(rig.run(&format!("DEL {hash}")), "aborted: TooLarge");
     assert_eq!(rig.run(&format!("ALL {hash}")), "600-fields");
 }
+
+#[test]
+fn a_request_may_go_through_only_so_many_fields_that_it_does_not_return() {
+    let mut rig = Rig::new();
+    fill(&mut rig, "d", 0..1000);
+    let draws = |count| vec!["DRAW d 1"; count].join(", ");
+    assert!(rig.run(&draws(1000)).ends_with("1-fields"));
+    assert!(rig.run(&draws(1100)).ends_with("failed(toolarge)"));
+    assert_eq!(rig.run(&format!("SET d.x 1, {}", draws(1100))), "aborted: TooLarge");
+    let endless = "DRAW d -2000000000, DRAW d 1, GET d.none";
+    assert_eq!(rig.run(endless), "failed(toolarge) failed(toolarge) nil");
+}

@@ -7,7 +7,7 @@ use tallyport_model::{
     Blob, GroupId, Slot, Timestamp,
     order::{Content, Entry, Order, Pin, Report, Retention, Stage},
     request::{Answer, Label, Outcome, Request},
-    step::{Conditions, Edit, Lifetime, Look, Op, Output, Step, Test},
+    step::{Conditions, Edit, Kind, Lifetime, Look, Op, Output, Step, Test},
 };
 
 pub const SHARDS: u16 = 9;
@@ -75,6 +75,9 @@ pub fn request(line: &str, watched: Timestamp) -> Request {
             ("IF", ["EQ", value]) => Op::Guard { field, test: Test::Equal((*value).into()) },
             ("SET", [value]) => Op::Set { field, value: (*value).into() },
             ("ADD", [amount]) => Op::Add { field, amount: integer(amount) },
+            ("DRAW", [count]) => {
+                Op::Look(Look::Sample { kind: Kind::Hash, count: integer(count), seed: 1 })
+            }
             ("TTL", []) => Op::Look(Look::Expiry),
             ("EXPIRE", at) => {
                 let at = at.first().map_or(i64::MAX, |at| integer(at));
