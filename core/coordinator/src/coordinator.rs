@@ -138,8 +138,9 @@ impl Coordinator {
                 }
             }
             ToCoordinator::Leading => {
+                let is_news = routes.leader(shard) != Some(from.node);
                 routes.heard(shard, from.node, true, now);
-                if self.held > 0 {
+                if is_news || self.held > 0 {
                     self.next_sweep = now;
                 }
             }

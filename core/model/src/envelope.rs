@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     GroupId, NodeId, Timestamp, placement,
     protocol::{ToCoordinator, ToShard},
-    replication,
+    replication, succession,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,4 +50,5 @@ pub enum Message {
     Coordinator(ToCoordinator),
     Replication(replication::Message),
     Placement(Box<placement::Message>),
+    Succession(succession::Message),
 }

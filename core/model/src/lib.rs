@@ -19,6 +19,7 @@ pub mod request;
 pub mod rows;
 mod slot;
 pub mod step;
+pub mod succession;
 pub mod survey;
 mod time;
 pub mod users;

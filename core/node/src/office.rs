@@ -2,7 +2,7 @@
 //!
 //! An office lasts for one leadership. It is built from the ledger rows in the engine and thrown
 //! away whole, together with the loads that it was waiting for, so that nothing from one
-//! leadership can reach the next.
+//! leadership can reach the next. Before a planned one, it holds an [`Understudy`].
 
 use std::collections::BTreeMap;
 
@@ -13,9 +13,11 @@ use tallyport_model::{
     disk::{DiskRequest, Work},
     probe,
     rows::{Query, Row},
+    succession::Cached,
 };
 use tallyport_placement as placement;
-use tallyport_shard::{self as shard, Leader};
+use tallyport_replication::Followed;
+use tallyport_shard::{self as shard, Leader, Understudy};
 
 use crate::{Effect, QuickLoad, Stop, surroundings::Surroundings};
 
@@ -35,6 +37,7 @@ pub(crate) struct Office {
 enum Holder {
     /// Not leading, or still loading the ledger.
     Nobody,
+    Understudy(Box<Understudy>),
     Shard(Box<Leader>),
     /// The planner itself lives in the agent.
     Planner,
@@ -42,7 +45,8 @@ enum Holder {
 
 enum Purpose {
     Ledger,
-    /// The leader's own number for the load.
+    Rehearsal,
+    /// The leader's or the understudy's own number for the load.
     Leader(u64),
 }
 
@@ -60,24 +64,91 @@ impl Office {
     }
 
     pub fn is_open(&self) -> bool {
-        !matches!(self.holder, Holder::Nobody)
+        matches!(self.holder, Holder::Shard(_) | Holder::Planner)
     }
 
     pub fn leader(&self) -> Option<&Leader> {
         match &self.holder {
             Holder::Shard(leader) => Some(leader),
-            Holder::Nobody | Holder::Planner => None,
+            _ => None,
         }
     }
 
     pub fn leader_mut(&mut self) -> Option<&mut Leader> {
         match &mut self.holder {
             Holder::Shard(leader) => Some(leader),
-            Holder::Nobody | Holder::Planner => None,
+            _ => None,
         }
     }
 
+    pub fn understudy_mut(&mut self) -> Option<&mut Understudy> {
+        match &mut self.holder {
+            Holder::Understudy(understudy) => Some(understudy),
+            _ => None,
+        }
+    }
+
+    pub fn set_memory(&mut self, bytes: usize) {
+        match &mut self.holder {
+            Holder::Shard(leader) => leader.set_memory(bytes),
+            Holder::Understudy(understudy) => understudy.set_memory(bytes),
+            Holder::Nobody | Holder::Planner => {}
+        }
+    }
+
+    pub fn is_loading(&self) -> bool {
+        !self.loads.is_empty()
+    }
+
+    /// Reads the ledger for an understudy: from a view, since later entries must not be in it.
+    pub fn rehearse(&mut self, around: &mut Surroundings) {
+        self.last_load += 1;
+        self.loads.insert(self.last_load, Purpose::Rehearsal);
+        let (snapshot, load, query) = (self.last_load, self.last_load, Leader::ledger_query());
+        self.give_disk(Work::OpenSnapshot { snapshot }, around);
+        self.give_disk(Work::LoadSnapshot { snapshot, load, query }, around);
+        self.give_disk(Work::CloseSnapshot { snapshot }, around);
+    }
+
+    pub fn follow(&mut self, entries: Vec<Followed>, stored: u64, around: &mut Surroundings) {
+        let Some(understudy) = self.understudy_mut() else { return };
+        let now = around.post.now();
+        let followed =
+            entries.iter().try_for_each(|(index, entry)| understudy.follow(*index, entry, now));
+        understudy.stored(stored);
+        self.stop_unless_understood(followed, around);
+    }
+
+    pub fn warm(&mut self, keys: impl Iterator<Item = Cached>, around: &mut Surroundings) {
+        for effect in self.understudy_mut().map(|it| it.warm(keys)).unwrap_or_default() {
+            let shard::Effect::Load { load, query } = effect else {
+                unreachable!("an understudy only loads")
+            };
+            self.ask_disk(Purpose::Leader(load), query, around);
+        }
+    }
+
+    /// Makes the understudy the leader, once it has followed these last entries.
+    pub fn succeeded(&mut self, entries: Vec<Followed>, around: &mut Surroundings) {
+        probe::reached("an understudy takes office");
+        around.post.counters.elections_won += 1;
+        around.offices_changed = true;
+        let Holder::Understudy(mut heir) = std::mem::replace(&mut self.holder, Holder::Nobody)
+        else {
+            unreachable!("only an understudy follows the log")
+        };
+        let (seed, clock) = (around.seeds.u64(..), &mut around.post.clock);
+        let opened = entries
+            .iter()
+            .try_for_each(|(index, entry)| heir.follow(*index, entry, clock.now()))
+            .and_then(|()| Leader::succeed(*heir, seed, clock))
+            .map(|leader| self.holder = Holder::Shard(Box::new(leader)));
+        self.stop_unless_understood(opened, around);
+    }
+
     pub fn elected(&mut self, around: &mut Surroundings) {
+        // An understudy's ledger may still be on its way.
+        self.deposed(around);
         around.post.counters.elections_won += 1;
         let ledger = match self.group {
             GroupId::MAP => placement::ledger_query(),
@@ -89,11 +160,11 @@ impl Office {
     pub fn deposed(&mut self, around: &mut Surroundings) {
         // What the leader has already released is true, and someone is waiting for it.
         self.post_messages(around);
-        if let Holder::Planner = self.holder {
-            around.agent().deposed();
-        }
-        if let Holder::Shard(leader) = std::mem::replace(&mut self.holder, Holder::Nobody) {
-            around.post.emit(Effect::Dispose(leader));
+        match std::mem::replace(&mut self.holder, Holder::Nobody) {
+            Holder::Planner => around.agent().deposed(),
+            Holder::Shard(leader) => around.post.emit(Effect::Dispose(leader)),
+            Holder::Understudy(understudy) => around.post.emit(Effect::Dispose(understudy)),
+            Holder::Nobody => {}
         }
         self.loads.clear();
         for snapshot in std::mem::take(&mut self.views).into_values() {
@@ -108,7 +179,7 @@ impl Office {
         match &mut self.holder {
             Holder::Shard(leader) => leader.committed(count),
             Holder::Planner => around.agent().committed(count, now),
-            Holder::Nobody => {}
+            Holder::Nobody | Holder::Understudy(_) => {}
         }
     }
 
@@ -116,7 +187,7 @@ impl Office {
         match &mut self.holder {
             Holder::Shard(leader) => leader.take_batch(around.post.now()),
             Holder::Planner => around.steward().0.take_batch(),
-            Holder::Nobody => None,
+            Holder::Nobody | Holder::Understudy(_) => None,
         }
     }
 
@@ -204,12 +275,22 @@ impl Office {
     fn accept(&mut self, purpose: Purpose, rows: Vec<Row>, around: &mut Surroundings) {
         let accepted = match purpose {
             Purpose::Ledger => self.open(rows, around),
-            Purpose::Leader(load) => {
-                let leader = self.leader_mut().expect("loads end with their leader");
-                leader.loaded(load, rows, &mut around.post.clock)
+            Purpose::Rehearsal => {
+                around.offices_changed = true;
+                Understudy::new(rows, around.tuning.shard.clone(), around.post.now())
+                    .map(|understudy| self.holder = Holder::Understudy(Box::new(understudy)))
             }
+            Purpose::Leader(load) => match &mut self.holder {
+                Holder::Shard(leader) => leader.loaded(load, rows, &mut around.post.clock),
+                Holder::Understudy(understudy) => understudy.loaded(load, rows),
+                Holder::Nobody | Holder::Planner => unreachable!("loads end with their leader"),
+            },
         };
-        if accepted.is_err() {
+        self.stop_unless_understood(accepted, around);
+    }
+
+    fn stop_unless_understood(&self, rows: Result<(), Malformed>, around: &mut Surroundings) {
+        if rows.is_err() {
             around.post.emit(Effect::Stop(Stop::Foreign(format!("the rows of {:?}", self.group))));
         }
     }

@@ -1,5 +1,7 @@
 //! One replica: a Raft group, and the [`Office`] that it runs while it leads.
 
+mod succession;
+
 use std::sync::Arc;
 
 use tallyport_model::{
@@ -13,6 +15,7 @@ use tallyport_model::{
 use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
 use tallyport_shard as shard;
 
+use self::succession::{Farewell, Rehearsal};
 use crate::{
     Effect, QuickLoad, ReplicaState, Stop, office::Office, post::Post, surroundings::Surroundings,
 };
@@ -24,12 +27,15 @@ pub(crate) struct Replica {
     assignment: Arc<Assignment>,
     /// What arrived between winning an election and being ready to serve.
     held: Vec<(Address, ToShard)>,
+    farewell: Option<Farewell>,
+    rehearsal: Option<Rehearsal>,
 }
 
 impl Replica {
     pub fn new(group: GroupId, raft: Group, assignment: Arc<Assignment>) -> Replica {
         let office = Office::new(group, raft.replica());
-        let mut replica = Replica { group, raft, office, assignment, held: Vec::new() };
+        let (held, farewell, rehearsal) = Default::default();
+        let mut replica = Replica { group, raft, office, assignment, held, farewell, rehearsal };
         replica.aim();
         replica
     }
@@ -46,7 +52,16 @@ impl Replica {
         self.raft.leader() == Some(self.id())
     }
 
-    pub fn leads_shard(&self) -> bool {
+    /// Whether what arrives is worth holding until the office opens.
+    fn expects_to_lead(&self) -> bool {
+        self.has_won() || self.rehearsal.is_some() && self.raft.is_about_to_lead()
+    }
+
+    pub fn has_cache(&self) -> bool {
+        self.leads_shard() || self.rehearsal.is_some()
+    }
+
+    fn leads_shard(&self) -> bool {
         self.office.leader().is_some()
     }
 
@@ -77,9 +92,7 @@ impl Replica {
     }
 
     pub fn set_memory(&mut self, bytes: usize) {
-        if let Some(leader) = self.office.leader_mut() {
-            leader.set_memory(bytes);
-        }
+        self.office.set_memory(bytes);
     }
 
     pub fn set_log_memory(&mut self, bytes: usize, tuning: &crate::Tuning) {
@@ -132,12 +145,13 @@ impl Replica {
             let warning = Message::Coordinator(ToCoordinator::DiskFull);
             around.post.send(Place::Group(self.group), from, warning);
         }
+        self.note_caller(from);
         if let Some(leader) = self.office.leader_mut() {
             if let Some(voucher) = message.voucher() {
                 voucher.take_if(|voucher| !self.raft.is_confirmed_by(*voucher));
             }
             leader.receive(from, message, &mut around.post.clock);
-        } else if !self.has_won() {
+        } else if !self.expects_to_lead() {
             turn_away(self.group, self.leader(), from, message, &mut around.post);
         } else if self.held.len() < around.tuning.max_held {
             self.held.push((from, message));
@@ -153,13 +167,15 @@ impl Replica {
         self.relay_raft(around);
         self.raft.turn(now);
         self.relay_raft(around);
+        self.court_heir(around);
+        self.rehearse(around);
         if let Some(leader) = self.office.leader_mut() {
             leader.refuse_writes(self.raft.is_full());
             if leader.deadline().is_some_and(|due| due <= now) {
                 leader.tick(&mut around.post.clock);
             }
         }
-        if !self.held.is_empty() && (self.office.is_open() || !self.has_won()) {
+        if !self.held.is_empty() && (self.office.is_open() || !self.expects_to_lead()) {
             probe::reached("messages waited for a new leader");
             for (from, message) in std::mem::take(&mut self.held) {
                 self.serve(from, message, around);
@@ -195,7 +211,7 @@ impl Replica {
 
     fn relay_raft(&mut self, around: &mut Surroundings) {
         let place = Place::Group(self.group);
-        let mut elected = false;
+        let (mut elected, mut deposed) = (false, false);
         for effect in self.raft.effects() {
             match effect {
                 RaftEffect::Send { to, message } => {
@@ -207,7 +223,14 @@ impl Replica {
                     elected = true;
                     self.office.elected(around);
                 }
-                RaftEffect::Deposed => self.office.deposed(around),
+                RaftEffect::Succeeded(entries) => {
+                    elected = true;
+                    self.office.succeeded(entries, around);
+                }
+                RaftEffect::Deposed => {
+                    deposed = true;
+                    self.office.deposed(around);
+                }
                 RaftEffect::Committed(count) => self.office.committed(count, around),
                 RaftEffect::Stored(count) => {
                     if let Some(leader) = self.office.leader_mut() {
@@ -225,14 +248,18 @@ impl Replica {
                 }
             }
         }
+        if deposed {
+            self.bid_farewell(around);
+        }
         if elected {
+            self.rehearsal = None;
             self.aim();
         }
     }
 
     pub fn deadline(&self) -> Instant {
-        let raft = self.raft.deadline();
-        self.office.deadline().map_or(raft, |office| office.min(raft))
+        let own = self.office.deadline().or(self.next_helping());
+        own.into_iter().fold(self.raft.deadline(), Instant::min)
     }
 
     /// Ends the replica, and leaves its disk as it is.

@@ -188,11 +188,11 @@ impl Roster {
         self.touch_all().for_each(|replica| replica.set_disk_full(full));
     }
 
-    /// Divides `bytes` of cache evenly among the shards that this worker leads.
+    /// Divides `bytes` of cache evenly among the shards that this worker leads, or is about to.
     pub fn share_memory(&mut self, bytes: usize) {
-        let leaders = self.iter().filter(|replica| replica.leads_shard()).count();
+        let leaders = self.iter().filter(|replica| replica.has_cache()).count();
         for (&group, seat) in &mut self.running {
-            if seat.replica.leads_shard() {
+            if seat.replica.has_cache() {
                 seat.touch(group, &mut self.touched).set_memory(bytes / leaders);
             }
         }

@@ -1,5 +1,6 @@
 //! The rest of the worker, as a replica sees it.
 
+use tallyport_model::Instant;
 use tallyport_placement::Agent;
 
 use crate::{Tuning, desk::Desk, post::Post, steward::Steward};
@@ -11,6 +12,8 @@ pub(crate) struct Surroundings {
     pub seeds: fastrand::Rng,
     /// A leadership began or ended during this turn.
     pub offices_changed: bool,
+    /// When an heir may next load keys.
+    pub next_helping: Instant,
     /// On worker 0 only.
     pub steward: Option<Steward>,
 }

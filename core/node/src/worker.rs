@@ -60,7 +60,15 @@ impl Worker {
         Ok(Worker {
             roster: Roster::new(recovered, &post),
             bulletins: Bulletins::new(tuning.report_every, recovered.mark, now),
-            around: Surroundings { post, desk, tuning, seeds, offices_changed: false, steward },
+            around: Surroundings {
+                post,
+                desk,
+                tuning,
+                seeds,
+                offices_changed: false,
+                next_helping: now,
+                steward,
+            },
             memory,
             cache_allowance: memory,
         })
@@ -245,6 +253,13 @@ impl Worker {
             {
                 if let Some(replica) = self.roster.touch(group) {
                     replica.replicate(from.node, message);
+                }
+            }
+            (Place::Group(sender), Place::Group(shard), Message::Succession(message))
+                if sender == shard && shard != GroupId::MAP =>
+            {
+                if let Some(replica) = self.roster.touch(shard) {
+                    replica.hear(from.node, message, around);
                 }
             }
             (Place::Agent, Place::Agent, Message::Placement(message)) => {

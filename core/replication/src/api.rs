@@ -8,6 +8,8 @@ use tallyport_model::{
     replication::{Health, Message},
 };
 
+use crate::Followed;
+
 /// Which replica this is.
 #[derive(Debug, Clone, Copy)]
 pub struct Identity {
@@ -31,7 +33,10 @@ pub enum Effect {
     Disk(DiskRequest),
     /// This replica leads, and every change that was ever committed is readable in its engine.
     Elected,
-    /// Follows an `Elected`. Proposals that were not reported as committed may yet commit.
+    /// In place of `Elected`, after a [rehearsal](crate::Group::rehearse): every change that was
+    /// ever committed is in the engine, or has been followed, or is here.
+    Succeeded(Vec<Followed>),
+    /// Follows either of those. Proposals that were not reported as committed may yet commit.
     Deposed,
     Committed(u64),
     /// These proposals are readable in the engine.
@@ -107,6 +112,8 @@ pub struct Tuning {
     pub rest: Duration,
     /// How long the preferred replica must have been fit before it is given the lead.
     pub settle: Duration,
+    /// How long an heir may take to get ready. A leader that has resigned allows a tenth of it.
+    pub rehearsal: Duration,
     /// A catch-up that makes no progress for this long gives up its snapshot and its hold on the log.
     pub catch_up_patience: Duration,
 
@@ -139,6 +146,7 @@ impl Default for Tuning {
             engine_stall: Duration::from_secs(4),
             rest: Duration::from_secs(5),
             settle: Duration::from_secs(1),
+            rehearsal: Duration::from_secs(4),
             catch_up_patience: Duration::from_secs(10),
             restart_patience: Duration::from_millis(500),
             strict_recovery: false,

@@ -14,7 +14,7 @@ use tallyport_model::{
     replication::Health,
 };
 
-use crate::Group;
+use crate::{Group, rehearse::Rehearsal};
 
 /// Bounds a page of entries that are too small to reach its limit in bytes.
 const MAX_PAGE_ENTRIES: u64 = 4096;
@@ -40,6 +40,7 @@ pub(crate) struct Applier {
     applied_this_tick: usize,
     /// The bytes that may still be fetched for followers in this tick, if they are being paced.
     ration: Option<usize>,
+    pub rehearsal: Option<Rehearsal>,
 }
 
 struct Gathered {
@@ -91,12 +92,16 @@ impl Group {
                     next.bytes += body.len();
                     applier.applied_this_tick += body.len();
                     applier.unstored_bytes += body.len();
+                    if let Some(rehearsal) = &mut applier.rehearsal {
+                        rehearsal.untaken.push((position.index, body.clone()));
+                    }
                     next.bodies.push(body);
                 }
                 EntryKind::Membership => self.change_membership(&body),
             }
             self.raft.commit_apply(position.index);
         }
+        self.succeed_if_rehearsed();
     }
 
     pub(crate) fn checkpoint_if_due(&mut self) {

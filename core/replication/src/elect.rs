@@ -1,7 +1,7 @@
 //! When to campaign, and when to give the lead away.
 //!
 //! The election timer is ours, because that of raft-rs cannot be seeded. The lead is given only to
-//! a replica that is caught up and says that it is fit.
+//! a replica that is caught up and says that it is fit, and which has had a while to get ready.
 
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ pub(crate) struct Elector {
     at_once: bool,
     /// This replica declines to lead until then.
     rests_until: Instant,
+    /// It rests because it was asked to, and not because its disk has stalled.
+    has_resigned: bool,
 
     pub preferred: Option<ReplicaId>,
     /// Recent attempts to give it the lead.
@@ -44,6 +46,7 @@ impl Elector {
             quick_retries: 0,
             at_once: false,
             rests_until: Instant(0),
+            has_resigned: false,
             preferred: None,
             offers: 0,
             last_offer: None,
@@ -73,6 +76,7 @@ impl Group {
     /// Gives the lead away if a fit replica can take it, and declines it for a while.
     pub fn hand_over(&mut self) {
         self.elector.rests_until = self.age + self.tuning.rest;
+        self.elector.has_resigned = true;
         self.wants_turn = true;
         self.hand_over_if_due();
     }
@@ -96,6 +100,7 @@ impl Group {
         {
             probe::reached("replication: disk stalled");
             self.elector.rests_until = self.age + self.tuning.rest;
+            self.elector.has_resigned = false;
         }
         if self.leader().is_some() {
             (self.elector.at_once, self.elector.quick_retries) = (false, QUICK_RETRIES);
@@ -139,21 +144,52 @@ impl Group {
             probe::reached("replication: hand-over given up");
             self.raft.abort_leader_transfer();
         }
+        let heir = self.choose_heir(since_offer, beat);
+        let patience = match (self.is_resting(), self.elector.has_resigned) {
+            _ if self.disk_full => Duration::ZERO,
+            (true, false) => Duration::ZERO,
+            (true, true) => self.tuning.rehearsal / 10,
+            (false, _) => self.tuning.rehearsal,
+        };
+        let Some(lead) = &mut self.lead else { return };
+        if heir != lead.heir.map(|(chosen, _)| chosen) {
+            lead.heir = heir.map(|heir| (heir, self.age));
+        }
+        if lead.heir.is_some_and(|(_, since)| self.age - since >= patience) {
+            self.pass_lead();
+        }
+    }
+
+    fn choose_heir(&mut self, since_offer: Duration, beat: Duration) -> Option<ReplicaId> {
         // Half the time or more goes to serving, whatever the heirs do.
         if since_offer <= 5 * beat || self.raft.has_pending_conf() && !self.is_resting() {
-            return;
+            return None;
         }
         let is_leaving = !self.membership.voters.contains(&self.replica);
-        let heir = if is_leaving || self.disk_full || self.is_resting() {
+        if is_leaving || self.disk_full || self.is_resting() {
             self.any_heir()
         } else {
             self.preferred_heir(since_offer)
-        };
-        if let Some(heir) = heir {
-            probe::reached("replication: lead handed over");
-            self.elector.last_offer = Some((heir, self.age));
-            self.step(wire::addressed(MessageType::MsgTransferLeader, heir, 0));
         }
+    }
+
+    /// The replica that will be given the lead, when the owner says so or has taken too long.
+    pub fn heir(&self) -> Option<ReplicaId> {
+        Some(self.lead.as_ref()?.heir?.0)
+    }
+
+    pub fn pass_lead(&mut self) {
+        let Some((heir, _)) = self.lead.as_mut().and_then(|lead| lead.heir.take()) else { return };
+        probe::reached("replication: lead handed over");
+        let is_preferred = Some(heir) == self.elector.preferred;
+        self.elector.offers = (self.elector.offers + u32::from(is_preferred)).min(MAX_DOUBLINGS);
+        self.elector.last_offer = Some((heir, self.age));
+        self.wants_turn = true;
+        self.step(wire::addressed(MessageType::MsgTransferLeader, heir, 0));
+    }
+
+    pub fn is_passing_lead(&self) -> bool {
+        self.raft.lead_transferee.is_some()
     }
 
     fn heirs(&self) -> impl Iterator<Item = &Peer> {
@@ -179,12 +215,11 @@ impl Group {
         if since_offer > settle * (2 << MAX_DOUBLINGS) {
             self.elector.offers = 0;
         }
-        // Each hand-over is a short pause and a cold cache, so a node's groups return in turn.
+        // Each hand-over is a short pause, so a node's groups return in turn.
         let turn = settle * (u32::from(self.group.0) % RETURN_TURNS) / TURNS_PER_SETTLE;
         if fit_for < settle + turn || since_offer < settle * (1 << self.elector.offers) {
             return None;
         }
-        self.elector.offers = (self.elector.offers + 1).min(MAX_DOUBLINGS);
         Some(heir)
     }
 }

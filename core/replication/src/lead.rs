@@ -42,6 +42,8 @@ pub(crate) struct Leadership {
     rounds_confirmed: u64,
     /// When to ask everyone about the rounds that are still open.
     pub widen_round_at: Option<Instant>,
+    /// Who is to be given the lead once it is ready, and since when.
+    pub heir: Option<(ReplicaId, Instant)>,
 }
 
 /// What a leader knows of another member, beyond what raft-rs does.
@@ -115,6 +117,7 @@ impl Group {
                     rounds: 0,
                     rounds_confirmed: 0,
                     widen_round_at: None,
+                    heir: None,
                 });
                 self.track_members();
             }
@@ -153,6 +156,7 @@ impl Group {
         let stored = self.applier.stored;
         if !lead.elected && stored >= lead.first_index {
             lead.elected = true;
+            self.applier.rehearsal = None;
             self.effects.push(Effect::Elected);
         }
         let newly_stored = lead.unstored.partition_point(|&index| index <= stored);

@@ -11,6 +11,7 @@
 //! | `apply` | committed entries on their way to the engine |
 //! | `wire` | checking what peers send, and translating for raft-rs |
 //! | `elect` | when to campaign, and when to give the lead away |
+//! | `rehearse` | following the log, so as to lead without waiting for the engine |
 //! | `lead` | proposals, heartbeats, and proving that we still lead |
 //! | `snapshot` | copying rows to a replica that the log cannot help |
 //! | `members` | moving the group to other nodes |
@@ -23,6 +24,7 @@ mod group;
 mod lead;
 mod log;
 mod members;
+mod rehearse;
 mod restart;
 mod snapshot;
 mod wire;
@@ -30,3 +32,4 @@ mod write;
 
 pub use api::{Effect, Identity, Report, Tuning};
 pub use group::Group;
+pub use rehearse::Followed;

@@ -2,6 +2,8 @@
 //!
 //! A key stays until the engine has its last write, so a load never returns anything stale.
 
+mod heir;
+
 use std::{collections::VecDeque, ops, time::Duration};
 
 use slab::Slab;
@@ -9,6 +11,7 @@ use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
     Blob, HashMap, Instant, Timestamp,
     codec::{self, Malformed},
+    probe,
     protocol::Attempt,
     request::Receipt,
     rows::{Query, Row},
@@ -38,6 +41,8 @@ pub enum Sleeper {
     Job(Attempt),
     Reader(Attempt),
     Intent(Attempt),
+    /// The key is loaded in case it will be wanted.
+    Nobody,
 }
 
 pub type Sleepers = SmallVec<[Sleeper; 1]>;
@@ -60,7 +65,7 @@ pub struct Cache {
     /// Recent commits, oldest first, each with the entries that it added to its key's history.
     commits: VecDeque<(Instant, KeyId, usize)>,
     /// No key that is missing from both memory and the engine was deleted later than this.
-    vanished: Timestamp,
+    pub vanished: Timestamp,
     /// Where the search for something to evict goes on.
     hand: usize,
     /// How many keys exist, and those that were created in a batch that is not yet stored.
@@ -166,6 +171,9 @@ impl Cache {
         self.change(id, |key| {
             key.loads -= 1;
             match &part {
+                Part::Head if key.has(&Part::Head) => {
+                    probe::reached("the log overtakes an understudy's load");
+                }
                 Part::Head => {
                     let head = rows.pop().map(|row| key::decode_head(&row.value)).transpose()?;
                     let (version, value, traits) =
@@ -173,7 +181,7 @@ impl Cache {
                     if let (Space::Receipts, Some(receipt)) = (key.space, value.text()) {
                         codec::decode::<Receipt>(receipt)?;
                     }
-                    key.load_head(version, value, traits);
+                    key.set_head(version, value, traits);
                 }
                 Part::Field(name) => key.load_field(name.clone(), rows.pop().map(|row| row.value)),
                 Part::AllFields => {

@@ -202,10 +202,13 @@ impl Key {
         !self.history.is_empty()
     }
 
-    pub fn load_head(&mut self, version: Timestamp, value: Value, traits: Traits) {
-        assert!(!self.loaded, "nothing writes a key, or loads it again, before it has a head");
+    /// Takes a head from the engine or from another leader's log, with no history behind it.
+    pub fn set_head(&mut self, version: Timestamp, value: Value, traits: Traits) {
+        assert!(self.history.is_empty(), "a key that this leader has written is not loaded again");
+        if !matches!(value, Value::Hash { .. }) {
+            self.mark_complete();
+        }
         (self.loaded, self.traits) = (true, traits);
-        self.complete = !matches!(value, Value::Hash { .. });
         (self.value, self.version, self.known_from) = (value, version, version);
     }
 
@@ -306,7 +309,7 @@ impl Key {
     }
 
     /// Drops every field, in memory or not. That cannot be undone, so older snapshots start again.
-    fn raze(&mut self) {
+    pub fn raze(&mut self) {
         self.drop_fields(|_| true);
         (self.complete, self.known_from) = (true, self.version);
     }
@@ -339,7 +342,7 @@ impl Key {
         self.history.push_back(past);
     }
 
-    fn keep_field(&mut self, name: Blob, value: Option<Blob>, written_in: u64) {
+    pub fn keep_field(&mut self, name: Blob, value: Option<Blob>, written_in: u64) {
         let name_bytes = FIELD_OVERHEAD + name.heap_bytes();
         let old = if value.is_none() && self.complete {
             self.fields.remove(&name)

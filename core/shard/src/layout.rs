@@ -44,6 +44,11 @@ pub enum Space {
 }
 
 impl Space {
+    /// The space of a head or a field.
+    pub fn of(row: &[u8]) -> Space {
+        if row.starts_with(&[Space::Receipts as u8]) { Space::Receipts } else { Space::Data }
+    }
+
     pub fn prefix(self) -> Blob {
         Blob::new(&[self as u8])
     }
@@ -90,8 +95,11 @@ pub fn page(number: u64) -> RowName {
 }
 
 /// No client may send a key too long for its length here, whose rows could pass for another's.
+pub fn can_name(key: &Blob) -> bool {
+    key.len() <= usize::from(u16::MAX)
+}
+
 pub fn can_name_keys_of(message: &ToShard) -> bool {
-    let fits = |key: &Blob| key.len() <= usize::from(u16::MAX);
     let (steps, id) = match message {
         ToShard::Prepare { steps, id, .. } => (&steps[..], id.as_ref()),
         ToShard::Decide(decide) => (&decide.steps[..], decide.label.as_ref().map(|it| &it.id)),
@@ -100,13 +108,13 @@ pub fn can_name_keys_of(message: &ToShard) -> bool {
         ToShard::Order { order, .. } => match &**order {
             Order::Read(_, steps) => (&steps[..], None),
             Order::Restore(_, Stage::Fill(entries)) => {
-                return entries.iter().all(|it| fits(&it.name));
+                return entries.iter().all(|it| can_name(&it.name));
             }
             _ => return true,
         },
         _ => return true,
     };
-    steps.iter().map(|step| &step.key).chain(id).all(fits)
+    steps.iter().map(|step| &step.key).chain(id).all(can_name)
 }
 
 pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {

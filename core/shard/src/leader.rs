@@ -9,10 +9,11 @@ use tallyport_model::{
     codec::{self, Malformed},
     protocol::{Attempt, ToCoordinator, ToShard},
     rows::{Query, Row},
+    succession::Briefing,
 };
 
 use crate::{
-    Counters, Effect, Report, Tuning,
+    Counters, Effect, Report, Tuning, Understudy,
     cache::{self, Cache, KeyId, Sleeper, Sleepers},
     expiry,
     layout::{self, LedgerRow},
@@ -57,6 +58,8 @@ pub struct Leader {
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
     pub(crate) counters: Counters,
+    /// The understudy's last entry. Inside, batches are counted on from it, and outside from 1.
+    inherited: u64,
     next_sweep: Instant,
     /// When the open batch is to be taken even if nobody is waiting for it.
     batch_due: Option<Instant>,
@@ -75,28 +78,21 @@ impl Leader {
         seed: u64,
         clock: &mut Clock,
     ) -> Result<Leader, Malformed> {
+        Leader::succeed(Understudy::new(rows, tuning, clock.now())?, seed, clock)
+    }
+
+    /// Takes over a shard, with an understudy that has followed all that earlier leaders committed.
+    pub fn succeed(heir: Understudy, seed: u64, clock: &mut Clock) -> Result<Leader, Malformed> {
+        let Understudy { tuning, mut ledger, cache, restoration, rows, followed } = heir;
         let now = clock.now();
-        let (mut ledger, mut intents) = (Ledger::default(), Vec::new());
-        let (mut archivist, mut restoration) = (Archivist::new(now), Restoration::default());
-        let mut emptied = Vec::new();
-        for row in &rows {
-            match LedgerRow::parse(&row.name)? {
-                LedgerRow::Marks => ledger.recover_marks(&row.value)?,
-                LedgerRow::Retention => archivist.recover(&row.value)?,
-                LedgerRow::Restoration => restoration.recover(&row.value)?,
-                LedgerRow::Page(number) => ledger.recover_page(number, &row.value, now)?,
-                LedgerRow::Intent(attempt) => intents.push((attempt, &row.value)),
-                LedgerRow::Emptied(attempt) => emptied.push((attempt, &row.value)),
-            }
-        }
+        ledger.take_office();
         clock.observe(ledger.start());
-        let mut cache = Cache::new(ledger.marks().highest_commit, ledger.marks().population);
-        cache.vast = tuning.vast;
         let mut leader = Leader {
             tuning,
             cache,
             ledger,
-            outbox: Outbox::default(),
+            outbox: Outbox::after(followed),
+            inherited: followed,
             intents: HashMap::default(),
             jobs: HashMap::default(),
             readers: HashMap::default(),
@@ -104,7 +100,7 @@ impl Leader {
             pins: Pins::default(),
             visits: Slab::new(),
             restoration,
-            archivist,
+            archivist: Archivist::new(now),
             stirred: Vec::new(),
             wounds_due: VecDeque::new(),
             lookups_due: VecDeque::new(),
@@ -115,11 +111,22 @@ impl Leader {
             next_sweep: now,
             batch_due: None,
         };
-        for (attempt, row) in intents {
-            leader.recover_intent(attempt, row, now)?;
+        for (name, row) in &rows {
+            match LedgerRow::parse(name)? {
+                LedgerRow::Retention => leader.archivist.recover(row)?,
+                LedgerRow::Intent(attempt) => leader.recover_intent(attempt, row, now)?,
+                LedgerRow::Emptied(attempt) => {
+                    let intent = leader.intents.get_mut(&attempt).ok_or(Malformed)?;
+                    intent.emptied = Some(codec::decode(row)?);
+                }
+                _ => unreachable!("the understudy has read the other rows"),
+            }
         }
-        for (attempt, row) in emptied {
-            leader.intents.get_mut(&attempt).ok_or(Malformed)?.emptied = Some(codec::decode(row)?);
+        if followed > 0 {
+            // Once its first batch is stored, so is all that it inherited. The first reads would
+            // need one anyway, for the ceiling.
+            let first = leader.ledger.cover(clock.reading(), &leader.tuning, &mut leader.outbox);
+            leader.outbox.hurry(first.max(followed + 1));
         }
         Ok(leader)
     }
@@ -184,6 +191,7 @@ impl Leader {
                 Sleeper::Job(attempt) => self.job_loaded(attempt, clock),
                 Sleeper::Reader(call) => self.reader_loaded(call, clock),
                 Sleeper::Intent(attempt) => self.intent_loaded(attempt, clock),
+                Sleeper::Nobody => {}
             }
         }
         self.wake_waiters(clock);
@@ -265,12 +273,12 @@ impl Leader {
 
     /// Every batch up to this one is on a majority's disks.
     pub fn committed(&mut self, batch: u64) {
-        self.outbox.committed(batch);
+        self.outbox.committed(self.inherited + batch);
     }
 
     /// Every batch up to this one can be read from the engine.
     pub fn stored(&mut self, batch: u64) {
-        self.cache.note_stored(batch);
+        self.cache.note_stored(self.inherited + batch);
     }
 
     /// A majority has confirmed every round up to this one.
@@ -280,6 +288,11 @@ impl Leader {
 
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
         self.outbox.ready.drain(..)
+    }
+
+    /// Some of the keys in memory, for an [`Understudy`] to load.
+    pub fn brief(&self, from: u32) -> Briefing {
+        self.cache.brief(from)
     }
 
     /// How much memory cached keys and their recent versions may take.

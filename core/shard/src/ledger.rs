@@ -82,6 +82,8 @@ pub struct Marks {
     pub highest_commit: Timestamp,
     /// How many keys the shard has.
     pub population: u64,
+    /// The commits on all pages before this one have been resolved by all their participants.
+    first_owing: u64,
 }
 
 /// The commits that a logged row records, for tools that follow a shard's log.
@@ -137,7 +139,7 @@ impl Ledger {
         Ok(())
     }
 
-    /// Pages must come in order. Acknowledgements were not logged, so every Resolve is sent again.
+    /// Pages must come in order.
     pub fn recover_page(
         &mut self,
         number: u64,
@@ -145,7 +147,9 @@ impl Ledger {
         now: Instant,
     ) -> Result<(), Malformed> {
         self.open_page = number;
-        self.pages.insert(number, Page::default());
+        if self.pages.insert(number, Page::default()).is_some() {
+            return Err(Malformed);
+        }
         while !row.is_empty() {
             let (attempt, record): (_, Option<Record>) = codec::take(&mut row)?;
             if record.is_some() && self.records.contains_key(&attempt) {
@@ -158,6 +162,24 @@ impl Ledger {
         self.reminders.push_front((now, number));
         self.open_page = number.checked_add(1).ok_or(Malformed)?;
         Ok(())
+    }
+
+    /// Follows another leader's collection of a page.
+    pub fn drop_page(&mut self, number: u64) {
+        self.unfile(number);
+        let is_it = |(_, page): &(Instant, u64)| *page == number;
+        self.ripening.iter().position(is_it).map(|place| self.ripening.remove(place));
+        self.reminders.iter().rposition(is_it).map(|place| self.reminders.remove(place));
+    }
+
+    /// Ends recovery. Acknowledgements were not logged one by one, so from the first page that was
+    /// owed any, every Resolve is sent again.
+    pub fn take_office(&mut self) {
+        let first_owing = self.marks.first_owing;
+        for (_, page) in self.pages.iter_mut().filter(|(number, _)| **number < first_owing) {
+            page.owing = 0;
+        }
+        self.open_page = self.open_page.max(first_owing);
     }
 
     /// Where a new leader's clock starts. It is above the floor too, and above all that the floor
@@ -225,7 +247,8 @@ impl Ledger {
             return;
         };
         record.unresolved.swap_remove(place);
-        if record.unresolved.is_empty() {
+        // An earlier leader has already counted those before the mark.
+        if record.unresolved.is_empty() && *number >= self.marks.first_owing {
             let number = *number;
             self.pages.get_mut(&number).expect("a record goes with its page").owing -= 1;
             self.collect(number, outbox);
@@ -262,6 +285,9 @@ impl Ledger {
             outbox.log(Change::Create { row: &layout::page(self.open_page), value: &self.lines });
             self.ripening.push_back((now, self.open_page));
             self.reminders.push_back((now + tuning.resend, self.open_page));
+            let owes = |number: &u64| self.pages.get(number).is_some_and(|page| page.owing > 0);
+            let last = self.open_page;
+            self.marks.first_owing = (self.marks.first_owing..last).find(owes).unwrap_or(last);
             self.open_page += 1;
             self.lines.clear();
             self.lines.shrink_to(64 << 10);
@@ -308,12 +334,17 @@ impl Ledger {
         if !self.pages.get(&number).is_some_and(|page| page.ripe && page.owing == 0) {
             return;
         }
-        let page = self.pages.remove(&number).expect("it was just found");
+        let page = self.unfile(number);
         for attempt in page.decided.iter().chain(&page.resolved) {
             self.marks.floor = self.marks.floor.max(Timestamp(attempt.birth.0.saturating_add(1)));
         }
+        outbox.log(Change::Delete { row: &layout::page(number) });
+    }
+
+    fn unfile(&mut self, number: u64) -> Page {
+        let page = self.pages.remove(&number).unwrap_or_default();
         page.decided.iter().for_each(|attempt| drop(self.records.remove(attempt)));
         page.resolved.iter().for_each(|attempt| _ = self.resolved.remove(attempt));
-        outbox.log(Change::Delete { row: &layout::page(number) });
+        page
     }
 }

@@ -12,6 +12,7 @@
 //! | `read` | snapshots, and readers that meet intents |
 //! | `claim`, `escrow` | who conflicts with whom, and which adds may share a counter |
 //! | `ledger` | status records, resolved attempts, the floor and the ceiling |
+//! | `understudy` | a leader in waiting, which follows the log |
 //! | `expiry`, `calendar`, `survey` | keys whose time has passed; listing and counting keys |
 //! | `pin`, `view` | making a pinned snapshot; reading it, and exporting it |
 //! | `restore`, `retention` | taking in a backup; retiring old outcomes |
@@ -37,6 +38,7 @@ mod restore;
 mod retention;
 mod settle;
 mod survey;
+mod understudy;
 mod view;
 mod write;
 
@@ -50,6 +52,7 @@ use tallyport_model::{
     protocol::{ToCoordinator, ToShard},
     rows::Query,
 };
+pub use understudy::Understudy;
 
 /// What a leader asks of the world.
 #[derive(Debug, Clone, PartialEq, Eq)]

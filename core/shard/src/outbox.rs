@@ -39,6 +39,11 @@ struct Unconfirmed {
 }
 
 impl Outbox {
+    /// One whose first batch comes after this one.
+    pub fn after(batch: u64) -> Outbox {
+        Outbox { taken: batch, committed: batch, ..Outbox::default() }
+    }
+
     /// The batch that a change made now will be in.
     pub fn open_batch(&self) -> u64 {
         self.taken + 1

@@ -397,10 +397,10 @@ impl Cluster {
             Effect::Delivered(envelope) => self.observe_within(index, &envelope),
             Effect::Disk(request) => {
                 say!(self, "m{index} disk asked {request:?}");
-                if let DiskRequest::Replica { group, work: Work::Load { query, .. }, .. } = &request
-                    && *query == tallyport_shard::Leader::ledger_query()
+                if let DiskRequest::Replica { group, work: Work::Append(append), .. } = &request
+                    && let Some(entry) = append.entries.last()
                 {
-                    self.history.elections.push((*group, self.now));
+                    self.history.elections.entry((*group, entry.position.term)).or_insert(self.now);
                 }
                 let wall = millis_of(wall_time(self.now) + self.worst_wall_error);
                 note_commits(&request, &mut self.history, wall, self.now);

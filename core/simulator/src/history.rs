@@ -81,8 +81,8 @@ pub struct History {
     pub shards: u16,
     /// The most that any wall clock is ahead.
     pub skew: std::time::Duration,
-    /// When each new leader read its ledger.
-    pub elections: Vec<(GroupId, Time)>,
+    /// When the leader of each group and term logged its first entry.
+    pub elections: BTreeMap<(GroupId, u64), Time>,
 }
 
 impl History {

@@ -106,6 +106,7 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         replication.engine_stall => [millis(800)];
         replication.rest => [millis(500)];
         replication.settle => [millis(200)];
+        replication.rehearsal => [millis(0), millis(500)];
         replication.catch_up_patience => [seconds(2)];
 
         placement.save_within => [millis(500)];

@@ -62,6 +62,7 @@ pub struct Door {
 impl Door {
     pub fn open(config: &Config) -> Result<Door> {
         let files = system::raise_file_limit();
+        system::reserve_descriptors(files);
         let sleeper = Sleeper::new()?;
         hear_signals(sleeper.mailbox())?;
         ports::check(config)?;

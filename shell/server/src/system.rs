@@ -45,3 +45,11 @@ pub fn raise_file_limit() -> usize {
 pub fn wall_time() -> Timestamp {
     Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
+
+/// Linux enlarges a process's table of descriptors as it fills, and once there are threads, each
+/// time stops all who open a file or a socket for tens of milliseconds. Clients return to a node
+/// in a crowd, so the table is enlarged now, by using one high number. Each costs 8 bytes.
+pub fn reserve_descriptors(allowed: usize) {
+    let highest = allowed.min(1 << 14) - 1;
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32));
+}

@@ -234,6 +234,8 @@ impl Rig {
             arrived
                 .into_iter()
                 .for_each(|(_, message)| group.receive(message.from.node(), message));
+            // Nothing here needs time to get ready.
+            group.pass_lead();
             group.turn(self.now);
             for effect in group.effects().collect::<Vec<_>>() {
                 self.perform(index, effect);
@@ -249,6 +251,7 @@ impl Rig {
             }
             Effect::Disk(DiskRequest::Replica { work, .. }) => node.disk.submit(work),
             Effect::Disk(request) => unreachable!("a group never asks for {request:?}"),
+            Effect::Succeeded(_) => unreachable!("nobody rehearses"),
             Effect::OldDisk => node.found_old = true,
             _ if !self.checks_promises => {}
             Effect::Elected => {

@@ -7,6 +7,7 @@
 mod cache;
 mod conflicts;
 mod failures;
+mod heir;
 mod hot;
 mod limits;
 mod once;
@@ -18,4 +19,5 @@ mod retention;
 mod rig;
 mod script;
 mod shard;
+mod succession;
 mod vast;

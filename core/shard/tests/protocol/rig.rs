@@ -20,6 +20,7 @@ use tallyport_model::{
 use tallyport_shard::{self as shard, Effect};
 
 use crate::{
+    heir::Heir,
     script::{self, SHARDS, shard_number},
     shard::Shard,
 };
@@ -176,6 +177,11 @@ impl Rig {
         let successor = Shard::elect(rows, &self.tuning.shard, clock);
         self.shard(name).cut_off();
         self.route_to(name, successor)
+    }
+
+    pub fn hand_over(&mut self, name: char, mut heir: Heir) {
+        heir.follow(self.shard(name));
+        self.route_to(name, heir.succeed(self.now));
     }
 
     /// Sends the shard's messages to this leader from now on. Returns the one that had them.

@@ -27,10 +27,12 @@ pub struct Shard {
     pub stalls: Stalls,
     pub rows: BTreeMap<Blob, Blob>,
     pub log: Vec<Bytes>,
-    committed: usize,
+    /// Its predecessor's entries that the engine lacks.
+    pub inherited: Vec<Bytes>,
+    pub committed: usize,
     stored: usize,
     rounds: u64,
-    loads: Vec<(u64, Vec<Row>)>,
+    pub loads: Vec<(u64, Vec<Row>)>,
     views: BTreeMap<u64, BTreeMap<Blob, Blob>>,
 }
 
@@ -38,8 +40,24 @@ impl Shard {
     pub fn elect(rows: BTreeMap<Blob, Blob>, tuning: &Tuning, mut clock: Clock) -> Shard {
         let (ledger, seed) = (Leader::ledger_query().answer(&rows), clock.now().0);
         let leader = Leader::new(ledger, tuning.clone(), seed, &mut clock).expect("rows decode");
-        let (stalls, log, loads, views) = Default::default();
-        Shard { leader, clock, stalls, rows, log, committed: 0, stored: 0, rounds: 0, loads, views }
+        Shard::new(leader, clock, rows)
+    }
+
+    pub fn new(leader: Leader, clock: Clock, rows: BTreeMap<Blob, Blob>) -> Shard {
+        let (stalls, log, inherited, committed, stored, rounds, loads, views) = Default::default();
+        Shard {
+            leader,
+            clock,
+            stalls,
+            rows,
+            log,
+            inherited,
+            committed,
+            stored,
+            rounds,
+            loads,
+            views,
+        }
     }
 
     pub fn cut_off(&mut self) {
@@ -49,6 +67,7 @@ impl Shard {
     /// What a successor would find.
     pub fn committed_rows(&self) -> BTreeMap<Blob, Blob> {
         let mut rows = self.rows.clone();
+        self.inherited.iter().for_each(|batch| apply(&mut rows, batch));
         self.log[self.stored..self.committed].iter().for_each(|batch| apply(&mut rows, batch));
         rows
     }
@@ -74,6 +93,7 @@ impl Shard {
             leader.confirmed(self.rounds);
         }
         if !self.stalls.engine {
+            self.inherited.drain(..).for_each(|batch| apply(&mut self.rows, &batch));
             self.log[self.stored..self.committed].iter().for_each(|it| apply(&mut self.rows, it));
             self.stored = self.committed;
             leader.stored(self.stored as u64);
@@ -120,7 +140,7 @@ impl Shard {
     }
 }
 
-fn apply(rows: &mut BTreeMap<Blob, Blob>, batch: &[u8]) {
+pub fn apply(rows: &mut BTreeMap<Blob, Blob>, batch: &[u8]) {
     for change in Changes::decode(batch) {
         change.expect("batches decode").apply(rows);
     }

@@ -357,7 +357,7 @@ impl<'a> Replay<'a> {
         let later = self.history.commits().filter(|commit| commit.at > since);
         later.map(|commit| &self.calls[commit.call]).any(|call| {
             let mut keys = call.steps().iter().map(|step| &step.key).chain(call.id());
-            let mut elections = self.history.elections.iter().filter(|(group, _)| *group == shard);
+            let mut elections = self.history.elections.range((shard, 0)..=(shard, u64::MAX));
             keys.any(|key| shard_of(key) == shard)
                 && elections.any(|(_, at)| (call.sent..=heard).contains(at))
         })

@@ -84,10 +84,11 @@ fn forge_for_shards(node: &mut Node, choices: &mut Choices) {
 
 fn forge_anything(node: &mut Node, choices: &mut Choices) {
     let group = Place::Group(choices.pick(&[GroupId(0), GroupId(1), GroupId::MAP]));
-    let (place, message) = match choices.below(8) {
+    let (place, message) = match choices.below(9) {
         0 => return codec::decode(choices.bytes(200)).into_iter().for_each(|it| node.deliver(it)),
         1 => return node.specimens.forge(choices).into_iter().for_each(|it| node.deliver(it)),
         2..4 => (group, node.specimens.forge(choices).map(Message::Replication)),
+        8 => (group, node.specimens.forge(choices).map(Message::Succession)),
         _ => (Place::Agent, node.specimens.forge(choices).map(Message::Placement)),
     };
     deliver(node, choices, place, place, message);

@@ -1,0 +1,93 @@
+//! Passing a cache on: the leader lists its keys, and the [understudy](crate::understudy) loads
+//! them and keeps them up with the log.
+
+use tallyport_model::{
+    Blob, Instant,
+    codec::Malformed,
+    rows::Change,
+    succession::{Briefing, Cached},
+};
+
+use super::{Cache, KeyId, Sleeper};
+use crate::{
+    key::{self, Part, Traits, Value},
+    layout::{self, Space},
+    ledger::Marks,
+    outbox::Outbox,
+};
+
+/// How many of the cache's places one briefing covers.
+const BRIEFING_PLACES: usize = 512;
+
+impl Cache {
+    /// Keys take the first free place, so those that are wanted most tend to come first.
+    pub fn brief(&self, from: u32) -> Briefing {
+        let end = self.keys.capacity().min(from as usize + BRIEFING_PLACES);
+        let keys = (from..end as u32).map(KeyId).filter_map(|id| {
+            let key = self.get(id)?;
+            let is_hash = matches!(key.value, Value::Hash { .. });
+            let whole = is_hash && key.has(&Part::AllFields) && !self.is_vast(id);
+            let is_useful = key.space == Space::Data && key.value != Value::Missing;
+            is_useful.then(|| Cached { name: key.name.clone(), whole })
+        });
+        let next = (end < self.keys.capacity()).then_some(end as u32);
+        Briefing { from, keys: keys.collect(), next }
+    }
+
+    pub fn warm(&mut self, key: &Cached, outbox: &mut Outbox) {
+        if layout::can_name(&key.name) {
+            let id = self.find(Space::Data, &key.name);
+            self.load(id, Part::Head, Sleeper::Nobody, outbox);
+            if key.whole {
+                self.load(id, Part::AllFields, Sleeper::Nobody, outbox);
+            }
+        }
+    }
+
+    /// Makes a change that another leader committed in `batch`. Returns the key that it deleted.
+    pub fn follow(
+        &mut self,
+        change: Change,
+        batch: u64,
+        now: Instant,
+    ) -> Result<Option<KeyId>, Malformed> {
+        let (row, value) = match change {
+            Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),
+            Change::Delete { row } | Change::DeleteAll { prefix: row } => (row, None),
+        };
+        if row.starts_with(layout::EXPIRIES) {
+            self.calendar.add(layout::parse_expiry(row)?.0, batch);
+            return Ok(None);
+        }
+        let (name, field) = layout::parse_row(row)?;
+        let id = self.find(Space::of(row), &Blob::new(name));
+        self[id].written_in = batch;
+        if let Some(field) = field {
+            self.change(id, |key| match change {
+                Change::DeleteAll { .. } => key.raze(),
+                _ => key.keep_field(field.into(), value.map(Blob::new), batch),
+            });
+            return Ok(None);
+        }
+        if self[id].space == Space::Data && self[id].value == Value::Missing {
+            self.births.push_back((batch, id));
+        }
+        let missing = (self.vanished, Value::Missing, Traits::default());
+        let (version, head, traits) = value.map_or(Ok(missing), key::decode_head)?;
+        self.change(id, |key| key.set_head(version, head, traits));
+        // It is let go as a leader's own writes are, which keeps receipts from piling up.
+        self.pin(id);
+        self.commits.push_back((now, id, 0));
+        Ok(value.is_none().then_some(id))
+    }
+
+    /// Ends a batch. Its marks are all that tells when its keys were deleted.
+    pub fn follow_marks(&mut self, marks: Marks, deleted: &[KeyId]) {
+        self.population = marks.population;
+        for &id in deleted {
+            if self[id].value == Value::Missing {
+                self[id].set_head(marks.highest_commit, Value::Missing, Traits::default());
+            }
+        }
+    }
+}

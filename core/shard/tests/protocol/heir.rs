@@ -1,0 +1,64 @@
+//! A real understudy, over an engine of its own that stores and answers only when told to.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tallyport_model::{Blob, Clock, Instant, rows::Row};
+use tallyport_shard::{Effect, Leader, Tuning, Understudy};
+
+use crate::shard::{Shard, apply};
+
+pub struct Heir {
+    pub understudy: Understudy,
+    rows: BTreeMap<Blob, Blob>,
+    followed: usize,
+    unstored: Vec<Bytes>,
+    loads: Vec<(u64, Vec<Row>)>,
+}
+
+impl Heir {
+    pub fn of(shard: &Shard) -> Heir {
+        let (rows, followed) = (shard.committed_rows(), shard.committed);
+        let ledger = Leader::ledger_query().answer(&rows);
+        let understudy = Understudy::new(ledger, Tuning::default(), shard.clock.now());
+        let (understudy, unstored, loads) = (understudy.expect("rows decode"), vec![], vec![]);
+        Heir { understudy, rows, followed, unstored, loads }
+    }
+
+    pub fn follow(&mut self, shard: &Shard) {
+        for entry in &shard.log[self.followed..shard.committed] {
+            self.followed += 1;
+            let number = self.followed as u64;
+            self.understudy.follow(number, entry, shard.clock.now()).expect("entries decode");
+            self.unstored.push(entry.clone());
+        }
+    }
+
+    pub fn store(&mut self) {
+        self.unstored.drain(..).for_each(|entry| apply(&mut self.rows, &entry));
+        self.understudy.stored(self.followed as u64);
+    }
+
+    /// Reads all that the leader has in memory from the engine, as that is now.
+    pub fn begin_loads(&mut self, shard: &Shard) {
+        for effect in self.understudy.warm(shard.leader.brief(0).keys.into_iter()) {
+            let Effect::Load { load, query } = effect else { panic!("{effect:?} is no load") };
+            self.loads.push((load, query.answer(&self.rows)));
+        }
+    }
+
+    pub fn finish_loads(&mut self) {
+        for (load, rows) in self.loads.drain(..) {
+            self.understudy.loaded(load, rows).expect("rows decode");
+        }
+    }
+
+    /// Its engine starts out stalled.
+    pub fn succeed(self, now: Instant) -> Shard {
+        let mut clock = Clock::new(now, Default::default());
+        let leader = Leader::succeed(self.understudy, now.0, &mut clock).expect("rows decode");
+        let mut shard = Shard::new(leader, clock, self.rows);
+        (shard.inherited, shard.loads, shard.stalls.engine) = (self.unstored, self.loads, true);
+        shard
+    }
+}
