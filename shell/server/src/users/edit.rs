@@ -27,6 +27,8 @@ pub fn commit(edit: &UserEdit, register: &Register, deadline: Instant) -> Result
         }
         let removed = policy.users.by_name.len().saturating_sub(proposed.by_name.len());
         failure = "UNKNOWN the shard map's group has not agreed yet; send the same change again";
+        // Even if hashing took all the time, or on a slow node no try would ever be proposed.
+        policy = register.propose(&proposed, PROPOSE_EVERY);
         while policy.users.edition < proposed.edition && Instant::now() < deadline {
             policy = register.propose(&proposed, PROPOSE_EVERY);
         }

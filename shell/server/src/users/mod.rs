@@ -31,8 +31,9 @@ const MAX_LOGINS_WAITING: usize = 4096;
 const MAX_EDITS_WAITING: usize = 64;
 /// So are those that have waited this long, which leaves time to answer within 3 seconds.
 const STALE_AFTER: Duration = Duration::from_secs(2);
-/// On a core that a worker wants too, hashing gets about a tenth.
-const NICENESS: i32 = 10;
+/// On a core that a worker wants too, checking passwords gets about a tenth. Edits do not give way:
+/// only an admin can ask for one, and it may be a revocation.
+const LOGIN_NICENESS: i32 = 10;
 
 pub type Answer = Box<dyn FnOnce(Response) + Send>;
 
@@ -68,8 +69,8 @@ impl Warden {
             edit::commit(&edit, &for_edits, since + STALE_AFTER).unwrap_or_else(Response::Refused)
         };
         Ok(Warden {
-            logins: Queue::start("passwords", MAX_LOGINS_WAITING, check)?,
-            edits: Queue::start("users", MAX_EDITS_WAITING, change)?,
+            logins: Queue::start("passwords", LOGIN_NICENESS, MAX_LOGINS_WAITING, check)?,
+            edits: Queue::start("users", 0, MAX_EDITS_WAITING, change)?,
             register,
             proven,
         })
@@ -136,12 +137,13 @@ struct Queue<T>(SyncSender<(T, Instant, Answer)>);
 impl<T: Send + 'static> Queue<T> {
     fn start(
         name: &str,
+        niceness: i32,
         cap: usize,
         work: impl Fn(T, Instant) -> Response + Send + 'static,
     ) -> io::Result<Queue<T>> {
         let (sender, jobs) = mpsc::sync_channel::<(T, Instant, Answer)>(cap);
         let serve = move || {
-            system::give_way(NICENESS);
+            system::give_way(niceness);
             jobs.iter().for_each(|(job, since, answer)| answer(work(job, since)));
         };
         std::thread::Builder::new().name(name.into()).spawn(serve)?;
