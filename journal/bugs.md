@@ -245,8 +245,7 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **That was not all.** The test failed again, at 265 MiB. Pausing the other nodes for moments showed that *they* grew, and not the leader.
   A read that timed out got a short `OVERLOADED`, which its session took for the size of the value, and so it merged all the rest
   into replies of up to 32 MiB. Now only values count. With pauses the greatest peak was 207, 110 and 282 MiB before, and at most 136 in nine runs after.
-- **Still so.** A pipeline of large values that follows a small one, like an `MGET` of many, can make a reply of 32 MiB, and its copies
-  can take a node with little memory past its bound.
+- **Nor was that:** see [below](#one-mget-could-ask-for-32-mib-from-every-shard).
 - **Tests.** `clients_that_ask_for_gigabytes_and_read_nothing_leave_memory_within_its_bound`, `a_refusal_is_not_taken_for_a_small_reply`.
 
 ## `status` said HEALTHY while every write was refused

@@ -39,8 +39,9 @@ the excess waits in the clients. A window that adapts to delay was argued and no
 ## Memory
 
 - **Large replies.** Only the shard knows how large a reply is. Above 64 KiB it answers with the size, and the coordinator asks again when its [gate](../core/coordinator/src/gate.rs) has room, 2 MiB at a time.
+  It first adds up the sizes: a read of over a sixteenth of `--memory` is refused, and a merged pipeline of over 2 MiB is taken apart.
   With 200 clients pipelining 1 MiB `GET`s and reading nothing, others used to stall for a second; now their p99 is 24 ms, though the worst took 0.5 s.
-  That alone did not keep a small node within its memory; [bugs.md](bugs.md) has the rest. A *transaction* that returns large values is not gated.
+  That alone did not keep a small node within its memory; [bugs.md](bugs.md) has the rest. A *transaction* that returns large values is not gated, nor is a read of a pinned snapshot.
 - **Large writes** pass a gate of their own. Requests over 4 KiB may together hold a sixteenth of `--memory` (16 to 64 MiB for each worker), and further ones are refused. Small ones never are for that reason.
 - **Log entries** on their way to the disk share another sixteenth, though each replica may always hold 2 MiB. They used to be 18 MiB a replica whatever `--memory` said.
 

@@ -115,7 +115,7 @@ impl Coordinator {
             return self.begin(Guest { ticket, request: *request, bulk, arrived: begun }, clock);
         }
         let now = clock.now();
-        let task = Task::new(request, self.world.routes.shards(), now);
+        let task = Task::new(request, &self.world, now);
         let (current, pass, working) = (None, None, Some((now, effort)));
         let call = Call { ticket, submitted, task, current, held: false, pass, working, bulk };
         let call = self.calls.insert(call);
@@ -322,9 +322,10 @@ impl Coordinator {
 
 fn bulk_of(request: &Request) -> usize {
     let bytes = match request {
-        Request::Read(steps) | Request::ReadPinned(_, steps) | Request::Write { steps, .. } => {
-            size_of_val(&steps[..]) + write::weigh(steps)
-        }
+        Request::Read(steps)
+        | Request::MergedRead(steps)
+        | Request::ReadPinned(_, steps)
+        | Request::Write { steps, .. } => size_of_val(&steps[..]) + write::weigh(steps),
         Request::Sequel { request, .. } => bulk_of(request),
         _ => 0,
     };

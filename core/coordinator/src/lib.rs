@@ -110,6 +110,8 @@ pub struct Tuning {
     pub max_requests: usize,
     /// So are further large requests, when they would together be larger than this.
     pub max_request_bytes: usize,
+    /// A read whose large replies add up to more than this fails, and they are never sent.
+    pub max_reply_bytes: usize,
     /// Further requests for leaderless shards are answered `Unavailable`.
     pub max_held: usize,
     /// How many held requests one sweep releases to a new leader.
@@ -144,6 +146,7 @@ impl Default for Tuning {
             max_shed: 32,
             max_requests: 16_384,
             max_request_bytes: 64 << 20,
+            max_reply_bytes: 256 << 20,
             max_held: 4096,
             ramp: 256,
         }

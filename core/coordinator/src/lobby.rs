@@ -31,7 +31,7 @@ impl Guest {
             Request::Sequel { request, .. } => request,
             request => request,
         };
-        matches!(request, Request::Read(_) | Request::Survey(_))
+        matches!(request, Request::Read(_) | Request::MergedRead(_) | Request::Survey(_))
     }
 
     pub fn effort(&self) -> usize {

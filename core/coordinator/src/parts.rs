@@ -54,6 +54,11 @@ impl Parts {
         self.parts.iter().position(|part| part.shard == shard)
     }
 
+    /// How many outputs the whole request has.
+    pub fn answered(&self) -> usize {
+        self.order.len()
+    }
+
     pub fn reset(&mut self) {
         self.parts.iter_mut().for_each(|part| (part.sent, part.outputs) = (None, None));
     }

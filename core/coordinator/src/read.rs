@@ -8,7 +8,7 @@ use tallyport_model::{
     Clock, GroupId, Timestamp, probe,
     protocol::{Attempt, Refusal, ToCoordinator, ToShard},
     request::Answer,
-    step::Step,
+    step::{Output, Reason, Step},
 };
 
 use crate::{gate::Gate, parts::Parts, task::Progress, world::World};
@@ -22,12 +22,15 @@ pub struct Read {
     newest: Timestamp,
     /// Whether a shard no longer had the versions at `at`.
     too_old: bool,
-    /// Roughly how large the replies are, once a shard has said that they need room.
+    /// The shards that have said that their replies need room, and how much.
+    sizes: Vec<(GroupId, usize)>,
+    /// Their sum, once every shard has answered. It may not exceed `max_bulk`.
     bulk: Option<usize>,
+    max_bulk: usize,
 }
 
 impl Read {
-    pub fn new(steps: Vec<Step>, shards: u16) -> Read {
+    pub fn new(steps: Vec<Step>, shards: u16, max_bulk: usize) -> Read {
         let (parts, zero) = (Parts::divide(steps, shards), Timestamp(0));
         Read {
             parts,
@@ -36,7 +39,9 @@ impl Read {
             first_round: true,
             newest: zero,
             too_old: false,
+            sizes: Vec::new(),
             bulk: None,
+            max_bulk,
         }
     }
 
@@ -48,6 +53,13 @@ impl Read {
         clock: &mut Clock,
     ) -> Progress {
         let now = clock.now();
+        if self.bulk.is_none() && self.is_sized() {
+            self.bulk = Some(self.sizes.iter().map(|(_, bytes)| bytes).sum());
+            if self.bulk > Some(self.max_bulk) {
+                let outputs = vec![Output::Failed(Reason::TooLarge); self.parts.answered()];
+                return Progress::Done(Answer::Snapshot { at: self.at, outputs });
+            }
+        }
         if self.bulk.is_some() && !admitted {
             (self.call, self.first_round, self.too_old) = (None, true, false);
             self.parts.reset();
@@ -95,8 +107,8 @@ impl Read {
         let reading = match result {
             Ok(reading) => reading,
             Err(Refusal::Bulky { bytes }) if self.bulk.is_none() => {
-                let missing = self.parts.parts.iter().filter(|part| part.outputs.is_none());
-                self.bulk = Some(bytes as usize * missing.count());
+                self.sizes.retain(|(other, _)| *other != shard);
+                self.sizes.push((shard, bytes as usize));
                 return None;
             }
             Err(Refusal::Blocked) => return Some(Progress::Done(Answer::Unavailable)),
@@ -121,6 +133,13 @@ impl Read {
             self.parts.reset();
         }
         self.finish()
+    }
+
+    /// Whether some replies are still to be fetched, and the size of each is known.
+    fn is_sized(&self) -> bool {
+        let mut missing = self.parts.parts.iter().filter(|part| part.outputs.is_none());
+        !self.sizes.is_empty()
+            && missing.all(|part| self.sizes.iter().any(|(shard, _)| *shard == part.shard))
     }
 
     fn is_complete(&self) -> bool {

@@ -33,9 +33,11 @@ pub enum Progress {
 }
 
 impl Task {
-    pub fn new(request: Request, shards: u16, now: Instant) -> Task {
+    pub fn new(request: Request, world: &World, now: Instant) -> Task {
+        let (shards, tuning) = (world.routes.shards(), &world.tuning);
         match request {
-            Request::Read(steps) => Task::Read(Read::new(steps, shards)),
+            Request::Read(steps) => Task::Read(Read::new(steps, shards, tuning.max_reply_bytes)),
+            Request::MergedRead(steps) => Task::Read(Read::new(steps, shards, tuning.bulk_gate)),
             Request::Write { steps, label } => Task::Write(Write::new(steps, label, shards, now)),
             Request::Abort { label, fault } => Task::Seal(Seal::abort(&label, fault, shards)),
             Request::Outcome { id } => Task::Seal(Seal::outcome(id, shards)),

@@ -46,6 +46,8 @@ pub enum Request {
         shard: Option<GroupId>,
         order: Order,
     },
+    /// A read for several commands, which can be made one by one if together they are large.
+    MergedRead(Vec<Step>),
     /// One of several requests that serve one command, whose time has been running since `begun`.
     Sequel {
         begun: Instant,

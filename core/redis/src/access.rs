@@ -142,7 +142,7 @@ impl Access {
     /// An ID counts as a key: to use it is to write it, and the answer may be anyone's receipt.
     fn examine_request(&self, login: &Login, request: &Request) -> Result {
         match request {
-            Request::Read(steps) | Request::ReadPinned(_, steps) => {
+            Request::Read(steps) | Request::MergedRead(steps) | Request::ReadPinned(_, steps) => {
                 steps.iter().try_for_each(|step| login.may(Right::Read, &step.key))
             }
             Request::Write { steps, label } => {

@@ -201,6 +201,11 @@ impl Session {
         self.retrying
     }
 
+    /// Whether the call in flight serves several commands, which will be tried singly if it is too large.
+    pub fn is_merging(&self) -> bool {
+        self.client.reads.len() > 1
+    }
+
     /// Whether the last reply has been sent, and the connection should be closed.
     pub fn is_finished(&self) -> bool {
         self.client.closing && !self.is_waiting() && self.output().is_empty()

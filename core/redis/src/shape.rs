@@ -222,8 +222,9 @@ impl Shape {
                 let most = MAX_RECEIPT_BYTES >> 10;
                 format!(
                     "ERR reply too large: the limit is {most} KiB for a transaction with an ID, \
-                     and from each shard 8 MiB for any other or 32 MiB for a read; or the request \
-                     changes over 32 MiB in one shard, or searches over a million fields there"
+                     and from each shard 8 MiB for any other or 32 MiB for a read, which in all \
+                     may return a sixteenth of --memory; or the request changes over 32 MiB in \
+                     one shard, or searches over a million fields there"
                 )
                 .into()
             }

@@ -182,6 +182,7 @@ fn warn_of_damage(event: &DiskEvent) {
 fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
     let config = &shared.config;
     let mut tuning = node::Tuning::default();
+    tuning.coordinator.max_reply_bytes = Shares::of(config.memory).largest_reply();
     tuning.placement.dead_after = config.dead_after;
     tuning.replication.strict_recovery = config.strict_recovery;
     tuning.replication.never_grown = config.never_grown;

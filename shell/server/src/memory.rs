@@ -25,6 +25,11 @@ impl Shares {
         Shares { caches: 3 * eighth, storage: 3 * eighth, clients, aim: 7 * eighth }
     }
 
+    /// A buffer grows by doubling, so the client of a larger reply might be closed before it had read it.
+    pub fn largest_reply(&self) -> usize {
+        self.clients / 2
+    }
+
     /// What the caches may hold next, given what they and the process hold now. They take only half
     /// of any room, since a cached byte costs more than a byte.
     pub fn cache_allowance(&self, cached: usize, resident: usize) -> usize {

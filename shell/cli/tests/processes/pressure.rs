@@ -7,7 +7,7 @@ use std::{
 };
 
 use crate::{
-    rig::{Cluster, PATIENCE},
+    rig::{Cluster, PATIENCE, eventually},
     session::Session,
 };
 
@@ -98,6 +98,27 @@ fn clients_that_ask_for_gigabytes_and_read_nothing_leave_memory_within_its_bound
         // It has been sent something, or has been thrown out.
         _ = hog.peek(&mut [0]);
     }
+    for node in 0..3 {
+        let peak = cluster.peak_memory(node);
+        assert!(peak < 256 << 20, "node {node} grew to {peak} bytes");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_read_too_large_for_memory_is_refused_but_the_same_reads_in_a_pipeline_are_served() {
+    let cluster = Cluster::start(3);
+    let mut session = Session::open(cluster.host(0));
+    let keys: Vec<_> = (0..12).map(|n| format!("k{n}")).cycle().take(120).collect();
+    let value = "v".repeat(1 << 20);
+    keys[..12].iter().for_each(|key| session.expect(&format!("SET {key} {value}"), "OK"));
+    session.expect(&format!("MGET {}", keys.join(" ")), "-ERR reply too large");
+
+    // A small reply lets the session merge all that follows.
+    let mut pipeline = redis::pipe();
+    keys.iter().fold(pipeline.strlen("small"), |pipeline, key| pipeline.strlen(key));
+    let lengths: Vec<usize> = eventually("no refusal", || pipeline.query(&mut session.0).ok());
+    assert_eq!(lengths[1..], [value.len(); 120]);
     for node in 0..3 {
         let peak = cluster.peak_memory(node);
         assert!(peak < 256 << 20, "node {node} grew to {peak} bytes");

@@ -232,6 +232,9 @@ impl Clients {
                     {
                         Call::Request(Request::Sequel { begun, request: Box::new(request) })
                     }
+                    Call::Request(Request::Read(steps)) if connection.session.is_merging() => {
+                        Call::Request(Request::MergedRead(steps))
+                    }
                     call => call,
                 };
                 return Some((ticket, call));

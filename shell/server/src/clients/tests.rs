@@ -50,7 +50,9 @@ impl Node {
             events.iter().for_each(|event| self.clients.note(event));
             self.clients.read(&mut self.scratch);
             while let Some((ticket, call)) = self.clients.next_call(Instant(0)) {
-                let Call::Request(Request::Read(steps)) = call else { panic!("{call:?}") };
+                let Call::Request(Request::Read(steps) | Request::MergedRead(steps)) = call else {
+                    panic!("{call:?}")
+                };
                 let outputs = vec![Output::Text("v".into()); steps.len()];
                 let answer = Answer::Snapshot { at: Timestamp(1), outputs };
                 self.clients.respond(ticket, Response::Answer(answer));
