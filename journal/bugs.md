@@ -445,3 +445,23 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** What a request returns was limited, but not what it went through to find that.
 - **Fix.** A request's steps may pass over about a million fields in a shard, and a block may have 8 `LCS`. A crafted pattern against crafted keys is still slow: see [security.md](../docs/security.md#what-is-not-defended).
 - **Test.** `a_request_may_go_through_only_so_many_fields_that_it_does_not_return`, `a_request_holds_only_a_few_comparisons`.
+
+## One `MGET` could ask for 32 MiB from every shard
+
+- **Symptom.** With `--memory 256MiB`, an `MGET` of 120 values of 1 MiB took a node to 319 MiB, held another client's read for 525 ms, and ended with its
+  connection closed. 200 clients that pipelined one small `GET` and then large ones held another's trade for 384 ms.
+- **Cause.** The limit on a reply was for each shard, and a read that is heavier than the gate goes through it alone. And after a small reply
+  a session merges up to 128 reads, whatever they turn out to weigh.
+- **Fix.** The coordinator hears every shard's size before it fetches anything. Above a sixteenth of `--memory` the read is refused, and a merged one above
+  2 MiB is made command by command. That `MGET` now costs 3 MiB, and beside those pipelines the slowest trade took 32 ms (two runs, on a shared machine).
+- **Still so.** What a transaction returns, and a read of a pinned snapshot, are limited only for each shard.
+- **Test.** `a_read_too_large_for_memory_is_refused_but_the_same_reads_in_a_pipeline_are_served`.
+
+## On a busy node no password could be changed
+
+- **Symptom.** Tests of users failed on an overloaded machine. Confined to two cores with 20 busy loops, four of them did so again: `ACL SETUSER` with a
+  password got no final reply in two minutes of trying.
+- **Cause.** An edit has 2 seconds, and its hashing came out of those, on a thread of low priority. If that took them all, nothing was proposed, and the next
+  try began again from nothing.
+- **Fix.** An edit that has been hashed is always proposed. And only logins give way to trades: edits are rare, and one may be a revocation.
+- **Test.** Those four tests, starved in that way. `make test` does not starve them.

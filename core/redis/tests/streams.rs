@@ -66,7 +66,7 @@ impl Rig {
             answered.map(|step| Output::Text(step.key.clone())).collect()
         };
         let answer = match &request {
-            Request::Read(steps) => {
+            Request::Read(steps) | Request::MergedRead(steps) => {
                 assert!(
                     !steps.is_empty()
                         && !steps.iter().any(|step| step.op.writes() && step.answered)
