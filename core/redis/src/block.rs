@@ -4,23 +4,18 @@
 //! block before its ID is used. One that must ask something first is only checked then, and is
 //! compiled by an errand after `EXEC`.
 
-use std::mem;
-
 use tallyport_model::{
     Blob, Timestamp, codec,
-    request::{Label, MAX_RECEIPT_BYTES, Outcome, Request},
+    request::{Label, MAX_RECEIPT_BYTES, Request},
     step::{Fault, Op, Reason, Step},
 };
 
 use crate::{
-    client::{Awaited, Client},
-    commands::Compile,
-    errand::Errand,
     error::{Limit, Result},
     inquiry::DEFERRED,
     limits::MAX_CLAUSES,
-    outcome::{self, BLOCK_POSITIONS},
-    plan::{Fingerprint, Plan},
+    outcome::BLOCK_POSITIONS,
+    plan::{Compile, Fingerprint, Plan},
     resp::{Arguments, KeptArguments, Size},
     shape::Shape,
 };
@@ -59,22 +54,6 @@ pub enum Exec {
     /// No command touches a key, and nothing need be remembered.
     Trivial(Vec<Shape>),
     WatchFailed,
-}
-
-impl Exec {
-    pub fn run(self, client: &mut Client) -> Result {
-        match self {
-            Exec::Ask(request, shapes) => client.request(request, Awaited::Exec(shapes)),
-            Exec::Trivial(shapes) => {
-                let outcome = Outcome::Committed { outputs: Vec::new(), memo: Default::default() };
-                outcome::reply_to_exec(&shapes, &outcome, &mut client.replies)
-            }
-            Exec::WatchFailed => {
-                client.replies.nil_array();
-                Ok(())
-            }
-        }
-    }
 }
 
 impl Block {
@@ -126,17 +105,6 @@ impl Block {
         self.shapes.push(Shape::Ok);
         let (number, place) = (self.shapes.len(), self.plan.steps.len());
         self.deferred.push(Deferred { number, place, compile, arguments: arguments.keep() });
-    }
-
-    pub fn exec(mut self, client: &mut Client) -> Result {
-        if self.spoiled {
-            return Err("EXECABORT Transaction discarded because of previous errors.".into());
-        }
-        if !self.deferred.is_empty() && !self.watch_failed {
-            return Errand::start(self, client);
-        }
-        let (steps, shapes) = (mem::take(&mut self.plan.steps), mem::take(&mut self.shapes));
-        self.conclude(steps, shapes).run(client)
     }
 
     pub fn label(&self, shapes: &[Shape]) -> Option<Label> {

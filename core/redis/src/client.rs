@@ -1,25 +1,22 @@
-//! What commands can see and change of their connection, and how a response becomes a reply.
+//! What commands can see and change of their connection.
 
+use slab::Slab;
 use tallyport_model::{
     Blob,
-    order::Pin,
-    request::{Answer, Outcome, Request},
+    order::{Order, Pin},
+    request::{Outcome, Request},
 };
 
 use crate::{
-    Call, Response,
+    Call,
     access::Access,
-    block::Block,
-    commands::{
-        connection::{self, Attempt},
-        server, snapshots,
-    },
+    block::{Block, Exec},
     errand::Errand,
     error::Result,
-    outcome::{self, settled},
-    overlap::Overlap,
-    resp::Replies,
-    shape::{self, Shape},
+    limits::MAX_ASYNC,
+    outcome,
+    resp::{Protocol, Replies},
+    shape::Shape,
 };
 
 #[derive(Default)]
@@ -58,7 +55,7 @@ pub enum Awaited {
     Admin,
     /// `INFO`, with the sections asked for.
     Info(Vec<Blob>),
-    LogIn(Box<Attempt>),
+    LogIn(Box<Login>),
     SetUser,
     DeleteUsers,
     Pin,
@@ -68,6 +65,47 @@ pub enum Awaited {
     NewRetention(u32),
     /// The shards' retention, which should be this if it was set.
     Retention(Option<u32>),
+}
+
+/// Which of a session's `ASYNC` requests a response is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stub(pub(crate) usize);
+
+/// A connection's `ASYNC` commands.
+#[derive(Default)]
+pub struct Overlap {
+    /// The client's number for each unanswered command, and what it waits for.
+    pub unanswered: Slab<(i64, Awaited)>,
+    /// A request that the node has yet to collect. No further command is compiled until it has,
+    /// since a command's steps may take hundreds of times its bytes.
+    pub uncollected: Option<(Stub, Request)>,
+}
+
+impl Overlap {
+    pub fn len(&self) -> usize {
+        self.unanswered.len()
+    }
+
+    /// Whether a command must wait for earlier ones to be answered.
+    pub fn holds_back(&self, is_async: bool) -> bool {
+        self.uncollected.is_some() || self.len() >= if is_async { MAX_ASYNC } else { 1 }
+    }
+
+    pub fn memory(&self) -> usize {
+        self.unanswered.capacity() * size_of::<(i64, Awaited)>()
+    }
+}
+
+/// A login whose password is being checked.
+pub struct Login {
+    pub user: String,
+    pub greeting: Option<Greeting>,
+}
+
+/// What `HELLO` asked for.
+pub struct Greeting {
+    pub protocol: Protocol,
+    pub name: Blob,
 }
 
 impl Client {
@@ -85,9 +123,7 @@ impl Client {
     pub fn vet(&self, call: Call) -> Result<Call> {
         self.access.permit(&call)?;
         match (self.pin, call) {
-            (Some(pin), Call::Request(request)) => {
-                snapshots::confine(request, pin).map(Call::Request)
-            }
+            (Some(pin), Call::Request(request)) => confine(request, pin).map(Call::Request),
             (_, call) => Ok(call),
         }
     }
@@ -97,80 +133,30 @@ impl Client {
         Ok(())
     }
 
-    /// Writes the reply that was waiting for this response, or returns the error that it is.
-    pub fn resume(&mut self, awaited: Awaited, response: Response) -> Result {
-        let replies = &mut self.replies;
-        match (awaited, response) {
-            (Awaited::LogIn(attempt), Response::Verified(proven)) => {
-                connection::conclude(self, *attempt, Ok(proven))?;
+    pub fn exec(&mut self, exec: Exec) -> Result {
+        match exec {
+            Exec::Ask(request, shapes) => self.request(request, Awaited::Exec(shapes)),
+            Exec::Trivial(shapes) => {
+                let outcome = Outcome::Committed { outputs: Vec::new(), memo: Default::default() };
+                outcome::reply_to_exec(&shapes, &outcome, &mut self.replies)
             }
-            (Awaited::LogIn(attempt), Response::Refused(line)) => {
-                connection::conclude(self, *attempt, Err(line.into()))?;
+            Exec::WatchFailed => {
+                self.replies.nil_array();
+                Ok(())
             }
-            (awaited, Response::Refused(line)) => {
-                self.block.watch_failed |= matches!(awaited, Awaited::Watch(_));
-                return Err(line.into());
-            }
-            (Awaited::SetUser, Response::UsersEdited { .. }) => replies.ok(),
-            (Awaited::DeleteUsers, Response::UsersEdited { removed }) => {
-                replies.integer(removed as i64);
-            }
-            (Awaited::Errand(errand), response) => errand.resume(response, self)?,
-            (Awaited::Outcome, Response::Answer(Answer::NoOutcome)) => replies.nil_array(),
-            (Awaited::Outcome, Response::Answer(answer)) => {
-                outcome::reply_to_id(&settled(answer)?, replies)?;
-            }
-            (Awaited::Exec(shapes), Response::Answer(answer)) => {
-                outcome::reply_to_exec(&shapes, &settled(answer)?, replies)?;
-            }
-            (Awaited::Reads, Response::Answer(answer)) => {
-                reply_to_commands(&self.reads, answer, replies)?;
-            }
-            (Awaited::Lone(shape), Response::Answer(answer)) => {
-                reply_to_commands(&[shape], answer, replies)?;
-            }
-            (Awaited::Watch(keys), Response::Answer(Answer::Snapshot { at, .. })) => {
-                self.block.watch(keys, at);
-                replies.ok();
-            }
-            (Awaited::Watch(_), Response::Answer(refusal)) => {
-                self.block.watch_failed = true;
-                return Err(settled(refusal).expect_err("a read has no outcome"));
-            }
-            (Awaited::Pin, Response::Answer(answer)) => snapshots::begun(self, answer)?,
-            (Awaited::Unpin, Response::Answer(_)) => {}
-            (Awaited::Archive, Response::Answer(answer)) => {
-                snapshots::reply_to_archive(self, answer)?
-            }
-            (Awaited::NewRetention(seconds), Response::Moment(moment)) => {
-                snapshots::set_retention(self, seconds, moment)?;
-            }
-            (Awaited::Retention(set), Response::Answer(answer)) => {
-                snapshots::reply_to_retention(self, set, answer)?;
-            }
-            (Awaited::Locate, Response::Location(location)) => {
-                server::reply_to_locate(location, replies)?;
-            }
-            (Awaited::Admin, Response::Admin(result)) => {
-                replies.bulk(result.map_err(|complaint| format!("ERR {complaint}"))?);
-            }
-            (Awaited::Info(sections), Response::Facts(facts)) => {
-                server::reply_to_info(&sections, facts, replies);
-            }
-            (_, response) => panic!("{response:?} does not answer the call that was made"),
         }
-        Ok(())
     }
 }
 
-/// Replies to commands outside any block. Only reads come several at once, and those never abort.
-fn reply_to_commands(shapes: &[Shape], answer: Answer, replies: &mut Replies) -> Result {
-    match settled(answer)? {
-        Outcome::Committed { outputs, .. } => {
-            outcome::check_fit(shapes, &outputs)?;
-            shape::deal(shapes, &outputs).for_each(|(shape, own)| shape.reply(own, replies));
-            Ok(())
+/// What a request becomes inside a snapshot. Only what is known to be a read gets through.
+fn confine(request: Request, pin: Pin) -> Result<Request> {
+    match request {
+        Request::Read(steps) => Ok(Request::ReadPinned(pin, steps)),
+        Request::Survey(scope) => Ok(Request::SurveyPinned(pin, scope)),
+        Request::Sequel { begun, request } => {
+            Ok(Request::Sequel { begun, request: Box::new(confine(*request, pin)?) })
         }
-        Outcome::Aborted(fault) => Err(shapes[0].error(fault.reason)),
+        Request::Order { order: Order::Export(..) | Order::Retain(None), .. } => Ok(request),
+        _ => Err("ERR only keys can be read inside a snapshot; send SNAPSHOT END first".into()),
     }
 }

@@ -21,7 +21,6 @@ use crate::{
     inquiry::Inquiry,
     outcome::{BLOCK_POSITIONS, settled},
     plan::Plan,
-    shape::Shape,
 };
 
 /// After this long it does not start again, so that its last try has the time to finish.
@@ -110,7 +109,7 @@ impl Errand {
                 shapes[0].reply(&[], &mut client.replies);
                 Ok(())
             }
-            exec => exec.run(client),
+            exec => client.exec(exec),
         }
     }
 
@@ -119,7 +118,7 @@ impl Errand {
         let fault = Fault { reason: Reason::Error, position: self.plan.position };
         match self.block.label(&[]) {
             Some(label) => {
-                let ending = Awaited::Exec(Vec::<Shape>::new());
+                let ending = Awaited::Exec(Vec::new());
                 self.ask(Request::Abort { label, fault }, Some(ending), client)
             }
             None if self.block.open => Err(error.aborting(Some(number as u32))),

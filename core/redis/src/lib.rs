@@ -8,6 +8,16 @@
 //! ```
 //!
 //! Start with [`Session`], which is all that a server needs.
+//!
+//! | module | story |
+//! |---|---|
+//! | `session`, `resume` | commands in order; a response becomes its reply |
+//! | `commands` | the table, a file for each family |
+//! | `client`, `access`, `rules` | a connection's state; what its user may do; `ACL SETUSER` |
+//! | `errand`, `inquiry` | commands that must read before they know their steps |
+//! | `block`, `plan` | what `MULTI` gathers; steps, IDs and fingerprints |
+//! | `outcome`, `shape` | how a transaction's end, and a step's output, are told |
+//! | `resp` | the wire format |
 
 mod access;
 mod block;
@@ -20,16 +30,16 @@ mod glob;
 mod inquiry;
 pub mod limits;
 mod outcome;
-mod overlap;
 mod plan;
 mod resp;
+mod resume;
 mod rules;
 mod session;
 mod shape;
 
 pub use access::Policy;
 pub use call::{Call, Fact, Location, Moment, Response};
+pub use client::Stub;
 pub use outcome::explain;
-pub use overlap::Stub;
 pub use rules::{Hasher, Password, Rule, UserEdit};
 pub use session::Session;

@@ -10,7 +10,13 @@ use crate::{
     error::{Limit, Result},
     inquiry::Inquiry,
     limits::{MAX_ID_BYTES, MAX_KEY_BYTES, MAX_REQUEST_BYTES},
+    resp::Arguments,
+    shape::Shape,
 };
+
+/// Adds a command's steps to a plan, and says how their outputs make its reply. It checks its
+/// arguments before it [asks](crate::inquiry) anything, so that `MULTI` can refuse it at once.
+pub type Compile = fn(Arguments, &mut Plan) -> Result<Shape>;
 
 /// Steps being collected from one or more commands or clauses.
 #[derive(Default)]

@@ -2,7 +2,7 @@
 //!
 //! Commands take effect in the order sent, because each call is answered before the next is made.
 //! The one shortcut keeps that order: reads that follow each other in the buffer share a snapshot.
-//! A client that wants no order says so with [`ASYNC`](crate::overlap).
+//! A client that wants no order says so with [`ASYNC`](crate::commands::overlap).
 
 use std::sync::Arc;
 
@@ -16,8 +16,8 @@ use crate::{
     Call, Policy, Response,
     access::{Access, NOT_LOGGED_IN},
     block::Block,
-    client::{Awaited, Client},
-    commands::{self, Command, Run, connection::FOR_STRANGERS},
+    client::{Awaited, Client, Stub},
+    commands::{self, Command, Run, connection::FOR_STRANGERS, overlap},
     errand::Errand,
     error::{Error, Result},
     inquiry::DEFERRED,
@@ -25,7 +25,6 @@ use crate::{
         MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_STALLED_INPUT_BYTES, MAX_STRANGER_BYTES,
         MAX_UNSENT_BYTES,
     },
-    overlap::{self, Stub},
     plan::Plan,
     resp::{Arguments, Frame, Parser, is},
 };
@@ -159,13 +158,13 @@ impl Session {
         self.parser.unmark();
     }
 
-    /// The next of the `ASYNC` requests that [`Session::poll`] has found.
+    /// The `ASYNC` request that [`Session::poll`] has stopped at. Poll again after taking it.
     pub fn take_async(&mut self) -> Option<(Stub, Request)> {
-        self.client.overlap.uncollected.pop_front()
+        self.client.overlap.uncollected.take()
     }
 
     pub fn has_async(&self) -> bool {
-        !self.client.overlap.uncollected.is_empty()
+        self.client.overlap.uncollected.is_some()
     }
 
     pub fn respond_async(&mut self, stub: Stub, response: Response) {

@@ -3,6 +3,9 @@
 //! A shape is data rather than code so that it can be stored with a block's receipt: any node can
 //! then give the same reply again, in either protocol, without seeing the commands.
 
+mod algebra;
+mod lcs;
+
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob,
@@ -10,8 +13,8 @@ use tallyport_model::{
     step::{self, Kind, Output, Reason, UnixMillis},
 };
 
+pub use self::{algebra::Algebra, lcs::Lcs};
 use crate::{
-    commands::{Algebra, Lcs},
     error::{Error, NOT_FLOAT, NOT_INTEGER},
     glob,
     limits::MAX_VALUE_BYTES,

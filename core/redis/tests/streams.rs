@@ -302,6 +302,16 @@ fn a_request_holds_only_a_few_comparisons() {
 }
 
 #[test]
+fn async_commands_are_compiled_no_sooner_than_they_are_collected() {
+    let mut session = Session::new(1);
+    session.receive("ASYNC 1 GET a\r\n".repeat(3).as_bytes());
+    for _ in 0..3 {
+        assert_eq!(session.poll(), None);
+        assert!(session.take_async().is_some() && session.take_async().is_none());
+    }
+}
+
+#[test]
 fn a_client_that_sends_faster_than_it_is_served_is_held_back() {
     let fill = |command: &[u8]| {
         let (mut session, mut accepted) = (Session::new(1), 0);

@@ -12,7 +12,7 @@ use crate::{
     Call, Password,
     access::{Access, NOT_LOGGED_IN},
     block::Block,
-    client::{Awaited, Client},
+    client::{Awaited, Client, Greeting, Login},
     error::{Error, Limit, Result, SYNTAX, quote},
     limits::{MAX_CREDENTIAL_BYTES, MAX_FAILED_LOGINS, MAX_KEY_BYTES},
     plan::Plan,
@@ -42,18 +42,6 @@ pub const COMMANDS: &[Command] = &[
 
 /// The commands that need no user.
 pub const FOR_STRANGERS: [&str; 4] = ["auth", "hello", "quit", "reset"];
-
-/// A login whose password is being checked.
-pub struct Attempt {
-    user: String,
-    greeting: Option<Greeting>,
-}
-
-/// What `HELLO` asked for.
-struct Greeting {
-    protocol: Protocol,
-    name: Blob,
-}
 
 fn ping(arguments: Arguments, _: &mut Plan) -> Result<Shape> {
     match arguments.len() {
@@ -129,24 +117,24 @@ fn auth(client: &mut Client, arguments: Arguments) -> Result {
 }
 
 fn log_in(client: &mut Client, user: &[u8], password: &[u8], greeting: Option<Greeting>) -> Result {
-    let attempt = Attempt { user: String::from_utf8_lossy(user).into_owned(), greeting };
-    let known = client.access.policy().enabled(&attempt.user);
+    let login = Login { user: String::from_utf8_lossy(user).into_owned(), greeting };
+    let known = client.access.policy().enabled(&login.user);
     if known.is_some_and(|user| user.needs_no_password) || password.len() > MAX_CREDENTIAL_BYTES {
-        return conclude(client, attempt, Ok(None));
+        return conclude(client, login, Ok(None));
     }
     // The node is asked even about an unknown user, so that the time taken does not give it away.
     let hashes = known.map(|user| user.passwords.clone()).unwrap_or_default();
     let call = Call::Verify { password: Password(password.into()), hashes };
-    client.call(call, Awaited::LogIn(Box::new(attempt)))
+    client.call(call, Awaited::LogIn(Box::new(login)))
 }
 
 /// Finishes `AUTH` or `HELLO`, given the hash that the password was found to have.
-pub fn conclude(client: &mut Client, attempt: Attempt, proven: Result<Option<String>>) -> Result {
-    proven.and_then(|proven| client.access.log_in(attempt.user, proven)).inspect_err(|_| {
+pub fn conclude(client: &mut Client, login: Login, proven: Result<Option<String>>) -> Result {
+    proven.and_then(|proven| client.access.log_in(login.user, proven)).inspect_err(|_| {
         client.failed_logins += 1;
         client.closing |= client.failed_logins == MAX_FAILED_LOGINS;
     })?;
-    match attempt.greeting {
+    match login.greeting {
         Some(greeting) => greet(client, greeting),
         None => client.ok(),
     }

@@ -7,7 +7,7 @@ mod expiry;
 mod hashes;
 mod introspection;
 mod keys;
-mod lcs;
+pub mod overlap;
 mod scans;
 pub mod server;
 mod sets;
@@ -21,13 +21,11 @@ use std::sync::LazyLock;
 
 use tallyport_model::HashMap;
 
-pub use self::{lcs::Lcs, sets::Algebra};
 use crate::{
     client::Client,
     error::{Error, Result},
-    plan::Plan,
+    plan::Compile,
     resp::Arguments,
-    shape::Shape,
 };
 
 /// Each under the name of its group in Redis's documents.
@@ -56,9 +54,6 @@ pub struct Command {
     summary: &'static str,
 }
 
-/// Adds a command's steps to a plan, and says how their outputs make its reply. It checks its
-/// arguments before it [asks](crate::inquiry) anything, so that `MULTI` can refuse it at once.
-pub type Compile = fn(Arguments, &mut Plan) -> Result<Shape>;
 /// Writes one reply, makes one call, or fails having done neither.
 type Handle = fn(&mut Client, Arguments) -> Result;
 

@@ -1,8 +1,5 @@
 //! Sets. Those that combine sets read them all from one snapshot.
 
-use std::collections::BTreeSet;
-
-use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob,
     step::{Edit, Kind, Look, Op, Output},
@@ -18,7 +15,7 @@ use crate::{
     limits::MAX_KEY_BYTES,
     plan::Plan,
     resp::{Arguments, integer, is},
-    shape::{Shape, pairs},
+    shape::{Algebra, Shape},
 };
 
 const STORE: &str = "destination key...";
@@ -93,28 +90,6 @@ pub const COMMANDS: &[Command] = &[
     Command::new("sdiffstore", -3, Keys::All, Write(|keys, plan| store(Algebra::Diff, keys, plan)))
         .doc(STORE, "Stores what SDIFF would return."),
 ];
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Algebra {
-    Union,
-    Inter,
-    Diff,
-}
-
-impl Algebra {
-    pub fn of(self, sets: &[Output]) -> BTreeSet<&[u8]> {
-        let mut sets = sets.iter().map(|set| pairs(set).map(|(member, _)| member).collect());
-        let mut result: BTreeSet<_> = sets.next().unwrap_or_default();
-        for set in sets {
-            match self {
-                Algebra::Union => result.extend(set),
-                Algebra::Inter => result.retain(|member| set.contains(member)),
-                Algebra::Diff => set.iter().for_each(|member| _ = result.remove(member)),
-            }
-        }
-        result
-    }
-}
 
 pub fn insert(member: Blob) -> Op {
     Op::Edit { field: None, edit: Box::new(Edit::Insert(member)) }

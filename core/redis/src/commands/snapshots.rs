@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     codec,
-    order::{Order, Pin, Report, Retention},
+    order::{Order, Report, Retention},
     request::{Answer, Request},
 };
 
@@ -25,7 +25,6 @@ pub const COMMANDS: &[Command] = &[
 ];
 
 const NO_PIN: &str = "ERR no snapshot has begun on this connection";
-const ONLY_READS: &str = "ERR only keys can be read inside a snapshot; send SNAPSHOT END first";
 
 fn snapshot(client: &mut Client, arguments: Arguments) -> Result {
     let verb = &arguments[0];
@@ -55,19 +54,6 @@ pub fn begun(client: &mut Client, answer: Answer) -> Result {
     let Answer::Pinned(pin) = answer else { return settled(answer).map(drop) };
     client.pin = Some(pin);
     client.ok()
-}
-
-/// What a request becomes inside a snapshot. Only what is known to be a read gets through.
-pub fn confine(request: Request, pin: Pin) -> Result<Request> {
-    match request {
-        Request::Read(steps) => Ok(Request::ReadPinned(pin, steps)),
-        Request::Survey(scope) => Ok(Request::SurveyPinned(pin, scope)),
-        Request::Sequel { begun, request } => {
-            Ok(Request::Sequel { begun, request: Box::new(confine(*request, pin)?) })
-        }
-        Request::Order { order: Order::Export(..) | Order::Retain(None), .. } => Ok(request),
-        _ => Err(ONLY_READS.into()),
-    }
 }
 
 fn retention(client: &mut Client, arguments: Arguments) -> Result {

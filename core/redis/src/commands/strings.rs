@@ -6,13 +6,13 @@ use super::{
     Command, Keys,
     Run::{Read, Write},
     expiry::{self, EX, PX, Unit},
-    lcs,
 };
 use crate::{
-    error::{Error, NOT_FLOAT, Result, SYNTAX},
+    error::{Error, Limit, NOT_FLOAT, Result, SYNTAX},
+    limits::MAX_COMPARISONS,
     plan::Plan,
     resp::{Arguments, integer, is},
-    shape::Shape,
+    shape::{Lcs, Shape},
 };
 
 pub const COMMANDS: &[Command] = &[
@@ -63,7 +63,7 @@ pub const COMMANDS: &[Command] = &[
         .doc("key offset", "Returns one bit of a string."),
     Command::new("setbit", 4, Keys::First, Write(setbit))
         .doc("key offset bit", "Sets one bit of a string, and returns what it was."),
-    Command::new("lcs", -3, Keys::FirstTwo, Read(lcs::compile)).doc(
+    Command::new("lcs", -3, Keys::FirstTwo, Read(lcs)).doc(
         "key key [LEN | IDX] [MINMATCHLEN n] [WITHMATCHLEN]",
         "Returns the longest subsequence that two strings share.",
     ),
@@ -242,6 +242,30 @@ fn setbit(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
         bit @ (b"0" | b"1") => change(arguments, Edit::SetBit { offset, bit: bit == b"1" }, plan),
         _ => Err("ERR bit is not an integer or out of range".into()),
     }
+}
+
+fn lcs(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+    let (mut lcs, mut options) = (Lcs::default(), arguments.skip(2).iter());
+    while let Some(option) = options.next() {
+        match &option.to_ascii_lowercase()[..] {
+            b"len" => lcs.length = true,
+            b"idx" => lcs.ranges = true,
+            b"withmatchlen" => lcs.with_lengths = true,
+            b"minmatchlen" => {
+                lcs.shortest = integer(options.next().ok_or(SYNTAX)?)?.max(0) as usize
+            }
+            _ => return Err(SYNTAX.into()),
+        }
+    }
+    if lcs.length && lcs.ranges {
+        return Err("ERR If you want both the length and indexes, please just use IDX.".into());
+    }
+    plan.comparisons += 1;
+    if plan.comparisons > MAX_COMPARISONS {
+        return Err(Limit::Comparisons.into());
+    }
+    arguments.first(2).iter().try_for_each(|key| plan.ask(key, Op::Get { field: None }))?;
+    Ok(Shape::Lcs(lcs))
 }
 
 fn bit_offset(argument: &[u8]) -> Result<u32> {

@@ -1,4 +1,4 @@
-//! Transactions: Tallyport's own `TXN`, `OUTCOME`, `PEEK`, `ASYNC` and `TXID`, and Redis's `MULTI` and `WATCH`.
+//! Transactions: Redis's `MULTI` and `WATCH`, and Tallyport's own `TXN`, `TXID` and their kin.
 
 use std::mem;
 
@@ -7,13 +7,13 @@ use tallyport_model::request::Request;
 use super::{
     Command, Keys,
     Run::{Alone, Control},
-    keys, txn,
+    keys, overlap, txn,
 };
 use crate::{
     block::Block,
     client::{Awaited, Client},
+    errand::Errand,
     error::Result,
-    overlap,
     plan::{Plan, transaction_id},
     resp::Arguments,
     shape::Shape,
@@ -73,7 +73,15 @@ fn exec(client: &mut Client, _: Arguments) -> Result {
     if !client.block.open {
         return Err("ERR EXEC without MULTI".into());
     }
-    mem::take(&mut client.block).exec(client)
+    let mut block = mem::take(&mut client.block);
+    if block.spoiled {
+        return Err("EXECABORT Transaction discarded because of previous errors.".into());
+    }
+    if !block.deferred.is_empty() && !block.watch_failed {
+        return Errand::start(block, client);
+    }
+    let (steps, shapes) = (mem::take(&mut block.plan.steps), mem::take(&mut block.shapes));
+    client.exec(block.conclude(steps, shapes))
 }
 
 fn discard(client: &mut Client, _: Arguments) -> Result {

@@ -5,18 +5,14 @@
 //! reply, `[n, reply]`, and is ordered against the others only as if it had a connection of its own.
 //! Any other command waits until they have all been answered.
 
-use std::collections::VecDeque;
-
-use slab::Slab;
 use tallyport_model::request::Request;
 
+use super::{Run, resolve};
 use crate::{
     Call, Response,
-    client::{Awaited, Client},
-    commands::{self, Run},
+    client::{Awaited, Client, Stub},
     error::Result,
     inquiry::DEFERRED,
-    limits::MAX_ASYNC,
     plan::Plan,
     resp::{Arguments, integer},
 };
@@ -25,40 +21,12 @@ use crate::{
 const SELF_CONTAINED: [&str; 3] = ["txn", "outcome", "peek"];
 const UNFIT: &str = "ERR this command cannot be ASYNC";
 
-/// Which of a session's `ASYNC` requests a response is for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Stub(usize);
-
-#[derive(Default)]
-pub struct Overlap {
-    /// The client's number for each unanswered command, and what it waits for.
-    unanswered: Slab<(i64, Awaited)>,
-    /// Those of their requests that the node has yet to collect.
-    pub uncollected: VecDeque<(Stub, Request)>,
-}
-
-impl Overlap {
-    pub fn len(&self) -> usize {
-        self.unanswered.len()
-    }
-
-    /// Whether a command must wait for earlier ones to be answered.
-    pub fn holds_back(&self, is_async: bool) -> bool {
-        self.len() >= if is_async { MAX_ASYNC } else { 1 }
-    }
-
-    pub fn memory(&self) -> usize {
-        self.unanswered.capacity() * size_of::<(i64, Awaited)>()
-            + self.uncollected.capacity() * size_of::<(Stub, Request)>()
-    }
-}
-
 pub fn begin(client: &mut Client, arguments: Arguments) -> Result {
     let number = integer(&arguments[0])?;
     match compile(client, arguments.skip(1)) {
         Ok((request, awaited)) => {
             let stub = Stub(client.overlap.unanswered.insert((number, awaited)));
-            client.overlap.uncollected.push_back((stub, request));
+            client.overlap.uncollected = Some((stub, request));
         }
         Err(error) => {
             head_reply(client, number);
@@ -77,7 +45,7 @@ pub fn finish(client: &mut Client, Stub(place): Stub, response: Response) {
 }
 
 fn compile(client: &mut Client, words: Arguments) -> Result<(Request, Awaited)> {
-    let (command, arguments) = (commands::resolve(words)?, words.skip(1));
+    let (command, arguments) = (resolve(words)?, words.skip(1));
     let mut plan = Plan { position: 1, ..Plan::default() };
     let (call, awaited) = match command.run {
         Run::Read(compile) => {

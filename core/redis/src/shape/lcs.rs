@@ -1,55 +1,24 @@
 //! `LCS`: the longest common subsequence of two strings, worked out on the node that was asked.
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::step::Op;
 
-use crate::{
-    error::{Limit, Result, SYNTAX},
-    limits::MAX_COMPARISONS,
-    plan::Plan,
-    resp::{Arguments, Replies, integer},
-    shape::Shape,
-};
+use crate::resp::Replies;
 
 /// The most that the two lengths may multiply to. The work holds up a thread's other clients.
 const MAX_CELLS: usize = 1 << 20;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lcs {
-    length: bool,
-    ranges: bool,
-    with_lengths: bool,
-    shortest: usize,
+    pub length: bool,
+    pub ranges: bool,
+    pub with_lengths: bool,
+    pub shortest: usize,
 }
 
 /// Bytes in a row that the strings share: where they start in each, and how many there are.
 struct Run {
     starts: [usize; 2],
     length: usize,
-}
-
-pub fn compile(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    let (mut lcs, mut options) = (Lcs::default(), arguments.skip(2).iter());
-    while let Some(option) = options.next() {
-        match &option.to_ascii_lowercase()[..] {
-            b"len" => lcs.length = true,
-            b"idx" => lcs.ranges = true,
-            b"withmatchlen" => lcs.with_lengths = true,
-            b"minmatchlen" => {
-                lcs.shortest = integer(options.next().ok_or(SYNTAX)?)?.max(0) as usize
-            }
-            _ => return Err(SYNTAX.into()),
-        }
-    }
-    if lcs.length && lcs.ranges {
-        return Err("ERR If you want both the length and indexes, please just use IDX.".into());
-    }
-    plan.comparisons += 1;
-    if plan.comparisons > MAX_COMPARISONS {
-        return Err(Limit::Comparisons.into());
-    }
-    arguments.first(2).iter().try_for_each(|key| plan.ask(key, Op::Get { field: None }))?;
-    Ok(Shape::Lcs(lcs))
 }
 
 impl Lcs {

@@ -1,0 +1,92 @@
+//! How the node's response to a call becomes the reply that was waiting for it.
+
+use tallyport_model::request::{Answer, Outcome};
+
+use crate::{
+    Response,
+    client::{Awaited, Client},
+    commands::{connection, server, snapshots},
+    error::Result,
+    outcome::{self, settled},
+    resp::Replies,
+    shape::{self, Shape},
+};
+
+impl Client {
+    /// Writes the reply that was waiting for this response, or returns the error that it is.
+    pub fn resume(&mut self, awaited: Awaited, response: Response) -> Result {
+        let replies = &mut self.replies;
+        match (awaited, response) {
+            (Awaited::LogIn(login), Response::Verified(proven)) => {
+                connection::conclude(self, *login, Ok(proven))?;
+            }
+            (Awaited::LogIn(login), Response::Refused(line)) => {
+                connection::conclude(self, *login, Err(line.into()))?;
+            }
+            (awaited, Response::Refused(line)) => {
+                self.block.watch_failed |= matches!(awaited, Awaited::Watch(_));
+                return Err(line.into());
+            }
+            (Awaited::SetUser, Response::UsersEdited { .. }) => replies.ok(),
+            (Awaited::DeleteUsers, Response::UsersEdited { removed }) => {
+                replies.integer(removed as i64);
+            }
+            (Awaited::Errand(errand), response) => errand.resume(response, self)?,
+            (Awaited::Outcome, Response::Answer(Answer::NoOutcome)) => replies.nil_array(),
+            (Awaited::Outcome, Response::Answer(answer)) => {
+                outcome::reply_to_id(&settled(answer)?, replies)?;
+            }
+            (Awaited::Exec(shapes), Response::Answer(answer)) => {
+                outcome::reply_to_exec(&shapes, &settled(answer)?, replies)?;
+            }
+            (Awaited::Reads, Response::Answer(answer)) => {
+                reply_to_commands(&self.reads, answer, replies)?;
+            }
+            (Awaited::Lone(shape), Response::Answer(answer)) => {
+                reply_to_commands(&[shape], answer, replies)?;
+            }
+            (Awaited::Watch(keys), Response::Answer(Answer::Snapshot { at, .. })) => {
+                self.block.watch(keys, at);
+                replies.ok();
+            }
+            (Awaited::Watch(_), Response::Answer(refusal)) => {
+                self.block.watch_failed = true;
+                return Err(settled(refusal).expect_err("a read has no outcome"));
+            }
+            (Awaited::Pin, Response::Answer(answer)) => snapshots::begun(self, answer)?,
+            (Awaited::Unpin, Response::Answer(_)) => {}
+            (Awaited::Archive, Response::Answer(answer)) => {
+                snapshots::reply_to_archive(self, answer)?
+            }
+            (Awaited::NewRetention(seconds), Response::Moment(moment)) => {
+                snapshots::set_retention(self, seconds, moment)?;
+            }
+            (Awaited::Retention(set), Response::Answer(answer)) => {
+                snapshots::reply_to_retention(self, set, answer)?;
+            }
+            (Awaited::Locate, Response::Location(location)) => {
+                server::reply_to_locate(location, replies)?;
+            }
+            (Awaited::Admin, Response::Admin(result)) => {
+                replies.bulk(result.map_err(|complaint| format!("ERR {complaint}"))?);
+            }
+            (Awaited::Info(sections), Response::Facts(facts)) => {
+                server::reply_to_info(&sections, facts, replies);
+            }
+            (_, response) => panic!("{response:?} does not answer the call that was made"),
+        }
+        Ok(())
+    }
+}
+
+/// Replies to commands outside any block. Only reads come several at once, and those never abort.
+fn reply_to_commands(shapes: &[Shape], answer: Answer, replies: &mut Replies) -> Result {
+    match settled(answer)? {
+        Outcome::Committed { outputs, .. } => {
+            outcome::check_fit(shapes, &outputs)?;
+            shape::deal(shapes, &outputs).for_each(|(shape, own)| shape.reply(own, replies));
+            Ok(())
+        }
+        Outcome::Aborted(fault) => Err(shapes[0].error(fault.reason)),
+    }
+}
