@@ -1,0 +1,37 @@
+"""The documents name only what exists."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from rig import BINARY
+
+REPO = Path(__file__).resolve().parents[2]
+GUIDES = sorted([*REPO.glob("*.md"), *REPO.glob("docs/*.md")])
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+@pytest.mark.parametrize("page", GUIDES + sorted(REPO.glob("journal/*.md")), ids=lambda page: page.name)
+def test_every_link_leads_somewhere(page):
+    for path, anchor in re.findall(r"\]\((?!http)([^)#\s]*)#?([^)\s]*)\)", page.read_text()):
+        target = page.parent / path if path else page
+        assert target.exists() and (not anchor or anchor in anchors(target)), f"{path}#{anchor}"
+
+
+def test_every_test_that_the_guarantees_cite_exists():
+    code = "".join(file.read_text() for layer in ("core", "shell") for file in (REPO / layer).rglob("*.rs"))
+    cited = re.findall(r"`([a-z]+(?:_[a-z0-9]+){3,})`", (REPO / "docs/guarantees.md").read_text())
+    assert cited and not [name for name in cited if f"fn {name}(" not in code]
+
+
+def test_every_setting_is_in_the_table_and_nothing_else_is():
+    usage = subprocess.check_output([BINARY, "node", "--help"], text=True)
+    flags = set(re.findall(r"^ +--([a-z-]+)", usage, re.MULTILINE)) - {"config"}
+    rows = re.findall(r"^\| `([a-z][a-z-]*)` \|", (REPO / "docs/configuration.md").read_text(), re.MULTILINE)
+    assert set(rows) == flags
