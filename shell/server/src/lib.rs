@@ -11,6 +11,8 @@
 //! they have in common. Start with `driver.rs`, which is one turn of a worker from wake-up to sleep.
 
 mod admin;
+#[cfg(target_os = "linux")]
+mod background;
 mod clients;
 mod config;
 mod door;

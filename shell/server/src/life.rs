@@ -107,6 +107,12 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
             let thread = std::thread::Builder::new().name("porter".into());
             thread.spawn_scoped(scope, || porter::run(&shared, porter)).map(drop)
         });
+        #[cfg(target_os = "linux")]
+        let _minding = {
+            let (minding, stop) = std::sync::mpsc::channel();
+            let thread = std::thread::Builder::new().name("background".into());
+            thread.spawn_scoped(scope, move || crate::background::mind(&stop)).map(|_| minding)
+        };
         let ending = started.map(|()| preside(&shared, door));
         shared.porter.post(None);
         shared.tell_all(|| Mail::Exit);

@@ -6,6 +6,7 @@
 //!         ├─ engine writer   checkpoints, staged and then spilled ── copier: reads snapshots
 //!         └─ readers         loads that missed the cache, and old log entries
 //!            janitor         flushes, trims the log, watches free space
+//!            shredder        frees dead files gently
 //! ```
 //!
 //! No caller ever waits for I/O. A disk that cannot prove that it still holds all that it
@@ -18,8 +19,10 @@ mod error;
 mod janitor;
 mod log;
 mod notifier;
+mod queue;
 mod reader;
 mod recovery;
+mod shredder;
 mod space;
 
 use std::{
@@ -36,15 +39,21 @@ use tallyport_model::{
 
 pub use crate::{config::Config, directory::wipe, error::OpenError};
 use crate::{
-    directory::Directory, engine::Engine, error::Damage, log::Log, notifier::Notifier, space::Space,
+    directory::Directory, engine::Engine, error::Damage, log::Log, notifier::Notifier,
+    queue::Inlet, space::Space,
 };
+
+/// How the names start of the threads that no request is waiting for, in the ordinary course.
+pub const BACKGROUND_THREADS: [&str; 4] =
+    ["rocksdb:", "disk-engine", "disk-janitor", "disk-shredder"];
 
 /// An open data directory. Dropping it finishes the queued writes and flushes the engine.
 pub struct Disk {
     // Fields drop in order: the queues close, so the threads end, and then the files close.
-    log_jobs: Sender<Vec<log::Job>>,
+    log_jobs: Inlet<Vec<log::Job>>,
     engine_jobs: Sender<(Asker, engine::Job)>,
-    reads: Sender<(Asker, reader::Job)>,
+    reads: Inlet<(Asker, reader::Job)>,
+    _shredding: Sender<()>,
     _threads: Threads,
     shared: Arc<Shared>,
 }
@@ -125,19 +134,25 @@ impl Disk {
 
         // Declared before the queues, so that they close first if a thread fails to start.
         let mut threads = Threads { shared: shared.clone(), handles: Vec::new() };
-        let (log_jobs, log_queue) = unbounded();
+        let (log_jobs, log_queue) = queue::new();
         let (engine_jobs, engine_queue) = unbounded();
-        let (reads, read_queue) = unbounded();
+        let (reads, read_queue) = queue::new();
+        let (_shredding, stop) = unbounded();
         let (chores, chore_queue) = unbounded();
         let log_chores = chores.clone();
         threads.spawn("log", move |shared| log_writer.run(shared, &log_queue, &log_chores))?;
         threads.spawn("engine", move |shared| engine::write(shared, &engine_queue, &chores))?;
         threads.spawn("janitor", move |shared| janitor::run(shared, &chore_queue))?;
+        let dir = config.dir.join(directory::ENGINE);
+        threads.spawn("shredder", move |shared| shredder::run(&dir, &shared.space, &stop))?;
         for _ in 0..config.readers.max(1) {
             let queue = read_queue.clone();
             threads.spawn("reader", move |shared| reader::run(shared, &queue))?;
         }
-        Ok((Disk { log_jobs, engine_jobs, reads, _threads: threads, shared }, recovered))
+        Ok((
+            Disk { log_jobs, engine_jobs, reads, _shredding, _threads: threads, shared },
+            recovered,
+        ))
     }
 
     /// The name that belongs to this disk.
@@ -159,13 +174,13 @@ impl Disk {
             }
         }
         if !writes.is_empty() {
-            send(&self.log_jobs, writes);
+            self.log_jobs.push(writes);
         }
     }
 
     fn route(&self, asker: Asker, work: Work, writes: &mut Vec<log::Job>) {
         use engine::Job;
-        let read = |job| send(&self.reads, (asker, job));
+        let read = |job| self.reads.push((asker, job));
         let job = match work {
             Work::Append(append) => return writes.push(log::Job::Append(asker, append)),
             Work::Load { load, query } => return read(reader::Job::Load { load, query }),

@@ -2,10 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use crossbeam_channel::Receiver;
 use tallyport_model::{disk::Done, rows::Query};
 
-use crate::{Asker, Shared};
+use crate::{Asker, Shared, queue::Queue};
 
 pub(crate) enum Job {
     Load { load: u64, query: Query },
@@ -13,8 +12,8 @@ pub(crate) enum Job {
 }
 
 /// Takes one job at a time and answers at once, so that a slow read holds up no other.
-pub(crate) fn run(shared: &Shared, jobs: &Receiver<(Asker, Job)>) {
-    for (asker, job) in jobs {
+pub(crate) fn run(shared: &Shared, jobs: &Queue<(Asker, Job)>) {
+    while let Some((asker, job)) = jobs.pop() {
         let group = asker.group;
         let done = match job {
             Job::Load { load, query } => {

@@ -55,6 +55,10 @@ impl Space {
         self.free.load(Relaxed)
     }
 
+    pub fn is_full(&self) -> bool {
+        *self.full.lock().expect("not poisoned")
+    }
+
     /// Looks at the file system, and tells the workers of any change.
     pub fn check(&self) {
         let Ok(volume) = statvfs(&self.dir) else { return };
@@ -75,7 +79,7 @@ impl Space {
     /// Lays the ballast if there is room. An idle node never asks, and so stays small.
     pub fn lay_ballast(&self) {
         let path = self.dir.join(BALLAST);
-        if *self.full.lock().expect("not poisoned") || path.exists() {
+        if self.is_full() || path.exists() {
             return;
         }
         // A file system that cannot do this merely has less slack.

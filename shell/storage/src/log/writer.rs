@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::Sender;
 use raft_engine::{Command, LogBatch};
 use tallyport_model::{
     GroupId, HashMap, codec,
@@ -13,7 +13,7 @@ use tallyport_model::{
 };
 
 use super::{Header, Log, NODE, RECORD, Stamp, Stored, digest};
-use crate::{Asker, Shared, error::Damage, janitor::Chore, notifier::Notifier, send};
+use crate::{Asker, Shared, error::Damage, janitor::Chore, notifier::Notifier, queue::Queue, send};
 
 /// A write takes no more turns once it is this large. The rest wait for the next.
 const MAX_WRITE_BYTES: usize = 8 << 20;
@@ -82,13 +82,13 @@ impl Writer {
         self.stamp.digest = self.stamp.digest.wrapping_sub(old).wrapping_add(new);
     }
 
-    pub fn run(mut self, shared: &Shared, turns: &Receiver<Vec<Job>>, chores: &Sender<Chore>) {
+    pub fn run(mut self, shared: &Shared, turns: &Queue<Vec<Job>>, chores: &Sender<Chore>) {
         // What was recovered counts as written, or frequent restarts would put off trimming.
         if shared.log.size() > self.budget / 2 {
             self.written_this_stride = self.budget / STRIDES;
         }
         let mut events = Vec::new();
-        for first in turns {
+        while let Some(first) = turns.pop() {
             if let Err(damage) = self.write(shared, first, turns, &mut events) {
                 return shared.fail(damage);
             }
@@ -105,11 +105,11 @@ impl Writer {
         &mut self,
         shared: &Shared,
         first: Vec<Job>,
-        more: &Receiver<Vec<Job>>,
+        more: &Queue<Vec<Job>>,
         events: &mut Vec<DiskEvent>,
     ) -> Result<(), Damage> {
         self.stamp.mark += 1;
-        for turn in std::iter::once(first).chain(more.try_iter()) {
+        for turn in std::iter::once(first).chain(std::iter::from_fn(|| more.try_pop())) {
             for job in turn {
                 events.extend(self.stage(job)?);
             }

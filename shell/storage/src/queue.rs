@@ -1,0 +1,69 @@
+//! A queue for threads that somebody is waiting on. It needs no cap: see [`tallyport_model::disk`].
+//!
+//! The usual channels yield the processor a few times before they sleep. A thread that has yielded
+//! cannot be woken, and so sits out another's whole time slice while its work waits.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Condvar, Mutex, MutexGuard},
+};
+
+pub(crate) struct Queue<T> {
+    state: Mutex<State<T>>,
+    ready: Condvar,
+}
+
+struct State<T> {
+    jobs: VecDeque<T>,
+    sleepers: usize,
+    closed: bool,
+}
+
+/// The end at which jobs are added. Dropping it closes the queue.
+pub(crate) struct Inlet<T>(Arc<Queue<T>>);
+
+pub(crate) fn new<T>() -> (Inlet<T>, Arc<Queue<T>>) {
+    let state = State { jobs: VecDeque::new(), sleepers: 0, closed: false };
+    let queue = Arc::new(Queue { state: Mutex::new(state), ready: Condvar::new() });
+    (Inlet(queue.clone()), queue)
+}
+
+impl<T> Inlet<T> {
+    pub fn push(&self, job: T) {
+        let mut state = self.0.lock();
+        state.jobs.push_back(job);
+        let wake = state.jobs.len() <= state.sleepers;
+        drop(state);
+        if wake {
+            self.0.ready.notify_one();
+        }
+    }
+}
+
+impl<T> Drop for Inlet<T> {
+    fn drop(&mut self) {
+        self.0.lock().closed = true;
+        self.0.ready.notify_all();
+    }
+}
+
+impl<T> Queue<T> {
+    /// Waits for a job, unless the queue is closed and empty.
+    pub fn pop(&self) -> Option<T> {
+        let mut state = self.lock();
+        while state.jobs.is_empty() && !state.closed {
+            state.sleepers += 1;
+            state = self.ready.wait(state).expect("not poisoned");
+            state.sleepers -= 1;
+        }
+        state.jobs.pop_front()
+    }
+
+    pub fn try_pop(&self) -> Option<T> {
+        self.lock().jobs.pop_front()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State<T>> {
+        self.state.lock().expect("not poisoned")
+    }
+}

@@ -1,0 +1,98 @@
+//! Frees the engine's dead files a little at a time.
+//!
+//! Freeing a large file at once can hold up every sync on the device for tens of milliseconds. So
+//! the files are kept open here, which makes RocksDB's deletion take away only the name, and are
+//! then cut down in steps. A file that still has any name is never changed.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+use rustix::process::{Resource, getrlimit};
+
+use crate::{config::MIB, space::Space};
+
+/// A file that comes and goes between two looks is freed at once.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const STEP_BYTES: u64 = 2 * MIB;
+const BETWEEN_STEPS: Duration = Duration::from_millis(5);
+/// Steps grow if need be, so that all that has died is freed in about this many.
+const MOST_STEPS: u64 = 512;
+/// Files take at most this fraction of the process's descriptors. The oldest do without.
+const DESCRIPTORS_DIVISOR: u64 = 16;
+
+/// Runs until `stop`'s sender is dropped.
+pub(crate) fn run(dir: &Path, space: &Space, stop: &Receiver<()>) {
+    let rest = |time| stop.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
+    let mut held = Held::default();
+    while rest(LOOK_EVERY) {
+        let dead = held.update(dir);
+        shred(dead, || !space.is_full() && rest(BETWEEN_STEPS));
+    }
+}
+
+#[derive(Default)]
+struct Held(BTreeMap<PathBuf, File>);
+
+impl Held {
+    /// Takes hold of the newest tables and blob files, and returns those that have died.
+    fn update(&mut self, dir: &Path) -> Vec<File> {
+        let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTORS_DIVISOR;
+        let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+        let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
+        paths.retain(|path| path.extension().is_some_and(|it| it == "sst" || it == "blob"));
+        paths.sort();
+        let mut before = std::mem::take(&mut self.0);
+        for path in paths.into_iter().rev().take(most as usize) {
+            let file =
+                before.remove(&path).or_else(|| File::options().write(true).open(&path).ok());
+            self.0.extend(file.map(|file| (path, file)));
+        }
+        before
+            .into_values()
+            .filter(|file| file.metadata().is_ok_and(|it| it.nlink() == 0))
+            .collect()
+    }
+}
+
+/// Once `pause` says not to go on, or a step fails, the rest is freed at once.
+fn shred(dead: Vec<File>, mut pause: impl FnMut() -> bool) {
+    let length = |file: &File| file.metadata().map_or(0, |it| it.len());
+    let step = STEP_BYTES.max(dead.iter().map(length).sum::<u64>() / MOST_STEPS);
+    for file in dead {
+        for steps_left in (0..length(&file).div_ceil(step)).rev() {
+            if file.set_len(steps_left * step).is_err() || !pause() {
+                return;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_cut_down_in_steps_once_it_has_no_name_at_all() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = |name| dir.path().join(name);
+        let files = ["1.sst", "2.sst", "3.blob"].map(|name| File::create(path(name)).unwrap());
+        files.iter().for_each(|file| file.set_len(3 * STEP_BYTES).unwrap());
+        let mut held = Held::default();
+        assert!(held.update(dir.path()).is_empty());
+
+        fs::rename(path("2.sst"), path("someone's backup")).unwrap();
+        fs::remove_file(path("3.blob")).unwrap();
+        let mut seen = Vec::new();
+        shred(held.update(dir.path()), || {
+            seen.push(files.each_ref().map(|file| file.metadata().unwrap().len() / STEP_BYTES));
+            true
+        });
+        assert_eq!(seen, [[3, 3, 2], [3, 3, 1], [3, 3, 0]]);
+    }
+}
