@@ -21,7 +21,7 @@ use tallyport_node::{Config, Effect, Input, Stop, Worker};
 use tallyport_placement::Identity;
 
 use crate::{
-    dice::{Dice, Time},
+    dice::{Dice, Time, millis_of, wall_time},
     disk::{Contents, Disk, Habits},
     history::History,
     machine::{LocalClock, Machine, Process, Thread},
@@ -37,7 +37,6 @@ const TURN: Duration = Duration::from_micros(5);
 const MAX_RESTLESS_TURNS: u32 = 2000;
 /// Far more than any run needs. Beyond it, messages must be breeding.
 const MAX_PACKETS: u64 = 3_000_000;
-const WALL_TIME: u64 = 1_800_000_000_000_000_000;
 
 /// Something that whoever directs the run may want to react to.
 pub enum Notice {
@@ -508,15 +507,6 @@ fn note_commits(request: &DiskRequest, history: &mut History, wall: UnixMillis, 
             }
         }
     }
-}
-
-/// The true one. No machine's is behind it.
-pub fn wall_time(now: Time) -> Timestamp {
-    Timestamp(WALL_TIME + now.0)
-}
-
-pub fn millis_of(wall: Timestamp) -> UnixMillis {
-    (wall.0 / 1_000_000) as UnixMillis
 }
 
 pub fn client_address(index: usize) -> String {

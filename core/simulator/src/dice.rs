@@ -2,6 +2,8 @@
 
 use std::{fmt, ops, time::Duration};
 
+use tallyport_model::{Timestamp, step::UnixMillis};
+
 /// True time since the run began. No node can read it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(pub u64);
@@ -31,6 +33,17 @@ impl fmt::Debug for Time {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:.6}", self.0 as f64 / 1e9)
     }
+}
+
+const WALL_TIME: u64 = 1_800_000_000_000_000_000;
+
+/// The true wall time. No machine's is behind it.
+pub const fn wall_time(now: Time) -> Timestamp {
+    Timestamp(WALL_TIME + now.0)
+}
+
+pub fn millis_of(wall: Timestamp) -> UnixMillis {
+    (wall.0 / 1_000_000) as UnixMillis
 }
 
 pub const fn millis(count: u64) -> Duration {

@@ -15,8 +15,8 @@ use crate::{
     network::{Kind, Storm},
     promise::{Verdict, ensure},
     run::{Action, Run},
+    steps::{answered, set},
     trace::say,
-    workload::{answered, set},
 };
 
 const SETTLE_WITHIN: Duration = seconds(5);

@@ -12,7 +12,7 @@ use tallyport_model::{
     step::{Op, Step, UnixMillis},
 };
 
-use crate::{dice::Time, workload::step};
+use crate::{dice::Time, steps::step};
 
 /// Step positions count on from call to call, so that a position names its call too.
 const POSITIONS_PER_CALL: u32 = 1000;

@@ -18,6 +18,7 @@ mod network;
 mod promise;
 mod run;
 mod setup;
+mod steps;
 mod trace;
 mod workload;
 

@@ -16,8 +16,8 @@ use tallyport_node::Stop;
 
 use crate::{
     check,
-    cluster::{Cluster, Notice, client_address, millis_of, wall_time},
-    dice::{Dice, Time, millis, seconds},
+    cluster::{Cluster, Notice, client_address},
+    dice::{Dice, Time, millis, millis_of, seconds, wall_time},
     disk::Contents,
     faults::{Fault, Repair},
     machine::Machine,

@@ -14,7 +14,11 @@ use tallyport_model::{
     step::{Fault, Look, Op, Reason, Step, Test, UnixMillis},
 };
 
-use crate::{dice::Dice, history::Call};
+use crate::{
+    dice::Dice,
+    history::Call,
+    steps::{add, answered, guard, set, step, take},
+};
 
 const ITEMS: [&str; 4] = ["sword", "shield", "potion", "gems"];
 
@@ -361,28 +365,4 @@ impl Workload {
             _ => (self.serial as i64).into(),
         }
     }
-}
-
-pub fn step(key: &Blob, op: Op) -> Step {
-    Step { key: key.clone(), op, position: 0, answered: false }
-}
-
-pub fn answered(key: &Blob, op: Op) -> Step {
-    Step { answered: true, ..step(key, op) }
-}
-
-pub fn set(key: &Blob, field: Option<Blob>, value: Blob) -> Step {
-    step(key, Op::Set { field, value })
-}
-
-fn guard(key: &Blob, field: Option<Blob>, test: Test) -> Step {
-    step(key, Op::Guard { field, test })
-}
-
-fn add(key: &Blob, field: Option<Blob>, amount: i64) -> Step {
-    step(key, Op::Add { field, amount })
-}
-
-fn take(key: &Blob, field: Option<Blob>, amount: i64) -> Vec<Step> {
-    vec![guard(key, field.clone(), Test::AtLeast(amount)), add(key, field, -amount)]
 }

@@ -12,8 +12,7 @@ use tallyport_model::{
 
 use super::{Replay, sequential::Value};
 use crate::{
-    cluster::{millis_of, wall_time},
-    dice::Time,
+    dice::{Time, millis_of, wall_time},
     history::Call,
     promise::{Promise, Verdict, ensure},
 };

@@ -8,7 +8,7 @@ use tallyport_model::{
 };
 
 use super::*;
-use crate::workload::{answered, step};
+use crate::steps::{answered, step};
 
 /// Calls that follow one another, on a stock of one.
 struct Story {

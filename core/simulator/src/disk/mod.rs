@@ -56,7 +56,6 @@ pub struct Contents {
     pub suspect: bool,
 }
 
-/// Which part of a disk is slow.
 impl Contents {
     /// Makes these rows durable behind the node's back, and with them all that the group has stored.
     pub fn overwrite(&mut self, group: GroupId, rows: Vec<Row>) {
@@ -71,6 +70,7 @@ impl Contents {
     }
 }
 
+/// Which part of a disk is slow.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
     Log,

@@ -14,13 +14,13 @@ use tallyport_redis::{Call, Response, Session};
 
 use super::forge::Specimens;
 use crate::{
-    dice::{Dice, Time, millis},
+    dice::{Dice, Time, millis, wall_time},
     disk::{Contents, Disk, Habits},
 };
 
 pub const HERE: NodeId = NodeId(1);
 pub const SHARDS: u16 = 3;
-const WALL: Timestamp = Timestamp(1_800_000_000_000_000_000);
+const WALL: Timestamp = wall_time(Time(0));
 /// Far more than any stretch of time in a story needs.
 const MAX_TURNS: usize = 100_000;
 

@@ -10,7 +10,8 @@ use tallyport_model::{
     survey::{Cursor, Scope},
 };
 
-use super::{Workload, answered, set, step};
+use super::Workload;
+use crate::steps::{answered, set, step};
 
 /// Keys that share a cursor, so that a listing cannot stop between them.
 static NAMESAKES: LazyLock<Vec<Blob>> = LazyLock::new(|| {
