@@ -76,4 +76,5 @@ and a rate for each worker would leave a lone copy a fraction of the node's. So 
 
 The shard map's leader of 1,000 takes 14 to 18% of a core. In its profile, wake-ups and sockets for 2,000 reports a second are most of that, and planning is under a tenth.
 Rarer reports would slow the noticing of a dead node, and naps would delay the shards on that thread, so it was left.
-An early run of 100 nodes that stayed unhealthy was not seen again in any start of 1,000, and is not explained.
+An early run of 100 nodes that stayed unhealthy was not seen again in any start of 1,000, and is not explained. Nothing was kept from it. A later search found nothing either:
+twelve starts of 100 were healthy within 3 s and in all of 20 looks afterwards, and no [simulated cluster](simulator.md#larger-clusters) of up to 100 nodes got stuck.

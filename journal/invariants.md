@@ -58,6 +58,7 @@ The figures are from before sets and expiry were added. A dash means that the si
 | `keep_record` | a commit's record stays until every participant has resolved | `a_record_outlives_the_floor_until_every_participant_has_resolved` | 2 | 57 |
 | `record_beats_floor` | a record that exists wins over the floor | `a_record_outlives_the_floor_until_every_participant_has_resolved` | 1 | 17 |
 | `too_old_is_doubt` | a coordinator concludes nothing from "too old" | `too_old_leaves_a_coordinator_without_an_id_in_doubt` | 1 | 21 |
+| `too_old_told` | an anchor that finds a Decide too old tells the participants | `an_attempt_that_is_too_old_does_not_make_the_next_one_so` | 1 | 0 |
 | `too_old_logged` | a participant acts on "too old" only through its log | `too_old_aborts_an_intent_only_through_the_log` | 1 | 0 |
 
 **3. "Undecided" has limits.**
@@ -168,6 +169,7 @@ The figures are from before sets and expiry were added. A dash means that the si
 
 | name | rule | a test that fails | tests | seeds of 300 |
 |---|---|---|--:|--:|
+| `read_below_unlogged` | a read does not step below a commit that is being logged | `a_read_waits_for_a_commit_that_is_being_logged` | 2 | 27 |
 | `confirm_leader` | a leader confirms that it leads before it answers a read | `a_deposed_leader_answers_no_read` | 1 | 9 |
 | `read_raises_clock` | a read raises the shard's clock | `what_prepares_after_a_read_commits_above_it` | 3 | 5 |
 | `above_participants` | a commit is above every participant's clock | `what_prepares_after_a_read_commits_above_it` | 2 | 3 |
@@ -271,3 +273,11 @@ processes was committed only after its changes, so there the verdict is on what 
 | `toolarge` blames clause 0 | As strict: an exact reply, and no one clause is at fault. |
 | The flood of guesses is judged by threads' CPU | Weakened: a third of the guessers, pausing, half the trades, and no check that logins do not queue behind them. The first test is back, beside the new one. |
 | A simulated calm ends only on a `status` whose live nodes are the ones running | One more condition, and the same limit. A [third reader](independent-check.md#changed-fault-tests-read-by-someone-else) agrees. |
+
+A fourth reader checked the last few.
+
+| change | verdict |
+|---|---|
+| Two transcripts expect a connection's first read to go alone (81fc85c), and a step's new name (8c4ebe1) | As strict: the same commands and the same bytes in reply, and one more exchange. |
+| The simulator counts `Stop::Foreign` as giving up a disk (217cf3d) | As strict: the same event under a new name. But on a spoiled disk it was excused and the disk erased, where a real node stays down. Now it always fails the run. |
+| The story of paced catching up (0a1f8d1) | It replaced nothing, and other stories write the same rows as before. It fails both with no pacing and with pacing that never lets up. |

@@ -48,3 +48,20 @@ the excess waits in the clients. A window that adapts to delay was argued and no
 ## Three seconds
 
 Pipelined reads that are refused together are retried one by one. The first of them now keeps its old deadline, plus 250 ms, where it used to start afresh.
+
+## Starved of CPU
+
+Tests of real processes had failed on a machine at a load of 170 to 250, and nobody knew whether slowness was all that was wrong. So they were run again under `taskset`,
+beside busy loops on the same cores, once for each row.
+
+| tests | cores, loops | what happened | verdict |
+|---|---|---|---|
+| `users` | 2, 20 | Four never got a password changed. | [A bug](bugs.md#on-a-busy-node-no-password-could-be-changed). They pass now, starved in the same way. |
+| | | The one that waits for 100 guesses to be hashed gave up after two minutes. | Slowness: logins give way to all else, by design. |
+| `fleet` | 2, 40 | Three committed 30 to 200 trades a second, of 500 offered, until the generator gave some up. | Slowness. With the audit moved ahead of that assertion, every ID, coin and item was right. |
+| `bad_input`, `keyspace`, `pressure` | 2, 20 and 40 | All passed. | |
+| `bad_input`, `keyspace` | 2, 200 | Two got `UNKNOWN` for a large `MSET` with no ID, which they may not send again. | Slowness, and a true answer. |
+| *failover-storm* | 3, 9 | Every promise was kept. The nodes' threads ran for 8 s and waited 138 s for a core. | |
+| *failover-storm* | 3, 30 | They ran for 20 s and waited 661 s. 4,310 of 245,137 replies were late, there were 10 elections for 4 shards, and two of those committed nothing for 10 s. | Slowness. No answer was wrong, and the cluster became healthy while still starved. |
+
+The tests were left as they are. The bounds on time need a process that is given CPU, as the [guarantees](../docs/guarantees.md#assumed) say.

@@ -49,6 +49,9 @@ Recency is checked on a request's own keys, and so 100,000 seeds passed with [a 
 Every seed also has a short race of 150 requests on eight keys, in which some logs are slow and some appends late. With the shortcut put back, for
 reads of one key only (`scripts/mutants read_below_unlogged`), 41 of 500 seeds fail, all as `StrictOrder`. Aborts and pinned reads are not in the graph.
 
+The leap of a new leader's clock could in principle break the order though all wall clocks are right. It was looked for, with no skew, a node drained during
+the race, and no allowance for the leap: 1,500 seeds, and 800 with 8,000 requests in the race, showed no cycle. It is still not promised.
+
 ## Can the checks fail?
 
 [invariants.md](invariants.md) has the current table. At first each rule was taken out in turn by hand. The figure is how many of 1,000 seeds then failed.
@@ -143,7 +146,13 @@ Six marked paths were reached by none of the 100,000 that all passed, and two mo
 | a node is too far behind for deltas | needs 128 changes of the map during one absence | `a_node_that_has_missed_more_changes_than_are_kept_is_sent_the_whole_map` |
 | the map's group shrinks | needs a group of five to lose a node with no spare | `the_maps_group_has_five_replicas_only_while_there_are_nodes_for_them` |
 
+## Larger clusters
+
+Once, 400 seeds were run with `setup.rs` changed to draw 10 to 100 nodes and 8 to 200 shards. No answer was wrong. Six failed on limits that were made for
+eight shards. In five the drill of a lost majority, which asks about every dead shard at once, heard `OVERLOADED` from a coordinator whose queues had been
+shrunk to 32 or 2. In one, repairs were going steadily, one at a time for each node, and had 12 replicas left after the 60 seconds.
+
 ## What it does not cover
 
-RESP and the shell's threads, sockets and real disks; values near the size limits; hashes of more than a few fields; more than
+RESP and the shell's threads, sockets and real disks; values near the size limits; hashes of more than a few fields; as a rule, more than
 nine machines; and faults during `init` other than bad weather and a rival, which placement's own scenarios have.
