@@ -6,7 +6,7 @@
 
 use tallyport_model::{
     Clock, GroupId, Timestamp, probe,
-    protocol::{Attempt, Refusal, ToCoordinator, ToShard},
+    protocol::{Attempt, Pass, Refusal, ToCoordinator, ToShard},
     request::Answer,
     step::{Output, Reason, Step},
 };
@@ -81,13 +81,16 @@ impl Read {
             }
             call
         });
-        // A lone shard has nobody to agree with, so it may as well read its newest.
-        let or_later = self.first_round && self.parts.parts.len() == 1;
+        let pass = match (self.first_round, self.parts.parts.len()) {
+            (false, _) => Pass::Second,
+            (true, 1) => Pass::Alone,
+            (true, _) => Pass::First,
+        };
         for part in self.parts.parts.iter_mut().filter(|part| part.outputs.is_none()) {
             if world.is_due(part.shard, part.sent, now) {
                 let (bulky, steps) = (self.bulk.is_some(), part.steps.clone());
                 let message =
-                    ToShard::Read { call, at: self.at, or_later, bulky, voucher: None, steps };
+                    ToShard::Read { call, at: self.at, pass, bulky, voucher: None, steps };
                 part.sent = world.send(part.shard, message, now);
             }
         }

@@ -66,11 +66,11 @@ pub enum ToShard {
         id: Blob,
         receipt: Option<Receipt>,
     },
-    /// Run steps on the snapshot at `at`, or with `or_later` on the shard's newest.
+    /// Run steps on the snapshot at `at`.
     Read {
         call: Attempt,
         at: Timestamp,
-        or_later: bool,
+        pass: Pass,
         /// Whether there is room for a large reply.
         bulky: bool,
         voucher: Option<Voucher>,
@@ -108,6 +108,17 @@ pub struct Lookup {
     pub at: Timestamp,
     pub serial: u64,
     pub voucher: Option<Voucher>,
+}
+
+/// Which of a snapshot's passes over its shards a read belongs to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pass {
+    /// No other shard takes part, so this one may choose a later snapshot.
+    Alone,
+    /// It must find out about every commit that may have been acknowledged.
+    First,
+    /// That is known, and all that is wanted is the values at one timestamp.
+    Second,
 }
 
 /// A follower's word, given as a read passes through its node, that it knows of no later term.

@@ -142,8 +142,8 @@ impl Leader {
             }
             ToShard::Decide(decide) => self.decide(from, decide, clock),
             ToShard::Seal { call, id, receipt } => self.seal(from, call, &id, receipt, clock),
-            ToShard::Read { call, at, or_later, bulky, voucher, steps } => {
-                let asking = Asking { from, call, at, or_later, bulky, voucher };
+            ToShard::Read { call, at, pass, bulky, voucher, steps } => {
+                let asking = Asking { from, call, at, pass, bulky, voucher };
                 self.read(asking, steps, clock);
             }
             ToShard::Release { attempt } => self.abort(attempt, clock),

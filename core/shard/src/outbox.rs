@@ -1,7 +1,7 @@
 //! The open log entry, and the messages that may not leave yet.
 //!
 //! A message that reveals logged state waits for that *batch* to commit. One that reveals the
-//! absence of something newer also waits for a *round*, begun after it was written, in which a
+//! absence of something newer also waits for a *round*, begun after it was asked for, in which a
 //! majority confirms that this leader still leads. Both are counted from 1.
 
 use std::collections::VecDeque;
@@ -26,7 +26,9 @@ pub struct Outbox {
     committed: u64,
     /// The front waits for batch `committed + 1`.
     awaiting_batch: VecDeque<Vec<Effect>>,
+    rounds_wanted: u64,
     rounds_begun: u64,
+    rounds_confirmed: u64,
     awaiting_round: VecDeque<Unconfirmed>,
     highest_read: Timestamp,
     pub ready: Vec<Effect>,
@@ -109,17 +111,31 @@ impl Outbox {
         self.awaiting_batch[place].push(effect);
     }
 
-    pub fn send_confirmed(&mut self, batch: u64, effect: Effect) {
+    /// A round that will begin after now.
+    pub fn ask_for_round(&mut self) -> u64 {
+        self.rounds_wanted = self.rounds_begun + 1;
+        self.rounds_wanted
+    }
+
+    pub fn send_after_round(&mut self, round: u64, batch: u64, effect: Effect) {
+        if round <= self.rounds_confirmed {
+            return self.send_after(batch, effect);
+        }
         self.hurry(batch);
-        self.awaiting_round.push_back(Unconfirmed { round: self.rounds_begun + 1, batch, effect });
+        let before = self.awaiting_round.iter().rposition(|held| held.round <= round);
+        self.awaiting_round
+            .insert(before.map_or(0, |it| it + 1), Unconfirmed { round, batch, effect });
+    }
+
+    pub fn send_confirmed(&mut self, batch: u64, effect: Effect) {
+        let round = self.ask_for_round();
+        self.send_after_round(round, batch, effect);
     }
 
     /// As [`Outbox::send_confirmed`], unless a voucher has done a round's work already.
     pub fn send_vouched(&mut self, voucher: Option<Voucher>, batch: u64, effect: Effect) {
-        match voucher {
-            Some(_) => self.send_after(batch, effect),
-            None => self.send_confirmed(batch, effect),
-        }
+        let round = if voucher.is_some() { 0 } else { self.ask_for_round() };
+        self.send_after_round(round, batch, effect);
     }
 
     pub fn hurry(&mut self, batch: u64) {
@@ -139,7 +155,7 @@ impl Outbox {
     }
 
     pub fn take_round(&mut self) -> bool {
-        let wanted = self.awaiting_round.back().is_some_and(|held| held.round > self.rounds_begun);
+        let wanted = self.rounds_wanted > self.rounds_begun;
         self.rounds_begun += u64::from(wanted);
         wanted
     }
@@ -161,6 +177,7 @@ impl Outbox {
 
     pub fn confirmed(&mut self, round: u64) {
         assert!(round <= self.rounds_begun, "round {round} confirmed before it began");
+        self.rounds_confirmed = self.rounds_confirmed.max(round);
         while let Some(held) = self.awaiting_round.pop_front_if(|held| held.round <= round) {
             self.send_eventually(held.batch, held.effect);
         }

@@ -4,10 +4,13 @@
 //! The intents that are already here must each be *explained*: resolved, or looked up and found
 //! undecided. The reply also names the newest commit on the keys, so that a coordinator whose
 //! clock is behind reads again and misses nothing that was acknowledged.
+//!
+//! Only that needs a leader that still leads, and news of every intent. The second pass wants just
+//! the values at its timestamp, which the logged ceiling lets even a deposed leader vouch for.
 
 use tallyport_model::{
     Address, Clock, HashSet, Instant, Timestamp, probe,
-    protocol::{Attempt, Reading, Refusal, ToCoordinator, Voucher},
+    protocol::{Attempt, Pass, Reading, Refusal, ToCoordinator, Voucher},
     step::{Output, Step},
 };
 
@@ -17,7 +20,7 @@ pub struct Asking {
     pub from: Address,
     pub call: Attempt,
     pub at: Timestamp,
-    pub or_later: bool,
+    pub pass: Pass,
     pub bulky: bool,
     pub voucher: Option<Voucher>,
 }
@@ -26,6 +29,8 @@ pub struct Reader {
     asking: Asking,
     plan: Plan,
     arrived: Instant,
+    /// The round that confirms this leader, or 0 if none is needed.
+    round: u64,
     loads: usize,
     /// Its place among this leader's readers and lookups, once it has met the intents.
     serial: Option<u64>,
@@ -38,7 +43,8 @@ impl Leader {
             return;
         }
         let (plan, arrived) = (Plan::new(steps, None, &mut self.cache), clock.now());
-        let reader = Reader { asking, plan, arrived, loads: 0, serial: None, unexplained: 0 };
+        let mut reader =
+            Reader { asking, plan, arrived, round: 0, loads: 0, serial: None, unexplained: 0 };
         if self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked {
             probe::reached("a shard is too busy to read");
             return self.turn_away(reader, Refusal::Busy);
@@ -47,6 +53,10 @@ impl Leader {
             return self.turn_away(reader, Refusal::Blocked);
         }
         self.counters.reads += 1;
+        // Asked for now, so that it is over by the time that any intents have been explained.
+        if reader.asking.voucher.is_none() && reader.asking.pass != Pass::Second {
+            reader.round = self.outbox.ask_for_round();
+        }
         self.serve(reader, clock);
     }
 
@@ -63,11 +73,14 @@ impl Leader {
         }
         if reader.loads == 0 && reader.serial.is_none() {
             clock.observe(reader.asking.at);
-            if reader.asking.or_later {
+            if reader.asking.pass == Pass::Alone {
                 reader.asking.at = clock.reading();
             }
             self.outbox.note_read(reader.asking.at);
-            let met = self.intents_met(&reader.plan);
+            let mut met = self.intents_met(&reader.plan);
+            if reader.asking.pass == Pass::Second {
+                met.retain(|attempt| self.intents[attempt].commits_above < reader.asking.at);
+            }
             if met.iter().any(|&attempt| self.is_stuck(attempt, clock.now())) {
                 probe::reached("a read meets a stuck intent");
                 return self.turn_away(reader, Refusal::Blocked);
@@ -79,19 +92,31 @@ impl Leader {
             return;
         }
 
+        let versions = reader.plan.keys().map(|id| self.cache[id].version);
+        let mut newest = versions.max().unwrap_or_default();
+        match reader.asking.pass {
+            Pass::Alone if newest > reader.asking.at => {
+                probe::reached("a lone shard makes a read's second pass itself");
+                (reader.asking.pass, reader.asking.at, reader.serial) =
+                    (Pass::Second, newest, None);
+                return self.serve(reader, clock);
+            }
+            Pass::Second => newest = newest.min(reader.asking.at),
+            Pass::Alone | Pass::First => {}
+        }
+
         let outputs = reader.plan.read(reader.asking.at, &self.cache);
         let bytes: usize = outputs.iter().flatten().map(Output::size).sum();
         if bytes > self.tuning.bulky && !reader.asking.bulky {
             probe::reached("a reply needs room");
             return self.turn_away(reader, Refusal::Bulky { bytes: bytes as u32 });
         }
-        let Reader { asking: Asking { from, call, at, voucher, .. }, plan, .. } = reader;
-        let newest = plan.keys().map(|id| self.cache[id].version).max().unwrap_or_default();
+        let Reader { asking: Asking { from, call, at, .. }, plan, round, .. } = reader;
         let reading = Reading { at, newest, outputs };
         let ceiling = self.ledger.cover(at, &self.tuning, &mut self.outbox);
         let batch = ceiling.max(plan.certain_after(&self.cache));
         let message = ToCoordinator::Read { call, result: Ok(reading) };
-        self.outbox.send_vouched(voucher, batch, Effect::Reply { to: from, message });
+        self.outbox.send_after_round(round, batch, Effect::Reply { to: from, message });
         plan.finish(&mut self.cache);
     }
 

@@ -36,6 +36,8 @@ pub struct Intent {
     pub arrived: Instant,
     /// The batch that its `Prepared` waits for, or 0 if it was inherited.
     pub logged_in: u64,
+    /// The clock that its `Prepared` reports, or zero if it was inherited.
+    pub commits_above: Timestamp,
     /// The latest commit that took the last field from a hash while this held another of its fields.
     pub emptied: Option<Timestamp>,
     /// When its coordinator is presumed dead.
@@ -81,12 +83,14 @@ impl Leader {
         participant: Slot,
         plan: Plan,
         wants: Wants,
-        now: Instant,
+        clock: &Clock,
     ) {
         let id = plan.receipt.map(|id| &self.cache[id].name);
         let row = (contender.first_birth, contender.anchor, participant, Steps(&plan.steps), id);
         self.outbox.create(&layout::intent(contender.attempt), &row);
-        self.hold(contender, participant, plan, wants, now, self.outbox.open_batch());
+        let batch = self.outbox.open_batch();
+        self.hold(contender, participant, plan, wants, clock.now(), batch).commits_above =
+            clock.reading();
     }
 
     pub(crate) fn recover_intent(
@@ -112,7 +116,7 @@ impl Leader {
         wants: Wants,
         arrived: Instant,
         logged_in: u64,
-    ) {
+    ) -> &mut Intent {
         let (attempt, priority) = (contender.attempt, contender.priority());
         for (id, want) in &wants {
             self.cache[*id].claims.hold(Claim { attempt, priority, want: want.clone() });
@@ -126,6 +130,7 @@ impl Leader {
             wants,
             arrived,
             logged_in,
+            commits_above: Timestamp(0),
             emptied: None,
             suspect_at,
             pushed: None,
@@ -134,7 +139,7 @@ impl Leader {
             commit: None,
             loads: 0,
         };
-        self.intents.insert(attempt, intent);
+        self.intents.entry(attempt).insert_entry(intent).into_mut()
     }
 
     pub(crate) fn resolve(

@@ -257,7 +257,7 @@ impl Leader {
         let message = match task {
             Task::Prepare(contender, participant) => {
                 self.counters.prepares += 1;
-                self.log_intent(contender, participant, plan, wants, clock.now());
+                self.log_intent(contender, participant, plan, wants, clock);
                 let done = Done { at: clock.reading(), outputs: trial.outputs };
                 ToCoordinator::Prepared { attempt, result: Ok(done) }
             }

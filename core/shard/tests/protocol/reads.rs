@@ -230,6 +230,38 @@ fn a_second_round_that_outlives_the_old_versions_starts_again() {
 }
 
 #[test]
+fn a_second_pass_waits_only_for_intents_that_may_commit_below_it() {
+    let mut rig = Rig::new();
+    let (read, second_pass) = read_until_second_round(&mut rig, "GET a, GET b");
+    rig.prepare(TRANSFER);
+    rig.delay(Lookup);
+    rig.deliver(&second_pass);
+    assert_eq!(rig.answer(read), "9 11");
+
+    let mut rig = Rig::new();
+    rig.delay(Read);
+    let read = rig.send("GET b, GET c");
+    let first_pass = rig.intercept(Read);
+    rig.delay(Read);
+    rig.deliver(&first_pass[1..]);
+    let both = rig.prepare("ADD b -1, ADD c 1");
+    rig.delay(Resolve);
+    assert_eq!(rig.decide(&both), "ok");
+    rig.deliver(&first_pass[..1]);
+    rig.allow(Read);
+    assert_eq!(rig.wait(read), "9 11");
+}
+
+#[test]
+fn a_second_pass_needs_no_round() {
+    let mut rig = Rig::new();
+    let (read, second_pass) = read_until_second_round(&mut rig, "GET b, GET c");
+    ['b', 'c'].into_iter().for_each(|name| rig.shard(name).stalls.rounds = true);
+    rig.deliver(&second_pass);
+    assert_eq!(rig.answer(read), "11 10");
+}
+
+#[test]
 fn a_second_round_undoes_later_adds_in_whatever_order_they_resolved() {
     let mut rig = Rig::new();
     let (read, second_round) = read_until_second_round(&mut rig, "GET a, GET c");
