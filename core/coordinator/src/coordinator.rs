@@ -13,6 +13,7 @@ use crate::{
     Counters, Directory, Effect, Tuning,
     gate::{Gates, Pass},
     lobby::{Guest, Lobby},
+    routes::Routes,
     task::{Progress, Task},
     world::World,
     write,
@@ -100,7 +101,7 @@ impl Coordinator {
             if let Some(place) = self.gates.next_admitted() {
                 self.calls[place].pass.as_mut().expect("it stands in line").admitted = true;
                 self.drive(place, None, clock);
-            } else if let Some(guest) = self.lobby.admit(&self.world.tuning) {
+            } else if let Some(guest) = self.lobby.admit(&self.world.tuning, clock.now()) {
                 self.begin(guest, clock);
             } else {
                 return;
@@ -129,6 +130,10 @@ impl Coordinator {
         if shard.0 >= routes.shards() {
             return;
         }
+        let mut heard = |routes: &mut Routes, hail_answered| {
+            let silence = routes.heard(shard, from.node, hail_answered, now);
+            silence.inspect(|&it| self.lobby.throttle.note_answer(it >= tuning.quiet / 2));
+        };
         match message {
             ToCoordinator::Hot { key, heat: rate } => heat.note(key, rate, now, tuning.heat),
             ToCoordinator::DiskFull => routes.set_full(shard, now + tuning.fresh),
@@ -139,7 +144,7 @@ impl Coordinator {
             }
             ToCoordinator::Leading => {
                 let is_news = routes.leader(shard) != Some(from.node);
-                routes.heard(shard, from.node, true, now);
+                heard(routes, true);
                 if is_news || self.held > 0 {
                     self.next_sweep = now;
                 }
@@ -150,7 +155,7 @@ impl Coordinator {
             | ToCoordinator::Report { call: attempt, .. }
             | ToCoordinator::Surveyed { call: attempt, .. }
             | ToCoordinator::Read { call: attempt, .. } => {
-                routes.heard(shard, from.node, false, now);
+                heard(routes, false);
                 if let Some(&call) = self.current.get(&attempt) {
                     self.drive(call, Some((shard, message)), clock);
                     self.let_in(clock);
@@ -168,6 +173,7 @@ impl Coordinator {
         let World { routes, tuning, effects, .. } = &mut self.world;
         self.next_sweep = now + tuning.sweep;
         routes.sweep(now, tuning, effects);
+        self.lobby.throttle.sweep(now);
 
         // Held calls go oldest first and only so many at once, so as not to swamp a new leader.
         let mut allowance = tuning.ramp;
@@ -202,21 +208,26 @@ impl Coordinator {
 
     /// When [`Coordinator::tick`] is next needed.
     pub fn deadline(&self) -> Option<Instant> {
-        let busy = !self.calls.is_empty() || !self.world.routes.is_idle();
+        let busy = self.in_flight() > 0 || !self.world.routes.is_idle();
         let renewal = || self.world.pins.values().min().map(|&due| due.max(self.next_sweep));
         busy.then_some(self.next_sweep).or_else(renewal)
     }
 
     /// Where to send one shard's message to another. Nowhere, while that one is sought in vain.
-    pub fn route(&mut self, slot: Slot, clock: &Clock) -> Option<Address> {
+    ///
+    /// A `routine` message causes no hail. In a large fleet nearly every one would, and if it is
+    /// lost, the next copy is not routine.
+    pub fn route(&mut self, slot: Slot, routine: bool, clock: &Clock) -> Option<Address> {
         let World { routes, tuning, effects, .. } = &mut self.world;
         routes.directory.as_ref()?;
         let shard = slot.shard(routes.shards());
-        let has_leader = routes.reach(shard, Duration::MAX, clock.now(), effects);
-        if !has_leader && routes.silence(shard, clock.now()) >= tuning.quiet {
+        if !routine {
+            routes.reach(shard, Duration::MAX, clock.now(), effects);
+        }
+        if routes.leader(shard).is_none() && routes.silence(shard, clock.now()) >= tuning.quiet {
             return None;
         }
-        Some(routes.address(shard, clock.now())?.0)
+        if routine { routes.guess(shard) } else { Some(routes.address(shard, clock.now())?.0) }
     }
 
     /// The shard's leader, if it has been heard from lately. If not, it is hailed.

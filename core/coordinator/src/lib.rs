@@ -17,6 +17,7 @@
 //! | `latency` | how long answers took |
 //! | `gate` | lines for hot keys and for large messages |
 //! | `lobby` | how much work is let in at once, and what happens to the rest |
+//! | `throttle` | letting less in while the network is choked |
 //! | `parts` | dividing steps among shards, and putting their outputs back in order |
 
 mod canvass;
@@ -31,6 +32,7 @@ mod routes;
 mod seal;
 mod survey;
 mod task;
+mod throttle;
 mod world;
 mod write;
 

@@ -12,7 +12,7 @@ use tallyport_model::{
     request::{Request, Ticket},
 };
 
-use crate::Tuning;
+use crate::{Tuning, throttle::Throttle};
 
 /// A transaction counts against the window as much as this many reads.
 const READS_PER_WRITE: usize = 8;
@@ -44,6 +44,7 @@ pub struct Lobby {
     pub waiting: VecDeque<Guest>,
     /// The effort of the calls that are at work.
     pub working: usize,
+    pub throttle: Throttle,
     /// Since when the first in line has always been overdue.
     standing_since: Option<Instant>,
     /// Until then, the overload is taken to go on.
@@ -51,8 +52,12 @@ pub struct Lobby {
 }
 
 impl Lobby {
-    pub fn admit(&mut self, tuning: &Tuning) -> Option<Guest> {
-        self.waiting.pop_front_if(|_| self.working < tuning.window * READS_PER_WRITE)
+    pub fn admit(&mut self, tuning: &Tuning, now: Instant) -> Option<Guest> {
+        let has_room = self.working < tuning.window * READS_PER_WRITE
+            && self.throttle.is_open(now, tuning.sweep);
+        let guest = self.waiting.pop_front_if(|_| has_room)?;
+        self.throttle.let_in(guest.effort(), now);
+        Some(guest)
     }
 
     /// The requests to be refused in this sweep.

@@ -101,9 +101,13 @@ impl Routes {
     pub fn address(&mut self, shard: GroupId, now: Instant) -> Option<(Address, Sent)> {
         self.watch(shard, now);
         self.routes[usize::from(shard.0)].wanted = now;
-        let route = &self.routes[usize::from(shard.0)];
-        let node = route.leader.or_else(|| self.replicas(shard).first().copied())?;
-        Some((Address { node, place: Place::Group(shard) }, Sent { at: now, epoch: route.epoch }))
+        Some((self.guess(shard)?, Sent { at: now, epoch: self.routes[usize::from(shard.0)].epoch }))
+    }
+
+    /// Where to send what will get no answer.
+    pub fn guess(&self, shard: GroupId) -> Option<Address> {
+        let node = self.leader(shard).or_else(|| self.replicas(shard).first().copied())?;
+        Some(Address { node, place: Place::Group(shard) })
     }
 
     /// Whether the message went to a node that is no longer thought to lead.
@@ -122,8 +126,18 @@ impl Routes {
     }
 
     /// Any reply shows that its sender led a moment ago. Only a hail's may change the route.
-    pub fn heard(&mut self, shard: GroupId, node: NodeId, hail_answered: bool, now: Instant) {
+    /// Returns how long this node had been hailed in vain, if it owed an answer. Not how long it had
+    /// owed one, since some messages get none.
+    pub fn heard(
+        &mut self,
+        shard: GroupId,
+        node: NodeId,
+        hail_answered: bool,
+        now: Instant,
+    ) -> Option<Duration> {
+        let silence = self.silence(shard, now);
         let route = &mut self.routes[usize::from(shard.0)];
+        let owed = route.asked.is_some() && route.leader.or(route.suspect) == Some(node);
         if hail_answered && route.leader != Some(node) {
             if route.suspect.take() == Some(node) {
                 route.slow_until = now + SLACK_FOR;
@@ -134,6 +148,7 @@ impl Routes {
         if route.leader == Some(node) {
             (route.heard, route.asked, route.hailed) = (now, None, None);
         }
+        owed.then_some(silence)
     }
 
     pub fn set_full(&mut self, shard: GroupId, until: Instant) {

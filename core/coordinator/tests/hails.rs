@@ -22,7 +22,7 @@ fn hails(shards: u16) -> (usize, usize) {
     let mut clock = Clock::new(Instant(0), Timestamp(0));
     let mut coordinator = Coordinator::new(1, Tuning::default());
     coordinator.set_routes(Arc::new(Fleet));
-    (0..shards).for_each(|slot| _ = coordinator.route(Slot(slot), &clock));
+    (0..shards).for_each(|slot| _ = coordinator.route(Slot(slot), false, &clock));
     let at_once = coordinator.effects().count();
     for _ in 0..800 {
         clock.advance(clock.now() + Duration::from_millis(10));
@@ -39,4 +39,13 @@ fn a_shard_is_first_sought_only_where_the_map_says() {
 #[test]
 fn three_hundred_silent_shards_draw_no_more_hails_than_sixteen() {
     assert!((3000..=hails(16).1).contains(&hails(300).1));
+}
+
+#[test]
+fn a_routine_message_goes_where_the_map_says_and_costs_no_hail() {
+    let clock = Clock::new(Instant(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(Fleet));
+    assert_eq!(coordinator.route(Slot(7), true, &clock).unwrap().node, NodeId(8));
+    assert_eq!((coordinator.effects().count(), coordinator.deadline()), (0, None));
 }

@@ -83,8 +83,15 @@ impl Desk {
 
     /// Sends one shard's message to another, whose leader only the coordinator keeps track of.
     /// With no leader known it is dropped, and the shard will send it again.
-    pub fn tell(&mut self, from: GroupId, to: Slot, message: ToShard, post: &mut Post) {
-        if let Some(to) = self.coordinator.route(to, &post.clock) {
+    pub fn tell(
+        &mut self,
+        from: GroupId,
+        to: Slot,
+        message: ToShard,
+        routine: bool,
+        post: &mut Post,
+    ) {
+        if let Some(to) = self.coordinator.route(to, routine, &post.clock) {
             post.send(Place::Group(from), to, Message::Shard(message));
         }
     }

@@ -224,8 +224,8 @@ impl Office {
                 shard::Effect::Reply { to, message } => {
                     around.post.send(Place::Group(self.group), to, Message::Coordinator(message));
                 }
-                shard::Effect::Tell { to, message } => {
-                    around.desk.tell(self.group, to, message, &mut around.post);
+                shard::Effect::Tell { to, message, routine } => {
+                    around.desk.tell(self.group, to, message, routine, &mut around.post);
                 }
                 shard::Effect::Load { load, query } => self.wanted.push((load, query)),
                 shard::Effect::OpenView { view } => {

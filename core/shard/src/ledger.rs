@@ -66,11 +66,11 @@ impl Record {
         Some(Commit { at: done.at, receipt })
     }
 
-    fn resolves(&self, attempt: Attempt) -> impl Iterator<Item = Effect> {
+    fn resolves(&self, attempt: Attempt, routine: bool) -> impl Iterator<Item = Effect> {
         self.unresolved.iter().filter_map(move |&participant| {
             let commit = self.commit_for(participant)?;
             let message = ToShard::Resolve { attempt, anchor: self.anchor, participant, commit };
-            Some(Effect::Tell { to: participant, message })
+            Some(Effect::Tell { to: participant, message, routine })
         })
     }
 }
@@ -214,7 +214,7 @@ impl Ledger {
     /// The commit point, once the open batch commits. The participants hear only then.
     pub fn decide(&mut self, attempt: Attempt, record: Record, outbox: &mut Outbox) {
         let batch = outbox.open_batch();
-        record.resolves(attempt).for_each(|resolve| outbox.send_after(batch, resolve));
+        record.resolves(attempt, true).for_each(|resolve| outbox.send_after(batch, resolve));
         codec::encode_into(&(attempt, Some(&record)), &mut self.lines);
         self.file(attempt, Some(record), batch);
     }
@@ -313,7 +313,7 @@ impl Ledger {
             };
             for &attempt in &page.decided {
                 let filed = &self.records[&attempt];
-                for resolve in filed.record.resolves(attempt) {
+                for resolve in filed.record.resolves(attempt, false) {
                     probe::reached("a Resolve is sent again");
                     outbox.send_after(filed.batch, resolve);
                     sent += 1;

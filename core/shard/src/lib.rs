@@ -65,6 +65,8 @@ pub enum Effect {
     Tell {
         to: Slot,
         message: ToShard,
+        /// A first `Resolve` or its acknowledgement: nothing yet suggests that the way is lost.
+        routine: bool,
     },
     /// Answer with [`Leader::loaded`].
     Load {

@@ -156,12 +156,15 @@ impl Leader {
         // A deposed leader may never have seen the intent, so only a committed batch proves that
         // it is gone.
         probe::reached("a Resolve finds no intent");
-        self.acknowledge(attempt, anchor, participant);
+        self.acknowledge(attempt, anchor, participant, false);
     }
 
-    fn acknowledge(&mut self, attempt: Attempt, anchor: Slot, participant: Slot) {
+    fn acknowledge(&mut self, attempt: Attempt, anchor: Slot, participant: Slot, routine: bool) {
         let message = ToShard::Resolved { attempt, participant };
-        self.outbox.send_eventually(self.outbox.open_batch(), Effect::Tell { to: anchor, message });
+        self.outbox.send_eventually(
+            self.outbox.open_batch(),
+            Effect::Tell { to: anchor, message, routine },
+        );
     }
 
     /// The anchor has logged the commit, so its writes can be read at once.
@@ -197,7 +200,7 @@ impl Leader {
         if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {
             plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);
         }
-        self.acknowledge(attempt, intent.anchor, intent.participant);
+        self.acknowledge(attempt, intent.anchor, intent.participant, true);
         self.lift(attempt, intent, clock);
     }
 
@@ -338,7 +341,7 @@ impl Leader {
 
             voucher: None,
         });
-        self.outbox.send(Effect::Tell { to: intent.anchor, message });
+        self.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
         self.counters.lookups += 1;
     }
 
@@ -349,7 +352,7 @@ impl Leader {
         }
         intent.pushed = Some((intent.pushed.map_or(now, |(first, _)| first), now));
         let message = ToShard::Push { attempt, asker: intent.participant };
-        self.outbox.send(Effect::Tell { to: intent.anchor, message });
+        self.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
         self.counters.pushes += 1;
     }
 
@@ -403,13 +406,16 @@ impl Leader {
     pub(crate) fn tell_standing(&mut self, attempt: Attempt, to: Slot) {
         let (status, batch) = self.standing(attempt, to).expect("the attempt has ended");
         let message = ToShard::Status { attempt, status };
-        self.outbox.send_after(batch, Effect::Tell { to, message });
+        self.outbox.send_after(batch, Effect::Tell { to, message, routine: false });
     }
 
     pub(crate) fn answer_lookup(&mut self, lookup: Lookup, clock: &mut Clock) {
         let Lookup { attempt, asker, at, serial, voucher } = lookup;
-        let tell =
-            |status| Effect::Tell { to: asker, message: ToShard::Status { attempt, status } };
+        let tell = |status| Effect::Tell {
+            to: asker,
+            message: ToShard::Status { attempt, status },
+            routine: false,
+        };
         if let Some((status, batch)) = self.standing(attempt, asker) {
             return self.outbox.send_after(batch, tell(status));
         }

@@ -329,7 +329,7 @@ impl Rig {
                 Effect::Reply { to, message } => {
                     Letter { from, to: to.place, message: Message::Coordinator(message) }
                 }
-                Effect::Tell { to, message } => {
+                Effect::Tell { to, message, .. } => {
                     let to = Place::Group(to.shard(SHARDS));
                     Letter { from, to, message: Message::Shard(message) }
                 }
