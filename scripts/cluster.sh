@@ -15,8 +15,8 @@ root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 [[ -x $BINARY ]] || { echo "There is no $BINARY; run \`make build\` first." >&2; exit 1; }
 
 scratch=$(mktemp -d "${DIR:-${TMPDIR:-/tmp}}/tallyport.XXXXXX")
-pids=()        # by node, from 0
-node_prefix=() # a command, such as taskset, under which the nodes run
+pids=()      # by node, from 0
+node_cpus=() # the cores that each may use, if not all
 
 end_cluster() {
   local status=$? children
@@ -43,7 +43,7 @@ as_node() {
     echo "$CONFINE" >"$cgroup-$1/memory.limit_in_bytes"
     echo "$BASHPID" >"$cgroup-$1/cgroup.procs"
   fi
-  exec "${node_prefix[@]}" "${@:2}"
+  exec ${node_cpus[$1]:+taskset -c "${node_cpus[$1]}"} "${@:2}"
 }
 
 start_node() {
