@@ -29,21 +29,21 @@ impl Blob {
         Blob(Repr::Inline { len: source.len() as u8, bytes })
     }
 
-    /// The integer that these bytes spell. As in Redis, `+1`, `01` and `-0` spell none.
-    pub fn integer(&self) -> Option<i64> {
-        match **self {
-            [b'0'] => Some(0),
-            [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => str::from_utf8(self).ok()?.parse().ok(),
-            _ => None,
-        }
-    }
-
     /// Memory held beyond the blob itself.
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {
             Repr::Inline { .. } => 0,
             Repr::Shared(bytes) => bytes.len() + 2 * size_of::<usize>(),
         }
+    }
+}
+
+/// The integer that these bytes spell. As in Redis, `+1`, `01` and `-0` spell none.
+pub fn integer(bytes: &[u8]) -> Option<i64> {
+    match bytes {
+        [b'0'] => Some(0),
+        [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => str::from_utf8(bytes).ok()?.parse().ok(),
+        _ => None,
     }
 }
 

@@ -16,7 +16,34 @@ impl std::error::Error for Malformed {}
 
 /// Appends `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("encoding into memory cannot fail");
+    postcard::serialize_with_flavor(value, Appender(buffer))
+        .expect("encoding into memory cannot fail");
+}
+
+/// Most of what is encoded is single bytes, which `io::Write` would take as slices.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
@@ -38,8 +65,18 @@ pub fn decode<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> Result<T, Malforme
     if bytes.is_empty() { Ok(value) } else { Err(Malformed) }
 }
 
-/// Appends a length and then the bytes; [`take`] reads them back as a `&[u8]`.
+/// Appends a length and then the bytes, as a `&[u8]` is encoded.
+#[inline]
 pub fn put_bytes(bytes: &[u8], buffer: &mut Vec<u8>) {
     encode_into(&bytes.len(), buffer);
     buffer.extend_from_slice(bytes);
+}
+
+/// Reads back what [`put_bytes`] wrote, and advances past it.
+#[inline]
+pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    let [length @ ..0x80, rest @ ..] = *bytes else { return take(bytes) };
+    let (taken, rest) = rest.split_at_checked(usize::from(*length)).ok_or(Malformed)?;
+    *bytes = rest;
+    Ok(taken)
 }

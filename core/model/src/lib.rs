@@ -24,7 +24,7 @@ pub mod survey;
 mod time;
 pub mod users;
 
-pub use blob::Blob;
+pub use blob::{Blob, integer};
 pub use envelope::{Address, Envelope, Message, Place};
 pub use identity::{ClusterId, GroupId, NodeId, ReplicaId};
 pub use slot::Slot;

@@ -137,7 +137,7 @@ impl Output {
         match self {
             Output::Nil | Output::Integer(_) | Output::Failed(_) => 0,
             Output::Text(text) => text.len(),
-            Output::Fields(pairs) => pairs.packed.len(),
+            Output::Fields(pairs) => pairs.size(),
         }
     }
 }
@@ -161,8 +161,46 @@ impl Pairs {
 
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         let mut rest = &*self.packed;
-        std::iter::from_fn(move || codec::take(&mut rest).ok())
+        std::iter::from_fn(move || take_pair(&mut rest))
     }
+
+    /// How many bytes it takes.
+    pub fn size(&self) -> usize {
+        self.packed.len()
+    }
+
+    pub fn get(&self, name: &[u8]) -> Option<&[u8]> {
+        self.iter().find(|(other, _)| *other == name).map(|(_, value)| value)
+    }
+
+    /// With one field set or removed. If the fields were in byte order, they still are.
+    pub fn with(&self, name: &[u8], value: Option<&[u8]>) -> Pairs {
+        let (mut after, mut count) = (&*self.packed, self.count);
+        let mut rest = after;
+        let mut before = 0;
+        while let Some((other, _)) = take_pair(&mut rest).filter(|(other, _)| *other <= name) {
+            after = rest;
+            if other == name {
+                count -= 1;
+            } else {
+                before = self.size() - rest.len();
+            }
+        }
+        let mut packed = Vec::with_capacity(self.size() + 256);
+        packed.extend_from_slice(&self.packed[..before]);
+        if let Some(value) = value {
+            codec::put_bytes(name, &mut packed);
+            codec::put_bytes(value, &mut packed);
+            count += 1;
+        }
+        packed.extend_from_slice(after);
+        Pairs { count, packed: Blob::new(&packed) }
+    }
+}
+
+#[inline]
+fn take_pair<'a>(packed: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+    Some((codec::take_bytes(packed).ok()?, codec::take_bytes(packed).ok()?))
 }
 
 impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Pairs {

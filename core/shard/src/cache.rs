@@ -21,7 +21,9 @@ use crate::{
     Effect,
     calendar::Calendar,
     draft::Draft,
-    key::{self, Key, Part, Traits, Value},
+    head::{self, Traits, Value},
+    history::History,
+    key::{Key, Part},
     layout::{self, Space},
     outbox::Outbox,
 };
@@ -62,8 +64,9 @@ pub struct Cache {
     receipts: HashMap<Blob, KeyId>,
     loads: Slab<(KeyId, Part)>,
     sleepers: HashMap<(KeyId, Part), Sleepers>,
-    /// Recent commits, oldest first, each with the entries that it added to its key's history.
+    /// Recent commits, oldest first, each with the entries that it added to the history.
     commits: VecDeque<(Instant, KeyId, usize)>,
+    history: History,
     /// No key that is missing from both memory and the engine was deleted later than this.
     pub vanished: Timestamp,
     /// Where the search for something to evict goes on.
@@ -75,7 +78,7 @@ pub struct Cache {
     /// While a pin is being made: nothing written from this moment and batch on is forgotten.
     pub held_since: Option<(Instant, u64)>,
     stored: u64,
-    pub bytes: usize,
+    key_bytes: usize,
     pub budget: usize,
     /// See [`Tuning::vast`](crate::Tuning::vast).
     pub vast: u64,
@@ -90,6 +93,7 @@ impl Cache {
             loads: Slab::new(),
             sleepers: HashMap::default(),
             commits: VecDeque::new(),
+            history: History::default(),
             vanished: highest_commit,
             hand: 0,
             population,
@@ -97,7 +101,7 @@ impl Cache {
             calendar: Calendar::unknown(),
             held_since: None,
             stored: 0,
-            bytes: 0,
+            key_bytes: 0,
             budget: 16 << 20,
             vast: u64::MAX,
         }
@@ -111,7 +115,7 @@ impl Cache {
             return id;
         }
         let key = Key::new(space, name.clone());
-        self.bytes += key.bytes();
+        self.key_bytes += key.bytes();
         let id = KeyId(self.keys.insert(key) as u32);
         index.insert(name.clone(), id);
         id
@@ -175,7 +179,7 @@ impl Cache {
                     probe::reached("the log overtakes an understudy's load");
                 }
                 Part::Head => {
-                    let head = rows.pop().map(|row| key::decode_head(&row.value)).transpose()?;
+                    let head = rows.pop().map(|row| head::decode(&row.value)).transpose()?;
                     let (version, value, traits) =
                         head.unwrap_or((vanished, Value::Missing, Traits::default()));
                     if let (Space::Receipts, Some(receipt)) = (key.space, value.text()) {
@@ -190,7 +194,7 @@ impl Cache {
                         let name = row.name.strip_prefix(&*prefix).ok_or(Malformed)?;
                         key.load_field(Blob::new(name), Some(row.value));
                     }
-                    key.mark_complete();
+                    key.fields.mark_complete();
                 }
             }
             Ok(())
@@ -208,12 +212,22 @@ impl Cache {
         outbox: &mut Outbox,
     ) {
         self.keep_count(id, &draft, outbox.open_batch());
-        let entries = self.change(id, |key| {
-            key.pins += 1;
-            key.certain_after = key.certain_after.max(stamp.certain_after);
-            key.commit(draft, stamp.at, shared, outbox)
-        });
-        self.commits.push_back((stamp.now, id, entries));
+        let (key, remembered) = (&mut self.keys[id.0 as usize], self.history.len());
+        key.pins += 1;
+        key.certain_after = key.certain_after.max(stamp.certain_after);
+        self.key_bytes -= key.bytes();
+        key.commit(draft, stamp.at, shared, &mut self.history, outbox);
+        self.key_bytes += key.bytes();
+        self.commits.push_back((stamp.now, id, self.history.len() - remembered));
+    }
+
+    /// The key as it was at `at`, unless that is too long ago.
+    pub fn rewind(&self, id: KeyId, at: Timestamp) -> Option<Draft> {
+        self[id].rewind(at, &self.history)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.key_bytes + self.history.bytes
     }
 
     fn keep_count(&mut self, id: KeyId, draft: &Draft, batch: u64) {
@@ -282,7 +296,7 @@ impl Cache {
         let held = self.held_since.map(|(since, _)| since);
         let is_old = |at: Instant| at + history <= now && held.is_none_or(|since| at < since);
         while let Some((_, id, entries)) = self.commits.pop_front_if(|(at, ..)| is_old(*at)) {
-            self.change(id, |key| key.forget(entries));
+            self.keys[id.0 as usize].forget(entries, &mut self.history);
             self.unpin(id);
         }
     }
@@ -290,7 +304,7 @@ impl Cache {
     /// Evicts keys until the budget is met, sparing those used since the hand last passed.
     pub fn trim(&mut self, steps: usize) {
         for _ in 0..steps.min(2 * self.keys.capacity()) {
-            if self.bytes <= self.budget {
+            if self.bytes() <= self.budget {
                 return;
             }
             self.hand = (self.hand + 1) % self.keys.capacity();
@@ -312,7 +326,7 @@ impl Cache {
 
     fn evict(&mut self, id: KeyId) {
         let key = self.keys.remove(id.0 as usize);
-        self.bytes -= key.bytes();
+        self.key_bytes -= key.bytes();
         if key.space == Space::Receipts {
             self.receipts.remove(&key.name);
             return;
@@ -326,9 +340,9 @@ impl Cache {
     /// Changes a key in a way that may change its size.
     fn change<T>(&mut self, id: KeyId, change: impl FnOnce(&mut Key) -> T) -> T {
         let key = &mut self.keys[id.0 as usize];
-        self.bytes -= key.bytes();
+        self.key_bytes -= key.bytes();
         let result = change(key);
-        self.bytes += key.bytes();
+        self.key_bytes += key.bytes();
         result
     }
 }

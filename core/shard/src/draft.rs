@@ -4,11 +4,15 @@
 use std::collections::BTreeMap;
 
 use tallyport_model::{
-    Blob,
+    Blob, integer,
     step::{Op, Output, Pairs, Reason, Test},
 };
 
-use crate::key::{Key, Traits, Undo, Value};
+use crate::{
+    head::{Traits, Value},
+    history::Undo,
+    key::Key,
+};
 
 /// The most that one shard returns for one request, so that the reply fits in a message.
 pub const MAX_OUTPUT_BYTES: usize = 32 << 20;
@@ -42,15 +46,16 @@ impl Draft {
             return Err(Reason::WrongType);
         }
         let flag = |set: bool| Output::Integer(set.into());
-        let text = |value: Option<&Blob>| value.cloned().map_or(Output::Nil, Output::Text);
+        let text = |value: Option<Blob>| value.map_or(Output::Nil, Output::Text);
         Ok(match op {
             Op::Guard { test, .. } if self.passes(key, field, test)? => Output::Nil,
             Op::Guard { .. } => return Err(Reason::Guard),
             Op::Watch { since } | Op::Unchanged { since } if key.version <= *since => Output::Nil,
             Op::Unchanged { .. } => return Err(Reason::Outdated),
             Op::Watch { .. } => return Err(Reason::Watch),
-            Op::Get { .. } => text(self.get(key, field)?),
-            Op::GetIfText => text(self.value.text()),
+            Op::Get { field: Some(_) } => text(self.get(key, field)?.map(Blob::new)),
+            Op::Get { .. } => text(self.get(key, None)?.and(self.value.text().cloned())),
+            Op::GetIfText => text(self.value.text().cloned()),
             Op::Exists { .. } => flag(self.exists(key, field)?),
             Op::Count => Output::Integer(self.count()? as i64),
             Op::Fields => {
@@ -97,7 +102,7 @@ impl Draft {
             Undo::Added { field, amount } => {
                 // A field that is not loaded is one that this reader did not ask for.
                 if let Ok(Some(sum)) = self.get(key, field.as_ref()) {
-                    let sum = sum.integer().expect("only integers share adds");
+                    let sum = integer(sum).expect("only integers share adds");
                     self.set(key, field.as_ref(), Some(sum.wrapping_sub(*amount).into()));
                 }
             }
@@ -108,8 +113,8 @@ impl Draft {
         Ok(match test {
             Test::Exists => self.exists(key, field)?,
             Test::Absent => !self.exists(key, field)?,
-            Test::Equal(bytes) => self.get(key, field)? == Some(bytes),
-            Test::NotEqual(bytes) => self.get(key, field)? != Some(bytes),
+            Test::Equal(bytes) => self.get(key, field)? == Some(&**bytes),
+            Test::NotEqual(bytes) => self.get(key, field)? != Some(&**bytes),
             Test::Less(bound) => self.integer(key, field)? < *bound,
             Test::AtMost(bound) => self.integer(key, field)? <= *bound,
             Test::Greater(bound) => self.integer(key, field)? > *bound,
@@ -121,13 +126,13 @@ impl Draft {
         &'a self,
         key: &'a Key,
         field: Option<&Blob>,
-    ) -> Result<Option<&'a Blob>, Reason> {
+    ) -> Result<Option<&'a [u8]>, Reason> {
         match (&self.value, field) {
             (Value::Missing, _) => Ok(None),
             (Value::Text(text), None) => Ok(Some(text)),
             (Value::Hash { .. }, Some(name)) => {
                 let beneath = || key.get(field).filter(|_| !self.razed);
-                Ok(self.fields.get(name).map_or_else(beneath, Option::as_ref))
+                Ok(self.fields.get(name).map_or_else(beneath, Option::as_deref))
             }
             _ => Err(Reason::WrongType),
         }
@@ -141,7 +146,7 @@ impl Draft {
     }
 
     fn integer(&self, key: &Key, field: Option<&Blob>) -> Result<i64, Reason> {
-        self.get(key, field)?.map_or(Ok(0), |text| text.integer().ok_or(Reason::NotInteger))
+        self.get(key, field)?.map_or(Ok(0), |text| integer(text).ok_or(Reason::NotInteger))
     }
 
     pub fn count(&self) -> Result<u64, Reason> {
@@ -153,17 +158,18 @@ impl Draft {
     }
 
     pub fn pairs(&self, key: &Key) -> Pairs {
-        if self.fields.is_empty() && !self.razed {
-            return key.fields().map(|(name, value)| (&**name, &**value)).collect();
+        let beneath = if self.razed { Pairs::default() } else { key.fields.all() };
+        if self.fields.is_empty() {
+            return beneath;
         }
-        let mut merged = if self.razed { BTreeMap::new() } else { key.fields().collect() };
+        let mut merged: BTreeMap<_, _> = beneath.iter().collect();
         for (name, value) in &self.fields {
             match value {
                 Some(value) => merged.insert(name, value),
-                None => merged.remove(name),
+                None => merged.remove(&**name),
             };
         }
-        merged.into_iter().map(|(name, value)| (&**name, &**value)).collect()
+        merged.into_iter().collect()
     }
 
     /// As [`Draft::set`], but a key starts afresh: it is no set, and does not expire.
@@ -184,7 +190,8 @@ impl Draft {
             if self.vast {
                 (self.razed, self.fields) = (true, BTreeMap::new());
             } else if let Value::Hash { .. } = self.value {
-                self.fields = key.fields().map(|(name, _)| (name.clone(), None)).collect();
+                self.fields =
+                    key.fields.all().iter().map(|(name, _)| (name.into(), None)).collect();
             }
             self.value = value.map_or(Value::Missing, Value::Text);
         }

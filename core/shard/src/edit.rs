@@ -9,7 +9,8 @@ use tallyport_model::{
 
 use crate::{
     draft::{Draft, MAX_OUTPUT_BYTES},
-    key::{Key, Part, Value},
+    head::Value,
+    key::{Key, Part},
 };
 
 type Result<T = Output> = std::result::Result<T, Reason>;
@@ -120,7 +121,7 @@ impl Draft {
                 flag(was.unwrap_or(0) & mask != 0)
             }
             Edit::AddFloat { amount } => {
-                let value = self.get(key, field)?.map_or(Some(0.0), |text| step::float(text));
+                let value = self.get(key, field)?.map_or(Some(0.0), step::float);
                 let sum = add(value.ok_or(Reason::NotFloat)?, f64::from_bits(amount))?;
                 self.set(key, field, Some(sum.clone()));
                 Output::Text(sum)
@@ -188,7 +189,7 @@ impl Draft {
 
     /// A missing string counts as an empty one.
     fn text<'a>(&'a self, key: &'a Key) -> Result<&'a [u8]> {
-        Ok(self.get(key, None)?.map_or(&[], |text| text))
+        Ok(self.get(key, None)?.unwrap_or_default())
     }
 
     fn overwrite(&mut self, key: &Key, start: usize, part: &[u8]) -> Result<()> {

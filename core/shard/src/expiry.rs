@@ -23,7 +23,7 @@ use crate::{
     Effect, Leader,
     cache::Sleeper,
     calendar::Calendar,
-    key,
+    head,
     layout::{self, Space},
     ledger::{REAPER, Record},
     plan::{Plan, Trial, Wants},
@@ -159,7 +159,7 @@ pub fn expiries_in(row: &[u8], value: &[u8]) -> Vec<(Blob, Timestamp)> {
 /// The time in a key's head or in a row of the index, for tools that look at a shard's rows.
 pub fn expiry_of(row: &[u8], value: &[u8]) -> Option<UnixMillis> {
     if row.starts_with(&[Space::Data as u8]) && layout::parse_head(row).is_ok() {
-        return Some(key::decode_head(value).ok()?.2.expires?.get());
+        return Some(head::decode(value).ok()?.2.expires?.get());
     }
     layout::parse_expiry(row).ok().map(|(at, _)| at)
 }

@@ -313,7 +313,7 @@ impl Leader {
             records: self.ledger.len(),
             waiting: self.jobs.len() + self.readers.len(),
             pins: self.pins.len(),
-            cached_bytes: self.cache.bytes,
+            cached_bytes: self.cache.bytes(),
             counters: self.counters,
         }
     }

@@ -16,7 +16,8 @@
 //! | `expiry`, `calendar`, `survey` | keys whose time has passed; listing and counting keys |
 //! | `pin`, `view` | making a pinned snapshot; reading it, and exporting it |
 //! | `restore`, `retention` | taking in a backup; retiring old outcomes |
-//! | `key`, `draft`, `edit`, `plan`, `cache` | values, their recent past, and what steps do to them |
+//! | `cache`, `key`, `head`, `fields`, `history` | values in memory, and their recent past |
+//! | `plan`, `draft`, `edit` | what steps do to them |
 //! | `outbox`, `layout` | the open log entry, held messages, and the names of rows |
 
 mod cache;
@@ -26,6 +27,9 @@ mod draft;
 mod edit;
 mod escrow;
 mod expiry;
+mod fields;
+mod head;
+mod history;
 mod key;
 mod layout;
 mod leader;

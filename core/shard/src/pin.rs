@@ -21,7 +21,7 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
-    key::Value,
+    head::Value,
     layout::{self, Space},
 };
 
@@ -202,9 +202,10 @@ impl Leader {
     fn undo_above(&self, at: Timestamp, view: u64) -> Option<Frozen> {
         let (mut patch, mut bytes, mut population) = (BTreeMap::new(), 0, self.cache.population);
         let later = self.cache.recently_written().filter(|&id| self.cache[id].version > at);
-        for key in later.collect::<HashSet<_>>().into_iter().map(|id| &self.cache[id]) {
+        for id in later.collect::<HashSet<_>>() {
             probe::reached("a pin undoes a later commit");
-            let (then, head) = (key.rewind(at)?, key.row());
+            let key = &self.cache[id];
+            let (then, head) = (self.cache.rewind(id, at)?, key.row());
             bytes += then.logged_bytes(key);
             if bytes > MAX_PATCH_BYTES {
                 return None;

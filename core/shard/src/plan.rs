@@ -187,7 +187,7 @@ impl Plan {
     pub fn read(&self, at: Timestamp, cache: &Cache) -> Option<Vec<Output>> {
         // A block may try out its writes in a read, so these too must know what was not loaded.
         let draft =
-            |&key: &KeyId| Some(Draft { vast: cache.is_vast(key), ..cache[key].rewind(at)? });
+            |&key: &KeyId| Some(Draft { vast: cache.is_vast(key), ..cache.rewind(key, at)? });
         let mut drafts: Drafts = self.keys.iter().map(draft).collect::<Option<_>>()?;
         let (mut size, mut effort) = (0, 0);
         let outputs = self.steps.iter().zip(&self.places).filter_map(|(step, &place)| {

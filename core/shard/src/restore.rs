@@ -16,7 +16,7 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
-    key::{Traits, Value},
+    head::{Traits, Value},
     layout::{self, Space},
     pin::Caller,
 };

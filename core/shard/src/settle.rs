@@ -20,7 +20,7 @@ use crate::{
     Effect, Leader,
     cache::{Sleeper, Stamp},
     claim::Claim,
-    key::Value,
+    head::Value,
     layout,
     ledger::Record,
     plan::{Plan, Wants},

@@ -17,7 +17,8 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     cache::KeyId,
-    key::{Part, Value},
+    head::Value,
+    key::Part,
     layout::{self, Space},
     pin::Caller,
 };

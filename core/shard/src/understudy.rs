@@ -96,7 +96,7 @@ impl Understudy {
     /// Whether it is of any use to load more. A restore's rows come in no order, so that a hash
     /// without a head may yet have fields.
     pub fn has_room(&self) -> bool {
-        self.cache.bytes < self.cache.budget && !self.restoration.is_under_way()
+        self.cache.bytes() < self.cache.budget && !self.restoration.is_under_way()
     }
 
     /// Returns an [`Effect::Load`] for whatever of these keys is not in memory. One that is answered

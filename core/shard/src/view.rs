@@ -18,7 +18,7 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     cache::{Cache, Sleeper},
-    key::{self, Value},
+    head::{self, Value},
     layout::{self, Space},
     outbox::Outbox,
     pin::{Caller, Frozen},
@@ -188,7 +188,7 @@ fn entry(row: &Row) -> Result<Entry, Malformed> {
     let content = if let Some(field) = field {
         Content::Field { field: field.into(), value: row.value.clone() }
     } else {
-        let (_, value, traits) = key::decode_head(&row.value)?;
+        let (_, value, traits) = head::decode(&row.value)?;
         let (is_set, expires) = (traits.is_set, traits.expires.map(Into::into));
         match value {
             Value::Text(receipt) if row.name.starts_with(&Space::Receipts.prefix()) => {

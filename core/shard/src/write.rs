@@ -214,7 +214,7 @@ impl Leader {
         let (mut awaits, mut uncertain) = (None, Vec::new());
         for (place, (id, want)) in job.wants.iter().enumerate() {
             let key = &self.cache[*id];
-            let counter = || key.get(want.field.as_ref())?.integer();
+            let counter = || key.integer(want.field.as_ref());
             if !key.claims.is_behind(want, job.priority, job.holds()) {
                 match key.claims.admit(want, counter, &self.tuning) {
                     Admission::Crowded if job.holds() => {

@@ -126,7 +126,9 @@ impl History {
     /// Learns which call an attempt serves.
     pub fn saw_decide(&mut self, decide: &Decide) {
         let call = match &decide.label {
-            Some(label) => label.memo.integer().expect("a memo is a call's number") as usize,
+            Some(label) => {
+                tallyport_model::integer(&label.memo).expect("a memo is a call's number") as usize
+            }
             None => call_at(decide.steps[0].position),
         };
         self.attempts.insert(decide.contender.attempt, call);

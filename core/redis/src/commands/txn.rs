@@ -122,7 +122,8 @@ impl<'a> Words<'a> {
     }
 
     fn integer(&mut self) -> Result<i64> {
-        self.blob()?.integer().ok_or_else(|| self.fault("value is not an integer or out of range"))
+        tallyport_model::integer(&self.blob()?)
+            .ok_or_else(|| self.fault("value is not an integer or out of range"))
     }
 
     #[cold]

@@ -2,8 +2,6 @@
 
 use std::ops::{Index, Range};
 
-use tallyport_model::Blob;
-
 use crate::{
     error::{Limit, NOT_INTEGER, Result},
     limits::{MAX_ARGUMENTS, MAX_REQUEST_BYTES},
@@ -104,5 +102,5 @@ pub fn is(argument: &[u8], keyword: &str) -> bool {
 }
 
 pub fn integer(argument: &[u8]) -> Result<i64> {
-    Blob::new(argument).integer().ok_or_else(|| NOT_INTEGER.into())
+    tallyport_model::integer(argument).ok_or_else(|| NOT_INTEGER.into())
 }

@@ -10,7 +10,8 @@ use tallyport_model::{
 
 use super::{Cache, KeyId, Sleeper};
 use crate::{
-    key::{self, Part, Traits, Value},
+    head::{self, Traits, Value},
+    key::Part,
     layout::{self, Space},
     ledger::Marks,
     outbox::Outbox,
@@ -65,7 +66,7 @@ impl Cache {
         if let Some(field) = field {
             self.change(id, |key| match change {
                 Change::DeleteAll { .. } => key.raze(),
-                _ => key.keep_field(field.into(), value.map(Blob::new), batch),
+                _ => key.fields.set(field.into(), value.map(Blob::new), batch),
             });
             return Ok(None);
         }
@@ -73,7 +74,7 @@ impl Cache {
             self.births.push_back((batch, id));
         }
         let missing = (self.vanished, Value::Missing, Traits::default());
-        let (version, head, traits) = value.map_or(Ok(missing), key::decode_head)?;
+        let (version, head, traits) = value.map_or(Ok(missing), head::decode)?;
         self.change(id, |key| key.set_head(version, head, traits));
         // It is let go as a leader's own writes are, which keeps receipts from piling up.
         self.pin(id);

@@ -62,7 +62,7 @@ impl Leader {
     fn holders_in_the_way<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = &'a Claim> {
         job.wants.iter().flat_map(move |(id, want)| {
             let key = &self.cache[*id];
-            let counter = || key.get(want.field.as_ref())?.integer();
+            let counter = || key.integer(want.field.as_ref());
             let admission = key.claims.admit(want, counter, &self.tuning);
             let waits = !matches!(admission, Admission::Granted | Admission::Crowded);
             let holders = waits.then(|| key.claims.holders(want.field.as_ref()));

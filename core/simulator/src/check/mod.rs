@@ -312,9 +312,9 @@ impl<'a> Replay<'a> {
     fn owner(&self, hearer: usize, outcome: &Outcome) -> Option<usize> {
         match outcome {
             Outcome::Committed { memo, .. } if memo.is_empty() => Some(hearer),
-            Outcome::Committed { memo, .. } => {
-                memo.integer().map(|call| call as usize).filter(|&call| memo_of(call) == *memo)
-            }
+            Outcome::Committed { memo, .. } => tallyport_model::integer(memo)
+                .map(|call| call as usize)
+                .filter(|&call| memo_of(call) == *memo),
             Outcome::Aborted(Fault { reason: Reason::Fenced, .. }) => None,
             Outcome::Aborted(fault) => Some(call_at(fault.position)),
         }

@@ -83,7 +83,8 @@ impl Value {
     }
 
     fn integer(&self, field: Option<&Blob>) -> Result<i64, Reason> {
-        self.get(field)?.map_or(Ok(0), |text| text.integer().ok_or(Reason::NotInteger))
+        self.get(field)?
+            .map_or(Ok(0), |text| tallyport_model::integer(text).ok_or(Reason::NotInteger))
     }
 
     fn fields(&self) -> Result<impl Iterator<Item = (&Blob, &Blob)>, Reason> {
