@@ -53,10 +53,12 @@ impl Held {
                 before.remove(&path).or_else(|| File::options().write(true).open(&path).ok());
             self.0.extend(file.map(|file| (path, file)));
         }
-        before
-            .into_values()
-            .filter(|file| file.metadata().is_ok_and(|it| it.nlink() == 0))
-            .collect()
+        // Some file systems count no links even to a live file, so its name must be gone as well.
+        before.retain(|path, file| {
+            matches!(path.try_exists(), Ok(false))
+                && file.metadata().is_ok_and(|it| it.nlink() == 0)
+        });
+        before.into_values().collect()
     }
 }
 
