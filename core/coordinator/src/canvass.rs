@@ -15,7 +15,7 @@ use tallyport_model::{
     step::Step,
 };
 
-use crate::{parts::Parts, routes::Sent, task::Progress, world::World};
+use crate::{parts::Parts, progress::Progress, routes::Sent, world::World};
 
 pub struct Canvass {
     purpose: Purpose,

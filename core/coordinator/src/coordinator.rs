@@ -13,8 +13,9 @@ use crate::{
     Counters, Directory, Effect, Tuning,
     gate::{Gates, Pass},
     lobby::{Guest, Lobby},
+    progress::Progress,
     routes::Routes,
-    task::{Progress, Task},
+    task::Task,
     world::World,
     write,
 };

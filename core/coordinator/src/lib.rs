@@ -6,7 +6,7 @@
 //! | module | story |
 //! |---|---|
 //! | `coordinator` | the requests in flight: let in, driven and answered |
-//! | `task`, `world` | the kinds of work, and what they share |
+//! | `task`, `progress`, `world` | the kinds of work, where each stands, and what they share |
 //! | `write` | attempts: Prepare, Decide, and trying again |
 //! | `read` | a snapshot in one round or two |
 //! | `seal` | making a failure final, and `OUTCOME` |
@@ -27,6 +27,7 @@ mod heat;
 mod latency;
 mod lobby;
 mod parts;
+mod progress;
 mod read;
 mod routes;
 mod seal;

@@ -11,7 +11,7 @@ use tallyport_model::{
     step::{Output, Reason, Step},
 };
 
-use crate::{gate::Gate, parts::Parts, task::Progress, world::World};
+use crate::{gate::Gate, parts::Parts, progress::Progress, world::World};
 
 pub struct Read {
     parts: Parts,

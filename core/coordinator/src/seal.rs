@@ -10,7 +10,7 @@ use tallyport_model::{
     step::{Fault, Reason},
 };
 
-use crate::{routes::Sent, task::Progress, world::World};
+use crate::{progress::Progress, routes::Sent, world::World};
 
 const FENCED: Fault = Fault { reason: Reason::Fenced, position: 0 };
 

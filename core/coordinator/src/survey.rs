@@ -8,7 +8,7 @@ use tallyport_model::{
     survey::{Scope, Survey},
 };
 
-use crate::{routes::Sent, task::Progress, world::World};
+use crate::{progress::Progress, routes::Sent, world::World};
 
 pub struct Surveying {
     /// What is still wanted.

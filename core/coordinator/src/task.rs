@@ -7,7 +7,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    canvass::Canvass, gate::Gate, read::Read, seal::Seal, survey::Surveying, world::World,
+    canvass::Canvass, progress::Progress, read::Read, seal::Seal, survey::Surveying, world::World,
     write::Write,
 };
 
@@ -17,19 +17,6 @@ pub enum Task {
     Seal(Seal),
     Survey(Surveying),
     Canvass(Box<Canvass>),
-}
-
-/// Where a task stands after it has done all that it can.
-pub enum Progress {
-    /// It waits for replies or for time.
-    Waiting,
-    /// It waits for this shard to be heard from.
-    Held(GroupId),
-    /// It is to be polled again once this gate has admitted this much weight.
-    Gated(Gate, usize),
-    /// Its outcome is to be settled with the receipt's shard.
-    Sealing(Box<Seal>),
-    Done(Answer),
 }
 
 impl Task {

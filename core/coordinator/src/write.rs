@@ -14,8 +14,8 @@ use tallyport_model::{
 use crate::{
     gate::Gate,
     parts::{Part, Parts},
+    progress::Progress,
     seal::{self, Seal},
-    task::Progress,
     world::World,
 };
 
