@@ -8,7 +8,7 @@
 //! | `coordinator` | the requests in flight: let in, driven and answered |
 //! | `task`, `progress`, `world` | the kinds of work, where each stands, and what they share |
 //! | `write` | attempts: Prepare, Decide, and trying again |
-//! | `read` | a snapshot in one round or two |
+//! | `read` | a snapshot in one pass or two |
 //! | `seal` | making a failure final, and `OUTCOME` |
 //! | `survey` | listing and counting keys |
 //! | `canvass` | pinned snapshots, and orders for every shard |
@@ -168,7 +168,7 @@ pub struct Counters {
     pub unavailable: u64,
     pub overloaded: u64,
     pub unknown: u64,
-    /// Attempts after a transaction's first, and rounds after a read's first.
+    /// Attempts after a transaction's first, and passes after a read's first.
     pub retries: u64,
     pub rereads: u64,
     /// From a request's arrival to its answer, whatever that was.

@@ -1,8 +1,8 @@
 //! A snapshot across shards, with no timestamp oracle and no trust in clocks.
 //!
-//! The first round reads at this coordinator's clock. Every shard also reports the newest commit on
+//! The first pass reads at this coordinator's clock. Every shard also reports the newest commit on
 //! the keys asked for, which includes any that was acknowledged before the read began. If one is
-//! later than the first round's timestamp, a second and last round reads at that.
+//! later than the first pass's timestamp, a second and last pass reads at that.
 
 use tallyport_model::{
     Clock, GroupId, Timestamp, probe,
@@ -15,10 +15,10 @@ use crate::{gate::Gate, parts::Parts, progress::Progress, world::World};
 
 pub struct Read {
     parts: Parts,
-    /// The name of the round in flight.
+    /// The name of the pass in flight.
     pub call: Option<Attempt>,
     at: Timestamp,
-    first_round: bool,
+    first_pass: bool,
     newest: Timestamp,
     /// Whether a shard no longer had the versions at `at`.
     too_old: bool,
@@ -36,7 +36,7 @@ impl Read {
             parts,
             call: None,
             at: zero,
-            first_round: true,
+            first_pass: true,
             newest: zero,
             too_old: false,
             sizes: Vec::new(),
@@ -61,7 +61,7 @@ impl Read {
             }
         }
         if self.bulk.is_some() && !admitted {
-            (self.call, self.first_round, self.too_old) = (None, true, false);
+            (self.call, self.first_pass, self.too_old) = (None, true, false);
             self.parts.reset();
         }
         let mut missing = self.parts.parts.iter().filter(|part| part.outputs.is_none());
@@ -76,12 +76,12 @@ impl Read {
         }
         let call = *self.call.get_or_insert_with(|| {
             let call = world.name(clock);
-            if self.first_round {
+            if self.first_pass {
                 self.at = call.birth;
             }
             call
         });
-        let pass = match (self.first_round, self.parts.parts.len()) {
+        let pass = match (self.first_pass, self.parts.parts.len()) {
             (false, _) => Pass::Second,
             (true, 1) => Pass::Alone,
             (true, _) => Pass::First,
@@ -123,15 +123,15 @@ impl Read {
         self.parts.parts[place].outputs = Some(reading.outputs.unwrap_or_default());
         clock.observe(self.at.max(self.newest));
 
-        let behind = self.first_round && self.newest > self.at;
+        let behind = self.first_pass && self.newest > self.at;
         if self.is_complete() && (behind || self.too_old) {
             probe::reached(if behind {
-                "a read takes a second round"
+                "a read takes a second pass"
             } else {
                 "a read starts again"
             });
             world.counters.rereads += 1;
-            (self.call, self.at, self.first_round, self.too_old) =
+            (self.call, self.at, self.first_pass, self.too_old) =
                 (None, self.newest, !behind, false);
             self.parts.reset();
         }

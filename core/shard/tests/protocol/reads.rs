@@ -20,16 +20,16 @@ fn read_around(rig: &mut Rig, meanwhile: impl FnOnce(&mut Rig)) -> String {
     rig.wait(read)
 }
 
-/// Reads with a slow clock after a fast one's transfer, and stops the second round on its way.
+/// Reads with a slow clock after a fast one's transfer, and stops the second pass on its way.
 fn read_until_second_round(rig: &mut Rig, line: &str) -> (Ticket, Vec<Letter>) {
     rig.use_coordinator_ahead_by(1);
     assert_eq!(rig.run(TRANSFER), "ok");
     rig.use_coordinator_ahead_by(0);
     rig.delay(Read);
     let read = rig.send(line);
-    let first_round = rig.intercept(Read);
+    let first_pass = rig.intercept(Read);
     rig.delay(Read);
-    rig.deliver(&first_round);
+    rig.deliver(&first_pass);
     (read, rig.intercept(Read))
 }
 

@@ -67,10 +67,10 @@ fn a_snapshot_from_before_the_deletion_starts_again() {
     let mut rig = vast();
     rig.delay(Read);
     let read = rig.send("GET a, GET d.7");
-    let first_round = rig.intercept(Read);
+    let first_pass = rig.intercept(Read);
     assert_eq!(rig.run("SET a 5"), "ok");
     rig.delay(Read);
-    rig.deliver(&first_round);
+    rig.deliver(&first_pass);
     let last_round = rig.intercept(Read);
     assert_eq!(rig.run("DEL d, SET a 0"), "ok");
     rig.deliver(&last_round);
