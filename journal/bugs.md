@@ -465,3 +465,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
   try began again from nothing.
 - **Fix.** An edit that has been hashed is always proposed. And only logins give way to trades: edits are rare, and one may be a revocation.
 - **Test.** Those four tests, starved in that way. `make test` does not starve them.
+
+## An expired ID had its outcome again
+
+- **Symptom.** Simulator, seed 1022760: `OUTCOME` said `EXPIRED`, and a later one gave the ID's outcome. It was the true one, and nothing ran twice.
+- **Cause.** A leader told a stored receipt without confirming that it led, which was safe until receipts could expire. This one had been suspended, and woke cut off.
+- **Fix.** That reply waits for a round, as a read does.
+- **Test.** The shard's `a_deposed_leader_does_not_tell_an_outcome_that_has_since_expired`.

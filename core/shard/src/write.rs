@@ -353,13 +353,14 @@ impl Leader {
                 self.outbox.send_after(self.outbox.open_batch(), reply(message));
             }
             (Task::Expire, _) => {}
+            (Task::Seal(_), Refusal::Settled(receipt)) => {
+                // A receipt never changes, but a successor may have called its ID expired.
+                let told = ToCoordinator::Sealed { call: attempt, result: Ok(Some(*receipt)) };
+                self.outbox.send_confirmed(batch, reply(told));
+            }
             (Task::Seal(_), refusal) => {
-                let result = match refusal {
-                    Refusal::Settled(receipt) => Ok(Some(*receipt)),
-                    refusal => Err(refusal),
-                };
-                self.outbox
-                    .send_after(batch, reply(ToCoordinator::Sealed { call: attempt, result }));
+                let message = ToCoordinator::Sealed { call: attempt, result: Err(refusal) };
+                self.outbox.send_after(batch, reply(message));
             }
         }
         job.plan.finish(&mut self.cache);

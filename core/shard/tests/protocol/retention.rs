@@ -73,6 +73,23 @@ fn expired_is_not_said_before_the_horizon_is_logged() {
 }
 
 #[test]
+fn a_deposed_leader_does_not_tell_an_outcome_that_has_since_expired() {
+    let (mut rig, outcome) = (Rig::new(), format!("OUTCOME {}", id(0)));
+    assert_eq!(rig.run(&transfer(0)), "ok");
+    rig.pass(100);
+    let deposed = rig.fail_over('b');
+    assert_eq!(rig.run("RETAIN 1"), "retains");
+    rig.pass(1500);
+    assert_eq!(rig.run(&outcome), "Expired");
+    let successor = rig.route_to('b', deposed);
+    let asked = rig.send(&outcome);
+    rig.pass(50);
+    rig.route_to('b', successor);
+    assert_eq!(rig.wait(asked), "Expired");
+    assert_eq!(rig.run("RETAIN 0"), "retains");
+}
+
+#[test]
 fn an_attempt_that_prepared_in_time_ends_before_its_id_is_called_expired() {
     let mut rig = Rig::new();
     assert_eq!(rig.run("RETAIN 1"), "retains");
