@@ -41,7 +41,8 @@ impl<'a> Cursor<'a> {
     pub fn seek(&mut self, name: &[u8]) {
         self.stored.seek(keys::row(self.group, name));
         self.is_behind = false;
-        self.staged = Outcomes::starting_at(self.runs, name).peekable();
+        let runs = self.runs.iter().filter(|run| run.may_have_prefix(self.prefix));
+        self.staged = Outcomes::starting_at(runs, name).peekable();
     }
 
     /// Goes past every row whose name starts like this. Says whether any other could follow.

@@ -14,6 +14,9 @@ use tallyport_model::{
 /// A value of this size has an allocation of its own, so that merging does not copy it.
 const LARGE_BYTES: usize = 512;
 
+/// With this many rows to a word of the filter, it lets one absent row in fifty through.
+const ROWS_A_WORD: usize = 4;
+
 #[derive(Default)]
 pub struct Run {
     slots: Vec<Slot>,
@@ -21,6 +24,8 @@ pub struct Run {
     packed: Vec<u8>,
     large: Vec<Arc<[u8]>>,
     large_bytes: usize,
+    /// Two bits in one word for each row's head, so that most searches in vain cost one load.
+    filter: Vec<u64>,
 }
 
 struct Slot {
@@ -125,6 +130,11 @@ impl Run {
         outcomes.for_each(|outcome| run.push(outcome));
         run.slots.shrink_to_fit();
         run.packed.shrink_to_fit();
+        run.filter = vec![0; run.rows() / ROWS_A_WORD + 1];
+        for slot in &run.slots {
+            let (word, bits) = filter_bits(slot.head, run.filter.len());
+            run.filter[word] |= bits;
+        }
         run
     }
 
@@ -155,13 +165,25 @@ impl Run {
     }
 
     pub fn size(&self) -> usize {
-        size_of_val(&*self.slots) + self.packed.len() + size_of_val(&*self.large) + self.large_bytes
+        let tables =
+            size_of_val(&*self.slots) + size_of_val(&*self.large) + size_of_val(&*self.filter);
+        tables + self.packed.len() + self.large_bytes
     }
 
     pub fn find(&self, name: &[u8]) -> Option<Outcome<'_>> {
-        let (head, place) = (head(name), self.place_of(name));
-        self.slots.get(place).filter(|slot| slot.head == head)?;
-        self.at(place).filter(|outcome| outcome.name == name)
+        self.may_have(head(name))
+            .then(|| self.at(self.place_of(name)))?
+            .filter(|outcome| outcome.name == name)
+    }
+
+    /// False only if no row's name starts like this.
+    pub fn may_have_prefix(&self, prefix: &[u8]) -> bool {
+        prefix.len() < size_of::<u64>() || self.may_have(head(prefix))
+    }
+
+    fn may_have(&self, head: u64) -> bool {
+        let (word, bits) = filter_bits(head, self.filter.len());
+        self.filter[word] & bits == bits
     }
 
     /// How many rows come before this name.
@@ -193,6 +215,12 @@ fn head(name: &[u8]) -> u64 {
     u64::from_be_bytes(name.first_chunk().copied().unwrap_or_else(padded))
 }
 
+fn filter_bits(head: u64, words: usize) -> (usize, u64) {
+    let hash = xxhash_rust::xxh3::xxh3_64(&head.to_le_bytes());
+    let word = ((hash >> 32) * words as u64) >> 32;
+    (word as usize, 1 << (hash % 64) | 1 << (hash / 64 % 64))
+}
+
 /// What several runs did between them, in the order of names.
 pub struct Outcomes<'a> {
     /// For each run that has rows left, oldest first: the next of them, and its place.
@@ -200,12 +228,12 @@ pub struct Outcomes<'a> {
 }
 
 impl<'a> Outcomes<'a> {
-    pub fn starting_at(runs: &'a [Arc<Run>], name: &[u8]) -> Outcomes<'a> {
+    pub fn starting_at(runs: impl IntoIterator<Item = &'a Arc<Run>>, name: &[u8]) -> Outcomes<'a> {
         let front = |run: &'a Arc<Run>| {
             let place = run.place_of(name);
             Some((run.at(place)?, &**run, place))
         };
-        Outcomes { fronts: runs.iter().filter_map(front).collect() }
+        Outcomes { fronts: runs.into_iter().filter_map(front).collect() }
     }
 }
 
