@@ -231,7 +231,7 @@ fn read_identity(path: &Path) -> Result<Option<Identity>, OpenError> {
         .and_then(|bytes| bytes.strip_prefix(MAGIC)?.split_first_chunk())
         .ok_or_else(damaged)?;
     match u32::from_le_bytes(*format) {
-        FORMAT => codec::decode(body).map(Some).map_err(|_| damaged()),
+        FORMAT => codec::decode(body).map(Some).map_err(|_| OpenError::Foreign),
         found => Err(OpenError::Format { found, supported: FORMAT }),
     }
 }

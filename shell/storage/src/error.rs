@@ -12,6 +12,9 @@ pub enum OpenError {
     NotOurs(PathBuf),
     #[error("the data is in format {found}, and this version reads only format {supported}")]
     Format { found: u32, supported: u32 },
+    /// A record passed its checksum, so it is as it was written, but by a version unlike this one.
+    #[error("the data has records that this version cannot read; run the version that wrote them")]
+    Foreign,
     /// Something that was acknowledged may be gone. [`wipe`](crate::wipe) makes a new node.
     #[error("the data is damaged: {0}")]
     Damaged(String),
@@ -19,6 +22,8 @@ pub enum OpenError {
     #[error(transparent)]
     Io(#[from] io::Error),
 }
+
+const UNDECODABLE: &str = "stored bytes do not decode";
 
 /// A read or a write that must never be tried again.
 #[derive(Debug)]
@@ -38,13 +43,13 @@ impl From<raft_engine::Error> for Damage {
 
 impl From<Malformed> for Damage {
     fn from(_: Malformed) -> Damage {
-        Damage("stored bytes do not decode".into())
+        Damage(UNDECODABLE.into())
     }
 }
 
 impl From<Damage> for OpenError {
     fn from(damage: Damage) -> OpenError {
-        OpenError::Damaged(damage.0)
+        if damage.0 == UNDECODABLE { OpenError::Foreign } else { OpenError::Damaged(damage.0) }
     }
 }
 

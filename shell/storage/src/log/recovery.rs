@@ -115,3 +115,21 @@ fn settings(config: &Config) -> io::Result<raft_engine::Config> {
         ..Default::default()
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Disk;
+
+    #[test]
+    fn a_whole_record_that_does_not_decode_is_another_versions_and_not_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
+        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
+        let mut batch = raft_engine::LogBatch::default();
+        batch.put(3, RECORD.into(), vec![0xff]).unwrap();
+        disk.shared.log.store.write(&mut batch, true).unwrap();
+        drop(disk);
+        assert!(matches!(Disk::open(&config, |_, _| {}), Err(OpenError::Foreign)));
+    }
+}
