@@ -21,6 +21,7 @@ pub enum Message {
     /// From a node that has no map, or cannot find the planner with the one it has.
     Hello { profile: Profile, holds: Option<(ClusterId, u64)> },
     /// To the address of a silent member: whoever is there now may know of nobody to greet.
+    /// It also ends a rest.
     Invite,
     /// A member passes a stranger's greeting on to the planner.
     Sponsor { cluster: ClusterId, profile: Profile },
@@ -38,8 +39,9 @@ pub enum Message {
 
     /// To the planner, regularly.
     Report(Report),
-    /// The planner's answer: what has changed since the reported version, usually nothing.
-    Changes { cluster: ClusterId, deltas: Vec<Arc<Delta>> },
+    /// The planner's answer: what has changed since the reported version, usually nothing. The
+    /// node need not repeat that report for as long as the `rest`.
+    Changes { cluster: ClusterId, deltas: Vec<Arc<Delta>>, rest: Duration },
     /// For a node too far behind for deltas.
     Map(Arc<ShardMap>),
     /// The planner remembers this disk further on than this process found it.

@@ -246,7 +246,10 @@ impl Agent {
     fn dispatch(&mut self, from: NodeId, message: Message, now: Instant) {
         match message {
             Message::Hello { profile, holds } => self.greeted(profile, holds, now),
-            Message::Invite => self.greeter.invited_by(from),
+            Message::Invite => {
+                self.greeter.invited_by(from);
+                self.reporter.rouse(from, now);
+            }
             Message::Canvass { attempt, address } => self.canvass(from, attempt, address),
             Message::Canvassed { attempt, address, node, peers } => {
                 let init = self.init.as_mut().filter(|init| init.attempt() == attempt);
@@ -261,7 +264,9 @@ impl Agent {
                 }
             }
             Message::Founded(map) | Message::Map(map) => self.offered(map, now),
-            Message::Changes { cluster, deltas } => self.changed(from, cluster, &deltas, now),
+            Message::Changes { cluster, deltas, rest } => {
+                self.changed(from, cluster, &deltas, rest, now)
+            }
             Message::OldDisk { incarnation } if incarnation == self.reporter.incarnation => {
                 probe::reached("placement: the planner knows that this disk is old");
                 self.stop(Stop::Wipe);
@@ -320,10 +325,17 @@ impl Agent {
         }
     }
 
-    fn changed(&mut self, from: NodeId, cluster: ClusterId, deltas: &[Arc<Delta>], now: Instant) {
+    fn changed(
+        &mut self,
+        from: NodeId,
+        cluster: ClusterId,
+        deltas: &[Arc<Delta>],
+        rest: Duration,
+        now: Instant,
+    ) {
         let held = self.keeper.record().map.as_ref();
         let Some(held) = held.filter(|map| map.cluster == cluster) else { return };
-        self.reporter.answered_by(from);
+        self.reporter.answered_by(from, now + rest);
         let mut map = held.clone();
         for delta in deltas {
             if delta.version.checked_sub(1) == Some(map.version) {

@@ -84,6 +84,10 @@ pub struct Tuning {
     /// How long `init` looks for nodes before it says whom it is waiting for.
     pub init_patience: Duration,
     pub report_every: Duration,
+    /// After this long without news, nodes that have nothing new to say may rest.
+    pub calm_after: Duration,
+    /// A rest is up to this long for each node of the cluster, so the planner's work stays the same.
+    pub rest_per_node: Duration,
     /// How long a map that does not change this node's duties may go unsaved.
     pub save_within: Duration,
     /// How long `status` waits for a silent node, in a small cluster. A large one gets twice this.
@@ -115,6 +119,8 @@ impl Default for Tuning {
             greet_every: Duration::from_millis(200),
             init_patience: Duration::from_millis(1500),
             report_every: Duration::from_millis(500),
+            calm_after: Duration::from_secs(6),
+            rest_per_node: Duration::from_millis(50),
             save_within: Duration::from_secs(10),
             roll_call: Duration::from_millis(700),
             plan_every: Duration::from_millis(250),

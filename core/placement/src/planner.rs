@@ -4,16 +4,18 @@
 //! replicas may go. Nodes see an edit only once it has committed. What it knows of who is alive is
 //! not replicated, so a new planner gives every node a fresh grace.
 
+mod calm;
 mod fleet;
 mod leaders;
 mod ledger;
 mod moves;
 mod seating;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use fleet::{Fleet, Hearing};
+use calm::Calm;
+use fleet::{Fleet, Hearing, Tidings};
 use ledger::Ledger;
 pub use ledger::ledger_query;
 use seating::Seating;
@@ -36,6 +38,7 @@ pub(crate) struct Planner {
     tuning: Tuning,
     ledger: Ledger,
     fleet: Fleet,
+    calm: Calm,
     planned: Instant,
     plan_at: Instant,
     invite_at: Instant,
@@ -55,6 +58,7 @@ impl Planner {
         Ok(Planner {
             fleet: Fleet::new(ledger.draft(), marks, tuning.clone(), now),
             ledger,
+            calm: Calm::new(now),
             planned: now,
             plan_at: now + tuning.plan_every,
             invite_at: now,
@@ -82,7 +86,7 @@ impl Planner {
                     && layout::can_spare(map, node) =>
             {
                 self.ledger.set_role(node, Role::Leaving);
-                self.hurry();
+                self.hurry(now);
             }
             Message::ProposeUsers { cluster, users }
                 if cluster == map.cluster && users.edition == map.users.edition + 1 =>
@@ -98,20 +102,30 @@ impl Planner {
         if report.version > self.ledger.committed_map().version {
             return probe::reached("placement: a planner has been superseded");
         }
-        match self.fleet.hear(&report, now) {
+        let rest = match self.fleet.hear(&report, now) {
             Hearing::OldDisk => {
                 return out.send(node, Message::OldDisk { incarnation: report.incarnation });
             }
-            Hearing::Ignored => {}
-            Hearing::Heard { urgent } => {
-                if urgent {
-                    self.hurry();
+            Hearing::Ignored => Duration::ZERO,
+            Hearing::Heard(tidings) => {
+                match tidings {
+                    Tidings::Nothing => {}
+                    Tidings::Traffic => self.end_leisure(now),
+                    Tidings::News => self.stir(now),
+                    Tidings::Urgent => {
+                        self.stir(now);
+                        self.hurry(now);
+                    }
                 }
                 self.update_profile(&report.profile);
-                self.finish_moves(&report);
+                self.finish_moves(&report, now);
+                let nodes = self.ledger.draft().members.len();
+                let rest = self.calm.grant_rest(node, nodes, &self.tuning, now);
+                self.fleet.let_rest(&report, now + rest);
+                rest
             }
-        }
-        self.bring_up_to_date(node, report.version, now, out);
+        };
+        self.bring_up_to_date(node, report.version, rest, now, out);
     }
 
     fn update_profile(&mut self, profile: &Profile) {
@@ -123,7 +137,7 @@ impl Planner {
 
     /// Lets leaving replicas go once their group has committed its target. A report may be late,
     /// but every move brings in a new generation, so it cannot describe the target by accident.
-    fn finish_moves(&mut self, report: &Report) {
+    fn finish_moves(&mut self, report: &Report, now: Instant) {
         for replica in &report.replicas {
             if let Some(leading) = &replica.leading
                 && let Some(assignment) = self.ledger.draft().groups.get(&replica.group)
@@ -131,19 +145,26 @@ impl Planner {
                 && assignment.is_met_by(&leading.membership)
             {
                 self.ledger.edit_group(replica.group, |assignment| assignment.leaving.clear());
-                self.hurry();
+                self.hurry(now);
             }
         }
     }
 
-    fn bring_up_to_date(&self, node: NodeId, version: u64, now: Instant, out: &mut Outbox) {
+    fn bring_up_to_date(
+        &self,
+        node: NodeId,
+        version: u64,
+        rest: Duration,
+        now: Instant,
+        out: &mut Outbox,
+    ) {
         let map = self.ledger.committed_map();
         let deltas = self.ledger.deltas_after(version).unwrap_or_else(|| {
             probe::reached("placement: a node is too far behind for deltas");
             out.offer_map(node, map, now);
             Vec::new()
         });
-        out.send(node, Message::Changes { cluster: map.cluster, deltas });
+        out.send(node, Message::Changes { cluster: map.cluster, deltas, rest });
     }
 
     pub fn take_batch(&mut self) -> Option<Bytes> {
@@ -154,6 +175,9 @@ impl Planner {
     pub fn committed(&mut self, batch: u64, now: Instant, out: &mut Outbox) {
         let before = Arc::clone(self.ledger.committed_map());
         let deltas = self.ledger.committed(batch);
+        if !deltas.is_empty() {
+            self.stir(now);
+        }
         let mut concerned = Vec::new();
         for delta in &deltas {
             concerned.extend(delta.members.keys().copied());
@@ -169,13 +193,22 @@ impl Planner {
         concerned.dedup();
         for node in concerned {
             if let Some(version) = self.fleet.version_on(node, now) {
-                self.bring_up_to_date(node, version, now, out);
+                self.bring_up_to_date(node, version, Duration::ZERO, now, out);
             }
         }
     }
 
-    fn hurry(&mut self) {
-        self.plan_at = self.plan_at.min(self.planned + self.tuning.plan_every / 5);
+    fn stir(&mut self, now: Instant) {
+        self.calm.disturb(now);
+        self.end_leisure(now);
+    }
+
+    fn end_leisure(&mut self, now: Instant) {
+        self.plan_at = self.plan_at.min(now.max(self.planned + self.tuning.plan_every));
+    }
+
+    fn hurry(&mut self, now: Instant) {
+        self.plan_at = self.plan_at.min(now.max(self.planned + self.tuning.plan_every / 5));
     }
 
     pub fn deadline(&self) -> Instant {
@@ -190,18 +223,21 @@ impl Planner {
             // The silence was this node's own.
             probe::reached("placement: a planner wakes from a pause");
             self.fleet.forgive(now);
+            self.calm.disturb(now);
         }
-        (self.planned, self.plan_at) = (now, now + self.tuning.plan_every);
-
+        self.watch_over_rests(now, out);
         self.settle_addresses(now);
         self.retire_empty_nodes();
         self.fleet.weigh();
         let mut seating = Seating::new(self.ledger.draft(), &self.fleet, now);
         moves::repair(&mut seating, &mut self.ledger, &self.tuning);
         self.cursor = moves::balance(&mut seating, &mut self.ledger, self.cursor, &self.tuning);
+        let searched = moves::balance_stride(&seating);
         for group in leaders::choose(&mut seating, &mut self.ledger) {
             self.fleet.disturb(group, now);
         }
+        let groups = self.ledger.draft().groups.len();
+        (self.planned, self.plan_at) = (now, now + self.calm.pause(searched, groups, &self.tuning));
 
         if now >= self.invite_at {
             self.invite_at = now + self.tuning.report_every * 2;
@@ -210,6 +246,21 @@ impl Planner {
         if now >= self.remember_at {
             self.remember_at = now + self.tuning.remember_marks_every;
             self.ledger.remember(self.fleet.take_new_marks());
+        }
+    }
+
+    /// There is no calm while a node is missed, until its replicas have been rebuilt.
+    fn watch_over_rests(&mut self, now: Instant, out: &mut Outbox) {
+        let members = self.ledger.draft().members.iter();
+        let present = members.filter(|(_, it)| it.role != Role::Left).map(|(&node, _)| node);
+        let missed = self.tuning.report_every * 3..self.tuning.dead_after + self.tuning.calm_after;
+        if present.clone().any(|node| missed.contains(&self.fleet.node(node).silence(now))) {
+            self.calm.disturb(now);
+        }
+        if self.calm.ends_rests(&self.tuning, now) {
+            probe::reached("placement: rests are ended");
+            self.fleet.end_rests(now);
+            present.for_each(|node| out.send(node, Message::Invite));
         }
     }
 

@@ -1,7 +1,8 @@
 //! What a node tells the planner, and how it finds it.
 //!
 //! A report goes to the node that answered the last one. After an unanswered report, it goes to
-//! every replica of the map's group, and only the leader answers.
+//! every replica of the map's group, and only the leader answers. While the planner lets it rest, a
+//! node leaves out any report that is the same as the last.
 
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub(crate) struct Reporter {
     next: Instant,
     planner: Option<NodeId>,
     unanswered: u32,
+    last_sent: Option<Report>,
+    rest_until: Instant,
 }
 
 impl Reporter {
@@ -52,6 +55,8 @@ impl Reporter {
             next: now,
             planner: None,
             unanswered: 0,
+            last_sent: None,
+            rest_until: now,
         }
     }
 
@@ -100,8 +105,15 @@ impl Reporter {
         }
     }
 
-    pub fn answered_by(&mut self, planner: NodeId) {
-        (self.planner, self.unanswered) = (Some(planner), 0);
+    pub fn answered_by(&mut self, planner: NodeId, rest_until: Instant) {
+        (self.planner, self.unanswered, self.rest_until) = (Some(planner), 0, rest_until);
+    }
+
+    /// The planner may have changed during the rest, with no unanswered report to show it.
+    pub fn rouse(&mut self, planner: NodeId, now: Instant) {
+        if now < self.rest_until {
+            (self.planner, self.rest_until) = (Some(planner), now);
+        }
     }
 
     /// Whether a planner has answered the last report or the one before, and so brought the map up
@@ -119,9 +131,12 @@ impl Reporter {
             && let Some(map) = &record.map
             && let Some(report) = self.report(record, &out.me)
         {
-            self.tell_planner(map, Message::Report(report), out);
-            self.unanswered = self.unanswered.saturating_add(1);
             (self.last, self.next) = (now, now + self.every);
+            let unnumbered = Some(Report { sequence: 0, ..report.clone() });
+            if now >= self.rest_until || self.unanswered > 0 || unnumbered != self.last_sent {
+                self.tell_planner(map, Message::Report(report), out);
+                (self.unanswered, self.last_sent) = (self.unanswered.saturating_add(1), unnumbered);
+            }
         }
     }
 

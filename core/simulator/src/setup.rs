@@ -85,6 +85,9 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         shard.vast => [0, 1, 2];
         shard.cleanup_budget => [8, 32];
 
+        placement.calm_after => [millis(300), seconds(1)];
+        placement.rest_per_node => [seconds(1)];
+
         coordinator.resend => [millis(100)];
         coordinator.outcome_grace => [millis(0), millis(5)];
         coordinator.heat => [millis(100)];

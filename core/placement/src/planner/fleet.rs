@@ -22,18 +22,27 @@ pub(super) struct Mark {
 }
 
 pub(super) enum Hearing {
-    /// `urgent` if the node needs something done.
-    Heard {
-        urgent: bool,
-    },
+    Heard(Tidings),
     /// From a stranger, or overtaken by a later report.
     Ignored,
     OldDisk,
 }
 
+/// The most that a report has to tell.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Tidings {
+    Nothing,
+    /// Its shards have served requests.
+    Traffic,
+    /// It has come back, or one of its groups has changed.
+    News,
+    /// It needs something done.
+    Urgent,
+}
+
 #[derive(Default)]
 pub(super) struct Node {
-    /// When it last reported, or its grace began.
+    /// When it last reported, or its grace began, or its rest will end.
     heard: Instant,
     /// Since when it has been up without a break. `None` until it reports.
     up_since: Option<Instant>,
@@ -93,6 +102,22 @@ impl Fleet {
         self.nodes.values_mut().for_each(|node| (node.heard, node.up_since) = (now, None));
     }
 
+    /// From now on, silence counts.
+    pub fn end_rests(&mut self, now: Instant) {
+        self.nodes.values_mut().for_each(|node| node.heard = node.heard.min(now));
+        self.groups.values_mut().for_each(|group| group.heard = group.heard.min(now));
+    }
+
+    /// What it has just reported holds good until then.
+    pub fn let_rest(&mut self, report: &Report, until: Instant) {
+        let node = report.profile.id;
+        self.nodes.entry(node).and_modify(|node| node.heard = until);
+        for replica in report.replicas.iter().filter(|replica| replica.leading.is_some()) {
+            let led = self.groups.get_mut(&replica.group).filter(|group| group.leader == node);
+            led.into_iter().for_each(|group| group.heard = until);
+        }
+    }
+
     pub fn hear(&mut self, report: &Report, now: Instant) -> Hearing {
         let Some(node) = self.nodes.get_mut(&report.profile.id) else { return Hearing::Ignored };
         if report.incarnation != node.mark.incarnation && report.boot_mark < node.mark.synced {
@@ -107,22 +132,32 @@ impl Fleet {
             node.mark = Mark { incarnation: report.incarnation, synced: report.mark };
             node.mark_is_new = true;
         }
+        let mut tidings = Tidings::Nothing;
         if restarted || node.up_since.is_none() || now - node.heard >= self.tuning.down_after {
-            node.up_since = Some(now);
+            (node.up_since, tidings) = (Some(now), Tidings::News);
         }
-        let urgent = node.draining != report.draining || node.lost != report.lost;
+        if node.draining != report.draining || node.lost != report.lost {
+            tidings = Tidings::Urgent;
+        }
         (node.heard, node.incarnation, node.sequence) = (now, report.incarnation, report.sequence);
         (node.version, node.draining) = (report.version, report.draining);
         node.lost.clone_from(&report.lost);
         for replica in &report.replicas {
             if let Some(leading) = &replica.leading {
-                self.hear_leader(replica.group, report.profile.id, leading, now);
+                tidings =
+                    tidings.max(self.hear_leader(replica.group, report.profile.id, leading, now));
             }
         }
-        Hearing::Heard { urgent }
+        Hearing::Heard(tidings)
     }
 
-    fn hear_leader(&mut self, group: GroupId, leader: NodeId, leading: &Leading, now: Instant) {
+    fn hear_leader(
+        &mut self,
+        group: GroupId,
+        leader: NodeId,
+        leading: &Leading,
+        now: Instant,
+    ) -> Tidings {
         let sample = (now, leading.requests);
         let group = self.groups.entry(group).or_insert_with(|| Group {
             leader,
@@ -135,10 +170,17 @@ impl Fleet {
             disturbed: now,
         });
         if leading.term < group.leading.term {
-            return;
+            return Tidings::News;
         }
+        let mut tidings = if leading.caught_up != group.leading.caught_up {
+            Tidings::News
+        } else if leading.requests != group.leading.requests {
+            Tidings::Traffic
+        } else {
+            Tidings::Nothing
+        };
         if leading.term > group.leading.term || leading.membership != group.leading.membership {
-            (group.sample, group.disturbed) = (sample, now);
+            (group.sample, group.disturbed, tidings) = (sample, now, Tidings::News);
         }
         let elapsed = now - group.sample.0;
         if elapsed >= self.tuning.report_every {
@@ -150,6 +192,7 @@ impl Fleet {
         }
         (group.leader, group.heard) = (leader, now);
         group.leading.clone_from(leading);
+        tidings
     }
 
     /// A weight is a shard's rate as a multiple of the median. It changes only when it is wrong by

@@ -137,8 +137,7 @@ pub(super) fn balance(
     cursor: GroupId,
     tuning: &Tuning,
 ) -> GroupId {
-    let searches = BALANCE_BUDGET.div_ceil(seating.seats.len());
-    let groups = ledger.draft().groups.range(cursor..).take(searches);
+    let groups = ledger.draft().groups.range(cursor..).take(balance_stride(seating));
     let groups: Vec<_> =
         groups.map(|(&group, assignment)| (group, Arc::clone(assignment))).collect();
     for (group, assignment) in &groups {
@@ -154,6 +153,11 @@ pub(super) fn balance(
     }
     // The map's group is the last, and wraps round to the first.
     groups.last().map_or(GroupId(0), |(group, _)| GroupId(group.0.wrapping_add(1)))
+}
+
+/// How many groups a round looks at.
+pub(super) fn balance_stride(seating: &Seating) -> usize {
+    BALANCE_BUDGET.div_ceil(seating.seats.len())
 }
 
 fn best_move(

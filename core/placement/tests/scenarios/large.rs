@@ -58,3 +58,42 @@ fn a_thousand_nodes_form_idle_cheaply_and_replace_fifty_of_one_zone() {
         (6, 7)
     );
 }
+
+/// Idle for so long that every node is resting.
+fn resting_fleet(nodes: usize) -> Rig {
+    let mut rig = fleet(nodes);
+    rig.busy = false;
+    rig.run(seconds(10));
+    rig
+}
+
+#[test]
+fn an_idle_planner_hears_no_more_from_a_larger_fleet() {
+    for nodes in [100, 400] {
+        let mut rig = resting_fleet(nodes);
+        rig.sent.fill((0, 0));
+        rig.run(seconds(40));
+        let (answers, _) = rig.sent[rig.leader_of(GroupId::MAP).unwrap()];
+        assert!((800..1200).contains(&answers), "{answers} among {nodes}");
+    }
+}
+
+#[test]
+fn nodes_that_die_in_their_rest_are_replaced_as_soon_as_any_and_so_is_their_planner() {
+    for (planner_too, loss_percent) in [(false, 0), (true, 0), (true, 10)] {
+        let mut rig = resting_fleet(400);
+        let (planner, before) = (rig.leader_of(GroupId::MAP).unwrap(), rig.map());
+        let dead = (planner + usize::from(!planner_too)) % 400;
+        rig.loss_percent = loss_percent;
+        rig.kill(dead);
+        rig.run(rig.tuning.dead_after + seconds(4));
+        rig.loss_percent = 0;
+        let (after, dead) = (rig.map(), rig.nodes[dead].disk.id);
+        for (group, assignment) in &after.groups {
+            let mut survivors = before.groups[group].target.iter().filter(|it| it.node() != dead);
+            assert!(survivors.all(|replica| assignment.target.contains(replica)), "{group:?}");
+            assert!(assignment.target.iter().all(|replica| replica.node() != dead), "{group:?}");
+        }
+        rig.await_status(seconds(5), |status| status.healthy);
+    }
+}

@@ -60,6 +60,8 @@ pub struct Rig {
     pub rng: Rng,
     pub tuning: Tuning,
     pub loss_percent: u8,
+    /// Whether the disks are being written to.
+    pub busy: bool,
     pub nodes: Vec<Node>,
     pub groups: BTreeMap<GroupId, Group>,
     pub cluster: Option<ClusterId>,
@@ -85,6 +87,7 @@ impl Rig {
             rng: Rng::with_seed(seed),
             tuning: Tuning { dead_after: seconds(20), ..Tuning::default() },
             loss_percent: 0,
+            busy: true,
             nodes: Vec::new(),
             groups: BTreeMap::new(),
             cluster: None,
@@ -293,7 +296,7 @@ impl Rig {
                 let leading = led.remove(&(duty.group, duty.replica));
                 ReplicaReport { group: duty.group, replica: duty.replica, leading }
             });
-            disk.mark += 1;
+            disk.mark += u64::from(self.busy);
             let (replicas, mark) = (replicas.collect(), disk.mark);
             self.with_agent(index, |agent, now| {
                 agent.synced(mark);

@@ -82,6 +82,10 @@ impl Inbound {
         Ok(())
     }
 
+    pub fn trim(&mut self) {
+        self.0.shrink_to_fit();
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -130,6 +134,10 @@ impl Outbound {
         header[4..8].copy_from_slice(&(payload.len() as u32).to_le_bytes());
         header[8..16].copy_from_slice(&cluster.to_le_bytes());
         header[16..].copy_from_slice(&xxh3_64_with_seed(payload, cluster).to_le_bytes());
+    }
+
+    pub fn trim(&mut self) {
+        self.bytes.shrink_to_fit();
     }
 
     pub fn backlog(&self) -> usize {

@@ -25,6 +25,8 @@ const FULL_BACKLOG: usize = 64 << 20;
 /// How long to wait for a message that would show the peer that we heard it.
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_millis(250);
 const DEAD_AFTER: Duration = Duration::from_millis(1750);
+/// A link that is this quiet gives back its buffers, since a node may have a thousand such.
+const QUIET_AFTER: Duration = Duration::from_millis(250);
 const IDLE_AFTER: Duration = Duration::from_secs(60);
 
 pub struct Link {
@@ -162,6 +164,13 @@ impl Link {
     pub fn acknowledge(&mut self, roster: &Roster, now: Instant) {
         if self.owing_since.take_if(|since| now - *since >= ACKNOWLEDGE_AFTER).is_some() {
             self.outbound.push(&(), roster.cluster());
+        }
+    }
+
+    pub fn trim_if_quiet(&mut self, now: Instant) {
+        if now - self.last_heard >= QUIET_AFTER && !self.has_backlog() && self.inbound.is_empty() {
+            self.inbound.trim();
+            self.outbound.trim();
         }
     }
 

@@ -317,6 +317,7 @@ impl Peers {
         self.backoffs.retain(|_, backoff| now - backoff.until < FORGET_AFTER);
         for key in 0..self.links.capacity() {
             let Some(link) = self.links.get_mut(key) else { continue };
+            link.trim_if_quiet(now);
             link.acknowledge(&self.roster, now);
             match link.verdict(now) {
                 Err(fault) => self.close(key, fault, now),
