@@ -178,6 +178,10 @@ impl Tally {
         self.workers.len()
     }
 
+    pub fn total(&self) -> usize {
+        self.total as usize
+    }
+
     pub fn worker(&self, group: GroupId) -> usize {
         usize::from(Place::Group(group).worker(self.workers.len() as u16))
     }

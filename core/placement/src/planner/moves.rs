@@ -1,10 +1,16 @@
 //! Which replicas to rebuild or move, and where to.
 //!
 //! A place is better if it shares fewer machines with the group's other replicas, then fewer zones,
-//! and then if its worker and its node hold less. Repairs come first. A group is touched only while
+//! then if its worker holds less, then if it has more shards in common with those replicas, which
+//! keeps crews together, and then if its node holds less.
+//!
+//! Repairs come first. A group is touched only while
 //! it has a leader, and no node takes part in more than a few copies at once.
 
-use std::sync::Arc;
+use std::{
+    cmp::{Ordering, Reverse},
+    sync::Arc,
+};
 
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
@@ -19,7 +25,7 @@ use super::{
 };
 use crate::{
     Tuning,
-    layout::{self, Site},
+    layout::{self, Level, Site, Tally},
 };
 
 /// Finding a place means looking at every node, and the planner shares its thread with shards.
@@ -64,12 +70,9 @@ pub(super) fn repair(seating: &mut Seating, ledger: &mut Ledger, tuning: &Tuning
         let vacated = doomed.map(|replica| seating.seat(replica.node()).site);
         let is_heir = |seat: &Seat| vacated.is_some_and(|site| site.is_at(seat.site));
         let best = vacancies(seating, group, assignment, doomed).min_by_key(|seat| {
-            (
-                seat.site.clashes(&others),
-                !is_heir(seat),
-                is_busy(seat),
-                seat.replicas.with(group, 1),
-            )
+            let (worker, average) = seat.replicas.with(group, 1);
+            let kinship = Reverse(seating.kinship(seat.node, assignment, doomed));
+            (seat.site.clashes(&others), !is_heir(seat), is_busy(seat), worker, kinship, average)
         });
         match (best, doomed) {
             (Some(seat), _) if !is_busy(seat) => {
@@ -140,15 +143,28 @@ pub(super) fn balance(
     let groups = ledger.draft().groups.range(cursor..).take(balance_stride(seating));
     let groups: Vec<_> =
         groups.map(|(&group, assignment)| (group, Arc::clone(assignment))).collect();
-    for (group, assignment) in &groups {
-        if let Some(state) = seating.state(*group)
-            && seating.is_at_rest(*group, assignment)
-            && assignment.target.iter().all(|replica| seating.seat(replica.node()).steady)
-            && seating.seat(state.leader).copies < tuning.moves_per_node
-            && let Some((from, to)) = best_move(seating, *group, assignment, tuning)
+    let open = || seating.seats.iter().filter(|seat| seat.open).map(|seat| &seat.replicas);
+    let fair = Fair {
+        replicas: open().map(Tally::total).sum(),
+        workers: open().map(Tally::workers).sum(),
+    };
+    // Only a few can start at once, so they should be the best.
+    let possible = groups.iter().filter_map(|(group, assignment)| {
+        Some((best_move(seating, *group, assignment, fair)?.worth, *group, assignment))
+    });
+    let mut possible: Vec<_> = possible.collect();
+    possible.sort_by_key(|&(worth, ..)| Reverse(worth));
+    let first_is_lasting = possible.first().is_some_and(|(worth, ..)| worth.is_lasting);
+    for (_, group, assignment) in possible {
+        let is_busy = |node| seating.seat(node).copies >= tuning.moves_per_node;
+        // Waiting for the best place costs less than moving twice.
+        if let Some(Move { leader, from, to, worth }) = best_move(seating, group, assignment, fair)
+            && (worth.is_lasting || !first_is_lasting)
+            && !is_busy(leader)
+            && !is_busy(to)
         {
             probe::reached("placement: a replica moves for balance");
-            start(seating, ledger, *group, state.leader, Some(from), to);
+            start(seating, ledger, group, leader, Some(from), to);
         }
     }
     // The map's group is the last, and wraps round to the first.
@@ -160,27 +176,76 @@ pub(super) fn balance_stride(seating: &Seating) -> usize {
     BALANCE_BUDGET.div_ceil(seating.seats.len())
 }
 
+struct Move {
+    leader: NodeId,
+    from: ReplicaId,
+    to: NodeId,
+    worth: Worth,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Worth {
+    clashes_left: (usize, usize),
+    /// It takes neither node past its fair share, so no later move has to make up for it.
+    is_lasting: bool,
+    kinship_gained: i32,
+    level_left: Level,
+}
+
+/// So many replicas are shared among so many workers.
+#[derive(Clone, Copy)]
+struct Fair {
+    replicas: usize,
+    workers: usize,
+}
+
+impl Fair {
+    fn compare(self, node: &Tally) -> Ordering {
+        (node.total() * self.workers).cmp(&(self.replicas * node.workers()))
+    }
+}
+
 fn best_move(
     seating: &Seating,
     group: GroupId,
     assignment: &Assignment,
-    tuning: &Tuning,
-) -> Option<(ReplicaId, NodeId)> {
-    let improvements = assignment.target.iter().filter_map(|&replica| {
-        let others = sites_without(seating, assignment, Some(replica));
+    fair: Fair,
+) -> Option<Move> {
+    let is_steady = |replica: &ReplicaId| seating.seat(replica.node()).steady;
+    if !seating.is_at_rest(group, assignment) || !assignment.target.iter().all(is_steady) {
+        return None;
+    }
+    let leader = seating.state(group)?.leader;
+    let improvements = assignment.target.iter().filter_map(|&from| {
+        let others = sites_without(seating, assignment, Some(from));
         let merit = |seat: &Seat, added| {
-            let level = (group != GroupId::MAP).then(|| seat.replicas.with(group, added));
+            let level =
+                if group == GroupId::MAP { (0, 0) } else { seat.replicas.with(group, added) };
             (seat.site.clashes(&others), level)
         };
-        let here = merit(seating.seat(replica.node()), 0);
-        let is_busy = |seat: &Seat| seat.copies >= tuning.moves_per_node;
-        let steady =
-            vacancies(seating, group, assignment, Some(replica)).filter(|seat| seat.steady);
-        // Waiting for the best place costs less than moving twice.
-        let best = steady.min_by_key(|seat| (merit(seat, 1), is_busy(seat)))?;
-        (merit(best, 1) < here && !is_busy(best)).then_some((here, replica, best.node))
+        let kinship = |node| seating.kinship(node, assignment, Some(from));
+        let donor = seating.seat(from.node());
+        let here @ (clashes_left, level_left) = merit(donor, 0);
+        let has_room = |seat: &Seat| fair.compare(&seat.replicas).is_lt();
+        let vacancies = vacancies(seating, group, assignment, Some(from));
+        let best =
+            vacancies.filter(|seat| seat.steady && merit(seat, 1) < here).min_by_key(|seat| {
+                let (clashes, (worker, average)) = merit(seat, 1);
+                (
+                    clashes,
+                    worker,
+                    !has_room(seat),
+                    Reverse(kinship(seat.node)),
+                    average,
+                    seat.copies,
+                )
+            })?;
+        let kinship_gained = kinship(best.node) - kinship(from.node());
+        let is_lasting = fair.compare(&donor.replicas).is_gt() && has_room(best);
+        let worth = Worth { clashes_left, is_lasting, kinship_gained, level_left };
+        Some(Move { leader, from, to: best.node, worth })
     });
-    improvements.max_by_key(|&(here, ..)| here).map(|(_, replica, node)| (replica, node))
+    improvements.max_by_key(|it| it.worth)
 }
 
 /// The nodes that could take a new replica of this group.

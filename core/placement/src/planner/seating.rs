@@ -34,6 +34,8 @@ pub(super) struct Seating<'a> {
     pub now: Instant,
     pub seats: Vec<Seat>,
     index: HashMap<NodeId, usize>,
+    /// How many shards each pair of nodes has in common, lower ID first.
+    shared: HashMap<(NodeId, NodeId), i32>,
 }
 
 impl<'a> Seating<'a> {
@@ -58,7 +60,8 @@ impl<'a> Seating<'a> {
             }
         });
         let index = map.members.keys().enumerate().map(|(index, &node)| (node, index)).collect();
-        let mut seating = Seating { fleet, now, seats: seats.collect(), index };
+        let mut seating =
+            Seating { fleet, now, seats: seats.collect(), index, shared: HashMap::default() };
         for (&group, assignment) in &map.groups {
             seating.count(group, assignment);
             if let Some(state) = seating.state(group) {
@@ -109,6 +112,26 @@ impl<'a> Seating<'a> {
         self.seat(replica.node()).unfit || self.is_lost(group, replica)
     }
 
+    /// How many shards `node` has in common with each of the group's replicas but `replaced`, in all.
+    pub fn kinship(
+        &self,
+        node: NodeId,
+        assignment: &Assignment,
+        replaced: Option<ReplicaId>,
+    ) -> i32 {
+        let others = assignment.target.iter().filter(|&&other| Some(other) != replaced);
+        others.filter_map(|other| self.shared.get(&pair(node, other.node()))).sum()
+    }
+
+    fn share(&mut self, group: GroupId, assignment: &Assignment, change: i32) {
+        let replicas = if group == GroupId::MAP { &[] } else { &assignment.target[..] };
+        for (nth, one) in replicas.iter().enumerate() {
+            for other in &replicas[..nth] {
+                *self.shared.entry(pair(one.node(), other.node())).or_default() += change;
+            }
+        }
+    }
+
     pub fn count_copy(&mut self, from: NodeId, to: NodeId) {
         self.seat_mut(from).copies += 1;
         self.seat_mut(to).copies += 1;
@@ -132,6 +155,7 @@ impl<'a> Seating<'a> {
 
     fn count(&mut self, group: GroupId, assignment: &Assignment) {
         self.tally(group, assignment, Tally::add);
+        self.share(group, assignment, 1);
     }
 
     /// Changes an assignment, and keeps the counts true.
@@ -142,7 +166,12 @@ impl<'a> Seating<'a> {
         edit: impl FnOnce(&mut Assignment),
     ) {
         self.tally(group, &ledger.draft().groups[&group], Tally::remove);
+        self.share(group, &ledger.draft().groups[&group], -1);
         ledger.edit_group(group, edit);
         self.count(group, &ledger.draft().groups[&group]);
     }
+}
+
+fn pair(one: NodeId, other: NodeId) -> (NodeId, NodeId) {
+    (one.min(other), one.max(other))
 }

@@ -188,3 +188,40 @@ fn a_copy_that_cannot_finish_does_not_hold_up_its_own_repair() {
     rig.wipe(3);
     assert_eq!(rig.await_rest(seconds(90)).nodes[3].replicas, 9);
 }
+
+/// How many others each running node shares a shard with, on average.
+fn mates(rig: &Rig) -> f64 {
+    let mut pairs = BTreeSet::new();
+    for &group in rig.groups.keys().filter(|&&group| group != GroupId::MAP) {
+        let voters = rig.voters_of(group);
+        pairs.extend(voters.iter().flat_map(|&a| voters.iter().map(move |&b| (a, b))));
+    }
+    let running = rig.nodes.iter().filter(|node| node.agent.is_some()).count();
+    pairs.len() as f64 / running as f64 - 1.0
+}
+
+/// Moves that ignored crews left 17 and 20.
+#[test]
+fn a_fleet_that_doubles_or_replaces_a_third_of_its_nodes_keeps_few_mates() {
+    let thirty = || {
+        let mut rig = Rig::new(1);
+        (0..30).for_each(|machine| rig.add_on(machine, "", 4));
+        rig.form();
+        rig
+    };
+    let mut rig = thirty();
+    (30..60).for_each(|machine| rig.add_on(machine, "", 4));
+    rig.run(seconds(8));
+    let status = rig.await_rest(seconds(400));
+    assert_eq!(spread(status.nodes.iter().map(|node| node.replicas)), (12, 12));
+    assert!(mates(&rig) < 12.0, "{}", mates(&rig));
+
+    let mut rig = thirty();
+    for nth in 0..10 {
+        rig.kill(3 * nth + 1);
+        rig.run(seconds(40));
+        rig.add_on(30 + nth, "", 4);
+        rig.run(seconds(60));
+    }
+    assert!(mates(&rig) < 12.0, "{}", mates(&rig));
+}
