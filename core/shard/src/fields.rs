@@ -12,7 +12,7 @@ use tallyport_model::{Blob, step::Pairs};
 const MAX_PACKED_FIELDS: usize = 128;
 const MAX_PACKED_BYTES: usize = 8 << 10;
 /// Roughly what a field of a tree costs besides its bytes, half-empty nodes included.
-const FIELD_OVERHEAD: usize = 120;
+const FIELD_OVERHEAD: usize = 136;
 /// A tree with no more fields than this is not worth thinning.
 const WORTH_SHEDDING: usize = 1024;
 
@@ -30,6 +30,7 @@ pub struct Tree {
     fields: BTreeMap<Blob, Field>,
     /// Whether a field that is not in `fields` is known not to exist.
     complete: bool,
+    /// In the names and values alone.
     bytes: usize,
 }
 
@@ -72,11 +73,19 @@ impl Fields {
         }
     }
 
-    pub fn heap_bytes(&self) -> usize {
+    /// About the size of [`Fields::all`], without making it.
+    pub fn size(&self) -> usize {
         match self {
             Fields::Unknown => 0,
             Fields::Packed(pairs) => pairs.size(),
-            Fields::Tree(tree) => size_of::<Tree>() + tree.bytes,
+            Fields::Tree(tree) => tree.bytes + 2 * tree.fields.len(),
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Fields::Tree(tree) => tree.bytes + FIELD_OVERHEAD * tree.fields.len(),
+            _ => self.size(),
         }
     }
 
@@ -111,8 +120,7 @@ impl Fields {
             Fields::Tree(tree) => {
                 tree.complete = true;
                 tree.remove(|field| field.value.is_none());
-                let sizes = tree.pairs().map(|(name, value)| name.len() + value.len());
-                if is_small(tree.fields.len(), sizes.take(MAX_PACKED_FIELDS).sum()) {
+                if is_small(tree.fields.len(), tree.bytes) {
                     *self = Fields::Packed(tree.pairs().collect());
                 }
             }
@@ -157,7 +165,7 @@ fn is_small(fields: usize, bytes: usize) -> bool {
 }
 
 fn weigh(name: &Blob, value: Option<&Blob>) -> usize {
-    FIELD_OVERHEAD + name.heap_bytes() + value.map_or(0, Blob::heap_bytes)
+    name.len() + value.map_or(0, |value| value.len())
 }
 
 #[cfg(test)]

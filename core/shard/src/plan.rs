@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use tallyport_model::{
     Blob, Timestamp, codec,
     request::Receipt,
-    step::{Fault, Op, Output, Reason, Step},
+    step::{Fault, Look, Op, Output, Reason, Step},
 };
 
 use crate::{
@@ -202,6 +202,14 @@ impl Plan {
             step.answered.then_some(if fits { output } else { Output::Failed(Reason::TooLarge) })
         });
         Some(outputs.collect())
+    }
+
+    /// Roughly what the steps that return a whole hash or set would return.
+    pub fn bulk(&self, cache: &Cache) -> usize {
+        let is_whole =
+            |op: &Op| matches!(op, Op::Fields | Op::Look(Look::Members | Look::Contents));
+        let whole = self.steps_with_keys().filter(|(step, _)| step.answered && is_whole(&step.op));
+        whole.map(|(_, key)| cache[key].fields.size()).sum::<usize>().min(MAX_OUTPUT_BYTES)
     }
 
     /// The receipt already stored under this plan's ID.

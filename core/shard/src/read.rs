@@ -105,11 +105,16 @@ impl Leader {
             Pass::Alone | Pass::First => {}
         }
 
+        // A large hash is not gone through only to learn that it is large.
+        let room = if reader.asking.bulky { usize::MAX } else { self.tuning.bulky };
+        let expected = reader.plan.bulk(&self.cache);
+        if expected > room {
+            return self.ask_for_room(reader, expected);
+        }
         let outputs = reader.plan.read(reader.asking.at, &self.cache);
         let bytes: usize = outputs.iter().flatten().map(Output::size).sum();
-        if bytes > self.tuning.bulky && !reader.asking.bulky {
-            probe::reached("a reply needs room");
-            return self.turn_away(reader, Refusal::Bulky { bytes: bytes as u32 });
+        if bytes > room {
+            return self.ask_for_room(reader, bytes);
         }
         let Reader { asking: Asking { from, call, at, .. }, plan, round, .. } = reader;
         let reading = Reading { at, newest, outputs };
@@ -118,6 +123,11 @@ impl Leader {
         let message = ToCoordinator::Read { call, result: Ok(reading) };
         self.outbox.send_after_round(round, batch, Effect::Reply { to: from, message });
         plan.finish(&mut self.cache);
+    }
+
+    fn ask_for_room(&mut self, reader: Reader, bytes: usize) {
+        probe::reached("a reply needs room");
+        self.turn_away(reader, Refusal::Bulky { bytes: bytes as u32 });
     }
 
     /// Every pending write on what the plan reads, whatever its timestamp: it may already have

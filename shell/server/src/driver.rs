@@ -1,8 +1,9 @@
 //! A worker's thread. Each turn takes in all that has arrived, lets the worker act on it, and then
-//! sends: one batch to the disk, one to each sibling, one write to each peer and each client.
+//! sends: one batch to the disk, and one write to each peer and each client.
 //!
 //! System calls and wake-ups cost more than the work that they carry, so the busier the node, the
-//! more each turn holds and the less each request costs.
+//! more each turn holds and the less each request costs. Mail between siblings needs neither, and
+//! most requests cross from one to another twice, so it is traded at every stage of a turn.
 
 use std::{collections::hash_map::Entry, io, sync::Arc, time::Duration};
 
@@ -43,7 +44,10 @@ pub struct Driver {
     clients: Clients,
     post: Post,
     scratch: Vec<u8>,
+    mail: Vec<Mail>,
+    pace: Pace,
     winding_down: bool,
+    exiting: bool,
     meter: Meter,
 }
 
@@ -97,7 +101,10 @@ impl Driver {
             },
             sleeper,
             scratch: vec![0; SCRATCH],
+            mail: Vec::new(),
+            pace: Pace::default(),
             winding_down: false,
+            exiting: false,
             meter: Meter::default(),
         })
     }
@@ -109,13 +116,12 @@ impl Driver {
     }
 
     pub fn run(mut self) {
-        let (mut events, mut mail) = (Events::with_capacity(EVENTS_PER_TURN), Vec::new());
-        let mut pace = Pace::default();
-        loop {
-            self.sleeper.sleep(self.time_to_spare(), &mut events, &mut mail);
+        let mut events = Events::with_capacity(EVENTS_PER_TURN);
+        while !self.exiting {
+            self.sleeper.sleep(self.time_to_spare(), &mut events, &mut self.mail);
             let now = self.post.node.now();
             self.worker.set_wall(now, system::wall_time());
-            let inputs = events.iter().count() + mail.len();
+            self.pace.count(events.iter().count());
             for event in events.iter().filter(|event| event.token() != MAIL) {
                 if event.token().0 < peers::FIRST_TOKEN {
                     self.clients.note(event);
@@ -123,22 +129,9 @@ impl Driver {
                     self.post.peers.note(event);
                 }
             }
-            for mail in mail.drain(..) {
-                match mail {
-                    Mail::Input(input) => self.worker.handle(now, input),
-                    Mail::Outgoing(lane, envelope) => self.post.for_peers.push((lane, envelope)),
-                    Mail::Response(ticket, response) => self.clients.respond(ticket, *response),
-                    Mail::Client(socket, id) => self.clients.accept(socket, id),
-                    Mail::PolicyChanged => self.clients.enforce(self.post.node.warden.policy()),
-                    Mail::CacheAllowance(bytes) => self.worker.allow_cache(bytes),
-                    Mail::Peer(guest) => self.post.peers.accept(*guest, now),
-                    Mail::Resolved(resolved) => self.post.peers.resolved(*resolved, now),
-                    Mail::WindDown => self.winding_down = true,
-                    Mail::Exit => return,
-                }
-            }
+            self.open_mail(now);
             self.turn(now);
-            if let Some(nap) = pace.nap(inputs, now, self.post.node.now()) {
+            if let Some(nap) = self.pace.nap(now, self.post.node.now()) {
                 std::thread::sleep(nap);
             }
         }
@@ -160,18 +153,13 @@ impl Driver {
 
     fn turn(&mut self, now: Instant) {
         self.read_peers(now);
+        self.trade_mail(now);
         self.clients.read(&mut self.scratch);
         self.take_calls(now);
-        // An answer lets its client's next pipelined call start, in time for this turn's packets.
-        loop {
-            let disk = &self.post.node.disk;
-            self.worker.turn(now, &mut |group, query| disk.try_load(group, query));
-            for effect in self.worker.effects() {
-                self.post.carry_out(effect, &mut self.clients, now);
-            }
-            if !self.take_calls(now) {
-                break;
-            }
+        self.trade_mail(now);
+        self.work(now);
+        if self.trade_mail(now) {
+            self.work(now);
         }
         self.post.flush(&self.worker, now);
         self.clients.flush(now);
@@ -184,6 +172,20 @@ impl Driver {
         self.meter.publish_if_due(&self.worker, tally, now);
     }
 
+    fn work(&mut self, now: Instant) {
+        // An answer lets its client's next pipelined call start, in time for this turn's packets.
+        loop {
+            let disk = &self.post.node.disk;
+            self.worker.turn(now, &mut |group, query| disk.try_load(group, query));
+            for effect in self.worker.effects() {
+                self.post.carry_out(effect, &mut self.clients, now);
+            }
+            if !self.take_calls(now) {
+                break;
+            }
+        }
+    }
+
     fn read_peers(&mut self, now: Instant) {
         let Post { node, index, peers, for_siblings, .. } = &mut self.post;
         peers.read(&mut self.scratch, now, |envelope| {
@@ -194,6 +196,33 @@ impl Driver {
                 for_siblings[usize::from(owner)].push(Mail::Input(Input::Envelope(envelope)));
             }
         });
+    }
+
+    /// Gives siblings their mail and opens our own. Says whether there was any.
+    fn trade_mail(&mut self, now: Instant) -> bool {
+        self.post.flush_siblings();
+        self.sleeper.collect(&mut self.mail);
+        let any = !self.mail.is_empty();
+        self.open_mail(now);
+        any
+    }
+
+    fn open_mail(&mut self, now: Instant) {
+        self.pace.count(self.mail.len());
+        for mail in self.mail.drain(..) {
+            match mail {
+                Mail::Input(input) => self.worker.handle(now, input),
+                Mail::Outgoing(lane, envelope) => self.post.for_peers.push((lane, envelope)),
+                Mail::Response(ticket, response) => self.clients.respond(ticket, *response),
+                Mail::Client(socket, id) => self.clients.accept(socket, id),
+                Mail::PolicyChanged => self.clients.enforce(self.post.node.warden.policy()),
+                Mail::CacheAllowance(bytes) => self.worker.allow_cache(bytes),
+                Mail::Peer(guest) => self.post.peers.accept(*guest, now),
+                Mail::Resolved(resolved) => self.post.peers.resolved(*resolved, now),
+                Mail::WindDown => self.winding_down = true,
+                Mail::Exit => self.exiting = true,
+            }
+        }
     }
 
     /// Says whether the worker was given anything.
@@ -327,6 +356,15 @@ impl Post {
         if !self.for_disk.is_empty() {
             self.node.disk.submit(self.for_disk.drain(..));
         }
+        self.flush_siblings();
+        for (lane, mut envelope) in self.for_peers.drain(..) {
+            worker.vouch(&mut envelope);
+            self.peers.send(Target::Node(envelope.to.node), lane, &envelope, now);
+        }
+        self.peers.flush(now);
+    }
+
+    fn flush_siblings(&mut self) {
         for (mailbox, batch) in self.node.mailboxes.iter().zip(&mut self.for_siblings) {
             if !batch.is_empty() {
                 mailbox.post_with(|waiting| {
@@ -338,11 +376,6 @@ impl Post {
                 });
             }
         }
-        for (lane, mut envelope) in self.for_peers.drain(..) {
-            worker.vouch(&mut envelope);
-            self.peers.send(Target::Node(envelope.to.node), lane, &envelope, now);
-        }
-        self.peers.flush(now);
     }
 }
 

@@ -86,6 +86,11 @@ impl<T> Sleeper<T> {
         std::mem::swap(&mut state.mail, mail);
     }
 
+    /// Collects mail, and neither waits nor looks at the sockets. `mail` must be empty.
+    pub fn collect(&mut self, mail: &mut Vec<T>) {
+        std::mem::swap(&mut self.mailbox.lock().mail, mail);
+    }
+
     fn wait(&mut self, limit: Duration, events: &mut Events) -> io::Result<()> {
         if limit.is_zero() || limit >= Duration::from_millis(1) {
             return self.poll.poll(events, Some(limit));

@@ -25,9 +25,12 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// How long to nap after a turn that took `inputs`.
-    pub fn nap(&mut self, inputs: usize, began: Instant, ended: Instant) -> Option<Duration> {
+    pub fn count(&mut self, inputs: usize) {
         self.inputs = self.inputs.saturating_add(inputs as u32);
+    }
+
+    /// How long to nap after a turn.
+    pub fn nap(&mut self, began: Instant, ended: Instant) -> Option<Duration> {
         let window = ended - self.window_began;
         if window >= WINDOW {
             self.busy = STRIDE * self.inputs >= window * WORTH_A_NAP;
@@ -45,7 +48,8 @@ mod tests {
         let (mut pace, mut now) = (Pace::default(), Instant(0));
         let mut turn = || {
             now = now + gap;
-            pace.nap(1, now, now).is_some()
+            pace.count(1);
+            pace.nap(now, now).is_some()
         };
         (0..10_000).map(|_| turn()).last().unwrap()
     }
