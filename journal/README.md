@@ -38,7 +38,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | clusters | |
 |---|---|
 | [placement](placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
-| [fleet](fleet.md) | Packets between machines, crews against spreading, and a collapse at 1,008 nodes. |
+| [fleet](fleet.md) | Packets between machines, `ASYNC`, crews against spreading, a choked network, and idle nodes. |
 | [security](security.md) | TLS and users that cost nothing when unused. |
 | [console](console.md) | The whole cluster on one page, from any node. |
 

@@ -1,7 +1,7 @@
 # A fleet: packets, replica sets, and a collapse
 
-The plan was 5, 15 and 40 machines. Twelve could be had, for 36 minutes, so every figure here is from those or from one 32-core machine.
-[docs/scaling.md](../docs/scaling.md) describes them and has the results. Trials lasted 4 to 12 s and were single runs unless it says otherwise.
+The plan was 5, 15 and 40 machines. Twelve were the most that could be had, so every figure here is from those or from one 32-core machine.
+[docs/scaling.md](../docs/scaling.md) describes them and has the results. Trials lasted 4 to 15 s and were single runs unless it says otherwise.
 Latencies are median / p99 in ms, and they moved with the network's mood, so counts of packets are the better evidence.
 
 ## Packets are the limit
@@ -33,9 +33,49 @@ What did not help:
   reads took 87 / 161 with up to 64 together, and 23 / 97 with 4. With 32, at saturation, bytes for each trade doubled, presumably from second rounds.
 - *Keeping idle cores awake* with spinners, in case waking a virtual core was the delay: 30 / 54 against 23 / 51 without.
 - *Not hailing a shard before a write.* Argued and not built. It would save a round trip in a large fleet, but the hail is what keeps
-  a lost shard's transactions from locking keys on healthy ones.
+  a lost shard's transactions from locking keys on healthy ones, and under load on 40 machines every shard is heard from anyway.
+- *Relaying through a grid,* so that a node has 2√N peers and not N. Argued and not built. It adds a hop to every message, and a relay's death to every failure.
 
 Fewer threads than cores did help: 1,423, 1,076 and 771 µs a trade with 8, 4 and 2, at 1,500 a second each and with a lease.
+
+## The packets that were left were the clients'
+
+After all that, no full run on five machines was within budget. Pacing had capped the packets between nodes, but a connection runs one write at a time,
+so each transaction still cost a packet each way, and reads that were not to be merged cost nearly as many. Those grow with the rate, and the paced ones do not.
+
+| option | |
+|---|---|
+| Run a pipeline's writes together | Breaks the order that Redis promises. Not built. |
+| The same if the client asks, with replies in order | Stock clients could use it as they are. But each reply waits for the slowest before it, which is what spoiled long pipelines of reads. Not built. |
+| A coordinator on each game server, as FoundationDB has | Saves a hop too, but every game server becomes a peer of every node. Not built. |
+| **[`ASYNC`](../docs/commands.md#async-many-commands-at-once-on-one-connection): numbered commands, answered in any order** | Still RESP, and one reply for each command. Nothing is merged and nothing waits for a neighbour. |
+
+| five machines, one cluster | trades | reads | packets that a node sends a second | and a generator | CPU µs a trade |
+|---|---|---|---|---|---|
+| 20,000 a second, 4,500 connections, reads in pairs | 22 / 170 | 13 / 151 | 27,400 | 42,000 | 514 |
+| 20,000, `ASYNC` on 20 connections | 18 / 31 | 9 / 23 | 18,300 | 12,600 | 502 |
+| 40,000 | 26 / 49 | 12 / 43 | 16,900 | 12,200 | 315 |
+| 60,000 | 34 / 86 | 16 / 76 | 15,300 | 11,500 | 245 |
+
+A node's packets no longer rise with its load. What then made no difference that could be told from the noise, at 40,000:
+
+- *Halving every gap,* between nodes and to clients: a third more packets, and reads 14 / 51 against 14 / 57.
+- *CUBIC in place of BBR,* in case BBR's pacing was the tail: 14 / 57, between BBR's 12 / 43 and 17 / 86.
+- *Running the node at a lower priority than the tunnel:* 12 / 42 against 12 / 43.
+- *Six threads for four:* 13 / 42, for 18% more CPU.
+
+## A read's slow path
+
+One read in twenty met an intent at 40,000 a second, so the p99 is the slowest way through a read, and that was up to nine round trips:
+the client's, and in each of two passes the coordinator's, a lookup with its round, and the leader's own round. Four things shorten it.
+
+- The leader's round begins when the read arrives, and not when its reply is ready. That proves what a voucher proves.
+- A second pass needs no round. The first has seen whatever was acknowledged, and the logged ceiling keeps any successor's commits above it.
+- Nor does it wait for an intent that was prepared above its timestamp.
+- A shard that is read alone makes its own second pass. That halved the coordinators' second passes, from 0.14 a trade to 0.06.
+
+Alternating twice at 25,000 a second, the reads' p99 was 49 and 32 ms before, and 18 and 30 after. The bare network's was 12, 9, 6 and 9, so this shows little.
+The ratio to the trades' p99 in the same run is steadier: 0.71 and 0.71 before, 0.64 and 0.64 after, and at 40,000 it fell from 0.81 and 0.80 to 0.63.
 
 ## Few replica sets, or spread widely
 
@@ -52,7 +92,18 @@ So they were run again with 24 nodes and 192 shards on one machine, at 12,000 tr
 The second and third pairs are void, as the generator fell behind, and are shown only because they agree with the first, whose p99s were 21 and 10 ms for crews and 28 and 18 ms spread.
 Crews stay: a fifth fewer packets and quicker answers, for 1 to 4% more CPU on loopback, where packets are cheap. Spreading would rebuild a dead node faster, which was not measured.
 
-**Moves still do not keep crews together.** A cluster drifts towards the second row as it grows and heals. That row is the worst that can come of it at this size.
+Moves at first ignored crews, so a cluster drifted towards the second row. Now, of the places that even out the workers, a move takes the one that already shares most with
+the shard's other replicas, and the moves that gain most in that way go first ([`moves.rs`](../core/placement/src/planner/moves.rs)).
+In placement's scenarios, these are the nodes that a node shares a shard with, on average, and in brackets the moves made:
+
+| | 3 to 9 nodes | 12 to 24 | 24 to 27 | 30 to 60 | 10 of 30 die and are replaced, in turn |
+|---|---|---|---|---|---|
+| by load alone | 7.8 (52) | 9.2 (153) | 6.5 (64) | 17.4 (385) | 20.1 (688) |
+| by kinship next | 6.0 (65) | 8.8 (216) | 9.2 (145) | 10.1 (520) | 8.3 (926) |
+| **and first those moves that take nobody past a fair share** | 4.4 (52) | 7.1 (161) | 7.3 (78) | 9.4 (399) | 10.0 (757) |
+
+Without the last rule, a node that was easy to take from was emptied and then refilled. Perfect crews would be 2, and cannot be had with even load:
+one more node must take a replica from each of many. In a fleet of hundreds a round compares only a few dozen shards, so the order will help less there; that was not measured.
 
 ## A collapse at 1,008 nodes
 
@@ -61,8 +112,21 @@ Each machine was sending 45,000 packets a second and dropping more. A node that 
 Once answers came late, it hailed every silent shard ten times a second, and went on sending them Resolves and Pushes too.
 
 Now the first hail goes only where the map points, many silent shards share the hails of sixteen (down to one in 2 s each), and nothing else goes to a shard that is being sought.
-With the first two, the same rate ran at 27 / 70, though on a cluster with far less data. Four times that rate still chokes the network: 500 trades a second commit,
-and the cluster is healthy 6 s after the load stops. Nodes do not yet shed load when it is the network that is full.
+With the first two, the same rate ran at 27 / 70, though on a cluster with far less data.
+
+Four times that rate still choked it. Nothing saw that as overload, since no core was busy and no queue was long. The sign is that many leaders answer their hails, but late;
+a dead one never answers, and one with a hot key answers promptly. So a coordinator that sees this twice running lets less in, and sheds the rest from its lobby
+([`throttle.rs`](../core/coordinator/src/throttle.rs)). A `Resolve` and its acknowledgement also used to cost a hail each, as nothing comes back to the coordinator that routed them. Now only a second copy does.
+
+| 400 nodes on 5 machines | packets a trade at 600 a second | offered 4,000: committed | bare round trip, median | TCP resends a second |
+|---|---|---|---|---|
+| before | 177 | 879 | over 300 ms | 61,000 |
+| no hails for routine messages | 160 | 630 | over 300 ms | 59,000 |
+| and the throttle | 164 | 1,147 | 3.7 ms | 12,000 |
+
+The throttle's first version, which that table measured, called an answer late if it had long been *owed*. But some messages get no answer, so a coordinator that was going idle saw
+nothing but late ones, and throttled itself to nothing. It took over ten seconds to open again, and spoiled a healthy run with a p99 of 1 s.
+It now times only hails, forgets when idle, and doubles once the network has been well for a second.
 
 A wrong turn: for a while it seemed that the collapse outlived the load. The test's own script had stopped the other machines.
 
@@ -74,7 +138,19 @@ and a rate for each worker would leave a lone copy a fraction of the node's. So 
 
 ## The busiest idle node
 
-The shard map's leader of 1,000 takes 14 to 18% of a core. In its profile, wake-ups and sockets for 2,000 reports a second are most of that, and planning is under a tenth.
-Rarer reports would slow the noticing of a dead node, and naps would delay the shards on that thread, so it was left.
-An early run of 100 nodes that stayed unhealthy was not seen again in any start of 1,000, and is not explained. Nothing was kept from it. A later search found nothing either:
-twelve starts of 100 were healthy within 3 s and in all of 20 looks afterwards, and no [simulated cluster](simulator.md#larger-clusters) of up to 100 nodes got stuck.
+The shard map's leader of 1,000 took 14 to 18% of a core. Wake-ups and sockets for 2,000 reports a second were most of that, and planning was about 1%.
+
+| option | |
+|---|---|
+| Rarer reports | A dead node is noticed that much later. Not built. |
+| Naps between turns | They delay the shards on that thread. Not built. |
+| A tree of relays | The planner still reads 2,000 reports, and a relay's death silences its branch. Not built. |
+| **Rests** ([`calm.rs`](../core/placement/src/planner/calm.rs)) | In a calm, a node repeats a report only every 25 to 50 s. Raft's heartbeats already notice a death, and the news ends every rest. |
+
+That brought it to 0.9%, once planning had looked at every shard and slowed down too, which takes a minute; until then it is 2.8%.
+Fifty nodes killed in their rest were rebuilt in 14.4 and 14.6 s, of which 10 were `--dead-after`. A node that holds nothing, or dies with all of its mates, is missed only when its rest ends.
+A node whose disk is being written has something new to say, so a busy fleet's planner costs what it did.
+
+The nodes named in `--join` were 36 MB above the rest. Every link that had carried the whole map kept a buffer of that size, and quiet links now give theirs back. The largest node is now 5 MB above the median.
+
+An early run of 100 nodes that stayed unhealthy was not seen again in any start of 1,000, and is not explained.

@@ -21,6 +21,8 @@ Only the planner needs to know who is dead: Raft groups find out for themselves.
 Budgeting the search for better places by the size of the fleet brought that to 2.9 ms. It is still a
 pause for the shards on that thread; rounds that look only at what changed would be the next step.
 
+In a large fleet, a node with nothing new to say now [rests](fleet.md#the-busiest-idle-node).
+
 Liveness is not in the map, or every hiccup would be a new version on every node. A new planner
 therefore knows nothing and starts every node's `dead_after` afresh, as does one that was paused.
 
@@ -76,7 +78,7 @@ the map until it holds nothing, so a disk that was merely not mounted can still 
 Spreading replicas widely makes a rebuild fast and shares a dead node's leaders among many. Few
 replica sets make packets coalesce, which is what trades per core depend on. The first layout is
 crews of three, so a dead node's two mates each lead half as much again until it is back or rebuilt.
-[fleet.md](fleet.md) compares the two under load. Later moves do not try to keep crews together.
+[fleet.md](fleet.md) compares the two under load. It also says how later moves keep crews together.
 
 `init` makes two shards for each worker thread (at least 12, at most 4,096). Shards do not split, so
 the cluster can double before a thread has nothing to lead, and `init` says so.
