@@ -174,6 +174,7 @@ The figures are from before sets and expiry were added. A dash means that the si
 | `read_raises_clock` | a read raises the shard's clock | `what_prepares_after_a_read_commits_above_it` | 3 | 5 |
 | `above_participants` | a commit is above every participant's clock | `what_prepares_after_a_read_commits_above_it` | 2 | 3 |
 | `second_round` | a read goes again at the newest commit reported | `a_slow_clock_reads_again_and_sees_what_was_acknowledged` | 9 | 39 |
+| `second_pass_intents` | a second pass skips only the intents that must commit above it | `a_second_pass_waits_only_for_intents_that_may_commit_below_it` | 1 | 18 of 200 |
 | `late_intents_count` | a reader looks up intents born after its timestamp too | `an_intent_from_the_future_is_looked_up_like_any_other` | 1 | 1 |
 | `history_ends` | a read below the oldest version starts again | `a_second_round_that_outlives_the_old_versions_starts_again` | 1 | 60 |
 

@@ -243,11 +243,11 @@ fn a_second_pass_waits_only_for_intents_that_may_commit_below_it() {
     let read = rig.send("GET b, GET c");
     let first_pass = rig.intercept(Read);
     rig.delay(Read);
-    rig.deliver(&first_pass[1..]);
+    rig.deliver(&first_pass[..1]);
     let both = rig.prepare("ADD b -1, ADD c 1");
     rig.delay(Resolve);
     assert_eq!(rig.decide(&both), "ok");
-    rig.deliver(&first_pass[..1]);
+    rig.deliver(&first_pass[1..]);
     rig.allow(Read);
     assert_eq!(rig.wait(read), "9 11");
 }
