@@ -472,3 +472,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** A leader told a stored receipt without confirming that it led, which was safe until receipts could expire. This one had been suspended, and woke cut off.
 - **Fix.** That reply waits for a round, as a read does.
 - **Test.** The shard's `a_deposed_leader_does_not_tell_an_outcome_that_has_since_expired`.
+
+## A large hash hid the size of a reply
+
+- **Symptom.** Found by reading, and then shown by the test: a read of a large hash and of long strings on one shard passed the limit on a reply's size.
+- **Cause.** So as not to go through a hash only to learn that it is large, a shard reported the hash's size without running the read. That left out the strings.
+- **Fix.** The shortcut is taken only when whole hashes and sets are all that the read returns.
+- **Test.** The shard's `a_large_hash_does_not_hide_the_size_of_what_is_read_with_it`.

@@ -204,12 +204,13 @@ impl Plan {
         Some(outputs.collect())
     }
 
-    /// Roughly what the steps that return a whole hash or set would return.
-    pub fn bulk(&self, cache: &Cache) -> usize {
-        let is_whole =
-            |op: &Op| matches!(op, Op::Fields | Op::Look(Look::Members | Look::Contents));
-        let whole = self.steps_with_keys().filter(|(step, _)| step.answered && is_whole(&step.op));
-        whole.map(|(_, key)| cache[key].fields.size()).sum::<usize>().min(MAX_OUTPUT_BYTES)
+    /// Roughly what it would return, if that is nothing but whole hashes and sets.
+    pub fn bulk(&self, cache: &Cache) -> Option<usize> {
+        let sizes = self.steps_with_keys().filter(|(step, _)| step.answered).map(|(step, key)| {
+            matches!(step.op, Op::Fields | Op::Look(Look::Members))
+                .then(|| cache[key].fields.size())
+        });
+        Some(sizes.sum::<Option<usize>>()?.min(MAX_OUTPUT_BYTES))
     }
 
     /// The receipt already stored under this plan's ID.

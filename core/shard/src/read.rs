@@ -107,8 +107,7 @@ impl Leader {
 
         // A large hash is not gone through only to learn that it is large.
         let room = if reader.asking.bulky { usize::MAX } else { self.tuning.bulky };
-        let expected = reader.plan.bulk(&self.cache);
-        if expected > room {
+        if let Some(expected) = reader.plan.bulk(&self.cache).filter(|&it| it > room) {
             return self.ask_for_room(reader, expected);
         }
         let outputs = reader.plan.read(reader.asking.at, &self.cache);

@@ -4,8 +4,8 @@
 //! then if its worker holds less, then if it has more shards in common with those replicas, which
 //! keeps crews together, and then if its node holds less.
 //!
-//! Repairs come first. A group is touched only while
-//! it has a leader, and no node takes part in more than a few copies at once.
+//! Repairs come first. A group is touched only while it has a leader, and no node takes part in
+//! more than a few copies at once.
 
 use std::{
     cmp::{Ordering, Reverse},

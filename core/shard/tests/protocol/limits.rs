@@ -116,3 +116,14 @@ fn a_request_may_go_through_only_so_many_fields_that_it_does_not_return() {
     let endless = "DRAW d -2000000000, DRAW d 1, GET d.none";
     assert_eq!(rig.run(endless), "failed(toolarge) failed(toolarge) nil");
 }
+
+#[test]
+fn a_large_hash_does_not_hide_the_size_of_what_is_read_with_it() {
+    let mut rig = Rig::tuned(|tuning| {
+        (tuning.shard.bulky, tuning.coordinator.max_reply_bytes) = (100, 2000);
+    });
+    fill(&mut rig, "d", 0..100);
+    assert_eq!(rig.run(&format!("SET d2 {}", "x".repeat(2000))), "ok");
+    assert_eq!(rig.run("ALL d"), "100-fields");
+    assert_eq!(rig.run("ALL d, GET d2"), "failed(toolarge) failed(toolarge)");
+}
