@@ -1,6 +1,7 @@
 //! The `tallyport` command. A failure exits non-zero with one line that says what to do.
 
 mod admin;
+mod allocator;
 mod backup;
 mod certs;
 mod decommission;
@@ -16,17 +17,6 @@ use std::{io::Write, process::ExitCode};
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, error::ErrorKind};
-
-/// For Rust alone. In place of `malloc` too, it deadlocks at start with a library that wraps the clock.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
-/// jemalloc reads this: free pages go back to the system within a second.
-#[expect(unsafe_code, reason = "nothing else defines this symbol, and it is a C string")]
-#[cfg(target_os = "linux")]
-#[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_OPTIONS: &[u8; 68] =
-    b"background_thread:true,max_background_threads:1,dirty_decay_ms:1000\0";
 
 /// A sharded, replicated key-value store where one transaction spans many shards.
 #[derive(Parser)]

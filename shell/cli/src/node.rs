@@ -115,6 +115,7 @@ pub fn run(args: Args) -> Result<()> {
         join: args.join,
         threads: args.threads.unwrap_or_else(|| threads_for(cores()) as u16),
         memory: args.memory.as_u64() as usize,
+        release_memory: crate::allocator::release,
         zone: args.zone.unwrap_or_default(),
         dead_after: args.dead_after,
         copy_rate: args.copy_rate.as_u64(),

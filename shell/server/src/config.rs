@@ -21,6 +21,8 @@ pub struct Config {
     pub threads: u16,
     /// In bytes, for all caches and buffers together.
     pub memory: usize,
+    /// Makes the allocator give its free pages back to the system at once.
+    pub release_memory: fn(),
     pub zone: String,
     pub dead_after: Duration,
     /// In bytes a second, for the replicas that the node sends, and again for those it receives.

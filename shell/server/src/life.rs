@@ -19,7 +19,7 @@ use crate::{
     inquiries::Inquiries,
     mail::{Mail, Notice},
     mailbox::{Mailbox, Sleeper},
-    memory::Shares,
+    memory::{self, Lookout, Shares},
     monitor,
     peers::{CopyBudget, Roster},
     porter,
@@ -123,7 +123,8 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
 
 /// Minds the door until the node should stop, and lets it stop gracefully if it can.
 fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
-    let (mut draining, mut next_look) = (false, Instant::now() + monitor::VITALS_EVERY);
+    let (mut draining, mut next_vitals) = (false, Instant::now() + monitor::VITALS_EVERY);
+    let (mut lookout, mut next_look) = (Lookout::new(shared.config.memory), next_vitals);
     let stop = loop {
         match door.serve(shared, next_look) {
             Some(Notice::Terminate) if !draining => {
@@ -144,9 +145,14 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
             Some(Notice::Dispose(garbage)) => drop(garbage),
             Some(Notice::Terminate | Notice::WoundDown) => {}
             None => {
-                monitor::take_vitals(shared);
-                shared.fit_caches();
-                next_look = Instant::now() + monitor::VITALS_EVERY;
+                let (now, resident) = (Instant::now(), memory::resident().unwrap_or(0));
+                let wait = lookout.look(resident, shared.config.release_memory);
+                if now >= next_vitals {
+                    monitor::take_vitals(shared);
+                    shared.fit_caches();
+                    next_vitals = now + monitor::VITALS_EVERY;
+                }
+                next_look = next_vitals.min(now + wait);
             }
         }
     };

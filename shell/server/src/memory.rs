@@ -2,12 +2,20 @@
 //!
 //! Each user of memory has a share and counts its own bytes. What none of them can count, above
 //! all the allocator's half-empty pages, shows only in the resident size. So that is watched too,
-//! and the leaders' caches, which can always let go, give up whatever it takes.
+//! and the leaders' caches, which can always let go, give up whatever it takes. They are slow to
+//! do so, and so a [`Lookout`] meets a burst by taking back the pages that the allocator has spare.
+
+use std::time::Duration;
 
 /// Room for the largest request, however little memory there is.
 const LEAST_FOR_CLIENTS: usize = 32 << 20;
 /// The caches keep this fraction of their share, whoever else is at fault.
 const LEAST_CACHE_DIVISOR: usize = 8;
+
+/// About as fast as a node has been seen to grow, in bytes a second.
+const FASTEST_GROWTH: f64 = 1e9;
+const SOONEST_LOOK: Duration = Duration::from_millis(10);
+const LATEST_LOOK: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub struct Shares {
@@ -41,6 +49,31 @@ impl Shares {
     }
 }
 
+/// Looks at the resident size more often, the nearer that is to the bound.
+pub struct Lookout {
+    /// Halfway from where the caches aim to the bound.
+    brink: usize,
+    last: usize,
+}
+
+impl Lookout {
+    pub fn new(memory: usize) -> Lookout {
+        Lookout { brink: Shares::of(memory).aim.midpoint(memory), last: 0 }
+    }
+
+    /// Calls `release` if need be, and says how soon to look again.
+    pub fn look(&mut self, resident: usize, release: impl FnOnce()) -> Duration {
+        if std::mem::replace(&mut self.last, resident) == resident {
+            return LATEST_LOOK;
+        }
+        if resident > self.brink {
+            release();
+        }
+        let room = self.brink.saturating_sub(resident) as f64;
+        Duration::from_secs_f64(room / FASTEST_GROWTH).clamp(SOONEST_LOOK, LATEST_LOOK)
+    }
+}
+
 /// The process's resident size, where the system tells it.
 pub fn resident() -> Option<usize> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
@@ -61,6 +94,17 @@ mod tests {
             cached = shares.cache_allowance(cached, other + cached * 3 / 2);
         }
         cached.div_ceil(MIB)
+    }
+
+    #[test]
+    fn a_lookout_hurries_only_near_the_bound_and_only_while_something_is_happening() {
+        let mut lookout = Lookout::new(1600 * MIB);
+        let mut look = |resident| {
+            let mut released = false;
+            (lookout.look(resident * MIB, || released = true).as_millis(), released)
+        };
+        let looks = [100, 1400, 1550, 1550].map(&mut look);
+        assert_eq!(looks, [(500, false), (104, false), (10, true), (500, false)]);
     }
 
     #[test]

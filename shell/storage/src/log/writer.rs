@@ -15,8 +15,9 @@ use tallyport_model::{
 use super::{Header, Log, NODE, RECORD, Stamp, Stored, digest};
 use crate::{Asker, Shared, error::Damage, janitor::Chore, notifier::Notifier, queue::Queue, send};
 
-/// A write takes no more turns once it is this large. The rest wait for the next.
-const MAX_WRITE_BYTES: usize = 8 << 20;
+/// A write takes no more turns once it is this fraction of the log's budget, and the rest wait for
+/// the next. The writer and each reader keep a buffer of the size of a write.
+const WRITE_DIVISOR: u64 = 128;
 /// The log's budget is spent in this many strides.
 pub(super) const STRIDES: u64 = 8;
 /// How many of the latest strides keep their entries.
@@ -113,7 +114,7 @@ impl Writer {
             for job in turn {
                 events.extend(self.stage(job)?);
             }
-            if self.batch.approximate_size() >= MAX_WRITE_BYTES {
+            if self.batch.approximate_size() as u64 >= self.budget / WRITE_DIVISOR {
                 break;
             }
         }
