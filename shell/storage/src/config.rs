@@ -28,7 +28,7 @@ impl Config {
             dir: dir.into(),
             memory,
             workers,
-            readers: (2 * usize::from(workers)).min(32),
+            readers: (4 * usize::from(workers)).min(64),
             log_budget: (memory as u64).clamp(64 * MIB, 1024 * MIB),
             reserve: None,
         }

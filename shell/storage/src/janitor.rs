@@ -1,19 +1,22 @@
 //! The slow work that neither writer may wait for: flushes, deleting log files, watching space.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 use tallyport_model::{
     GroupId, ReplicaId,
-    disk::{Applied, Done},
+    disk::{Applied, DiskEvent, Done},
 };
 
 use crate::{Asker, Shared, error::Damage};
 
 const ROUND: Duration = Duration::from_millis(500);
+/// A discard makes the log's thread copy that group's whole index of entries. For all groups at once
+/// that takes tens of milliseconds, so they are asked in turn, over at most this long.
+const LONGEST_TRIMMING: Duration = Duration::from_secs(2);
 /// A node whose log is smaller than this has had no real work, and keeps no ballast.
 const IN_USE: u64 = 1 << 20;
 
@@ -31,11 +34,20 @@ struct Janitor<'a> {
     /// The engine's files when that was last brought up to date.
     engine_version: u64,
     witness_synced: u64,
+    /// Requests to discard, and when each is to go.
+    trims: VecDeque<(Instant, DiskEvent)>,
+    last_stride: Instant,
 }
 
 pub(crate) fn run(shared: &Shared, chores: &Receiver<Chore>) {
-    let mut janitor =
-        Janitor { shared, flushed: BTreeMap::new(), engine_version: 0, witness_synced: 0 };
+    let mut janitor = Janitor {
+        shared,
+        flushed: BTreeMap::new(),
+        engine_version: 0,
+        witness_synced: 0,
+        trims: VecDeque::new(),
+        last_stride: Instant::now(),
+    };
     if let Err(damage) = janitor.work(chores) {
         shared.fail(damage);
     }
@@ -45,7 +57,8 @@ impl Janitor<'_> {
     fn work(&mut self, chores: &Receiver<Chore>) -> Result<(), Damage> {
         let mut next_round = Instant::now() + ROUND;
         loop {
-            match chores.recv_deadline(next_round) {
+            let next_trim = self.trims.front().map_or(next_round, |(due, _)| *due);
+            match chores.recv_deadline(next_round.min(next_trim)) {
                 Ok(Chore::Install(asker, index)) => {
                     self.flush()?;
                     self.shared.notifier.notify([asker.answer(Done::Installed { index })]);
@@ -55,7 +68,10 @@ impl Janitor<'_> {
                 // Both writers have finished. A flush now spares the next start a replay.
                 Err(RecvTimeoutError::Disconnected) => return self.flush(),
             }
-            if Instant::now() >= next_round {
+            let now = Instant::now();
+            let due = std::iter::from_fn(|| self.trims.pop_front_if(|(due, _)| *due <= now));
+            self.shared.notifier.notify(due.map(|(_, trim)| trim));
+            if now >= next_round {
                 self.round()?;
                 next_round = Instant::now() + ROUND;
             }
@@ -76,6 +92,9 @@ impl Janitor<'_> {
     }
 
     fn trim(&mut self, wishes: Vec<(Asker, u64)>) -> Result<(), Damage> {
+        // Half a stride, so that all have answered before the next purge.
+        let span = LONGEST_TRIMMING.min(self.last_stride.elapsed() / 2);
+        self.shared.notifier.notify(self.trims.drain(..).map(|(_, trim)| trim));
         self.shared.space.check();
         // This frees what was discarded after the last time of asking.
         self.shared.log.purge()?;
@@ -88,8 +107,12 @@ impl Janitor<'_> {
             self.flush()?;
             self.report_flushes()?;
         }
-        let trims = wishes.into_iter().map(|(asker, through)| asker.answer(Done::Trim { through }));
-        self.shared.notifier.notify(trims);
+        self.last_stride = Instant::now();
+        let gap = span / wishes.len().max(1) as u32;
+        for (turn, (asker, through)) in (0..).zip(wishes) {
+            self.trims
+                .push_back((self.last_stride + gap * turn, asker.answer(Done::Trim { through })));
+        }
         Ok(())
     }
 

@@ -36,7 +36,8 @@ pub fn database(config: &Config, new: bool) -> Options {
     options.set_allow_concurrent_memtable_write(false);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_max_file_opening_threads(2);
-    // Small, steady write-backs keep a flush from stalling the log's syncs.
+    // Small, steady write-backs keep a flush from stalling the log's syncs. They are strict (below),
+    // so that unwritten pages do not pile up in the page cache either.
     options.set_bytes_per_sync(MIB);
     options.set_manifest_preallocation_size(0);
     options.set_max_manifest_file_size(16 << 20);
@@ -48,7 +49,7 @@ pub fn database(config: &Config, new: bool) -> Options {
     // These have no setters. The last keeps a scan from stopping at the end of a stem unasked.
     let more = format!(
         "max_background_flushes=1;max_background_compactions={compactions};\
-         prefix_seek_opt_in_only=true"
+         strict_bytes_per_sync=true;prefix_seek_opt_in_only=true"
     );
     options.get_options_from_string(more).expect("valid options")
 }
