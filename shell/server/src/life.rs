@@ -146,7 +146,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
             Some(Notice::Terminate | Notice::WoundDown) => {}
             None => {
                 let (now, resident) = (Instant::now(), memory::resident().unwrap_or(0));
-                let wait = lookout.look(resident, shared.config.release_memory);
+                let wait = lookout.look(resident, || shared.relieve_memory());
                 if now >= next_vitals {
                     monitor::take_vitals(shared);
                     shared.fit_caches();

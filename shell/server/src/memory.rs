@@ -2,8 +2,8 @@
 //!
 //! Each user of memory has a share and counts its own bytes. What none of them can count, above
 //! all the allocator's half-empty pages, shows only in the resident size. So that is watched too,
-//! and the leaders' caches, which can always let go, give up whatever it takes. They are slow to
-//! do so, and so a [`Lookout`] meets a burst by taking back the pages that the allocator has spare.
+//! and the leaders' caches, which can always let go, give up whatever it takes. A [`Lookout`]
+//! meets a burst: first with the pages that the allocator has spare, and then with the caches.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ const LEAST_CACHE_DIVISOR: usize = 8;
 
 /// About as fast as a node has been seen to grow, in bytes a second.
 const FASTEST_GROWTH: f64 = 1e9;
-const SOONEST_LOOK: Duration = Duration::from_millis(10);
+const SOONEST_LOOK: Duration = Duration::from_millis(20);
 const LATEST_LOOK: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
@@ -38,6 +38,11 @@ impl Shares {
         self.clients / 2
     }
 
+    /// Halfway from the aim to the bound.
+    pub fn brink(&self) -> usize {
+        self.aim + self.aim / 14
+    }
+
     /// What the caches may hold next, given what they and the process hold now. They take only half
     /// of any room, since a cached byte costs more than a byte.
     pub fn cache_allowance(&self, cached: usize, resident: usize) -> usize {
@@ -51,23 +56,22 @@ impl Shares {
 
 /// Looks at the resident size more often, the nearer that is to the bound.
 pub struct Lookout {
-    /// Halfway from where the caches aim to the bound.
     brink: usize,
     last: usize,
 }
 
 impl Lookout {
     pub fn new(memory: usize) -> Lookout {
-        Lookout { brink: Shares::of(memory).aim.midpoint(memory), last: 0 }
+        Lookout { brink: Shares::of(memory).brink(), last: 0 }
     }
 
-    /// Calls `release` if need be, and says how soon to look again.
-    pub fn look(&mut self, resident: usize, release: impl FnOnce()) -> Duration {
+    /// Calls `relieve` if need be, and says how soon to look again.
+    pub fn look(&mut self, resident: usize, relieve: impl FnOnce()) -> Duration {
         if std::mem::replace(&mut self.last, resident) == resident {
             return LATEST_LOOK;
         }
         if resident > self.brink {
-            release();
+            relieve();
         }
         let room = self.brink.saturating_sub(resident) as f64;
         Duration::from_secs_f64(room / FASTEST_GROWTH).clamp(SOONEST_LOOK, LATEST_LOOK)
@@ -104,7 +108,7 @@ mod tests {
             (lookout.look(resident * MIB, || released = true).as_millis(), released)
         };
         let looks = [100, 1400, 1550, 1550].map(&mut look);
-        assert_eq!(looks, [(500, false), (104, false), (10, true), (500, false)]);
+        assert_eq!(looks, [(500, false), (104, false), (20, true), (500, false)]);
     }
 
     #[test]

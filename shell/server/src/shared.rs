@@ -59,9 +59,19 @@ impl Shared {
     pub fn fit_caches(&self) {
         let Some(resident) = memory::resident() else { return };
         let cached = self.tallies().iter().map(|tally| tally.cached_bytes).sum::<u64>() as usize;
+        // A tally may be from before the last cut.
+        let cached = cached.min(self.cache_allowance.load(Relaxed));
         let allowance = Shares::of(self.config.memory).cache_allowance(cached, resident);
         if self.cache_allowance.swap(allowance, Relaxed) != allowance {
             self.tell_all(|| Mail::CacheAllowance(allowance / self.mailboxes.len()));
+        }
+    }
+
+    /// Frees what costs nothing, and cuts the caches only if that was not enough.
+    pub fn relieve_memory(&self) {
+        (self.config.release_memory)();
+        if memory::resident() > Some(Shares::of(self.config.memory).brink()) {
+            self.fit_caches();
         }
     }
 
