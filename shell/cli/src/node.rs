@@ -49,7 +49,7 @@ pub struct Args {
     /// Serve the console, /metrics, /health and /ready here
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     http: Option<String>,
-    /// Worker threads [default: one for every two cores, up to 16]
+    /// Worker threads [default: three for every four cores, up to 16]
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_THREADS))]
     threads: Option<u16>,
     /// The bound on caches and buffers
@@ -140,10 +140,10 @@ fn start_logging(format: LogFormat) {
     }
 }
 
-/// The log, the engine and the kernel need cores too, and a worker that waits for one delays every
+/// The log, the engine and compaction need the rest, and a worker that waits for a core delays every
 /// request that passes through it.
 fn threads_for(cores: usize) -> usize {
-    cores.div_ceil(2).clamp(1, MOST_THREADS_BY_DEFAULT)
+    (cores * 3 / 4).clamp(1, MOST_THREADS_BY_DEFAULT)
 }
 
 pub fn cores() -> usize {
