@@ -35,7 +35,7 @@ a wake-up for each sibling, however little it carries.
 (Each column is one host. The rows of the first two also differ a little in shards and in settings of
 the log.) This was the largest gain, and it was a surprise that latency improved too. Workers take
 more and thinner turns until they fill whatever cores there are, and then they queue for those cores
-behind the log's and the engine's threads. The default is now one worker for two cores. The price is a
+behind the log's and the engine's threads. The default became one worker for two cores ([it is now three for four](read-tail.md)). The price is a
 lower ceiling when latency does not matter: three workers kept up with 40,000 `peak` trades a second.
 
 ## Naps

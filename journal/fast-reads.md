@@ -65,6 +65,8 @@ simulator, which has since learnt to [look for such cycles](simulator.md#strict-
 The tail of reads therefore still follows the tail of the log's syncs. On a disk whose syncs take
 several milliseconds, `peak` will not meet its budget for reads at any interesting rate.
 
+Much of that tail turned out to be the log's thread waiting for a core, and not for the disk ([read-tail](read-tail.md)).
+
 ## Smaller things
 
 - Looking up a status record at once, and not after a millisecond, was tried in runs too noisy to

@@ -142,7 +142,7 @@ fn start_logging(format: LogFormat) {
 
 /// The log, the engine and compaction need the rest, and a worker that waits for a core delays every
 /// request that passes through it.
-fn threads_for(cores: usize) -> usize {
+pub fn threads_for(cores: usize) -> usize {
     (cores * 3 / 4).clamp(1, MOST_THREADS_BY_DEFAULT)
 }
 

@@ -15,7 +15,7 @@ use tallyport_client::Credentials;
 
 use crate::{
     certs,
-    node::{DEFAULT_MEMORY, LEAST_MEMORY, MAX_THREADS, cores},
+    node::{DEFAULT_MEMORY, LEAST_MEMORY, MAX_THREADS, cores, threads_for},
     options::Shards,
 };
 
@@ -49,7 +49,7 @@ pub struct Args {
     /// The first node's port for its console and metrics [default: its client port, on 127.0.0.3]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     http_port: Option<u16>,
-    /// Worker threads for each node [default: its share of the cores, up to 4]
+    /// Worker threads for each node [default: three quarters of its share of the cores, up to 4]
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_THREADS))]
     threads: Option<u16>,
     /// Each node's bound on caches and buffers [default: 2GiB, less with over 16 nodes]
@@ -153,7 +153,7 @@ impl Plan {
 
     pub fn arguments(&self, index: u16) -> Vec<OsString> {
         let Args { dir, threads, memory, zones, dead_after, .. } = &self.args;
-        let share = (cores() / usize::from(self.nodes)).clamp(1, MOST_THREADS_BY_DEFAULT);
+        let share = threads_for(cores() / usize::from(self.nodes)).min(MOST_THREADS_BY_DEFAULT);
         let memory = memory.unwrap_or_else(|| {
             ByteSize(TOTAL_MEMORY.0 / u64::from(self.nodes)).clamp(LEAST_MEMORY, DEFAULT_MEMORY)
         });
