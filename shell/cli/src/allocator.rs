@@ -12,9 +12,14 @@ static OPTIONS: &[u8; 68] =
     b"background_thread:true,max_background_threads:1,dirty_decay_ms:1000\0";
 
 /// Gives them all back now.
-#[expect(unsafe_code, reason = "jemalloc's safe wrappers lack this call")]
+#[expect(unsafe_code, reason = "the allocators' safe wrappers lack these calls")]
 pub fn release() {
     let (every_arena, none) = (c"arena.4096.purge", std::ptr::null_mut());
     // SAFETY: the name is a C string, and this control neither takes nor gives a value.
     unsafe { tikv_jemalloc_sys::mallctl(every_arena.as_ptr(), none, none.cast(), none, 0) };
+    // RocksDB's memory is the C library's. SAFETY: this may be called at any time.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::malloc_trim(0)
+    };
 }

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 /// Room for the largest request, however little memory there is.
 const LEAST_FOR_CLIENTS: usize = 32 << 20;
+/// What a burst of large requests needs, however little memory there is.
+const LEAST_FOR_BURSTS: usize = 128 << 20;
 /// The caches keep this fraction of their share, whoever else is at fault.
 const LEAST_CACHE_DIVISOR: usize = 8;
 
@@ -24,23 +26,27 @@ pub struct Shares {
     pub clients: usize,
     /// The resident size to stay under. The rest of the memory is for bursts between two looks.
     aim: usize,
+    /// Halfway from there to the bound.
+    pub brink: usize,
 }
 
 impl Shares {
     pub fn of(memory: usize) -> Shares {
         let eighth = memory / 8;
         let clients = eighth.max(LEAST_FOR_CLIENTS);
-        Shares { caches: 3 * eighth, storage: 3 * eighth, clients, aim: 7 * eighth }
+        let aim = memory - eighth.max(LEAST_FOR_BURSTS).min(memory / 3);
+        Shares {
+            caches: 3 * eighth,
+            storage: 3 * eighth,
+            clients,
+            aim,
+            brink: aim.midpoint(memory),
+        }
     }
 
     /// A buffer grows by doubling, so the client of a larger reply might be closed before it had read it.
     pub fn largest_reply(&self) -> usize {
         self.clients / 2
-    }
-
-    /// Halfway from the aim to the bound.
-    pub fn brink(&self) -> usize {
-        self.aim + self.aim / 14
     }
 
     /// What the caches may hold next, given what they and the process hold now. They take only half
@@ -62,7 +68,7 @@ pub struct Lookout {
 
 impl Lookout {
     pub fn new(memory: usize) -> Lookout {
-        Lookout { brink: Shares::of(memory).brink(), last: 0 }
+        Lookout { brink: Shares::of(memory).brink, last: 0 }
     }
 
     /// Calls `relieve` if need be, and says how soon to look again.
@@ -113,7 +119,7 @@ mod tests {
 
     #[test]
     fn caches_give_way_to_the_rest_of_the_process_and_grow_back() {
-        assert!((199..=201).contains(&settle(300 * MIB, 400 * MIB)));
+        assert!((181..=183).contains(&settle(300 * MIB, 400 * MIB)));
         assert_eq!(settle(300 * MIB, 900 * MIB), 38);
         assert_eq!(settle(38 * MIB, 100 * MIB), 300);
     }

@@ -70,7 +70,7 @@ impl Shared {
     /// Frees what costs nothing, and cuts the caches only if that was not enough.
     pub fn relieve_memory(&self) {
         (self.config.release_memory)();
-        if memory::resident() > Some(Shares::of(self.config.memory).brink()) {
+        if memory::resident() > Some(Shares::of(self.config.memory).brink) {
             self.fit_caches();
         }
     }

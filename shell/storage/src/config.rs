@@ -12,7 +12,7 @@ pub struct Config {
     pub memory: usize,
     /// How many workers events are shared among.
     pub workers: u16,
-    /// Threads for reads that must wait for the device.
+    /// Threads for loads that must wait for the device. Half as many more fetch log entries.
     pub readers: usize,
     /// About the most that the log's files take. Half of it holds recent entries, from which a
     /// replica that was away catches up without a snapshot, and a restart replays no more.

@@ -26,6 +26,7 @@ mod shredder;
 mod space;
 
 use std::{
+    iter::repeat_n,
     sync::Arc,
     thread::{self, JoinHandle},
 };
@@ -53,6 +54,8 @@ pub struct Disk {
     log_jobs: Inlet<Vec<log::Job>>,
     engine_jobs: Sender<(Asker, engine::Job)>,
     reads: Inlet<(Asker, reader::Job)>,
+    /// Apart from the loads, since raft-engine keeps a whole write in memory for each thread.
+    fetches: Inlet<(Asker, reader::Job)>,
     _shredding: Sender<()>,
     _threads: Threads,
     shared: Arc<Shared>,
@@ -137,6 +140,7 @@ impl Disk {
         let (log_jobs, log_queue) = queue::new();
         let (engine_jobs, engine_queue) = unbounded();
         let (reads, read_queue) = queue::new();
+        let (fetches, fetch_queue) = queue::new();
         let (_shredding, stop) = unbounded();
         let (chores, chore_queue) = unbounded();
         let log_chores = chores.clone();
@@ -145,12 +149,12 @@ impl Disk {
         threads.spawn("janitor", move |shared| janitor::run(shared, &chore_queue))?;
         let dir = config.dir.join(directory::ENGINE);
         threads.spawn("shredder", move |shared| shredder::run(&dir, &shared.space, &stop))?;
-        for _ in 0..config.readers.max(1) {
-            let queue = read_queue.clone();
+        let fetchers = repeat_n(fetch_queue, config.readers.div_ceil(2).max(1));
+        for queue in repeat_n(read_queue, config.readers.max(1)).chain(fetchers) {
             threads.spawn("reader", move |shared| reader::run(shared, &queue))?;
         }
         Ok((
-            Disk { log_jobs, engine_jobs, reads, _shredding, _threads: threads, shared },
+            Disk { log_jobs, engine_jobs, reads, fetches, _shredding, _threads: threads, shared },
             recovered,
         ))
     }
@@ -180,12 +184,14 @@ impl Disk {
 
     fn route(&self, asker: Asker, work: Work, writes: &mut Vec<log::Job>) {
         use engine::Job;
-        let read = |job| self.reads.push((asker, job));
         let job = match work {
             Work::Append(append) => return writes.push(log::Job::Append(asker, append)),
-            Work::Load { load, query } => return read(reader::Job::Load { load, query }),
+            Work::Load { load, query } => {
+                return self.reads.push((asker, reader::Job::Load { load, query }));
+            }
             Work::Fetch { fetch, first, last, max_bytes } => {
-                return read(reader::Job::Fetch { fetch, range: first..=last, max_bytes });
+                let job = reader::Job::Fetch { fetch, range: first..=last, max_bytes };
+                return self.fetches.push((asker, job));
             }
             Work::Checkpoint { bodies, applied } => Job::Checkpoint { bodies, applied },
             Work::OpenSnapshot { snapshot } => Job::OpenSnapshot { snapshot },
