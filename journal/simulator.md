@@ -106,6 +106,8 @@ Wrong guesses in the simulator itself, each of which failed a right system:
 - It began a drill when `status` said healthy, a moment before an old disk was found out, and so made two failures of one.
 - It could stop before the last commit had reached a checkpoint, and called that commit lost.
 - It gave joining nodes only addresses that were being decommissioned, and stopped asking for a decommission before hearing "done".
+- It took a shard's receipts to fit on one page of a backup, until seed 1170909 had more than 1,024. Each is now looked for on the page whose bookmarks
+  enclose it. With pages of 8, all of 600 seeds pass, and 88 fail if pages after the first lose an entry.
 - It resent a write every 250 ms for ever. With `floor_lag` shrunk to 10 ms, each try waited for the last one's intent and so grew
   too old. Backing off hid that, and stretched the limit on recovery, so it was taken out again: see [invariants.md](invariants.md).
 

@@ -37,7 +37,7 @@ impl Replay<'_> {
                 [Report::Page(page)] if bookmark.is_empty() => {
                     self.check_keys(number, *pin, *shard, page)
                 }
-                [Report::Page(page)] => self.check_receipts(number, *pin, *shard, page),
+                [Report::Page(page)] => self.check_receipts(number, *pin, *shard, bookmark, page),
                 [Report::Lost] => Ok(()),
                 _ => Err(Promise::Answered.broken(format!("call {number} got {reports:?}"))),
             },
@@ -80,7 +80,7 @@ impl Replay<'_> {
         Ok(())
     }
 
-    /// A simulated shard is small enough for its keys to fit in one page, and its receipts in another.
+    /// A simulated shard is small enough for its keys to fit in one page.
     fn check_keys(&self, number: usize, pin: Pin, shard: GroupId, page: &Page) -> Verdict {
         let (mut found, mut sizes) = (BTreeMap::new(), BTreeMap::new());
         for entry in page.entries.iter().rev() {
@@ -125,11 +125,24 @@ impl Replay<'_> {
     }
 
     /// A backup has a commit's receipt if and only if it has the commit, or else retires its ID.
-    fn check_receipts(&self, number: usize, pin: Pin, shard: GroupId, page: &Page) -> Verdict {
+    /// Each must be on the page whose bookmarks enclose it.
+    fn check_receipts(
+        &self,
+        number: usize,
+        pin: Pin,
+        shard: GroupId,
+        from: &Blob,
+        page: &Page,
+    ) -> Verdict {
         for (&id, owner) in self.committed_ids.iter().filter(|(id, _)| self.shard_of(id) == shard) {
             let (at, expected) = &self.committed[owner];
             let found = page.entries.iter().find(|entry| entry.name == *id);
+            let (cursor, length) = (Cursor::of(Slot::of(id), id).0, id.len() as u16);
+            let row = [&from[..1], &cursor.to_be_bytes(), &length.to_be_bytes(), id].concat();
+            let belongs =
+                row[..] >= from[..] && page.next.as_ref().is_none_or(|it| row[..] < it[..]);
             let is_right = match found.map(|entry| &entry.content) {
+                found if !belongs => found.is_none(),
                 Some(Content::Receipt(receipt)) => {
                     let same = matches!(&receipt.outcome, Outcome::Committed { outputs, .. } if outputs == expected);
                     same && *at <= pin.at
