@@ -24,6 +24,8 @@ pub struct Briefing {
     pub from: u32,
     pub keys: Vec<Cached>,
     pub next: Option<u32>,
+    /// How many keys the leader has in memory altogether.
+    pub total: u32,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -99,6 +99,11 @@ impl Understudy {
         self.cache.bytes() < self.cache.budget && !self.restoration.is_under_way()
     }
 
+    /// Says how many keys the present leader has in memory.
+    pub fn expect(&mut self, keys: u32) {
+        self.cache.make_room(keys as usize);
+    }
+
     /// Returns an [`Effect::Load`] for whatever of these keys is not in memory. One that is answered
     /// after the election goes to the leader.
     pub fn warm(&mut self, keys: impl Iterator<Item = Cached>) -> Vec<Effect> {

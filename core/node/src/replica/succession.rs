@@ -70,6 +70,9 @@ impl Replica {
                 if let Some(rehearsal) = &mut self.rehearsal
                     && rehearsal.next == Some(briefing.from)
                 {
+                    if let (0, Some(understudy)) = (briefing.from, self.office.understudy_mut()) {
+                        understudy.expect(briefing.total);
+                    }
                     (rehearsal.to_load, rehearsal.next) = (briefing.keys.into(), briefing.next);
                     rehearsal.has_spoken = false;
                 }

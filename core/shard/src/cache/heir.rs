@@ -11,7 +11,7 @@ use tallyport_model::{
 use super::{Cache, KeyId, Sleeper};
 use crate::{
     head::{self, Traits, Value},
-    key::Part,
+    key::{Key, Part},
     layout::{self, Space},
     ledger::Marks,
     outbox::Outbox,
@@ -32,7 +32,14 @@ impl Cache {
             is_useful.then(|| Cached { name: key.name.clone(), whole })
         });
         let next = (end < self.keys.capacity()).then_some(end as u32);
-        Briefing { from, keys: keys.collect(), next }
+        Briefing { from, keys: keys.collect(), next, total: self.keys.len() as u32 }
+    }
+
+    /// A table that outgrows its room is copied whole, and all the worker's requests wait for that.
+    pub fn make_room(&mut self, keys: usize) {
+        let keys = (2 * keys).min(self.budget / size_of::<Key>());
+        self.keys.reserve(keys.saturating_sub(self.keys.len()));
+        self.data.reserve((keys / 2).saturating_sub(self.data.len()));
     }
 
     pub fn warm(&mut self, key: &Cached, outbox: &mut Outbox) {
