@@ -2,5 +2,6 @@
 
 mod chaos;
 mod disk;
+mod heirs;
 mod rig;
 mod scenarios;

@@ -44,6 +44,7 @@ pub struct Rig {
     /// The chance, in percent, that a message is lost, and again that it is repeated much later.
     pub mischief: u8,
     pub checks_promises: bool,
+    pub heirs_are_ready: bool,
     pub committed: BTreeSet<Blob>,
     pub messages_sent: u64,
     pub votes_granted: u64,
@@ -71,6 +72,7 @@ impl Rig {
             cuts: BTreeSet::new(),
             mischief: 0,
             checks_promises: true,
+            heirs_are_ready: true,
             committed: BTreeSet::new(),
             messages_sent: 0,
             votes_granted: 0,
@@ -234,8 +236,9 @@ impl Rig {
             arrived
                 .into_iter()
                 .for_each(|(_, message)| group.receive(message.from.node(), message));
-            // Nothing here needs time to get ready.
-            group.pass_lead();
+            if self.heirs_are_ready {
+                group.pass_lead();
+            }
             group.turn(self.now);
             for effect in group.effects().collect::<Vec<_>>() {
                 self.perform(index, effect);
@@ -251,7 +254,11 @@ impl Rig {
             }
             Effect::Disk(DiskRequest::Replica { work, .. }) => node.disk.submit(work),
             Effect::Disk(request) => unreachable!("a group never asks for {request:?}"),
-            Effect::Succeeded(_) => unreachable!("nobody rehearses"),
+            Effect::Succeeded(entries) => {
+                let changes = entries.iter().flat_map(|(_, entry)| Changes::decode(entry));
+                changes.flatten().for_each(|change| change.apply(&mut node.disk.engine.rows));
+                self.perform(index, Effect::Elected);
+            }
             Effect::OldDisk => node.found_old = true,
             _ if !self.checks_promises => {}
             Effect::Elected => {
