@@ -277,7 +277,7 @@ impl Office {
             Purpose::Ledger => self.open(rows, around),
             Purpose::Rehearsal => {
                 around.offices_changed = true;
-                Understudy::new(rows, around.tuning.shard.clone(), around.post.now())
+                Understudy::new(rows, around.tuning.shard.clone())
                     .map(|understudy| self.holder = Holder::Understudy(Box::new(understudy)))
             }
             Purpose::Leader(load) => match &mut self.holder {

@@ -78,13 +78,18 @@ impl Leader {
         seed: u64,
         clock: &mut Clock,
     ) -> Result<Leader, Malformed> {
-        Leader::succeed(Understudy::new(rows, tuning, clock.now())?, seed, clock)
+        Leader::succeed(Understudy::new(rows, tuning)?, seed, clock)
     }
 
     /// Takes over a shard, with an understudy that has followed all that earlier leaders committed.
-    pub fn succeed(heir: Understudy, seed: u64, clock: &mut Clock) -> Result<Leader, Malformed> {
-        let Understudy { tuning, mut ledger, cache, restoration, rows, followed } = heir;
+    pub fn succeed(
+        mut heir: Understudy,
+        seed: u64,
+        clock: &mut Clock,
+    ) -> Result<Leader, Malformed> {
         let now = clock.now();
+        heir.read_pages(usize::MAX, now)?;
+        let Understudy { tuning, mut ledger, cache, restoration, rows, followed, .. } = heir;
         ledger.take_office();
         clock.observe(ledger.start());
         let mut leader = Leader {

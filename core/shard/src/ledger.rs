@@ -31,6 +31,11 @@ use crate::{
 /// In place of a coordinator's incarnation, in the attempt that deletes an expired key.
 pub const REAPER: u64 = 0;
 
+/// The pages that a new leader inherits all ripen at once, and to collect them together would hold
+/// up its requests. So a sweep takes this many, and this fraction of those that are waiting.
+const LEAST_RIPENED: usize = 16;
+const RIPENED_DIVISOR: usize = 64;
+
 /// The one place that says how an attempt ended.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
@@ -321,9 +326,9 @@ impl Ledger {
             }
             self.reminders.push_back((now + tuning.resend, number));
         }
-        while let Some((_, number)) =
-            self.ripening.pop_front_if(|(closed, _)| *closed + tuning.floor_lag <= now)
-        {
+        let is_ripe = |(closed, _): &mut (Instant, u64)| *closed + tuning.floor_lag <= now;
+        for _ in 0..LEAST_RIPENED + self.ripening.len() / RIPENED_DIVISOR {
+            let Some((_, number)) = self.ripening.pop_front_if(is_ripe) else { break };
             self.pages.get_mut(&number).expect("only a ripe page is collected").ripe = true;
             self.collect(number, outbox);
         }

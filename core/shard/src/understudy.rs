@@ -22,6 +22,9 @@ use crate::{
     restore::Restoration,
 };
 
+/// Reading a busy shard's pages takes milliseconds, so it is spread over the entries that follow.
+const PAGES_PER_ENTRY: usize = 8;
+
 pub struct Understudy {
     pub(crate) tuning: Tuning,
     pub(crate) ledger: Ledger,
@@ -29,6 +32,8 @@ pub struct Understudy {
     pub(crate) restoration: Restoration,
     /// The rest of the ledger's rows, which are few: above all, the open intents.
     pub(crate) rows: BTreeMap<Blob, Blob>,
+    /// The newest pages, which `ledger` has yet to be given.
+    unread: BTreeMap<u64, Blob>,
     /// The number of the last entry followed.
     pub(crate) followed: u64,
 }
@@ -36,14 +41,14 @@ pub struct Understudy {
 impl Understudy {
     /// Starts from the answer to [`Leader::ledger_query`](crate::Leader::ledger_query). The engine
     /// must hold every entry that came before those rows, and no later one may go unfollowed.
-    pub fn new(rows: Vec<Row>, tuning: Tuning, now: Instant) -> Result<Understudy, Malformed> {
+    pub fn new(rows: Vec<Row>, tuning: Tuning) -> Result<Understudy, Malformed> {
         let mut cache = Cache::new(Default::default(), 0);
         cache.vast = tuning.vast;
-        let (ledger, restoration, others, followed) = Default::default();
+        let (ledger, restoration, others, unread, followed) = Default::default();
         let mut understudy =
-            Understudy { tuning, ledger, cache, restoration, rows: others, followed };
-        for row in &rows {
-            understudy.put(&row.name, &row.value, now)?;
+            Understudy { tuning, ledger, cache, restoration, rows: others, unread, followed };
+        for row in rows {
+            understudy.put(&row.name, row.value)?;
         }
         let Marks { highest_commit, population, .. } = understudy.ledger.marks();
         (understudy.cache.vanished, understudy.cache.population) = (highest_commit, population);
@@ -59,10 +64,11 @@ impl Understudy {
                 Change::Put { row, value } | Change::Create { row, value }
                     if row.starts_with(layout::LEDGER) =>
                 {
-                    self.put(row, value, now)?;
+                    self.put(row, value.into())?;
                 }
                 Change::Delete { row } if row.starts_with(layout::LEDGER) => {
                     match LedgerRow::parse(row)? {
+                        LedgerRow::Page(number) if self.unread.remove(&number).is_some() => {}
                         LedgerRow::Page(number) => self.ledger.drop_page(number),
                         _ => drop(self.rows.remove(row)),
                     }
@@ -73,19 +79,24 @@ impl Understudy {
         self.cache.follow_marks(self.ledger.marks(), &deleted);
         self.cache.forget(now, self.tuning.history);
         self.cache.trim(cache::LOAD_STEPS);
-        Ok(())
+        self.read_pages(PAGES_PER_ENTRY, now)
     }
 
-    fn put(&mut self, row: &[u8], value: &[u8], now: Instant) -> Result<(), Malformed> {
+    pub(crate) fn read_pages(&mut self, most: usize, now: Instant) -> Result<(), Malformed> {
+        let mut oldest = std::iter::from_fn(|| self.unread.pop_first()).take(most);
+        oldest.try_for_each(|(number, page)| self.ledger.recover_page(number, &page, now))
+    }
+
+    fn put(&mut self, row: &[u8], value: Blob) -> Result<(), Malformed> {
         match LedgerRow::parse(row)? {
-            LedgerRow::Marks => self.ledger.recover_marks(value),
-            LedgerRow::Page(number) => self.ledger.recover_page(number, value, now),
-            LedgerRow::Restoration => self.restoration.recover(value),
+            LedgerRow::Marks => self.ledger.recover_marks(&value)?,
+            LedgerRow::Restoration => self.restoration.recover(&value)?,
+            LedgerRow::Page(number) => drop(self.unread.insert(number, value)),
             LedgerRow::Retention | LedgerRow::Intent(_) | LedgerRow::Emptied(_) => {
-                self.rows.insert(row.into(), value.into());
-                Ok(())
+                self.rows.insert(row.into(), value);
             }
         }
+        Ok(())
     }
 
     /// Every entry up to this one can be read from the engine.

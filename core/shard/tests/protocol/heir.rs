@@ -20,7 +20,7 @@ impl Heir {
     pub fn of(shard: &Shard) -> Heir {
         let (rows, followed) = (shard.committed_rows(), shard.committed);
         let ledger = Leader::ledger_query().answer(&rows);
-        let understudy = Understudy::new(ledger, Tuning::default(), shard.clock.now());
+        let understudy = Understudy::new(ledger, Tuning::default());
         let (understudy, unstored, loads) = (understudy.expect("rows decode"), vec![], vec![]);
         Heir { understudy, rows, followed, unstored, loads }
     }

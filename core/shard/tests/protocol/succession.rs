@@ -103,3 +103,16 @@ fn a_new_leader_sends_again_only_the_resolves_that_may_be_owed() {
     assert_eq!((rig.sent(Resolve) - before, rig.report('b').open_intents), (1, 0));
     rig.repeat(Resolved);
 }
+
+#[test]
+fn a_new_leader_collects_the_pages_that_it_inherits_a_few_at_a_time() {
+    let mut rig = Rig::new();
+    (0..200).for_each(|_| assert_eq!(rig.run("ADD b 1"), "ok"));
+    rig.fail_over('b');
+    for _ in 0..4000 {
+        let before = rig.report('b').records;
+        rig.pass(1);
+        assert!(before - rig.report('b').records <= 20);
+    }
+    assert_eq!(rig.report('b').records, 0);
+}
