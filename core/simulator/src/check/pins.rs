@@ -121,6 +121,9 @@ impl Replay<'_> {
             WholeReads,
             "call {number} exported {page:?} at {pin:?}, and not {expected:?}"
         );
+        // Receipts are judged only from a page's bookmark on, so the first must come before them all.
+        let is_at_start = page.next.as_ref().is_some_and(|next| next.len() == 1);
+        ensure!(is_at_start, OneOutcome, "call {number} goes on at {:?}", page.next);
         Ok(())
     }
 
