@@ -39,6 +39,8 @@ pub fn database(config: &Config, new: bool) -> Options {
     // Small, steady write-backs keep a flush from stalling the log's syncs. They are strict (below),
     // so that unwritten pages do not pile up in the page cache either.
     options.set_bytes_per_sync(MIB);
+    // For each of a compaction's inputs, which may be dozens.
+    options.set_compaction_readahead_size((config.memory / 512).clamp(64 << 10, 2 << 20));
     options.set_manifest_preallocation_size(0);
     options.set_max_manifest_file_size(16 << 20);
     options.set_log_level(LogLevel::Warn);

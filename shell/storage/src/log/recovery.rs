@@ -109,7 +109,9 @@ fn settings(config: &Config) -> io::Result<raft_engine::Config> {
         // Zero turns compression off.
         batch_compression_threshold: ReadableSize(0),
         target_file_size: ReadableSize(config.log_budget / STRIDES / 4),
-        purge_threshold: ReadableSize(config.log_budget * 3 / 4),
+        // Five strides are in use at a purge, or six if a flush is slow. If ten purges running find
+        // a busy group in the oldest fifth of the files, raft-engine copies most of its entries.
+        purge_threshold: ReadableSize(config.log_budget / 16 * 15),
         recovery_threads: 2,
         recovery_read_block_size: ReadableSize::kb(256),
         ..Default::default()
