@@ -13,7 +13,6 @@ use std::{
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use super::blocks::Blocks;
 use crate::{error::Damage, notifier::Notifier, space::Space};
 
 /// A sync that must also record a file's growth costs about twice as much, so a file grows ahead
@@ -28,7 +27,6 @@ pub(super) struct Files {
 
 pub(super) struct LogFile {
     file: File,
-    path: std::path::PathBuf,
     files: Files,
 }
 
@@ -39,7 +37,6 @@ pub(super) struct Cursor {
     length: u64,
     /// raft-engine cuts off the zeros at a file's end only if they are within what it allocated.
     allocated: u64,
-    blocks: Option<Blocks>,
 }
 
 impl FileSystem for Files {
@@ -49,17 +46,13 @@ impl FileSystem for Files {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
         let create = || File::options().read(true).write(true).create_new(true).open(&path);
-        Ok(LogFile {
-            file: self.space.patiently(create)?,
-            path: path.as_ref().into(),
-            files: self.clone(),
-        })
+        Ok(LogFile { file: self.space.patiently(create)?, files: self.clone() })
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
         let writable = permission == Permission::ReadWrite;
-        let file = File::options().read(true).write(writable).open(&path)?;
-        Ok(LogFile { file, path: path.as_ref().into(), files: self.clone() })
+        let file = File::options().read(true).write(writable).open(path)?;
+        Ok(LogFile { file, files: self.clone() })
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -71,13 +64,11 @@ impl FileSystem for Files {
     }
 
     fn new_reader(&self, log: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { log, offset: 0, length: 0, allocated: 0, blocks: None })
+        Ok(Cursor { log, offset: 0, length: 0, allocated: 0 })
     }
 
     fn new_writer(&self, log: Arc<LogFile>) -> io::Result<Cursor> {
-        let blocks = Blocks::open(&log.path).ok();
-        let length = log.file.metadata()?.len();
-        Ok(Cursor { length, log, offset: 0, allocated: length, blocks })
+        Ok(Cursor { length: log.file.metadata()?.len(), log, offset: 0, allocated: 0 })
     }
 }
 
@@ -115,21 +106,6 @@ impl Read for Cursor {
 
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if let Some(blocks) = &mut self.blocks {
-            let end = self.offset + bytes.len() as u64;
-            let ahead = if end > self.length {
-                self.allocated.saturating_sub(end).min(end).min(ZEROS.len() as u64)
-            } else {
-                0
-            };
-            self.length = self.length.max(blocks.write(bytes, self.offset, ahead as usize)?);
-            self.offset = end;
-            if end >= self.allocated {
-                self.log.truncate(end as usize)?;
-                self.length = end;
-            }
-            return Ok(bytes.len());
-        }
         self.log.write_at(bytes, self.offset)?;
         self.offset += bytes.len() as u64;
         if self.offset > self.length {

@@ -3,7 +3,6 @@
 //! Beside its entries each group has a [`Header`], and every write ends with a [`Stamp`] that
 //! counts it and sums up all the headers. Recovery uses them to prove that nothing is missing.
 
-mod blocks;
 mod files;
 mod recovery;
 mod writer;
