@@ -29,6 +29,8 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 |---|---|
 | [consensus-and-storage-libraries](consensus-and-storage-libraries.md) | Which libraries, and why Raft replicates rows. |
 | [storage-engine](storage-engine.md) | One log and one engine for each node, and how RocksDB is set. |
+| [staging](staging.md) | Sorted runs before RocksDB, so that it hears of each row once. |
+| [log-latency](log-latency.md) | Why a sync was slow, which was seldom the disk's fault. |
 | [hash-layout](hash-layout.md) | One row a field against one stored value, and what 10,000 items cost. |
 | [larger-than-memory](larger-than-memory.md) | Five times more data than memory, and making `--memory` a bound. |
 | [endurance](endurance.md) | Half an hour of `peak`, losing a node under load, and doubling the threads. |

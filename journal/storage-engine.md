@@ -8,6 +8,8 @@ hand. The machine was busy (32 cores, load 14 to 115) and the files were in the 
 table's rows ran side by side, once: **differences under 10% are noise**. A trade there writes two
 wallets, two inventory heads, a field, a tombstone and a receipt; 200,000 players hold 40 items each.
 
+[staging](staging.md) and [log-latency](log-latency.md) tell what changed later.
+
 The libraries were chosen in an earlier study. `fjall`'s snapshots saw half of a batch. It and
 `lsm-tree` stalled a write for 200 to 800 ms where RocksDB's worst was 19, at much the same CPU.
 
