@@ -479,3 +479,11 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** So as not to go through a hash only to learn that it is large, a shard reported the hash's size without running the read. That left out the strings.
 - **Fix.** The shortcut is taken only when whole hashes and sets are all that the read returns.
 - **Test.** The shard's `a_large_hash_does_not_hide_the_size_of_what_is_read_with_it`.
+
+## `PEEK` missed an acknowledged commit
+
+- **Symptom.** The independent check, during partial partitions: `PEEK` gave nil for an ID whose commit had been acknowledged, 7 times in 35,696.
+- **Cause.** "No receipt yet" needed no round, since only `OUTCOME` asked, and its fence goes through the log. `PEEK` passed it on, from a leader that was cut off and replaced.
+  The simulator's clients never peek.
+- **Fix.** That reply waits for a round, as a read does.
+- **Test.** The shard's `a_deposed_leader_does_not_say_that_an_id_has_no_outcome_yet`.

@@ -274,10 +274,11 @@ impl Leader {
                 ToCoordinator::Sealed { call: attempt, result: Ok(Some(receipt)) }
             }
             Task::Seal(None) => {
-                // "None yet" promises nothing, so it waits for nothing.
+                // "None yet" is a read: a successor may have stored one.
+                let batch = plan.certain_after(&self.cache);
                 plan.finish(&mut self.cache);
                 let message = ToCoordinator::Sealed { call: attempt, result: Ok(None) };
-                return self.outbox.send(Effect::Reply { to: from, message });
+                return self.outbox.send_confirmed(batch, Effect::Reply { to: from, message });
             }
         };
         self.outbox.send_after(self.outbox.open_batch(), Effect::Reply { to: from, message });

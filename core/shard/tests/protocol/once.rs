@@ -210,3 +210,16 @@ fn a_fence_waits_for_an_attempt_that_has_claimed_the_id() {
     assert_eq!(rig.decide(&transfer), "ok");
     assert_eq!(rig.wait(outcome), "ok");
 }
+
+#[test]
+fn a_deposed_leader_does_not_say_that_an_id_has_no_outcome_yet() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("PEEK b7"), "NoOutcome");
+    let deposed = rig.fail_over('b');
+    assert_eq!(rig.run("ID b7, ADD a -1, ADD b 1"), "ok");
+    let successor = rig.route_to('b', deposed);
+    let peek = rig.send("PEEK b7");
+    rig.pass(50);
+    rig.route_to('b', successor);
+    assert_eq!(rig.wait(peek), "ok");
+}

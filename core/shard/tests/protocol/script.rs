@@ -63,6 +63,7 @@ pub fn request(line: &str, watched: Timestamp) -> Request {
         };
         let op = match (words[0], &words[2..]) {
             ("OUTCOME", []) => return Request::Outcome { id: key(name) },
+            ("PEEK", []) => return Request::Peek { id: key(name) },
             ("ID", []) => {
                 let fingerprint = line.bytes().map(u64::from).sum();
                 label = Some(Label { id: key(name), fingerprint, memo: Blob::default() });
