@@ -210,7 +210,7 @@ impl Plan {
             matches!(step.op, Op::Fields | Op::Look(Look::Members))
                 .then(|| cache[key].fields.size())
         });
-        Some(sizes.sum::<Option<usize>>()?.min(MAX_OUTPUT_BYTES))
+        sizes.sum()
     }
 
     /// The receipt already stored under this plan's ID.

@@ -126,7 +126,7 @@ impl Leader {
 
     fn ask_for_room(&mut self, reader: Reader, bytes: usize) {
         probe::reached("a reply needs room");
-        self.turn_away(reader, Refusal::Bulky { bytes: bytes as u32 });
+        self.turn_away(reader, Refusal::Bulky { bytes: bytes.try_into().unwrap_or(u32::MAX) });
     }
 
     /// Every pending write on what the plan reads, whatever its timestamp: it may already have
