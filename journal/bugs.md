@@ -493,4 +493,4 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Symptom.** The independent check: `HGETALL` of 40 MB, with `--memory 512MiB`, took over 2 s and mostly got `OVERLOADED`, not the error that names the limit.
 - **Cause.** The shard reported its size as no more than the 32 MiB that it may return, which the coordinator allowed. So it was asked for again, and loaded again.
 - **Fix.** The true size is reported. On one node the refusal now takes 0.7 s, where it took 1.8. The hash is still loaded once.
-- **Test.** None; it was timed by hand.
+- **Test.** The shard's `a_hash_that_no_shard_may_return_is_asked_for_only_once`.

@@ -127,3 +127,14 @@ fn a_large_hash_does_not_hide_the_size_of_what_is_read_with_it() {
     assert_eq!(rig.run("ALL d"), "100-fields");
     assert_eq!(rig.run("ALL d, GET d2"), "failed(toolarge) failed(toolarge)");
 }
+
+#[test]
+fn a_hash_that_no_shard_may_return_is_asked_for_only_once() {
+    let mut rig = Rig::tuned(|tuning| tuning.coordinator.max_reply_bytes = 32 << 20);
+    for field in 0..33 {
+        assert_eq!(rig.run(&format!("SET d.{field} {}", "x".repeat(1 << 20))), "ok");
+    }
+    let before = rig.report('d').counters.reads;
+    assert_eq!(rig.run("ALL d"), "failed(toolarge)");
+    assert_eq!(rig.report('d').counters.reads, before + 1);
+}
