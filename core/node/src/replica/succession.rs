@@ -29,7 +29,7 @@ const REMIND_EVERY: Duration = Duration::from_millis(50);
 const LAPSE: Duration = Duration::from_millis(500);
 /// A worker's heirs together load this many keys this often, which leaves it time for requests.
 const HELPING: usize = 32;
-const HELPING_EVERY: Duration = Duration::from_micros(1500);
+const HELPING_EVERY: Duration = Duration::from_millis(4);
 /// Any further callers learn of the hand-over when they next call.
 const MAX_CALLERS: usize = 4096;
 
