@@ -33,6 +33,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [log-latency](log-latency.md) | Why a sync was slow, which was seldom the disk's fault. |
 | [hash-layout](hash-layout.md) | One row a field against one stored value, and what 10,000 items cost. |
 | [larger-than-memory](larger-than-memory.md) | Five times more data than memory, and making `--memory` a bound. |
+| [hand-over](hand-over.md) | What a change of leader cost, and an heir that rehearses. |
 | [endurance](endurance.md) | Half an hour of `peak`, losing a node under load, and doubling the threads. |
 | [old-disks](old-disks.md) | Telling a rolled-back disk from a restart. |
 | [worker](worker.md) | What is pure, and what a turn costs. |

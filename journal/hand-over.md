@@ -16,7 +16,7 @@ There are 70,000 reads a second, so **700 slow ones break a second's budget.**
 |---|---|
 | Raft passing the lead | 2 to 8 ms |
 | The winner waiting for its engine to store the log | 4 to 21 ms |
-| Reading the ledger, and then parsing its 3 seconds of records | 5 to 9 ms, and 2 to 15 |
+| Reading the ledger, and then parsing its 3 seconds of records | 4 to 9 ms, and 2 to 15 |
 | Coordinators hailing a candidate, being turned away, and trying at their next sweep | up to 10 ms (from the code) |
 | Every Resolve of those 3 seconds being sent again | not timed |
 | All inherited pages being collected together, 3 s later | a turn of 20 ms, just then |
@@ -31,7 +31,7 @@ The heir **rehearses** while the leader goes on serving ([`succession.rs`](../co
 - **It follows the log.** It reads the ledger from a view of its engine, and applies each later entry to that ledger and to a cache
   ([`understudy.rs`](../core/shard/src/understudy.rs)). A key stays until the engine has it and no load replaces it, which are a leader's own
   rules. So once its first entry commits it opens, with nothing to read or wait for.
-- **It loads what the leader has cached,** 32 keys every 1.5 ms on each worker. It is told names and never values, so a briefing cannot make it wrong.
+- **It loads what the leader has cached,** 32 keys every 4 ms on each worker. It is told names and never values, so a briefing cannot make it wrong.
 - **The leader waits** for that up to 4 s, 0.4 s after SIGTERM, and not at all if its disk is stalled or full.
 - **Callers are told at once** when the leader is deposed, and the heir holds their hails until it opens.
 
@@ -41,20 +41,30 @@ threads: the 40 ms turn looked like Linux doing so, and has not been seen since.
 
 ## Which part matters
 
-One build, one sitting, each node on its own four cores. A second's read p99 was 2 to 4 ms before the kill, and mostly 3.5 to 5.7 on two nodes.
+One build, one sitting, each node with two workers on its own four cores. A second's read p99 was 2 to 4 ms before the kill, and mostly 3.5 to 5.7 on two nodes.
 
 | | from passing the lead to serving, ms | slow reads a hand-over: median, most | worst second's read p99 as leads return, ms |
 |---|---|---|---|
 | no rehearsal | 10 to 27 | 850, 2,700 | 15 |
 | following the log, with a cold cache | 6 to 9 | 360, 710 | 7.2 |
-| **and loading the leader's keys,** two runs | 3 to 8 | 50, 830 | 11, 8.0 |
-| the same at 32 keys every 4 ms, two runs | 2 to 7 | 14, 290 | 6.3, 7.5 |
+| and loading 32 of the leader's keys every 1.5 ms, two runs | 3 to 8 | 66, 830 | 11, 8.0 |
+| **the same every 4 ms,** and waiting until all are loaded, two runs | 2 to 7 | 9, 290 | 6.3, 7.5 |
 
 Following the log is most of the gain. Loading removes most of the slow reads that are left at the hand-over, but makes some of its own beforehand,
 so here, where the data fits in memory, **a second's p99 does not show that it pays.** It stays for data on disk, where a miss costs far more; that was not measured.
-The slower pace is within the noise of the faster, and takes 3 to 5 s a shard instead of 1 to 2.
+The slower pace takes 3 to 5 s a shard instead of 1 to 2, so a leader's 4 s may now run out first.
 
-@@FINAL
+## The budget is still not kept
+
+Commits resume in about a second, no request failed in any run, and in the three that were audited every coin, item and ID was in its place.
+But at this rate **two nodes alone are at the edge of the read budget,** with a p99 of 4 to 7 ms in most seconds, so whatever the return adds breaks it.
+
+With three workers on a node's four cores, the faster pace did real harm. In three runs (`OUTAGE="6 15"`, at `2dc4f6b`), the read p99 was 4 to 8 ms while the node
+caught up, and the worst seconds as its leads returned had 28, 21 and 22 ms; transactions reached 28, 23 and 23. That is why the slower pace was chosen.
+It has not been measured with three workers.
+
+Most of the long turns that remain take 3 to 5 ms and several hundred page faults, at about 7 µs each on this machine. Growing tables are the likely cause.
+The three-second dip on separate machines ([scaling](../docs/scaling.md#one-machine-loses-power)) was not measured again.
 
 ## Not built
 
@@ -68,7 +78,7 @@ The slower pace is within the noise of the faster, and takes 3 to 5 s a shard in
 
 Stories in [`succession.rs`](../core/shard/tests/protocol/succession.rs) and [`heirs.rs`](../core/replication/tests/group/heirs.rs). An understudy takes office in about two
 simulator seeds of three. With a rule taken out, of 300 seeds: evicting what the engine lacks fails 1, letting a load replace a head 5, and a wrong
-first owing page 253. Not dating a followed deletion fails none, and only its story.
+first owing page 253. Not dating a followed deletion fails none, and only its story. Letting a snapshot look back through a vast hash's deletion fails 27.
 
 The simulator excuses a false `WATCH` on a missing key after an election, and knew an election by the reading of the ledger, which an heir does
 earlier and in another way. Four seeds of 400 failed for that. It now goes by a term's first log entry.

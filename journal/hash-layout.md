@@ -39,6 +39,23 @@ Keeping the whole value in the leader after a miss would not cure that, since th
 Packing only small hashes would keep the 7%, for two layouts and a conversion between them in every
 path that reads rows. That was argued, not built.
 
+## Size or total?
+
+To tell them apart, the same four million items were also dealt out ten to a player. CPU µs a commit, summed over the nodes' threads, on 12 cores
+and a disk, with everything cached. Each row is one sitting of single runs, on a different build, so compare along a row.
+
+    scripts/bench peak --trades-only --filler 0 --players 400 --items 10000 --rate 12000
+
+| | 400 × 10 | 400 × 10,000 | 400,000 × 10 | 10,000 items against 10: as many players | as many items |
+|---|---|---|---|---|---|
+| 20,000/s for 14 s, under `perf` (void: the generator was late) | 322 | 388 | 384 | 1.21 | 1.01 |
+| 12,000/s for 14 s, in which the large hashes were not flushed | 432 | 460 | 525 | 1.07 | 0.88 |
+| 12,000/s for 20 to 32 s | 522 | 592 | 564 | 1.13 | 1.05 |
+
+**A large inventory costs about what a small one does, in a store of the same size.** Of the last row's 70 µs, 54 are the engine's: four thousand rows are overwritten
+before they ever reach RocksDB, and four million must be written and compacted. Another 13 are the workers', and in the profile half of that was searching a tree of
+10,000 fields. A hash table might save that 1 to 2%. It was not built.
+
 ## Deleting a vast hash
 
 Deleting a hash named each of its rows, so one of more than 32 MiB could be neither deleted nor left to expire, and any large one was first loaded whole.

@@ -228,6 +228,8 @@ zombie leader vouch for itself.
 | `earlier_occupant` | decommission speaks of an address's present occupant | `decommission_is_not_done_because_an_earlier_node_at_that_address_has_left` | 1 | 0 |
 | `done_in_touch` | and says that it has left only from a map that is current | `nor_does_a_node_say_so_that_may_have_missed_the_newcomer` | 1 | 0 |
 
+Five later rules, of the heir and of vast hashes, were tried on 300 seeds each: see [hand-over](hand-over.md#tests).
+
 ## Fuzzing
 
 `core/simulator/src/fuzz` feeds a live one-node cluster Redis commands and raw bytes, forged peer messages, and restarts on garbled rows
