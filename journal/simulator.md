@@ -129,14 +129,17 @@ Each was run on the code of its moment, so its seeds no longer replay. The bugs 
 | from 400,000, once lookups had vouchers; stopped early | 1 | a retention that could not be changed |
 | 410,000 to 510,000 | 1 | seed 494742, below |
 | **600,000 to 700,000** (1f46d29) | **0** | |
-| **700,000 to 800,000** (457dbc7) | **0** | the core has not changed since |
+| **700,000 to 800,000** (457dbc7) | **0** | |
+| 1,000,000 to 1,315,000, on seven commits in turn | 2 | an expired ID whose outcome a deposed leader told; a backup's second page of receipts, which was the checker's fault |
 
-In that seed a restored disk caught up as an ordinary follower, but its node had an old map and took over five seconds to reach the planner. `status`
+In seed 494742 a restored disk caught up as an ordinary follower, but its node had an old map and took over five seconds to reach the planner. `status`
 said that a failure would be tolerated, the drill killed a node, and in the same moment the planner recognised the old disk and had it wiped. The
 shards stopped for want of a majority. `status` no longer counts a node that the planner has yet to accept.
 
 The three ways to lose a commit through a witness that is replaying its log were found by reading, and by no seed. Neither did a seed show that
 reading just below an unlogged commit breaks strict serializability: [now one does](#strict-order).
+
+No seed could show that a deposed leader answered `PEEK` with nil, since no simulated client peeked. Now they do, and with that bug put back 32 of 2,000 seeds fail.
 
 Six marked paths were reached by none of the 100,000 that all passed, and two more by only 4 and 5 (`snapshot of the origin`, `snapshot outdated`).
 

@@ -393,6 +393,12 @@ impl Run {
                     let held = millis(self.dice.pick(&[30, 500, 3000]));
                     self.schedule(held, Action::Unpin(call));
                 }
+                let ended = &self.cluster.history.calls[call];
+                if let Some(label) = ended.label().filter(|_| self.dice.chance(0.3)) {
+                    let peek = Request::Peek { id: label.id.clone() };
+                    let delay = self.dice.up_to(millis(20));
+                    self.schedule(delay, Action::Request(peek));
+                }
                 if self.cluster.now < self.play_until
                     && let Some(request) =
                         self.workload.follow_up(&self.cluster.history.calls[call])

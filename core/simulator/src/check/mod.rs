@@ -165,6 +165,11 @@ impl<'a> Replay<'a> {
                 );
                 Ok(())
             }
+            (Answer::NoOutcome, Request::Peek { id }) => {
+                let known = self.outcomes.get(id).filter(|(heard, _)| *heard < call.sent);
+                ensure!(known.is_none(), FreshReads, "call {number} missed {known:?}");
+                Ok(())
+            }
             (Answer::Snapshot { .. } | Answer::Survey(_) | Answer::NoOutcome, _)
             | (
                 Answer::Pinned(_) | Answer::SnapshotLost | Answer::Reports(_) | Answer::Expired,

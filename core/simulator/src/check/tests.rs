@@ -180,3 +180,11 @@ fn a_read_below_a_slow_commit_is_out_of_order_unless_clocks_disagree() {
         assert_eq!(story.breaks(), expected);
     }
 }
+
+#[test]
+fn a_peek_that_misses_an_outcome() {
+    let (mut story, peek) = (Story::new(), Request::Peek { id: "a".into() });
+    story.tell(peek.clone(), None, Answer::NoOutcome);
+    assert_eq!(story.tell(buy(Some("a")), Some(20), committed(Some(2))).breaks(), None);
+    assert_eq!(story.tell(peek, None, Answer::NoOutcome).breaks(), Some(Promise::FreshReads));
+}
