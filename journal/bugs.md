@@ -494,3 +494,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** The shard reported its size as no more than the 32 MiB that it may return, which the coordinator allowed. So it was asked for again, and loaded again.
 - **Fix.** The true size is reported. On one node the refusal now takes 0.7 s, where it took 1.8. The hash is still loaded once.
 - **Test.** The shard's `a_hash_that_no_shard_may_return_is_asked_for_only_once`.
+
+## Large `ASYNC` reads got their client closed, again and again
+
+- **Symptom.** `workload check --async`, on 1,005 nodes, could not read its filler: no answer for a minute. Without `--async` it could.
+- **Cause.** A connection could have 4,096 reads in flight whatever they weighed. At 100 KB each the replies overflowed the node's buffers, the client was closed, and it sent them all again.
+- **Fix.** A connection starts with 128, and then has as many as would bring 4 MiB, judging by its last replies.
+- **Test.** `only_small_reads_overlap_widely`. On three local nodes that check went from 33 s to 6.

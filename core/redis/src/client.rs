@@ -13,7 +13,7 @@ use crate::{
     block::{Block, Exec},
     errand::Errand,
     error::Result,
-    limits::MAX_ASYNC,
+    limits::{MAX_ASYNC, MAX_ASYNC_REPLY_BYTES},
     outcome,
     resp::{Protocol, Replies},
     shape::Shape,
@@ -79,16 +79,27 @@ pub struct Overlap {
     /// A request that the node has yet to collect. No further command is compiled until it has,
     /// since a command's steps may take hundreds of times its bytes.
     pub uncollected: Option<(Stub, Request)>,
+    /// A running average, once there has been a reply that was no error.
+    reply_bytes: Option<usize>,
 }
 
 impl Overlap {
+    const FIRST_GUESS: usize = 32 << 10;
+
     pub fn len(&self) -> usize {
         self.unanswered.len()
     }
 
     /// Whether a command must wait for earlier ones to be answered.
     pub fn holds_back(&self, is_async: bool) -> bool {
-        self.uncollected.is_some() || self.len() >= if is_async { MAX_ASYNC } else { 1 }
+        let expected = self.len() * self.reply_bytes.unwrap_or(Self::FIRST_GUESS);
+        self.uncollected.is_some()
+            || self.len() >= if is_async { MAX_ASYNC } else { 1 }
+            || expected >= MAX_ASYNC_REPLY_BYTES
+    }
+
+    pub fn note_reply(&mut self, bytes: usize) {
+        self.reply_bytes = Some((self.reply_bytes.unwrap_or(Self::FIRST_GUESS) * 15 + bytes) / 16);
     }
 
     pub fn memory(&self) -> usize {

@@ -37,6 +37,8 @@ pub const MAX_STRANGER_BYTES: usize = 16 << 10;
 pub const MAX_MERGED_STEPS: usize = 128;
 /// With this many `ASYNC` commands unanswered, the next waits its turn.
 pub const MAX_ASYNC: usize = 4096;
+/// It also waits while their replies would come to this much, judging by the last few.
+pub const MAX_ASYNC_REPLY_BYTES: usize = 4 << 20;
 /// With this much output unsent, a session runs no more commands.
 pub const MAX_UNSENT_BYTES: usize = 256 << 10;
 /// With this much input waiting its turn, a session wants no more.

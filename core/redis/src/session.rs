@@ -355,6 +355,27 @@ mod tests {
         }
     }
 
+    /// How many of a long run of `ASYNC` reads are in flight, once the first hundreds are answered.
+    fn overlapping(value_bytes: usize) -> usize {
+        let (mut session, mut stubs) = (Session::new(1), Vec::new());
+        session.receive("ASYNC 1 GET k\r\n".repeat(5000).as_bytes());
+        for _ in 0..300 {
+            while let (None, Some((stub, _))) = (session.poll(), session.take_async()) {
+                stubs.push(stub);
+            }
+            let value = tallyport_model::step::Output::Text("v".repeat(value_bytes)[..].into());
+            let answer = Answer::Snapshot { at: Default::default(), outputs: vec![value] };
+            session.respond_async(stubs.pop().unwrap(), Response::Answer(answer));
+            session.written(session.output().len());
+        }
+        stubs.len() + 1
+    }
+
+    #[test]
+    fn only_small_reads_overlap_widely() {
+        assert_eq!((overlapping(10), overlapping(100 << 10)), (crate::limits::MAX_ASYNC, 41));
+    }
+
     #[test]
     fn only_small_reads_are_merged_widely() {
         assert_eq!(widths(10), [1, MAX_MERGED_STEPS]);

@@ -39,8 +39,10 @@ pub fn begin(client: &mut Client, arguments: Arguments) -> Result {
 pub fn finish(client: &mut Client, Stub(place): Stub, response: Response) {
     let (number, awaited) = client.overlap.unanswered.remove(place);
     head_reply(client, number);
-    if let Err(error) = client.resume(awaited, response) {
-        client.replies.error(error);
+    let before = client.replies.unsent().len();
+    match client.resume(awaited, response) {
+        Ok(()) => client.overlap.note_reply(client.replies.unsent().len() - before),
+        Err(error) => client.replies.error(error),
     }
 }
 
