@@ -1,6 +1,6 @@
 # A fleet: packets, replica sets, and a collapse
 
-The plan was 5, 15 and 40 machines. Twelve were the most that could be had, so every figure here is from those or from one 32-core machine.
+The plan was 5, 15 and 40 machines. Seventeen were the most that could be had, generators included, so every figure here is from those or from one 32-core machine.
 [docs/scaling.md](../docs/scaling.md) describes them and has the results. Trials lasted 4 to 15 s and were single runs unless it says otherwise.
 Latencies are median / p99 in ms, and they moved with the network's mood, so counts of packets are the better evidence.
 
@@ -76,6 +76,20 @@ the client's, and in each of two passes the coordinator's, a lookup with its rou
 
 Alternating twice at 25,000 a second, the reads' p99 was 49 and 32 ms before, and 18 and 30 after. The bare network's was 12, 9, 6 and 9, so this shows little.
 The ratio to the trades' p99 in the same run is steadier: 0.71 and 0.71 before, 0.64 and 0.64 after, and at 40,000 it fell from 0.81 and 0.80 to 0.63.
+
+### What a lease would give
+
+A build that never asks for a round is the most that a lease could do. On five machines at 35,000 a second, in turn:
+
+| | trades | reads | bare round trip | CPU µs a trade |
+|---|---|---|---|---|
+| rounds (void) | 57 / 189 | 32 / 144 | 5.1 / 27 | 260 |
+| none | 31 / 78 | 11 / 43 | 3.6 / 15 | 261 |
+| rounds | 39 / 161 | 18 / 121 | 4.2 / 27 | 268 |
+| none | 26 / 56 | 9 / 37 | 3.0 / 10 | 273 |
+
+The network happened to be kinder to both runs without rounds, and the trades, which need none, show it. Against them, the median read fell from about 0.5 of a trade to 0.35,
+which is the one round trip in three that it should be, and the p99 from 0.75 to 0.6. It saves no CPU. That is real, and not enough to [trust clocks](fast-reads.md) for.
 
 ## Few replica sets, or spread widely
 

@@ -64,7 +64,7 @@ caught up, and the worst seconds as its leads returned had 28, 21 and 22 ms; tra
 It has not been measured with three workers.
 
 Most of the long turns that remain take 3 to 5 ms and several hundred page faults, at about 7 µs each on this machine. Growing tables are the likely cause.
-The three-second dip on separate machines ([scaling](../docs/scaling.md#one-machine-loses-power)) was not measured again.
+On separate machines, commits used to dip for three seconds as a node's leads returned. In a [later run](../docs/scaling.md#one-machine-loses-power), on fifteen, they did not.
 
 ## Not built
 
