@@ -31,12 +31,43 @@ That was still too much, and counting cannot find an allocator's half-empty page
 reads its resident size, and shrinks its leaders' caches to stay under seven eighths of `--memory`
 ([`memory.rs`](../shell/server/src/memory.rs)). Under `peak` it then held 409 to 454 MiB of 512.
 
-**Still open.** A bulk load (512 connections, 100 KB a transaction, 80 MB/s) took such nodes to 580 to 680 MiB, and once to 869.
+**That left bursts.** A bulk load (512 connections, 100 KB a transaction, 80 MB/s) took such nodes to 580 to 680 MiB, and once to 869.
 Limits on links' backlogs and on a second's history do not shrink with `--memory`, and are suspects. So is the second for which freed pages are kept:
 giving them back at once lowered one peak from 543 to 485, but made the load 36% slower. With 2 GiB the same load peaked at 1,450. **The figures below were therefore loaded with 2 GiB, and the nodes restarted
 confined, with the page cache emptied;** the command above, which loads confined, can still get a node killed.
 
-## The rate
+A heap profile later cleared the links. With `--memory 256MiB`, about half of what Rust held was the load's own requests, and a tenth was raft-engine's copy of a write for each reading thread.
+Over 100 MiB more was the allocator's freed pages. So a node now looks more often as it nears the bound, takes those pages back, and then cuts its caches. It also keeps 128 MiB for bursts, and smaller log writes.
+
+| the most that any of three nodes held in a bulk load, MiB | before | after |
+|---|---|---|
+| `--memory 512MiB`, on tmpfs | 550, 534 | 497, 571, 585 |
+| the same, the other two nodes | 508 to 546 | 466 to 492 |
+| `--memory 256MiB` (the second load was the longer) | 426 | 402 |
+| `--memory 2GiB` | 1,450 | 1,772 |
+
+**This is still not a bound for a small node.** Twice, the second time with all of these changes but a smaller read-ahead for compaction, a node with 512 MiB in a cgroup of 640 was killed during the load, at last with 632 MiB of its own.
+The node that overshoots is the one whose engine has fallen furthest behind its log, and what it holds then was not found. Nothing slows the leaders for such a follower,
+so its log also passes its budget (1.2 to 1.5 GiB for 192 MiB, before these changes as after) until later writes trim it.
+
+## The rate within budget
+
+Measured later, on a quiet machine: three nodes of two workers on four cores each, loaded with 2 GiB and restarted confined as above, with the page cache emptied. One run of 25 s a point, in turn.
+
+| data | offered and committed/s | CPU µs a commit | p99 ms | read p99 | device reads/s | resident MiB |
+|---|---|---|---|---|---|---|
+| 3,251 MiB, mostly filler | 6,000 | 947 | 5.2 | 2.6 | 4,250 | 332 |
+| | 11,000 | 573 | 6.5 | 3.7 | 9,210 | 406 |
+| | **14,000** | 480 | 7.3 | **4.5** | 10,521 | 406 |
+| 2,402 MiB of wallets and inventories alone | 4,000 | 2,253 | 15.9 | **12.0** | 27,404 | 485 |
+
+14,000 a second is within budget, and just over half of the 27,000 that was aimed at in memory. No higher rate was tried, and no run in memory was made beside it.
+
+**When wallets and inventories do not fit, the aim is missed by far.** The last row is 900,000 players with no filler (`--players 900000 --filler 0`), 3.8 times the cgroup, loaded confined and measured at once, under a profiler,
+with compaction still behind and half as many reading threads as now. A trade and its reads made seven device reads, and the readers alone took 860 µs.
+An inventory's fields lie in every level; storing a small hash as one row is the thing to try.
+
+## The rate sustained, earlier
 
 Three nodes of one worker on 4 cores; 12 s a point. "In memory" is the same data with 2 GiB and no cgroup.
 

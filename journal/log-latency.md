@@ -39,7 +39,9 @@ On `swap`, slow writes that came with a discard had filled 11% of the log's time
 ## Two habits of raft-engine
 
 - **A discard copies the group's whole index, and the next append copies it again.** For all groups at once, each stride held the log's thread for 30 to 85 ms. Groups are now asked in turn.
+  The one run of `peak` since then had no such spike, but its host was disturbed, and its read p99 was 8.3 ms at 22,000/s.
 - **It rewrites a busy group's entries** if ten purges running find some in the oldest fifth of the files. Purging at six strides with five in use sat on that line. It now purges at seven and a half, so the log takes about its whole budget.
+  On `swap` the janitor went from 39 to 8 µs a trade, the rate from 14,966 to 16,113, and p99 from 17.2 to 13.8 ms.
 
 ## Tried and not kept
 

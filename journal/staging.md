@@ -28,17 +28,21 @@ CPU µs a trade, on three replicas together. The engine's column includes the ja
 | after | 18 | 2.6 | 15 | 36 |
 | `swap`, 50 s: before | 77 | 22 | 33 | 131 |
 | after | 56 | 12 | 24 | 92 |
+| `swap`, 40 s on another host: the same | 65 | 12 | 20 | 96 |
+| and [purging later](log-latency.md#two-habits-of-raft-engine) | 32 | 13 | 25 | **70** |
 
 One run each. The long pair ran side by side at about 8,000 a second, on tmpfs on an overloaded machine, so only their CPU means anything. The others had a quiet machine and a disk.
 "After" includes other changes to the [log's neighbours](log-latency.md). Just after a load, compaction looks no better, because more of the load is still to be compacted.
 
 **The aim was to halve these and the log's thread together, and that was missed.** The log's thread still takes 40 to 55 µs: about 100 µs for each sync, mostly in the kernel and the hypervisor.
-Counting it, `peak` saves about a third in a long run, and `swap` a quarter.
+Counting it, `peak` saves about a third in a long run, and `swap` about as much.
 
 ## What it costs
 
 - A lookup has more places to look. Searching the runs for absent receipts took 3.5% of a worker, until each run got a filter.
-- Large values gain little, and are copied once more. On `swap`, half of the janitor's time is the kernel clearing fresh pages for a spill.
+- Large values gain little, and are copied once more. On `swap`, half of a spill's time is the kernel clearing fresh pages.
 - A flush covers more trades, so a restart typically replays more of the log. The bound is the same: half of the log's budget.
 - A view spills its group first, so opening a snapshot can take some tens of milliseconds (by arithmetic).
 - With `--memory 2GiB` a node now reaches 750 to 1,000 MiB on `peak`, where it reached 700 to 750.
+
+The stage and the changes to trimming have been tested against killed processes, and **not yet against a real loss of power.** How the log is written and synced did not change.
