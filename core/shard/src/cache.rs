@@ -32,6 +32,8 @@ use crate::{
 /// are pinned, each look is wasted.
 pub const SWEEP_STEPS: usize = 8192;
 pub const LOAD_STEPS: usize = 32;
+/// However small the cache, old versions may take this much, or reads could never finish.
+const LEAST_FOR_HISTORY: usize = 4 << 20;
 
 /// Good for as long as the key is pinned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -291,11 +293,15 @@ impl Cache {
         !self.commits.is_empty()
     }
 
-    /// Forgets the versions that were overwritten more than `history` ago.
+    /// Forgets the versions that were overwritten more than `history` ago, and younger ones too
+    /// while they fill half the cache. A read that wanted them starts again.
     pub fn forget(&mut self, now: Instant, history: Duration) {
         let held = self.held_since.map(|(since, _)| since);
-        let is_old = |at: Instant| at + history <= now && held.is_none_or(|since| at < since);
-        while let Some((_, id, entries)) = self.commits.pop_front_if(|(at, ..)| is_old(*at)) {
+        let room = (self.budget / 2).max(LEAST_FOR_HISTORY);
+        while let Some((_, id, entries)) = self.commits.pop_front_if(|&mut (at, ..)| {
+            (at + history <= now || self.history.bytes > room)
+                && held.is_none_or(|since| at < since)
+        }) {
             self.keys[id.0 as usize].forget(entries, &mut self.history);
             self.unpin(id);
         }

@@ -76,3 +76,14 @@ fn one_field_of_a_large_hash_costs_a_small_entry_and_little_memory() {
     assert_eq!(rig.run("ADD d.7 1"), "ok");
     assert!(rig.shard('d').log.concat().len() < 300 && rig.report('d').cached_bytes < 2000);
 }
+
+#[test]
+fn a_flood_of_overwrites_does_not_fill_memory_with_old_versions() {
+    let mut rig = Rig::new();
+    rig.shard('a').leader.set_memory(0);
+    for digit in 0..40 {
+        assert_eq!(rig.run(&format!("SET a {}", (digit % 10).to_string().repeat(500_000))), "ok");
+    }
+    rig.pass(50);
+    assert!(rig.report('a').cached_bytes < 5 << 20);
+}
