@@ -501,3 +501,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** A connection could have 4,096 reads in flight whatever they weighed. At 100 KB each the replies overflowed the node's buffers, the client was closed, and it sent them all again.
 - **Fix.** A connection starts with 128, and then has as many as would bring 4 MiB, judging by its last replies.
 - **Test.** `only_small_reads_overlap_widely`. On three local nodes that check went from 33 s to 6.
+
+## Overwritten values had no limit in bytes
+
+- **Symptom.** Eight clients that overwrote values of 500 KB took a node with `--memory 256MiB` to 1.2 GB.
+- **Cause.** Old versions were kept for a second, whatever they weighed.
+- **Fix.** They also go when they fill half of a shard's cache. The same flood now reaches 161 MB.
+- **Test.** `a_flood_of_overwrites_does_not_fill_memory_with_old_versions`.
