@@ -1,6 +1,6 @@
 # Half an hour, a lost node, and twice the threads
 
-All on one virtual machine whose disk and other cores were busy with unrelated work (load 40 to 170).
+Unless it says otherwise, all of this is from before `e1a06c6`, on one virtual machine whose disk and other cores were busy with unrelated work (load 40 to 170).
 Even at half its capacity the cluster's read p99 there was 5 to 12 ms, so no rate was reliably within
 budget. "70% of the best" is therefore taken as 70% of the 2,250 a core that was aimed at; about 3,500 a core can be sustained.
 
@@ -32,6 +32,25 @@ The engine ended with 1,403 MB of receipts' tables, for 17.3 million: **81 bytes
 index and filter included. Everything else stayed near its first size. A compaction briefly adds up to 400 MiB.
 
 Afterwards every acknowledged ID was found committed, and every coin and item was in its place.
+
+## Half an hour, again
+
+    WATCH=60 NODE_FLAGS="--memory 2GiB" scripts/bench peak --rate 22000 --duration 1800 --warmup 10
+
+This was at `b4651ae` with link-time optimisation, after the changes in [read-tail](read-tail.md) and [staging](staging.md), on 12 cores of an Intel machine.
+Its other cores ran builds and fault tests, mostly on tmpfs. The rate is 70% of the 31,000 or so that short runs had kept within budget.
+
+**The half hour as a whole was within budget, and one window still missed the aim.** 39.6 million trades committed at 334 µs each, with a p99 of 7.0 ms, and of 4.0 for reads.
+Nothing failed or was sent twice. At 590 s no commit was seen for 135 ms, and that window's p99 was **108 ms**. The seconds on either side had 8 and 5 ms.
+The cause is not known; the nodes' logs were not kept. The worst whole minute had 16 ms, and a read p99 of 5.5 was the worst.
+
+| one node, MiB | 1 min | 10 | 20 | 30 |
+|---|---|---|---|---|
+| resident (`--memory` is 2,048; the most on any node was 1,701) | 838 | 1,325 | 1,558 | 1,634 |
+| log | 673 | 724 | 1,082 | 749 |
+| engine | 594 | 1,539 | 2,539 | 3,886 |
+
+The engine grew by about 90 bytes a trade, which is its receipt. All 39.8 million acknowledged IDs were then found committed, and every coin and item was in its place.
 
 ## Losing a node
 
