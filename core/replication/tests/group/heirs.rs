@@ -36,6 +36,14 @@ fn a_leader_that_resigns_waits_a_moment_and_one_in_trouble_not_at_all() {
 }
 
 #[test]
+fn a_leader_whose_log_stalls_does_not_wait_for_its_heir() {
+    let mut rig = with_heirs_that_are_never_ready();
+    rig.nodes[0].disk.log_stalled = true;
+    rig.write(5);
+    rig.within(1500, |rig| rig.leader().is_some_and(|leader| leader != 0));
+}
+
+#[test]
 fn an_heir_that_dies_is_not_given_the_lead() {
     let mut rig = with_heirs_that_are_never_ready();
     rig.set_target(&[0, 1, 2], Some(1));
