@@ -284,3 +284,20 @@ A fourth reader checked the last few.
 | Two transcripts expect a connection's first read to go alone (81fc85c), and a step's new name (8c4ebe1) | As strict: the same commands and the same bytes in reply, and one more exchange. |
 | The simulator counts `Stop::Foreign` as giving up a disk (217cf3d) | As strict: the same event under a new name. But on a spoiled disk it was excused and the disk erased, where a real node stays down. Now it always fails the run. |
 | The story of paced catching up (0a1f8d1) | It replaced nothing, and other stories write the same rows as before. It fails both with no pacing and with pacing that never lets up. |
+
+A fifth read every change to an existing test from e05b7ab to 88d49ff, and planted faults where in doubt.
+
+| change | verdict |
+|---|---|
+| The story of a hash too large to expire, and the mutant `reprieve`, were removed (288ee7f) | **Weakened, and it hides a fault.** Put back, the story fails: see [bugs](bugs.md#a-hash-too-large-to-expire-kept-its-leader-busy). Neither is restored yet. |
+| Replication's rig passes the lead as soon as an heir is chosen | It keeps the old limits, but was weaker in one place: a leader with a stalled log could wait 4 s for its heir, and no test of the crate failed. Now `a_leader_whose_log_stalls_does_not_wait_for_its_heir` does. With heirs never ready the random faults pass too. |
+| The excuse for a false `WATCH` dates an election by its term's first entry, and not by the reading of the ledger | The test had become wrong, since an heir reads its ledger earlier: the old rule fails 3 of 300 seeds. The new one also counts a winner that never serves. But with false failures planted both catch the same 53 seeds, and the old rule only one more, which is among those 3. |
+| A backup's receipts are judged page by page (b4651ae), from their very start (83f0550) | The first alone let a backup begin too late. Together they are as strict. Of 60 seeds, a late start fails 20 and a lost entry 11; with pages of 8, an early end fails 10 and a bookmark that skips 7. |
+| `random_checkpoints_read_back_like_a_map` sends `DeleteAll` only to even groups | As strict: the odd ones keep the old mix, which stays in the stage. It passes with all groups too, and fails if the stage is not spilled first. |
+| The tests of `coalesce` moved to `run.rs` | Stricter: the same cases, within a run and across merged ones, and a large value. |
+| The caches settle at 182 MiB, and not 200, in `memory.rs` | As strict. The aim fell from 700 MiB to 672, and the tolerance is the same. |
+| `a_record_cut_short_...` records the largest bundle, and `--never-grown` is followed by a kill | Stricter. |
+| One of two generators that share a run uses `--async` | As strict: the same assertions, and the other and the later run are as before. |
+| Seven mutants were reworded | As strict: each takes out the same rule, and a story fails for each. |
+| Rigs share `Change::apply`; the simulator adds `StrictOrder`, `PEEK` and a race, and never excuses `Stop::Foreign` | As strict or stricter. The workload's checks only moved. |
+| Tests of users failed on a starved machine | No test was changed. The [system was](bugs.md#on-a-busy-node-no-password-could-be-changed). |
