@@ -104,3 +104,72 @@ hid nothing there. Someone else then read the tighter checks, and they went in w
 The project's own tests cover some of these; [guarantees](../docs/guarantees.md) says which.
 
 After a last change, to the allocator (78ec02d), the part on one machine was run once more, with the same result: everything held but the old wording about `--never-grown`.
+
+## The second check, on 88d49ff
+
+Another checker, who had not read the code or the project's fault tests, listed what the documents had since come to promise, and extended
+the recorder. It ran on e292ac4, and again, whole, on the final binary. **There no commit was lost and no answer was wrong. Two checks failed,
+G and H below, and were not run again.**
+
+What is new in the record:
+
+- Requests go by RESP2, RESP3, inline and `ASYNC`, about a third by `ASYNC` on connections that many clients share and sometimes drop.
+- Hashes and sets of up to 4,096 fields grow, shrink, and are read, scanned, copied, renamed, replaced, expired and deleted whole. Every reply
+  is compared with a model. Others have many writers at once, in no order.
+- Nodes stop gracefully, are killed while they hand over, and are hurt while they take their leaders back. Partitions can be partial.
+
+| run | operations | commits with IDs | faults |
+|---|--:|--:|---|
+| one machine, five nodes, data in memory: once with TLS and partitions, once with 128 MiB | 1,820,254 | 347,163 | 46 scenarios: kills, pauses, SIGTERM, empty, old and damaged disks, a node added and one removed, a backup |
+| a machine for each of six servers, and one for the clients; TLS, 256 MiB | 795,049 | 106,622 | 11 power cuts, 5 of them of every server; 4 partitions, a pause, SIGTERM, an empty disk, an old one, two full ones, slow syncs, clocks 80 hours apart, a node added and one removed, a backup |
+
+| promise | assertions: one machine | separate machines | |
+|---|--:|--:|---|
+| 1. Acknowledged commits survive | 899,945 | 319,046 | kept |
+| 2. Reads are whole | 6,605,729 | 2,745,015 | kept |
+| 2. Reads are fresh | 3,124,853 | 1,249,040 | kept |
+| 3. One outcome for each ID | 1,176,079 | 425,847 | kept |
+| 4. A minority refuses | 1,610 | 1,045 | kept |
+| 4. The other shards serve | 3,238 | 2,091 | kept |
+| 5. Settled in 5 s | 5,190 | 3,787 | kept; by the stopwatch, with nobody asking, in 1.3 to 1.8 s |
+| Serializable | 5,494,051 | 2,001,863 | kept |
+| Strictly so, while clocks agree | 4,003,472 | 1,501,187 | kept |
+| A refusal has no effect | 3,124,868 | 1,278,808 | kept |
+| `PEEK` | 70,342 | 32,573 | kept |
+| A reply in 3 s | 2,303,107 | 1,040,301 | kept: 2.51 s at worst |
+| Expiry | 411,252 | 151,216 | kept |
+| Snapshots and backups | 2,529,781 | 949,487 | kept |
+| `ASYNC` | 812,945 | 381,237 | kept |
+| Hashes and sets of every size | 1,411,940 | 506,544 | kept |
+| On SIGTERM, clients of other nodes see no error | 154,112 | 46,933 | **failed 14 and 7 times (G)** |
+
+The first check's other promises held too, as did probes of the limits, of rights under `ASYNC`, and of deleting hashes of 600,000 fields.
+
+### What it found
+
+- **D. `ASYNC` refused commands that its description allowed,** such as `SET ... EX`. The description now lists them.
+- **E. Reading a hash too large to return mostly got `OVERLOADED`,** which says to try again, and not the error that names the limit. Fixed in 5519d18.
+- **F. `PEEK` gave nil for a commit that had been acknowledged,** once in 34,405 under partial partitions. A leader that had been cut off and
+  replaced still answered. Fixed in fffc8bc. A new test puts 26 kinds of question to such a leader: 77 of 2,184 answers were wrong before, all
+  of them `PEEK`s, and none of 1,976 on the final binary.
+- **G. Clients of other nodes got `OVERLOADED` during graceful restarts.** They were trades on six hot accounts, and `SNAPSHOT BEGIN`. The load
+  saturates those accounts, and the same requests got the same error before the restarts, so the restart is probably not the cause; the record cannot
+  show that. A further run at about a quarter of the rate had no error in 71,181 requests over six restarts. It follows that a congested key can keep a snapshot,
+  and so perhaps a backup, from starting.
+- **H. TLS depends on wall clocks,** although the page on commands said that only expiry does. A node whose clock was set back 50 hours, to before its
+  certificate was made, refused new connections from peers and would not restart. So the cluster was not healthy at 2 of 16 looks. All shards served,
+  and it healed once the clock was right.
+
+On e292ac4, with the machine's cores four times oversubscribed, two replies of 1.2 million took 3.03 and 3.12 s, and G's check failed 266 times,
+some of them with `UNAVAILABLE` or `UNKNOWN`. Neither the slow replies nor, in a graceful restart, those two errors came back on the final binary, and no fix was aimed at them.
+
+### The checks can fail
+
+All 46 faults planted in a real history were caught under their own promises, 20 of them new. Rolling back every node at once is caught.
+After D, the recorder was changed to resend plainly what `ASYNC` refuses, and one new probe to accept any refusal of `ASYNC TTL` where it had wanted `NOPERM`.
+Nobody else has read those two changes. No existing check was loosened.
+
+### Not checked this time
+
+Any figure of speed, the client libraries, zones, `--strict-recovery`, client certificates and their renewal, a change of format, the priority of compaction,
+the limit of a million fields in a block, `ASYNC` with large replies, memory under a bulk load, and more than about 100 MB of data.
