@@ -296,8 +296,8 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
   again that deleting it would not fit in a log entry.
 - **Fix.** It is left alone for a minute. It still does not expire: see [expiry.md](expiry.md).
 - **Test.** Now `it_expires_without_being_loaded`, since a hash of more than 1,024 fields can be deleted whatever its size.
-- **It is back for the rest.** The minute's rest went with that change, and so did its test. But 600 fields under a key of 60,000 bytes are still too much
-  for one entry. Such a hash outlives its time until it has shrunk, and is tried ten times a second again. It takes a key, or field names, of over 32 KB.
+- **It came back for the rest.** That change removed the old test, though 600 fields under a key of 60,000 bytes were still too much for one entry.
+  A reading of the changed tests found it. A hash now counts as vast by its bytes too: `a_hash_that_is_vast_only_by_its_names_expires_too`.
 
 ## One lost disk stopped a shard that had grown from two replicas to three
 

@@ -61,4 +61,3 @@ the rig calls far more often than a node does; making `deadline` cheaper than it
 
 At first a hash too large to delete in one log entry (32 MiB) did not expire, and its leader tried again once a minute.
 Now one change deletes all of its rows: see [hash-layout](hash-layout.md#deleting-a-vast-hash).
-One of at most 1,024 fields, which is that large only by its names, [still does not expire](bugs.md#a-hash-too-large-to-expire-kept-its-leader-busy).

@@ -59,7 +59,7 @@ before they ever reach RocksDB, and four million must be written and compacted. 
 ## Deleting a vast hash
 
 Deleting a hash named each of its rows, so one of more than 32 MiB could be neither deleted nor left to expire, and any large one was first loaded whole.
-Now a hash or set of more than 1,024 fields goes by one logged change, `DeleteAll`, which the engine turns into a RocksDB range deletion. Nothing is loaded.
+Now a hash or set of more than 1,024 fields, or 8 MiB, goes by one logged change, `DeleteAll`, which the engine turns into a RocksDB range deletion. Nothing is loaded.
 
 - **Older snapshots cannot undo it,** since the leader never saw the fields. A read from just before the deletion is told that its versions are gone, and starts again,
   as it does after an election. A pin that is being made at that moment is lost and tried again. A finished pin keeps the hash.

@@ -34,6 +34,8 @@ pub const SWEEP_STEPS: usize = 8192;
 pub const LOAD_STEPS: usize = 32;
 /// However small the cache, old versions may take this much, or reads could never finish.
 const LEAST_FOR_HISTORY: usize = 4 << 20;
+/// However few its fields, naming those of a larger hash might not fit in a log entry.
+const VAST_BYTES: usize = 8 << 20;
 
 /// Good for as long as the key is pinned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -130,7 +132,10 @@ impl Cache {
 
     /// Whether the key is a hash that is deleted without loading or naming its fields.
     pub fn is_vast(&self, id: KeyId) -> bool {
-        matches!(self[id].value, Value::Hash { fields } if fields > self.vast)
+        let key = &self[id];
+        let Value::Hash { fields } = key.value else { return false };
+        // Each field's row repeats the key's name.
+        fields > self.vast || fields as usize * key.name.len() + key.fields.size() > VAST_BYTES
     }
 
     /// What must be in memory, besides its head, before the key is deleted or replaced.

@@ -98,11 +98,10 @@ fn writes_that_wake_together_make_no_entry_too_large_to_send() {
 #[test]
 fn a_deletion_too_large_for_one_entry_is_refused_whole() {
     let mut rig = Rig::new();
-    let hash = format!("d{}", "_".repeat(60_000));
-    fill(&mut rig, &hash, 0..300);
-    fill(&mut rig, &hash, 300..600);
-    assert_eq!(rig.run(&format!("DEL {hash}")), "aborted: TooLarge");
-    assert_eq!(rig.run(&format!("ALL {hash}")), "600-fields");
+    let hashes = [0, 1, 2, 3, 4].map(|number| format!("d{number}{}", "_".repeat(60_000)));
+    hashes.iter().for_each(|hash| fill(&mut rig, hash, 0..120));
+    assert_eq!(rig.run(&format!("DEL {}", hashes.join(", DEL "))), "aborted: TooLarge");
+    hashes.iter().for_each(|hash| assert_eq!(rig.run(&format!("ALL {hash}")), "120-fields"));
 }
 
 #[test]

@@ -84,3 +84,20 @@ fn a_pin_keeps_it() {
     assert_eq!([rig.run("PINNED ALL d"), rig.run("ALL d")], ["2000-fields", "0-fields"]);
     rig.run("UNPIN");
 }
+
+#[test]
+fn a_hash_that_is_vast_only_by_its_names_expires_too() {
+    let long = "_".repeat(60_000);
+    for (hash, prefix) in [(format!("d{long}"), ""), ("d".into(), &*long)] {
+        let mut rig = Rig::new();
+        for field in 0..600 {
+            assert_eq!(rig.run(&format!("SET {hash}.{prefix}{field} 1")), "ok");
+        }
+        let soon = rig.shard('d').clock.wall() + 100;
+        assert_eq!(rig.run(&format!("EXPIRE {hash} {soon}")), "ok");
+        rig.fail_over('d');
+        rig.pass(5000);
+        assert_eq!(rig.run(&format!("GET {hash}.{prefix}7")), "nil");
+        assert_eq!(rig.run(&format!("ALL {hash}")), "0-fields");
+    }
+}
