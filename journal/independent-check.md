@@ -173,3 +173,26 @@ Nobody else has read those two changes. No existing check was loosened.
 
 Any figure of speed, the client libraries, zones, `--strict-recovery`, client certificates and their renewal, a change of format, the priority of compaction,
 the limit of a million fields in a block, `ASYNC` with large replies, memory under a bulk load, and more than about 100 MB of data.
+
+## The third check, on 2022aed
+
+After the round's last fix a third checker repeated the second check, unchanged and once. **No commit was lost and no answer was wrong. H failed again, and nothing else did.**
+
+| run | operations | commits with IDs | result |
+|---|--:|--:|---|
+| one machine, the same two runs | 1,814,420 | 362,437 | all held, as did the probes; all 46 planted faults were caught |
+| seven machines, 11 power cuts | 773,890 | 113,981 | all held, but the cluster was not healthy at 2 of 16 looks (H) |
+
+- **G** did not show in 265,894 requests over 11 graceful restarts. Nothing was changed for it, so it is not fixed; the reworded sentence fits both records, if a `SNAPSHOT BEGIN` counts as a use of the overloaded key.
+- **H:** all shards served, and the node came back once its clock was right. The reworded sentence is true, but leaves out that such a node also refuses to start.
+- **The last fix.** No client can make its hashes: a key or field of 60,000 bytes is refused, since the limit is 4 KiB. So `redis-cli` tried what is allowed: 600 fields with a key,
+  or names, of 4 KiB; 1,024 with both; and 600 values of 60,000 bytes. Each was deleted alone and across shards, replaced, and left to expire, before and after all nodes were killed. All 129 checks held.
+
+It also read four changes to tests. It planted no faults in them.
+
+| change | verdict |
+|---|---|
+| The recorder resends plainly what `ASYNC` refuses | As strict about data, but **weaker in one place:** it would not notice a command that is wrongly refused, and the probes try only a few. So 90 forms were tried against the documented list: 60 were taken and 30 refused, all rightly. |
+| A probe accepts any refusal of `ASYNC TTL` | The old one was wrong, since `ASYNC` takes no `TTL`. As strict about leaks, though it could name the error. That is the same for a permitted key and a forbidden one. |
+| `a_leader_whose_log_stalls_does_not_wait_for_its_heir` (878123b) | As strict as the older story was: the same stall and 1.5 s, with heirs never ready. It rules out a wait of 4 s, but perhaps not one of 0.4 s. |
+| `a_deletion_too_large_for_one_entry_is_refused_whole` deletes five hashes, not one (2022aed) | As strict: the same 600 rows and refusal, and all five must stay whole. The old case is now meant to succeed. |
