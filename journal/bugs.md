@@ -297,7 +297,7 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Fix.** It is left alone for a minute. It still does not expire: see [expiry.md](expiry.md).
 - **Test.** Now `it_expires_without_being_loaded`, since a hash of more than 1,024 fields can be deleted whatever its size.
 - **It came back for the rest.** That change removed the old test, though 600 fields under a key of 60,000 bytes were still too much for one entry.
-  A reading of the changed tests found it. A hash now counts as vast by its bytes too: `a_hash_that_is_vast_only_by_its_names_expires_too`.
+  A reading of the changed tests found it. No client could cause it, since names are limited to 4 KiB. A hash now counts as vast by its bytes too: `a_hash_that_is_vast_only_by_its_names_expires_too`.
 
 ## One lost disk stopped a shard that had grown from two replicas to three
 
