@@ -96,4 +96,18 @@ to be trusted: overloaded nodes served 14 and 8 reads a commit, not 5.
 
 Three more pairs on 12 quieter cores (`swap`, 768 workers, 15 s, 12 shards) did worse. One worker a node committed 13,982, 13,801 and 13,865 a second,
 and two committed 17,645, 17,449 and 16,621: **1.2 to 1.3 times.** With 60,000 `peak` transactions offered, the ratios were 1.8, 2.4 and 1.4, and as
-untrustworthy as before. So the aim of 1.7 has not been shown.
+untrustworthy as before.
+
+At `88d49ff` the cores and the connections were doubled with the threads, and each node had its cores to itself. These runs took 8 s, on a host that other tenants disturbed.
+
+    THREADS=1 SERVER_CPUS=0-5  scripts/bench swap --pipeline 1 --connections 128 --duration 8
+    THREADS=2 SERVER_CPUS=0-11 scripts/bench swap --pipeline 1 --connections 256 --duration 8
+
+| committed/s (p99 ms, CPU µs) | one worker a node | two | ratio |
+|---|---|---|---|
+| first pair | 9,197 (12.0, 440) | 16,177 (16.6, 474) | **1.76** |
+| second pair | 9,392 (11.8, 439) | 17,074 (16.3, 445) | **1.82** |
+
+**From one thread to two the aim is met. From three to six it has not been shown.** Three on 12 cores keep `peak` within budget at 27,000/s, so six on 24 should at 46,000.
+In 10 s runs on that host they committed 46,000 with a read p99 of 7.1 ms, and 54,000 with 14.3; transactions had 9.6 and 14.2.
+At `b4651ae`, also disturbed, six committed 50,000 with 7.9 ms, and on `swap` 24,745 a second (p99 46 ms) against three's 20,167, which is 1.2 times.

@@ -3,7 +3,7 @@
 When a node came back, the read budget (p99 5 ms) was broken for about ten seconds ([endurance](endurance.md#losing-a-node)).
 The guess was cold caches. **That was the smaller part.**
 
-All runs here are `peak` at 14,000/s on 12 cores of a quiet virtual machine, with a node killed and started again 10 s later:
+Unless it says otherwise, runs here are `peak` at 14,000/s on 12 cores of a quiet virtual machine, with a node killed and started again 10 s later:
 
     OUTAGE="3 10" scripts/bench peak --rate 14000 --duration 27
 
@@ -61,7 +61,19 @@ But at this rate **two nodes alone are at the edge of the read budget,** with a 
 
 With three workers on a node's four cores, the faster pace did real harm. In three runs (`OUTAGE="6 15"`, at `2dc4f6b`), the read p99 was 4 to 8 ms while the node
 caught up, and the worst seconds as its leads returned had 28, 21 and 22 ms; transactions reached 28, 23 and 23. That is why the slower pace was chosen.
-It has not been measured with three workers.
+It was then measured with three workers, at `88d49ff` and 70% of the best rate (`OUTAGE="6 15"`, 19,000/s for 45 s):
+
+| a second's p99, ms (transactions / reads) | first run | second run |
+|---|---|---|
+| before the kill, at worst | 6.3 / 5.2 | 7.1 / 4.7 |
+| longest time without a commit, ms | 649 | 743 |
+| on two nodes, from the fourth second or so | 7 to 23 / 4.5 to 19 | 8 to 13 / 4.9 to 9.5 |
+| worst as the node starts and catches up | 24 / 12 | 24 / 12 |
+| worst after that, some ten seconds after it started | **37 / 45** | **26 / 26** |
+| seconds running with reads over budget, from its start | 17 | 15 |
+
+No request failed, and every answer checked. The rate is higher than before, so the paces cannot be compared, but **the slower one has not cured the return.**
+A run at 21,000/s on a busy machine was void, its generator being late. It had a p99 of 2.7 s over all, and thousands of requests counted as failures.
 
 Most of the long turns that remain take 3 to 5 ms and several hundred page faults, at about 7 µs each on this machine. Growing tables are the likely cause.
 On separate machines, commits used to dip for three seconds as a node's leads returned. In a [later run](../docs/scaling.md#one-machine-loses-power), on fifteen, they did not.
