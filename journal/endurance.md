@@ -43,7 +43,8 @@ Its other cores ran builds and fault tests, mostly on tmpfs. The rate is 70% of 
 **The half hour as a whole was within budget, and one window still missed the aim.** 39.6 million trades committed at 334 µs each, with a p99 of 7.0 ms, and of 4.0 for reads.
 Nothing failed or was sent twice. At 590 s no commit was seen for 135 ms, and that window's p99 was **108 ms**. The seconds on either side had 8 and 5 ms.
 Seconds 1,194 and 1,798 had 91 and 96 ms, so **something happens every 604 seconds,** or 13 million trades. The cause is not known, and the nodes' logs were not kept.
-The generator was not late, RocksDB's ten-minute statistics are off, and a bare sync on that disk saw nothing one period later. The worst whole minute had 16 ms, and a read p99 of 5.5 was the worst.
+The generator was not late, RocksDB's ten-minute statistics are off, and a bare sync on that disk saw nothing one period later.
+Eleven minutes at `2022aed`, on tmpfs, had no such second. That run had 20 bad ones of its own from 279 s, up to 1.1 s, while a cold build and the tests had the other cores. The worst whole minute had 16 ms, and a read p99 of 5.5 was the worst.
 
 | one node, MiB | 1 min | 10 | 20 | 30 |
 |---|---|---|---|---|
