@@ -22,6 +22,7 @@ faults: build
 test: setup
 	cargo fmt --all --check
 	scripts/deny
+	scripts/mutants --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace
 	cargo build --release --locked
