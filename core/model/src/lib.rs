@@ -22,6 +22,7 @@ pub mod step;
 pub mod succession;
 pub mod survey;
 mod time;
+pub mod transport;
 pub mod users;
 
 pub use blob::{Blob, integer};

@@ -386,12 +386,12 @@ impl Cluster {
                         self.home(envelope.to.node),
                         Some(envelope.to.node),
                         &envelope,
-                    );
+                    )?;
                 }
             }
             Effect::SendToAddress(address, envelope) => {
                 let to = (0..self.machines.len()).find(|&to| peer_address(to) == address);
-                self.send(index, to.expect("nodes invent no addresses"), None, &envelope);
+                self.send(index, to.expect("nodes invent no addresses"), None, &envelope)?;
             }
             Effect::Delivered(envelope) => self.observe_within(index, &envelope),
             Effect::Disk(request) => {
@@ -455,13 +455,24 @@ impl Cluster {
         Ok(())
     }
 
-    fn send(&mut self, from: usize, to: usize, node: Option<NodeId>, envelope: &Envelope) {
+    fn send(
+        &mut self,
+        from: usize,
+        to: usize,
+        node: Option<NodeId>,
+        envelope: &Envelope,
+    ) -> Verdict {
         let kind = self.observe(from, to, envelope);
-        for arrival in self.network.carry(from, to, kind, self.now).into_iter().flatten() {
+        let bytes = codec::encode(envelope);
+        let size = bytes.len();
+        ensure!(size <= self.network.max_message, Recovers, "m{from} sends {size} bytes: {kind:?}");
+        let arrivals = self.network.carry((from, to), envelope, &bytes, self.now);
+        for arrival in arrivals.into_iter().flatten() {
             self.serial += 1;
-            let packet = Packet { from, to, node, bytes: codec::encode(envelope) };
+            let packet = Packet { from, to, node, bytes: bytes.clone() };
             self.packets.insert((arrival, self.serial), packet);
         }
+        Ok(())
     }
 
     fn observe_within(&mut self, index: usize, envelope: &Envelope) {

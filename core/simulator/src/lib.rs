@@ -5,6 +5,7 @@
 //! the disks and the clocks are made up. Start with `run.rs` for the course of a run, and
 //! [`Promise`] for what is checked.
 
+mod bandwidth;
 mod check;
 mod cluster;
 mod dice;

@@ -1,13 +1,17 @@
-//! The network between machines. In a storm it loses, delays, repeats and reorders messages.
+//! The network between machines. Its links have a bandwidth and bounded queues, and in a storm it
+//! also loses, delays, repeats and reorders messages.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Message,
+    Envelope, Message,
     protocol::{ToCoordinator, ToShard},
 };
 
-use crate::dice::{Dice, Time, millis};
+use crate::{
+    bandwidth::{Capacity, LinkQueue},
+    dice::{Dice, Time, millis},
+};
 
 /// What a message is about. A storm can single a kind out, and a fault can lie in wait for one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -67,6 +71,8 @@ pub struct Storm {
     /// Envelopes arrive without the sender's clock. It keeps nodes so well in step that it would
     /// hide a broken ceiling, and safety must never depend on it.
     pub hides_clocks: bool,
+    /// What every link is slowed to, in place of [`Network::capacity`].
+    congestion: Option<Capacity>,
 }
 
 impl Storm {
@@ -80,6 +86,7 @@ impl Storm {
             late,
             hides_clocks: dice.chance(0.5),
             lateness: millis(dice.pick(&[0, 5, 50, 500, 3000])),
+            congestion: dice.chance(0.2).then(|| Capacity::slow(dice.pick(&[30, 300, 1000]))),
         }
     }
 
@@ -97,6 +104,13 @@ pub struct Network {
     pub storm: Option<Storm>,
     /// Pairs of machines, from and to, between which nothing passes.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Of every link, in each direction.
+    pub capacity: Capacity,
+    /// The core must never produce a message of more bytes than this, and a run fails if it does.
+    pub max_message: usize,
+    /// All the bytes that links have accepted.
+    pub bytes_carried: u64,
+    queues: Vec<Vec<LinkQueue>>,
     /// When the last orderly message on each link arrives.
     busy_until: Vec<Vec<Time>>,
     /// When the last straggler arrives.
@@ -110,24 +124,41 @@ impl Network {
             dice,
             storm: None,
             cuts: BTreeSet::new(),
+            capacity: Capacity::FAST,
+            max_message: Capacity::FAST.limits.full_backlog,
+            bytes_carried: 0,
+            queues: vec![vec![LinkQueue::default(); machines]; machines],
             busy_until: vec![vec![Time::default(); machines]; machines],
             quiet_from: Time::default(),
         }
     }
 
     /// When the copies of a message arrive: usually one, in order, as over TCP.
-    pub fn carry(&mut self, from: usize, to: usize, kind: Kind, now: Time) -> [Option<Time>; 2] {
+    pub fn carry(
+        &mut self,
+        (from, to): (usize, usize),
+        envelope: &Envelope,
+        encoded: &[u8],
+        now: Time,
+    ) -> [Option<Time>; 2] {
         if self.cuts.contains(&(from, to)) {
             return [None; 2];
         }
+        let congestion = self.storm.as_ref().and_then(|storm| storm.congestion);
+        let capacity = congestion.unwrap_or(self.capacity);
+        let Some(leaves) = self.queues[from][to].enqueue(envelope, encoded, capacity, now) else {
+            return [None; 2];
+        };
+        self.bytes_carried += encoded.len() as u64;
         let link = &mut self.busy_until[from][to];
         // What is sent in one turn travels in one packet.
         if *link < now + self.latency / 4 {
             *link = now + self.dice.around(self.latency);
         }
-        let (prompt, dice) = (*link, &mut self.dice);
+        let prompt = (*link).max(leaves + self.latency / 8);
+        let dice = &mut self.dice;
         let Some(storm) = &self.storm else { return [Some(prompt), None] };
-        let late = dice.chance(storm.late[kind as usize]);
+        let late = dice.chance(storm.late[Kind::of(&envelope.message) as usize]);
         let first = if late { prompt + dice.up_to(storm.lateness) } else { prompt };
         let echo = dice.chance(storm.repeat).then(|| {
             let delay = dice.pick(&[self.latency, storm.lateness, storm.lateness * 2]);

@@ -1,0 +1,91 @@
+//! The rules by which messages are queued between nodes. The server's transport and the
+//! simulator's network both follow them, so that the simulator delays and drops what the server
+//! would.
+//!
+//! - [Control messages](Message::is_control) travel on a connection of their own, so no amount of
+//!   data can delay them.
+//! - On the data connection, small messages overtake large ones. Only a Raft group's
+//!   [appends](Envelope::append_stream) always stay in order.
+//! - A large message is dropped while a copy of it is still queued, and any message is dropped when
+//!   its queue is [full](QueueLimits::admits). None is ever dropped for its own size.
+
+use crate::{
+    Envelope, GroupId, Message, Place,
+    protocol::{ToCoordinator, ToShard},
+    replication::Body,
+};
+
+/// How much may wait to be sent on one connection. Small and large messages are counted apart, so
+/// a queue that is full of large messages still takes acknowledgements.
+#[derive(Debug, Clone, Copy)]
+pub struct QueueLimits {
+    /// A message of more bytes than this is large.
+    pub large_message: usize,
+    /// With this many bytes unsent, [expendable](Message::is_expendable) messages are dropped.
+    pub busy_backlog: usize,
+    /// With this many bytes unsent, all messages are dropped.
+    pub full_backlog: usize,
+}
+
+impl QueueLimits {
+    /// The limits of a real node.
+    pub const SERVER: QueueLimits =
+        QueueLimits { large_message: 128 << 10, busy_backlog: 8 << 20, full_backlog: 64 << 20 };
+
+    /// Whether `message` may be queued behind `backlog` unsent bytes.
+    pub fn admits(&self, message: &Message, backlog: usize) -> bool {
+        backlog < self.busy_backlog || backlog < self.full_backlog && !message.is_expendable()
+    }
+}
+
+impl Message {
+    /// Whether delaying this message could make a healthy node look dead. All such messages are
+    /// small, and a node sends only a few a second for each Raft group.
+    pub fn is_control(&self) -> bool {
+        match self {
+            Message::Replication(message) => matches!(
+                message.body,
+                Body::Heartbeat { .. }
+                    | Body::Alive
+                    | Body::Canvass { .. }
+                    | Body::Vote { .. }
+                    | Body::TakeOver
+                    | Body::Inquire { .. }
+                    | Body::Testify { .. }
+            ),
+            _ => false,
+        }
+    }
+
+    /// Whether dropping this message leaves nothing half done: its coordinator just tries again.
+    pub fn is_expendable(&self) -> bool {
+        match self {
+            Message::Shard(
+                ToShard::Prepare { .. } | ToShard::Read { .. } | ToShard::Survey { .. },
+            ) => true,
+            // A slow link makes its reads be sent again, and each copy of a reply may be megabytes.
+            Message::Coordinator(ToCoordinator::Read { .. }) => true,
+            Message::Shard(ToShard::Decide(decide)) => decide.participants.is_empty(),
+            _ => false,
+        }
+    }
+}
+
+impl Envelope {
+    /// The group whose log this envelope appends to, if any. One group's appends must not overtake
+    /// each other: the follower would reject the later one, and the leader would send both again.
+    pub fn append_stream(&self) -> Option<GroupId> {
+        let Message::Replication(message) = &self.message else { return None };
+        let Place::Group(group) = self.to.place else { return None };
+        matches!(message.body, Body::Append { .. }).then_some(group)
+    }
+
+    /// A hash of everything but the sender's clock, which a message shares with its resends.
+    /// `encoded` is this envelope's encoding.
+    pub fn fingerprint(&self, encoded: &[u8]) -> u64 {
+        use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+        let addresses = crate::codec::encode(&(self.from, self.to));
+        let clock = crate::codec::encode(&self.clock);
+        xxh3_64_with_seed(&encoded[addresses.len() + clock.len()..], xxh3_64(&addresses))
+    }
+}
