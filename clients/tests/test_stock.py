@@ -19,8 +19,8 @@ RESEND_BLOCKS = {"redis-py", "ioredis"}
 
 # Ann and Bob live on different shards. `@` makes a name the test's own.
 TRADE = (
-    "send TXN {ann}@1 IF @{ann} GE 30 HIF @inv{bob} sword EXISTS ADD @{ann} -30 ADD @{bob} 30"
-    " HDEL @inv{bob} sword HSET @inv{ann} sword +3 GET @{ann} GET @nothing"
+    "send TXN {ann}@1 IF @{ann} GE 30 HIF @inv{bob} sword EQ +3 HIF @inv{ann} sword ABSENT"
+    " ADD @{ann} -30 ADD @{bob} 30 HDEL @inv{bob} sword HSET @inv{ann} sword +3 GET @{ann} GET @nothing"
 )
 PAYMENT = "send TXN {ann}@1 ADD @{ann} -30 ADD @{bob} 30 GET @{bob}"
 BLOCK = "block TXID {ann}@2; DECRBY @{ann} 30; INCRBY @{bob} 30"

@@ -9,7 +9,8 @@
 //! let mut client = Client::new(["127.0.0.1:6379", "127.0.0.1:6380"]);
 //! let trade = Transaction::near("wallet:{ann}")
 //!     .require("wallet:{ann}", Test::AtLeast(30))
-//!     .require_field("inv:{bob}", "sword", Test::Exists)
+//!     .require_field("inv:{bob}", "sword", Test::Equals(b"+3"))
+//!     .require_field("inv:{ann}", "sword", Test::Absent)
 //!     .add("wallet:{ann}", -30)
 //!     .add("wallet:{bob}", 30)
 //!     .hdel("inv:{bob}", "sword")

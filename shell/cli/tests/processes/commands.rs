@@ -68,7 +68,7 @@ fn strings_counters_and_hashes_behave_as_in_redis() {
 fn a_trade_happens_once_and_its_outcome_never_changes() {
     let trade = |id: &str| {
         format!(
-            "TXN {id} IF wallet:{{ann}} GE 30 HIF inv:{{bob}} sword EXISTS
+            "TXN {id} IF wallet:{{ann}} GE 30 HIF inv:{{bob}} sword EQ +3 HIF inv:{{ann}} sword ABSENT
              ADD wallet:{{ann}} -30 ADD wallet:{{bob}} 30
              HDEL inv:{{bob}} sword HSET inv:{{ann}} sword +3 GET wallet:{{ann}}"
         )
@@ -86,7 +86,7 @@ fn a_trade_happens_once_and_its_outcome_never_changes() {
             ("HGET inv:{ann} sword", "+3"),
             // An abort is as final as a commit, even when its guard would now hold.
             (&trade("{ann}order-18"), "[aborted guard :2]"),
-            ("HSET inv:{bob} sword +4", ":1"),
+            ("HDEL inv:{ann} sword; HSET inv:{bob} sword +3", ":1"),
             (&trade("{ann}order-18"), "[aborted guard :2]"),
             ("OUTCOME {ann}order-18", "[aborted guard :2]"),
             // Asking first fences the ID.
