@@ -18,7 +18,7 @@ use tallyport_model::{
 use crate::{
     Call,
     error::{Error, Result, quote},
-    glob,
+    glob::Pattern,
 };
 
 pub const NOT_LOGGED_IN: &str = "NOAUTH Authentication required.";
@@ -70,6 +70,8 @@ struct Login {
     /// The hash of the password that was given, if one was needed.
     proven: Option<String>,
     user: Arc<User>,
+    /// The user's key patterns for each [`Right`], compiled.
+    patterns: [Vec<Pattern>; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -108,7 +110,11 @@ impl Access {
             && reaches_all(&user, Right::Read)
             && reaches_all(&user, Right::Write)
             && !(self.policy.provisional || self.policy.require_ids);
-        self.login = Some(Login { name, proven, user });
+        // `ACL SETUSER` refuses a pattern that does not compile. Any other grants nothing.
+        let patterns = [Right::Read, Right::Write].map(|right| {
+            patterns(&user, right).filter_map(|pattern| Pattern::new(&pattern.glob).ok()).collect()
+        });
+        self.login = Some(Login { name, proven, user, patterns });
         Ok(())
     }
 
@@ -201,7 +207,7 @@ impl Login {
     }
 
     fn may(&self, right: Right, key: &[u8]) -> Result {
-        if patterns(&self.user, right).any(|pattern| glob::matches(&pattern.glob, key)) {
+        if self.patterns[right as usize].iter().any(|pattern| pattern.matches(key)) {
             return Ok(());
         }
         let verb = if let Right::Read = right { "read" } else { "write" };

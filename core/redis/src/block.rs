@@ -11,6 +11,7 @@ use tallyport_model::{
 };
 
 use crate::{
+    commands::Command,
     error::{Limit, Result},
     inquiry::DEFERRED,
     limits::MAX_CLAUSES,
@@ -78,7 +79,7 @@ impl Block {
         Ok(())
     }
 
-    pub fn queue(&mut self, name: &str, compile: Compile, arguments: Arguments) -> Result {
+    pub fn queue(&mut self, command: &Command, compile: Compile, arguments: Arguments) -> Result {
         if self.shapes.len() == MAX_CLAUSES {
             return Err(Limit::Commands.into());
         }
@@ -93,10 +94,10 @@ impl Block {
             shape => self.shapes.push(shape?),
         }
         if self.id.is_some() {
-            self.fingerprint.add(name);
+            self.fingerprint.add(command.name);
             // Without the count, an argument could pass for the name of the next command.
             self.fingerprint.add((arguments.len() as u64).to_le_bytes());
-            arguments.iter().for_each(|argument| self.fingerprint.add(argument));
+            command.normalize(arguments).for_each(|argument| self.fingerprint.add(argument));
         }
         Ok(())
     }

@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 
 use crate::limits::{
-    MAX_ARGUMENTS, MAX_CLAUSES, MAX_COMPARISONS, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_LISTED_KEYS,
-    MAX_REQUEST_BYTES, MAX_VALUE_BYTES,
+    MAX_ARGUMENTS, MAX_CLAUSES, MAX_COMPARISONS, MAX_CONFIG_PATTERNS, MAX_ID_BYTES, MAX_KEY_BYTES,
+    MAX_LISTED_KEYS, MAX_REQUEST_BYTES, MAX_SEARCHED_WILDCARD_BYTES, MAX_VALUE_BYTES,
 };
 
 /// The text of an error reply, prefix included.
@@ -58,6 +58,8 @@ pub enum Limit {
     Field,
     Member,
     Pattern,
+    Wildcards,
+    Patterns,
     Name,
     Value,
     Request,
@@ -76,6 +78,12 @@ impl From<Limit> for Error {
             Limit::Field => ("field too large", MAX_KEY_BYTES >> 10, "KiB"),
             Limit::Member => ("member too large", MAX_KEY_BYTES >> 10, "KiB"),
             Limit::Pattern => ("pattern too large", MAX_KEY_BYTES >> 10, "KiB"),
+            Limit::Wildcards => (
+                "pattern too complex",
+                MAX_SEARCHED_WILDCARD_BYTES,
+                "bytes for the parts between stars that contain ? or [",
+            ),
+            Limit::Patterns => ("too many patterns", MAX_CONFIG_PATTERNS, "patterns"),
             Limit::Listing => ("too many keys, so use SCAN", MAX_LISTED_KEYS as usize, "keys"),
             Limit::Name => ("name too large", MAX_KEY_BYTES >> 10, "KiB"),
             Limit::Value => ("value too large", MAX_VALUE_BYTES >> 20, "MiB"),

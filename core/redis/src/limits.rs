@@ -10,8 +10,13 @@ pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 pub const MAX_ARGUMENTS: usize = 250_000;
 /// A `TXN` with more clauses, or a block with more commands, is refused.
 pub const MAX_CLAUSES: usize = 1000;
-/// So is a block with more `LCS` commands, each of which may hold up its thread for milliseconds.
+/// So is a block with more `LCS` commands, since their work is repeated for each `OUTCOME`.
 pub const MAX_COMPARISONS: usize = 8;
+/// A pattern is refused if its segments that lie between two stars and contain `?` or a class stand
+/// for more bytes than this in all. That many can be searched for in one pass over a name.
+pub const MAX_SEARCHED_WILDCARD_BYTES: usize = 128;
+/// A `CONFIG GET` with more patterns is refused.
+pub const MAX_CONFIG_PATTERNS: usize = 64;
 /// With more keys than this in the cluster, `KEYS` and `FLUSHALL` are refused.
 pub const MAX_LISTED_KEYS: u32 = 50_000;
 /// A scan with a greater `COUNT` is given this one.
@@ -41,6 +46,9 @@ pub const MAX_ASYNC: usize = 4096;
 pub const MAX_ASYNC_REPLY_BYTES: usize = 4 << 20;
 /// With this much output unsent, a session runs no more commands.
 pub const MAX_UNSENT_BYTES: usize = 256 << 10;
+/// Having run this many bytes of commands, a session runs no more until its output is next written.
+/// A long backlog is thus spread over many turns, however short its replies are.
+pub const MAX_RUN_BYTES: usize = 256 << 10;
 /// With this much input waiting its turn, a session wants no more.
 pub const MAX_READ_AHEAD_BYTES: usize = 64 << 10;
 /// The same, while output is stuck. Many clients send a whole pipeline before they read any

@@ -9,6 +9,7 @@ use tallyport_model::{
 
 use crate::{
     error::{Result, quote},
+    glob::Pattern,
     limits::{MAX_CREDENTIAL_BYTES, MAX_PASSWORDS, MAX_PATTERNS, MAX_RULES, MAX_USERS},
     resp::Arguments,
 };
@@ -187,5 +188,6 @@ fn keys(glob: &[u8], read: bool, write: bool) -> std::result::Result<Rule, Strin
     if !glob.iter().all(|letter| letter.is_ascii_graphic() && !b"[\\".contains(letter)) {
         return Err("a key pattern is printable, and has only the wildcards * and ?".into());
     }
+    Pattern::new(glob).map_err(|error| error.0.trim_start_matches("ERR ").to_owned())?;
     Ok(Rule::AddKeys(KeyPattern { glob: glob.into(), read, write }))
 }

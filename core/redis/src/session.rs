@@ -22,8 +22,8 @@ use crate::{
     error::{Error, Result},
     inquiry::DEFERRED,
     limits::{
-        MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_STALLED_INPUT_BYTES, MAX_STRANGER_BYTES,
-        MAX_UNSENT_BYTES,
+        MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_RUN_BYTES, MAX_STALLED_INPUT_BYTES,
+        MAX_STRANGER_BYTES, MAX_UNSENT_BYTES,
     },
     plan::Plan,
     resp::{Arguments, Frame, Parser, is},
@@ -53,6 +53,8 @@ pub struct Session {
     /// How many reads may go together: as many as would fill the output, judging by the last.
     /// The first goes alone, since nothing is known of its size.
     merge_width: usize,
+    /// The bytes of the commands that were run since the output was last written.
+    run_bytes: usize,
 }
 
 impl Session {
@@ -65,6 +67,7 @@ impl Session {
             solitary_reads: 0,
             retrying: false,
             merge_width: 1,
+            run_bytes: 0,
         }
     }
 
@@ -87,7 +90,7 @@ impl Session {
     }
 
     /// Runs commands until one needs the node. Call it after each `receive`, `respond` and
-    /// `written`. `None` means that the session awaits a response, input, or room for output.
+    /// `written`. `None` means that the session awaits a response, input, or the next `written`.
     pub fn poll(&mut self) -> Option<Call> {
         while let Some(call) = self.next_call() {
             match self.client.vet(call) {
@@ -102,17 +105,20 @@ impl Session {
     }
 
     fn next_call(&mut self) -> Option<Call> {
-        while self.client.awaited.is_none() && !self.client.closing && !self.is_output_full() {
+        while self.client.awaited.is_none() && !self.client.closing && !self.must_yield() {
             let frame = self.parser.peek()?;
             let is_async = matches!(frame, Frame::Command(words) if is(&words[0], "async"));
             if self.client.overlap.holds_back(is_async) {
                 return None;
             }
             let read = match frame {
-                Frame::Command(words) => run(&mut self.client, words).unwrap_or_else(|error| {
-                    refuse(&mut self.client, &words[0], error);
-                    None
-                }),
+                Frame::Command(words) => {
+                    self.run_bytes += words.size().bytes;
+                    run(&mut self.client, words).unwrap_or_else(|error| {
+                        refuse(&mut self.client, &words[0], error);
+                        None
+                    })
+                }
                 Frame::Oversized { name, limit } => {
                     refuse(&mut self.client, name, limit.into());
                     None
@@ -180,6 +186,7 @@ impl Session {
     /// The first `count` bytes of the output have been sent.
     pub fn written(&mut self, count: usize) {
         self.client.replies.mark_sent(count);
+        self.run_bytes = 0;
     }
 
     /// Whether to read from the client. Ask again after each [`Session::poll`].
@@ -226,6 +233,10 @@ impl Session {
         };
         let Client { replies, block, overlap, .. } = &self.client;
         self.parser.memory() + replies.memory() + block.memory() + overlap.memory() + errand
+    }
+
+    fn must_yield(&self) -> bool {
+        self.is_output_full() || self.run_bytes >= MAX_RUN_BYTES
     }
 
     fn is_output_full(&self) -> bool {
@@ -292,7 +303,7 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
     match command.run {
         Run::Control(handle) => handle(client, arguments)?,
         Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if client.block.open => {
-            client.block.queue(command.name, compile, arguments)?;
+            client.block.queue(command, compile, arguments)?;
             client.replies.status("QUEUED");
         }
         Run::Alone(_) if client.block.open => {
@@ -369,6 +380,17 @@ mod tests {
             session.written(session.output().len());
         }
         stubs.len() + 1
+    }
+
+    #[test]
+    fn a_long_backlog_with_short_replies_is_run_a_part_at_a_time() {
+        let mut session = Session::new(1);
+        session.receive(format!("CONFIG GET {}\r\n", "z".repeat(4087)).repeat(640).as_bytes());
+        for _ in 0..10 {
+            assert_eq!((session.poll(), session.poll()), (None, None));
+            assert_eq!(session.output(), "*0\r\n".repeat(64).as_bytes());
+            session.written(session.output().len());
+        }
     }
 
     #[test]

@@ -16,7 +16,7 @@ use tallyport_model::{
 pub use self::{algebra::Algebra, lcs::Lcs};
 use crate::{
     error::{Error, NOT_FLOAT, NOT_INTEGER},
-    glob,
+    glob::Pattern,
     limits::MAX_VALUE_BYTES,
     resp::{Protocol, Replies},
 };
@@ -174,9 +174,13 @@ impl Shape {
                 replies.integer((Algebra::Inter.of(outputs).len() as u64).min(*limit) as i64);
             }
             Shape::Slice { kind, from, count, pattern } => {
+                let pattern = match Pattern::new(pattern) {
+                    Ok(pattern) => pattern,
+                    Err(error) => return replies.error(error),
+                };
                 let next = step::slice_end(*from, *count, integer(&outputs[0]) as u64);
                 cursor(next.unwrap_or(0), replies);
-                let fitting = pairs(&outputs[1]).filter(|(name, _)| glob::matches(pattern, name));
+                let fitting = pairs(&outputs[1]).filter(|(name, _)| pattern.matches(name));
                 let width = if *kind == Kind::Set { 1 } else { 2 };
                 list(
                     fitting.flat_map(|(name, value)| [name, value].into_iter().take(width)),

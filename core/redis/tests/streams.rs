@@ -288,6 +288,26 @@ fn merged_reads_are_bounded() {
 }
 
 #[test]
+fn every_command_refuses_a_pattern_that_is_too_costly_before_it_asks_anything() {
+    let complex = format!("*{}*", "?".repeat(MAX_SEARCHED_WILDCARD_BYTES + 1));
+    let commands =
+        ["CONFIG GET ", "KEYS ", "SCAN 0 MATCH ", "HSCAN k 0 MATCH ", "SSCAN k 0 MATCH "];
+    for command in commands.into_iter().chain(["ACL SETUSER ann ~"]) {
+        for pattern in [&complex, &"a".repeat(MAX_KEY_BYTES + 1)] {
+            let mut session = Session::new(1);
+            session.receive(format!("{command}{pattern}\r\n").as_bytes());
+            assert_eq!(session.poll(), None, "{command}");
+            assert!(
+                String::from_utf8_lossy(session.output()).contains("the limit is"),
+                "{command}"
+            );
+        }
+    }
+    let many = format!("CONFIG GET{}\r\n", " *".repeat(MAX_CONFIG_PATTERNS + 1));
+    assert!(Rig::run(many.as_bytes(), &[usize::MAX]).text().contains("too many patterns"));
+}
+
+#[test]
 fn a_request_holds_only_a_few_comparisons() {
     let many = "LCS a b LEN\r\n".repeat(100);
     let pipelined = Rig::run(many.as_bytes(), &[usize::MAX]);

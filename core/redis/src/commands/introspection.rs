@@ -1,10 +1,12 @@
 //! `COMMAND`: the table, as Redis 7 would describe it.
 
+use tallyport_model::HashSet;
+
 use super::{Command, Keys, Run, all, find, resolve, sets, subcommand, syntax, txn};
 use crate::{
     client::Client,
     error::{Error, Result},
-    resp::{Arguments, Replies, is},
+    resp::{Arguments, Replies},
 };
 
 pub fn command(client: &mut Client, arguments: Arguments) -> Result {
@@ -71,7 +73,8 @@ fn describe(command: &Command, replies: &mut Replies) {
 }
 
 fn docs(names: Arguments, replies: &mut Replies) {
-    let is_wanted = |name| names.is_empty() || names.iter().any(|wanted| is(wanted, name));
+    let wanted: HashSet<_> = names.iter().filter_map(find).map(|(_, found)| found.name).collect();
+    let is_wanted = |name| names.is_empty() || wanted.contains(name);
     let commands: Vec<_> = all().filter(|(_, command)| is_wanted(command.name)).collect();
     replies.map(commands.len());
     for (group, command) in commands {

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     error::{Limit, Result, SYNTAX},
-    glob,
+    glob::Pattern,
     limits::{MAX_LISTED_KEYS, MAX_SCAN_COUNT},
     plan::Plan,
     resp::{Arguments, integer, is},
@@ -26,7 +26,7 @@ pub const SLICE_SYNTAX: &str = "key cursor [MATCH pattern] [COUNT count]";
 
 pub const COMMANDS: &[Command] = &[
     Command::new("scan", -2, Keys::None, Read(scan)).doc(
-        "cursor [MATCH pattern] [COUNT count] [TYPE type]",
+        "cursor [MATCH pattern] [COUNT count] [TYPE (STRING | HASH | SET)]",
         "Returns some keys, and where to go on.",
     ),
     Command::new("keys", 2, Keys::None, Read(keys))
@@ -57,7 +57,7 @@ impl Options<'_> {
         let mut options = Options { cursor, pattern: b"*", count: 10, kind: None };
         for (name, value) in arguments.skip(1).pairs().ok_or(SYNTAX)? {
             match &name.to_ascii_lowercase()[..] {
-                b"match" => options.pattern = glob::checked(value)?,
+                b"match" => options.pattern = value,
                 b"count" if integer(value)? > 0 => {
                     options.count = integer(value)?.min(MAX_SCAN_COUNT.into()) as u32;
                 }
@@ -65,6 +65,7 @@ impl Options<'_> {
                 _ => return Err(SYNTAX.into()),
             }
         }
+        Pattern::new(options.pattern)?;
         Ok(options)
     }
 }
@@ -100,7 +101,8 @@ fn everything(plan: &mut Plan) -> Result<Vec<Blob>> {
 
 /// Asks what each of the keys that fit the pattern holds.
 fn verify(mut names: Vec<Blob>, pattern: &[u8], plan: &mut Plan) -> Result<Vec<Blob>> {
-    names.retain(|name| glob::matches(pattern, name));
+    let pattern = Pattern::new(pattern)?;
+    names.retain(|name| pattern.matches(name));
     plan.afford(names.len(), names.iter().map(|name| name.len()).sum())?;
     names.iter().try_for_each(|name| plan.ask(name, Op::Look(Look::Kind)))?;
     Ok(names)
@@ -117,7 +119,8 @@ fn scan(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
 }
 
 fn keys(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    let pattern = glob::checked(&arguments[0])?;
+    let pattern = &arguments[0];
+    Pattern::new(pattern)?;
     Ok(Shape::Keys { names: verify(everything(plan)?, pattern, plan)?, kind: None, next: None })
 }
 

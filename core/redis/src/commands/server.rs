@@ -13,8 +13,8 @@ use crate::{
     Call, Fact, Location,
     client::{Awaited, Client},
     error::{Error, Limit, Result, quote},
-    glob,
-    limits::MAX_KEY_BYTES,
+    glob::Pattern,
+    limits::{MAX_CONFIG_PATTERNS, MAX_KEY_BYTES},
     plan::Plan,
     resp::{Arguments, Replies, is},
     shape::Shape,
@@ -152,9 +152,12 @@ fn config(client: &mut Client, arguments: Arguments) -> Result {
     if patterns.is_empty() {
         return Err(Error::arity("config|get"));
     }
-    let is_wanted = |name: &str| {
-        patterns.iter().any(|pattern| glob::matches(&pattern.to_ascii_lowercase(), name.as_bytes()))
-    };
+    if patterns.len() > MAX_CONFIG_PATTERNS {
+        return Err(Limit::Patterns.into());
+    }
+    let patterns = patterns.iter().map(|pattern| Pattern::new(&pattern.to_ascii_lowercase()));
+    let patterns = patterns.collect::<Result<Vec<_>>>()?;
+    let is_wanted = |name: &str| patterns.iter().any(|pattern| pattern.matches(name.as_bytes()));
     let found: Vec<_> = SETTINGS.iter().filter(|(name, _)| is_wanted(name)).collect();
     client.replies.map(found.len());
     found.iter().for_each(|(name, value)| client.replies.entry(name, value));

@@ -1,10 +1,10 @@
 //! Turns a command's usage line into the tree that `COMMAND DOCS` returns and `redis-cli` hints
-//! from.
+//! from, and says which of a command's arguments are keywords.
 //!
 //! `KEYWORD` and `name` are words, `(a b)` groups, `a | b` chooses, `[a]` is optional and `a...`
 //! repeats.
 
-use crate::resp::Replies;
+use crate::resp::{Replies, is};
 
 struct Argument {
     name: &'static str,
@@ -18,6 +18,26 @@ struct Argument {
 pub fn describe(mut syntax: &'static str, replies: &mut Replies) {
     write_all(&sequence(&mut syntax), replies);
     assert!(syntax.is_empty(), "a usage line has a stray {syntax}");
+}
+
+/// How many arguments come before the first that can be a keyword.
+pub fn operands_before_keywords(syntax: &str) -> usize {
+    match syntax.find(|letter: char| letter.is_ascii_uppercase()) {
+        Some(first_keyword) => words(&syntax[..first_keyword]).count(),
+        None => usize::MAX,
+    }
+}
+
+/// The keyword that `argument` spells in any case, and how many operands follow that keyword.
+pub fn keyword(syntax: &'static str, argument: &[u8]) -> Option<(&'static str, usize)> {
+    let is_keyword = |word: &&str| word.starts_with(char::is_uppercase);
+    let mut words = words(syntax);
+    let keyword = words.find(|word| is_keyword(word) && is(argument, word))?;
+    Some((keyword, words.take_while(|word| !is_keyword(word)).count()))
+}
+
+fn words(syntax: &str) -> impl Iterator<Item = &str> {
+    syntax.split(|letter: char| !letter.is_ascii_alphabetic()).filter(|word| !word.is_empty())
 }
 
 fn sequence(rest: &mut &'static str) -> Vec<Argument> {

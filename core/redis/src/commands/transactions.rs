@@ -38,8 +38,11 @@ pub const COMMANDS: &[Command] = &[
         .doc("", "Drops a block and its watches."),
     Command::new("watch", -2, Keys::All, Alone(watch))
         .doc("key...", "Makes the next EXEC depend on these keys staying unwritten."),
-    Command::new("unwatch", 1, Keys::None, Control(unwatch)).doc("", "Drops all watches."),
+    UNWATCH,
 ];
+
+const UNWATCH: Command =
+    Command::new("unwatch", 1, Keys::None, Control(unwatch)).doc("", "Drops all watches.");
 
 fn run_txn(client: &mut Client, arguments: Arguments) -> Result {
     let (steps, label) = txn::compile(arguments)?;
@@ -104,7 +107,7 @@ fn watch(client: &mut Client, arguments: Arguments) -> Result {
 fn unwatch(client: &mut Client, arguments: Arguments) -> Result {
     if client.block.open {
         // By the time that it would run, the watches have done their work.
-        client.block.queue("unwatch", |_, _| Ok(Shape::Ok), arguments)?;
+        client.block.queue(&UNWATCH, |_, _| Ok(Shape::Ok), arguments)?;
         client.replies.status("QUEUED");
         return Ok(());
     }

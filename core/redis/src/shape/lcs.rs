@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::resp::Replies;
 
-/// The most that the two lengths may multiply to. The work holds up a thread's other clients.
+/// The most that the two lengths may multiply to. A [`Table`] takes one bit for each cell.
 const MAX_CELLS: usize = 1 << 20;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,26 +58,98 @@ impl Lcs {
 
 /// The last first. Among subsequences that are equally long, it picks the one that Redis does.
 fn runs(one: &[u8], other: &[u8]) -> Vec<Run> {
-    // The longest for each pair of prefixes. The shorter string has at most 1,024 bytes.
-    let cell = |i: usize, j: usize| i * (other.len() + 1) + j;
-    let mut longest = vec![0u16; cell(one.len() + 1, 0)];
-    for (i, a) in one.iter().enumerate() {
-        for (j, b) in other.iter().enumerate() {
-            let skipping = longest[cell(i, j + 1)].max(longest[cell(i + 1, j)]);
-            longest[cell(i + 1, j + 1)] = if a == b { longest[cell(i, j)] + 1 } else { skipping };
-        }
-    }
+    let table = Table::new(one, other);
     let (mut runs, mut i, mut j) = (Vec::<Run>::new(), one.len(), other.len());
     while i > 0 && j > 0 {
         if one[i - 1] == other[j - 1] {
             let length = runs.pop_if(|run| run.starts == [i, j]).map_or(0, |run| run.length) + 1;
             (i, j) = (i - 1, j - 1);
             runs.push(Run { starts: [i, j], length });
-        } else if longest[cell(i - 1, j)] > longest[cell(i, j - 1)] {
+        } else if table.needs_last_of_other(i - 1, j - 1) {
             i -= 1;
         } else {
             j -= 1;
         }
     }
     runs
+}
+
+/// The usual table of lengths for each pair of prefixes, kept as the differences between
+/// neighbouring cells and filled 64 cells at a time (Crochemore and others, 2001). It has a row for
+/// each byte of the shorter string, and a column for each byte of the longer.
+struct Table {
+    bits: Vec<u64>,
+    words_in_row: usize,
+    one_is_shorter: bool,
+}
+
+impl Table {
+    fn new(one: &[u8], other: &[u8]) -> Table {
+        let one_is_shorter = one.len() <= other.len();
+        let (short, long) = if one_is_shorter { (one, other) } else { (other, one) };
+        let words_in_row = long.len().div_ceil(64);
+        let occurrences = occurrences(short, long);
+        let mut bits = Vec::with_capacity(short.len() * words_in_row);
+        // A bit is clear where a cell exceeds the cell to its left.
+        let mut row = vec![u64::MAX; words_in_row];
+        for &byte in short {
+            let mut carry = false;
+            for (word, occurs) in row.iter_mut().zip(&occurrences[usize::from(byte)]) {
+                let matched = *word & occurs;
+                let sum;
+                (sum, carry) = word.carrying_add(matched, carry);
+                // The addition carries out of a bit where a cell exceeds the cell above it.
+                let exceeds_above = matched | *word & !sum;
+                *word = sum | *word & !occurs;
+                bits.push(if one_is_shorter { !*word } else { exceeds_above });
+            }
+        }
+        Table { bits, words_in_row, one_is_shorter }
+    }
+
+    /// Whether `one[..=i]` has a longer subsequence in common with `other[..=j]` than `other[..j]`.
+    fn needs_last_of_other(&self, i: usize, j: usize) -> bool {
+        let (row, column) = if self.one_is_shorter { (i, j) } else { (j, i) };
+        self.bits[row * self.words_in_row + column / 64] >> (column % 64) & 1 == 1
+    }
+}
+
+/// For each byte that `short` contains, the bitmap of where it occurs in `long`.
+fn occurrences(short: &[u8], long: &[u8]) -> Vec<Vec<u64>> {
+    let mut bitmaps = vec![Vec::new(); 256];
+    for &byte in short {
+        bitmaps[usize::from(byte)].resize(long.len().div_ceil(64), 0);
+    }
+    for (column, &byte) in long.iter().enumerate() {
+        if let Some(word) = bitmaps[usize::from(byte)].get_mut(column / 64) {
+            *word |= 1 << (column % 64);
+        }
+    }
+    bitmaps
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::Table;
+
+    proptest! {
+        #[test]
+        fn the_table_agrees_with_one_filled_a_cell_at_a_time(
+            one in vec(0..4u8, 0..200),
+            other in vec(1..6u8, 0..200),
+        ) {
+            let table = Table::new(&one, &other);
+            let mut lengths = vec![vec![0; other.len() + 1]; one.len() + 1];
+            for (i, a) in one.iter().enumerate() {
+                for (j, b) in other.iter().enumerate() {
+                    let skipping = lengths[i][j + 1].max(lengths[i + 1][j]);
+                    lengths[i + 1][j + 1] = if a == b { lengths[i][j] + 1 } else { skipping };
+                    let needed = lengths[i + 1][j + 1] > lengths[i + 1][j];
+                    prop_assert_eq!(table.needs_last_of_other(i, j), needed);
+                }
+            }
+        }
+    }
 }
