@@ -7,8 +7,8 @@ use smallvec::SmallVec;
 use tallyport_model::{
     Clock, GroupId, Instant, Slot, Timestamp, probe,
     protocol::{Attempt, Contender, Decide, Done, Refusal, ToCoordinator, ToShard},
-    request::{Answer, Label, Outcome},
-    step::{Edit, Fault, Op, Output, Reason, Step},
+    request::{Answer, Label, Outcome, max_reply_bytes},
+    step::{Edit, Fault, MAX_VALUE_BYTES, Op, Output, Reason, Step},
 };
 
 use crate::{
@@ -29,6 +29,8 @@ pub struct Write {
     receipt: Option<usize>,
     anchor: usize,
     bytes: usize,
+    /// The size of the outputs that this attempt's participants have returned so far.
+    reply_bytes: usize,
     phase: Phase,
     submitted: Instant,
     first_birth: Option<Timestamp>,
@@ -67,6 +69,7 @@ impl Write {
             receipt,
             anchor: 0,
             bytes,
+            reply_bytes: 0,
             phase,
             submitted: now,
             first_birth: None,
@@ -194,7 +197,7 @@ impl Write {
     fn prepare(&mut self, anchor: usize, world: &mut World, clock: &mut Clock) {
         let (attempt, now) = (world.name(clock), clock.now());
         world.counters.retries += u64::from(self.first_birth.is_some());
-        self.anchor = anchor;
+        (self.anchor, self.reply_bytes) = (anchor, 0);
         let contender = Contender {
             attempt,
             first_birth: *self.first_birth.get_or_insert(attempt.birth),
@@ -241,8 +244,12 @@ impl Write {
                 match result {
                     Ok(Done { at, outputs }) => {
                         *above = at.max(*above);
+                        self.reply_bytes += outputs.iter().map(Output::size).sum::<usize>();
                         part.outputs = Some(outputs);
-                        return None;
+                        if self.reply_bytes <= max_reply_bytes(self.label.as_ref()) {
+                            return None;
+                        }
+                        Refusal::Failed(Fault { reason: Reason::TooLarge, position: 0 })
                     }
                     Err(refusal) => {
                         part.sent = None;
@@ -267,6 +274,10 @@ impl Write {
     }
 
     fn committed(&mut self, outputs: Vec<Output>) -> Progress {
+        if outputs.len() != self.parts.answered() && self.label.is_none() {
+            // The anchor's first answer was lost, and was too large for its record to keep.
+            return Progress::Done(Answer::Unknown);
+        }
         let memo = self.label.take().map(|label| label.memo).unwrap_or_default();
         Progress::Done(Answer::Final(Outcome::Committed { outputs, memo }))
     }
@@ -342,13 +353,17 @@ impl Write {
     }
 }
 
-/// About how many bytes these steps take in a message.
+/// About how many bytes these steps take in a message, or in the log if they pad a string.
 pub fn weigh(steps: &[Step]) -> usize {
     let weight = |step: &Step| match &step.op {
         Op::Set { value, .. } => step.key.len() + value.len(),
         Op::Edit { edit, .. } => match &**edit {
-            Edit::Store { value, .. } | Edit::Splice { text: value, .. } => {
-                step.key.len() + value.len()
+            Edit::Store { value, .. } => step.key.len() + value.len(),
+            Edit::Splice { offset, text } => {
+                step.key.len() + MAX_VALUE_BYTES.min(offset.unwrap_or(0) as usize + text.len())
+            }
+            Edit::SetBit { offset, .. } => {
+                step.key.len() + MAX_VALUE_BYTES.min(*offset as usize / 8)
             }
             _ => step.key.len(),
         },

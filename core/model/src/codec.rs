@@ -52,6 +52,12 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     buffer
 }
 
+/// How many bytes [`encode`] would return.
+pub fn encoded_size<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("counting cannot fail")
+}
+
 /// Decodes one value from the front of `bytes`, and advances past it.
 pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed> {
     let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;

@@ -212,7 +212,8 @@ pub enum ToCoordinator {
 pub struct Done {
     /// A participant's clock, or the anchor's commit timestamp.
     pub at: Timestamp,
-    /// A participant's own outputs, or from the anchor all of them.
+    /// A participant's own outputs, or from the anchor all of them. A status record keeps no more
+    /// than a receipt could, so a repeated `Decide` may get none.
     pub outputs: Vec<Output>,
 }
 

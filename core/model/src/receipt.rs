@@ -4,11 +4,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob,
-    step::{Fault, Output},
+    step::{Fault, MAX_WRITE_REPLY_BYTES, Output},
 };
 
 /// The most that a transaction with an ID may return, since it is kept for ever.
 pub const MAX_RECEIPT_BYTES: usize = 64 << 10;
+
+/// The most that a transaction may return, given its label if it has one.
+pub fn max_reply_bytes(label: Option<&Label>) -> usize {
+    if label.is_some() { MAX_RECEIPT_BYTES } else { MAX_WRITE_REPLY_BYTES }
+}
 
 /// The client's ID for a transaction, and what its receipt must remember.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! What a client may ask of a coordinator, and what it may hear back.
 
-pub use crate::receipt::{Label, MAX_RECEIPT_BYTES, Outcome, Receipt};
+pub use crate::receipt::{Label, MAX_RECEIPT_BYTES, Outcome, Receipt, max_reply_bytes};
 use crate::{
     Blob, GroupId, Instant, Timestamp,
     order::{Order, Pin, Report},

@@ -14,6 +14,9 @@ use crate::{
     codec::{self, Malformed},
 };
 
+/// No leader proposes a larger log entry, and a link between nodes must be able to carry one.
+pub const MAX_ENTRY_BYTES: usize = 56 << 20;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 pub enum Change<'a> {
     Put {

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 pub use self::edit::*;
 use crate::{Blob, Timestamp, codec};
 
+/// The most that a transaction without an ID may return, from all of its shards together.
+pub const MAX_WRITE_REPLY_BYTES: usize = 8 << 20;
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     pub key: Blob,

@@ -8,7 +8,7 @@ use tallyport_model::{
     Address, Blob, Clock, HashMap, Instant,
     codec::{self, Malformed},
     protocol::{Attempt, ToCoordinator, ToShard},
-    rows::{Query, Row},
+    rows::{MAX_ENTRY_BYTES, Query, Row},
     succession::Briefing,
 };
 
@@ -138,7 +138,7 @@ impl Leader {
 
     /// A voucher must have been checked, and taken away unless it makes a majority.
     pub fn receive(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
-        if !layout::can_name_keys_of(&message) {
+        if !layout::can_name_keys_of(&message) || self.batch_is_at_limit() {
             return;
         }
         match message {
@@ -263,7 +263,9 @@ impl Leader {
             self.batch_due = None;
             self.ledger.note_population(self.cache.population);
             self.ledger.close_page(now, &self.tuning, &mut self.outbox);
-            return Some(self.outbox.take_batch());
+            let batch = self.outbox.take_batch();
+            assert!(batch.len() <= MAX_ENTRY_BYTES, "an entry of {} bytes", batch.len());
+            return Some(batch);
         }
         if self.unlogged_bytes() > 0 || self.outbox.is_awaited() {
             self.batch_due.get_or_insert(now + self.tuning.linger);
@@ -323,11 +325,7 @@ impl Leader {
         }
     }
 
-    pub(crate) fn batch_is_full(&self) -> bool {
-        self.unlogged_bytes() > self.tuning.max_batch_bytes
-    }
-
-    fn unlogged_bytes(&self) -> usize {
+    pub(crate) fn unlogged_bytes(&self) -> usize {
         self.outbox.size() + self.ledger.unlogged_bytes()
     }
 }

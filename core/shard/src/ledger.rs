@@ -56,7 +56,15 @@ pub struct OwedReceipt {
 }
 
 impl Record {
-    pub fn refused(refusal: Refusal) -> Record {
+    /// The record is a few bytes long whatever the refusal. In place of a twin's reply it says
+    /// "try again", and the next attempt finds that reply in the receipt.
+    pub fn refused(refusal: &Refusal) -> Record {
+        let refusal = match refusal {
+            Refusal::Settled(receipt) if matches!(receipt.outcome, Outcome::Committed { .. }) => {
+                Refusal::Wounded
+            }
+            small => small.clone(),
+        };
         Record { result: Err(refusal), anchor: Slot(0), unresolved: SmallVec::new(), receipt: None }
     }
 

@@ -18,8 +18,10 @@
 //! | `restore`, `retention` | taking in a backup; retiring old outcomes |
 //! | `cache`, `key`, `head`, `fields`, `history` | values in memory, and their recent past |
 //! | `plan`, `draft`, `edit` | what steps do to them |
+//! | `batch_limit` | why no log entry is too large to send |
 //! | `outbox`, `layout` | the open log entry, held messages, and the names of rows |
 
+mod batch_limit;
 mod cache;
 mod calendar;
 mod claim;

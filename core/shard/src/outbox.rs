@@ -20,6 +20,8 @@ use crate::Effect;
 pub struct Outbox {
     changes: Changes,
     scratch: Vec<u8>,
+    /// The size of the large replies, made since the last batch, that the open one does not hold.
+    pub reply_bytes: usize,
     /// Whether somebody outside is waiting for the open batch.
     urgent: bool,
     taken: u64,
@@ -148,7 +150,7 @@ impl Outbox {
 
     pub fn take_batch(&mut self) -> Bytes {
         self.taken += 1;
-        self.urgent = false;
+        (self.urgent, self.reply_bytes) = (false, 0);
         self.scratch.clear();
         self.scratch.shrink_to(64 << 10);
         self.changes.take()

@@ -6,10 +6,11 @@ use smallvec::SmallVec;
 use tallyport_model::{
     Blob, Timestamp, codec,
     request::Receipt,
-    step::{Fault, Look, Op, Output, Reason, Step},
+    step::{Fault, Look, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step},
 };
 
 use crate::{
+    batch_limit::MAX_CHANGE_BYTES,
     cache::{Cache, KeyId, Sleeper, Stamp},
     claim::Want,
     draft::{Draft, MAX_OUTPUT_BYTES},
@@ -22,8 +23,6 @@ use crate::{
 
 /// A request that names more fields of one hash than this claims the whole hash.
 const MAX_FIELD_CLAIMS: usize = 64;
-/// The most that one request may change in one shard, so that its log entry fits in a message.
-const MAX_CHANGED_BYTES: usize = 32 << 20;
 /// Once a request's steps have taken this much [effort](Draft::effort), any that would take more
 /// fails, since everything else on the thread waits for them.
 const MAX_EFFORT: u64 = 1 << 20;
@@ -152,7 +151,7 @@ impl Plan {
         let trial = self.run(cache, |_| true)?;
         let drafts = self.keys.iter().zip(&trial.drafts).filter(|(_, draft)| draft.written);
         let changed: usize = drafts.map(|(&key, draft)| draft.logged_bytes(&cache[key])).sum();
-        if changed > MAX_CHANGED_BYTES {
+        if changed > MAX_CHANGE_BYTES {
             return Err(Fault { reason: Reason::TooLarge, position: 0 });
         }
         Ok(trial)
@@ -174,7 +173,7 @@ impl Plan {
                 run_step(&mut drafts[place as usize], key, step, &mut effort).map_err(fault)?;
             if step.answered {
                 size += output.size();
-                if size > MAX_OUTPUT_BYTES / 4 {
+                if size > MAX_WRITE_REPLY_BYTES {
                     return Err(fault(Reason::TooLarge));
                 }
                 outputs.push(output);

@@ -397,7 +397,7 @@ impl Leader {
         self.cancel(attempt, clock);
         if self.ledger.record(attempt).is_none() && !self.ledger.is_forgotten(attempt) {
             probe::reached("a push aborts an attempt");
-            self.ledger.decide(attempt, Record::refused(Refusal::Wounded), &mut self.outbox);
+            self.ledger.decide(attempt, Record::refused(&Refusal::Wounded), &mut self.outbox);
         }
         self.tell_standing(attempt, asker);
     }

@@ -7,7 +7,7 @@ mod wait;
 use tallyport_model::{
     Address, Blob, Clock, Instant, NodeId, Place, Slot, probe,
     protocol::{Attempt, Contender, Decide, Done, Refusal, ToCoordinator},
-    request::{MAX_RECEIPT_BYTES, Outcome, Receipt},
+    request::{Outcome, Receipt, max_reply_bytes},
     step::{Fault, Output, Reason, Step},
 };
 
@@ -205,8 +205,8 @@ impl Leader {
             return;
         }
         job.widen_claims(&self.cache);
-        if let Some(receipt) = job.plan.stored_receipt(&self.cache) {
-            return self.refuse(job, Refusal::Settled(Box::new(receipt)), clock);
+        if let Some(refusal) = self.repeat_receipt(&job.plan) {
+            return self.refuse(job, refusal, clock);
         }
         if self.disk_is_full && !is_expiry {
             return self.refuse(job, Refusal::DiskFull, clock);
@@ -258,6 +258,7 @@ impl Leader {
             Task::Prepare(contender, participant) => {
                 self.counters.prepares += 1;
                 self.log_intent(contender, participant, plan, wants, clock);
+                self.count_reply(trial.outputs.iter().map(Output::size).sum());
                 let done = Done { at: clock.reading(), outputs: trial.outputs };
                 ToCoordinator::Prepared { attempt, result: Ok(done) }
             }
@@ -296,9 +297,8 @@ impl Leader {
         let mut own = std::mem::take(&mut trial.outputs).into_iter();
         let gaps = std::mem::take(&mut decide.outputs).into_iter();
         let outputs: Vec<Output> = gaps.filter_map(|known| known.or_else(|| own.next())).collect();
-        if decide.label.is_some()
-            && outputs.iter().map(Output::size).sum::<usize>() > MAX_RECEIPT_BYTES
-        {
+        let reply_bytes: usize = outputs.iter().map(Output::size).sum();
+        if reply_bytes > max_reply_bytes(decide.label.as_ref()) {
             let refusal = Refusal::Failed(Fault { reason: Reason::TooLarge, position: 0 });
             return Err(self.record_refusal(&decide, plan, refusal, clock));
         }
@@ -324,7 +324,7 @@ impl Leader {
         let done = Done { at: stamp.at, outputs };
         let unresolved = decide.participants.into_iter().collect();
         let record = Record {
-            result: Ok(done.clone()),
+            result: Ok(self.keep_for_record(&done, reply_bytes)),
             anchor: decide.contender.anchor,
             unresolved,
             receipt,
@@ -395,7 +395,7 @@ impl Leader {
             plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
             refusal = Refusal::Settled(Box::new(receipt));
         }
-        let record = Record::refused(refusal.clone());
+        let record = Record::refused(&refusal);
         self.ledger.decide(decide.contender.attempt, record, &mut self.outbox);
         refusal
     }
