@@ -43,6 +43,7 @@ pub use coordinator::Coordinator;
 pub use latency::Latency;
 use tallyport_model::{
     Address, GroupId, NodeId,
+    event::Event,
     protocol::ToShard,
     request::{Answer, Ticket},
 };
@@ -58,6 +59,7 @@ pub trait Directory: Send + Sync {
 pub enum Effect {
     Send { to: Address, message: ToShard },
     Answer { ticket: Ticket, answer: Answer },
+    Event(Event),
 }
 
 /// None of these bears on safety.

@@ -8,6 +8,7 @@ mod blob;
 pub mod codec;
 pub mod disk;
 mod envelope;
+pub mod event;
 mod identity;
 pub mod order;
 pub mod placement;

@@ -7,6 +7,7 @@ use tallyport_coordinator as coordinator;
 use tallyport_model::{
     Blob, Envelope, GroupId, NodeId, ReplicaId, Timestamp,
     disk::{DiskEvent, DiskRequest},
+    event::Event,
     placement::{AdminAnswer, AdminRequest, Leading, ShardMap},
     request::{Answer, Request, Ticket},
     rows::{Query, Row},
@@ -103,6 +104,8 @@ pub enum Effect {
     Map(Arc<ShardMap>),
     /// From worker 0, once: the disk has been found not to be old, so its files may be vouched for.
     Cleared,
+    /// For the log and the console. Each worker limits the rate of its events.
+    Event(Event),
     /// A copy of an envelope that never left this worker, for an observer.
     Delivered(Envelope),
     /// Drop this, on another thread if there is one: freeing a whole cache takes a long time.

@@ -114,6 +114,7 @@ impl Desk {
                 coordinator::Effect::Send { to, message } => {
                     post.send(self.place, to, Message::Shard(message));
                 }
+                coordinator::Effect::Event(event) => post.record(event),
                 coordinator::Effect::Answer { ticket, answer } => {
                     post.emit(Effect::Answer(ticket, answer));
                 }

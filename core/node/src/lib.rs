@@ -16,6 +16,7 @@
 mod api;
 mod bulletin;
 mod desk;
+mod event_limiter;
 mod note;
 mod office;
 mod post;

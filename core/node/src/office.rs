@@ -228,6 +228,7 @@ impl Office {
                     around.desk.tell(self.group, to, message, routine, &mut around.post);
                 }
                 shard::Effect::Load { load, query } => self.wanted.push((load, query)),
+                shard::Effect::Event(event) => around.post.record(event),
                 shard::Effect::OpenView { view } => {
                     self.last_load += 1;
                     self.views.insert(view, self.last_load);

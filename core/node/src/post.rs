@@ -3,10 +3,11 @@
 
 use std::{collections::VecDeque, vec::Drain};
 
-use tallyport_model::{Address, Clock, Envelope, Instant, Message, NodeId, Place};
+use tallyport_model::{Address, Clock, Envelope, Instant, Message, NodeId, Place, event::Event};
 
 use crate::{
     Config, Counters, Effect, Input, Note,
+    event_limiter::EventLimiter,
     note::{Directive, Memo, News},
 };
 
@@ -20,6 +21,7 @@ pub(crate) struct Post {
     /// What this worker has sent to itself. Each pass of a turn empties it, so it needs no cap.
     local: VecDeque<Input>,
     effects: Vec<Effect>,
+    event_limiter: EventLimiter,
 }
 
 impl Post {
@@ -33,6 +35,7 @@ impl Post {
             echo_local: config.echo_local,
             local: VecDeque::new(),
             effects: Vec::new(),
+            event_limiter: EventLimiter::default(),
         }
     }
 
@@ -83,6 +86,18 @@ impl Post {
 
     pub fn emit(&mut self, effect: Effect) {
         self.effects.push(effect);
+    }
+
+    /// Emits the event, unless there have lately been too many of its kind.
+    pub fn record(&mut self, event: Event) {
+        if self.event_limiter.admit(event.kind(), self.now()) {
+            self.emit(Effect::Event(event));
+        }
+    }
+
+    pub fn report_suppressed_events(&mut self) {
+        let emit = |event| self.effects.push(Effect::Event(event));
+        self.event_limiter.end_window_if_due(self.clock.now(), emit);
     }
 
     pub fn has_local(&self) -> bool {

@@ -219,6 +219,7 @@ impl Replica {
                     around.post.send(place, to, Message::Replication(message));
                 }
                 RaftEffect::Disk(request) => around.post.emit(Effect::Disk(request)),
+                RaftEffect::Event(event) => around.post.record(event),
                 RaftEffect::Elected => {
                     elected = true;
                     self.office.elected(around);

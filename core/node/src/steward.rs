@@ -135,6 +135,7 @@ impl Steward {
                     post.emit(Effect::Map(view.map.clone()));
                     post.tell_workers(Directive::Adopt(Arc::new(view)));
                 }
+                placement::Effect::Event(event) => post.record(event),
                 placement::Effect::Answer { ticket, answer } => {
                     post.emit(Effect::Admin(ticket, answer));
                 }

@@ -91,6 +91,7 @@ impl Worker {
         let around = &mut self.around;
         around.post.clock.advance(now);
         around.post.counters.turns += 1;
+        around.post.report_suppressed_events();
 
         around.desk.tick(&mut around.post);
         if let Some(steward) = &mut around.steward {

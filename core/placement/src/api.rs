@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
+    event::Event,
     placement::{AdminAnswer, Message, ShardMap},
     request::Ticket,
 };
@@ -45,6 +46,8 @@ pub enum Effect {
         ticket: Ticket,
         answer: AdminAnswer,
     },
+    /// For the node's log.
+    Event(Event),
     Stop(Stop),
 }
 

@@ -22,12 +22,13 @@ use seating::Seating;
 use tallyport_model::{
     GroupId, HashMap, HashSet, Instant, NodeId,
     codec::Malformed,
+    event::Event,
     placement::{Member, Message, Profile, Report, Role, ShardMap},
     probe,
     rows::Row,
 };
 
-use crate::{Tuning, layout, outbox::Outbox};
+use crate::{Effect, Tuning, layout, outbox::Outbox};
 
 /// Further nodes are not admitted.
 const MAX_MEMBERS: usize = 16_384;
@@ -118,7 +119,7 @@ impl Planner {
                     }
                 }
                 self.update_profile(&report.profile);
-                self.finish_moves(&report, now);
+                self.finish_moves(&report, now, out);
                 let nodes = self.ledger.draft().members.len();
                 let rest = self.calm.grant_rest(node, nodes, &self.tuning, now);
                 self.fleet.let_rest(&report, now + rest);
@@ -137,7 +138,7 @@ impl Planner {
 
     /// Lets leaving replicas go once their group has committed its target. A report may be late,
     /// but every move brings in a new generation, so it cannot describe the target by accident.
-    fn finish_moves(&mut self, report: &Report, now: Instant) {
+    fn finish_moves(&mut self, report: &Report, now: Instant, out: &mut Outbox) {
         for replica in &report.replicas {
             if let Some(leading) = &replica.leading
                 && let Some(assignment) = self.ledger.draft().groups.get(&replica.group)
@@ -145,6 +146,7 @@ impl Planner {
                 && assignment.is_met_by(&leading.membership)
             {
                 self.ledger.edit_group(replica.group, |assignment| assignment.leaving.clear());
+                out.effects.push(Effect::Event(Event::ReplicaMoveEnded { group: replica.group }));
                 self.hurry(now);
             }
         }
@@ -233,7 +235,9 @@ impl Planner {
         moves::repair(&mut seating, &mut self.ledger, &self.tuning);
         self.cursor = moves::balance(&mut seating, &mut self.ledger, self.cursor, &self.tuning);
         let searched = moves::balance_stride(&seating);
-        for group in leaders::choose(&mut seating, &mut self.ledger) {
+        let changed = leaders::choose(&mut seating, &mut self.ledger);
+        out.effects.extend(seating.events.into_iter().map(Effect::Event));
+        for group in changed {
             self.fleet.disturb(group, now);
         }
         let groups = self.ledger.draft().groups.len();

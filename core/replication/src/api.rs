@@ -5,6 +5,7 @@ use std::time::Duration;
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
     disk::{DiskRequest, Membership},
+    event::Event,
     replication::{Health, Message},
 };
 
@@ -43,6 +44,8 @@ pub enum Effect {
     Stored(u64),
     /// No other replica had been elected when this round began.
     Confirmed(u64),
+    /// For the node's log.
+    Event(Event),
     /// This disk has forgotten something that it promised. The replica stays silent from now on;
     /// the node must wipe its disk and come back as a new node.
     OldDisk,

@@ -6,9 +6,14 @@
 use std::time::Duration;
 
 use raft::{StateRole, eraftpb::MessageType};
-use tallyport_model::{Instant, ReplicaId, probe, replication::Health};
+use tallyport_model::{
+    Instant, ReplicaId,
+    event::{Event, TransferReason},
+    probe,
+    replication::Health,
+};
 
-use crate::{Group, Tuning, lead::Peer, wire};
+use crate::{Effect, Group, Tuning, lead::Peer, wire};
 
 /// Undecided elections that are retried quickly, before settling to the usual pace, which a slow
 /// disk or network may need. A pre-vote disturbs nobody, and so uses up none.
@@ -165,11 +170,24 @@ impl Group {
         if since_offer <= 5 * beat || self.raft.has_pending_conf() && !self.is_resting() {
             return None;
         }
-        let is_leaving = !self.membership.voters.contains(&self.replica);
-        if is_leaving || self.disk_full || self.is_resting() {
-            self.any_heir()
+        match self.transfer_reason() {
+            TransferReason::Preferred => self.preferred_heir(since_offer),
+            _ => self.any_heir(),
+        }
+    }
+
+    /// Why this leader would give up its leadership now.
+    fn transfer_reason(&self) -> TransferReason {
+        if !self.membership.voters.contains(&self.replica) {
+            TransferReason::ReplicaLeaving
+        } else if self.disk_full {
+            TransferReason::DiskFull
+        } else if self.is_resting() && self.elector.has_resigned {
+            TransferReason::ShuttingDown
+        } else if self.is_resting() {
+            TransferReason::DiskStalled
         } else {
-            self.preferred_heir(since_offer)
+            TransferReason::Preferred
         }
     }
 
@@ -181,6 +199,9 @@ impl Group {
     pub fn pass_lead(&mut self) {
         let Some((heir, _)) = self.lead.as_mut().and_then(|lead| lead.heir.take()) else { return };
         probe::reached("replication: lead handed over");
+        let reason = self.transfer_reason();
+        let event = Event::LeaderTransfer { group: self.group, to: heir.node(), reason };
+        self.effects.push(Effect::Event(event));
         let is_preferred = Some(heir) == self.elector.preferred;
         self.elector.offers = (self.elector.offers + u32::from(is_preferred)).min(MAX_DOUBLINGS);
         self.elector.last_offer = Some((heir, self.age));

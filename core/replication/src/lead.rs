@@ -10,6 +10,7 @@ use raft::{Progress, ProgressState, StateRole, eraftpb};
 use tallyport_model::{
     Instant, ReplicaId,
     disk::Membership,
+    event::Event,
     probe,
     protocol::Voucher,
     replication::{Body, Health, Message},
@@ -91,6 +92,8 @@ impl Group {
         if let Some(ended) = self.lead.take_if(|lead| Some(lead.term) != term) {
             ended.peers.into_iter().for_each(|peer| self.close_snapshot(peer.snapshot));
             self.effects.extend(ended.elected.then_some(Effect::Deposed));
+            let event = Event::SteppedDown { group: self.group, term: ended.term };
+            self.effects.push(Effect::Event(event));
         }
         let committed = self.committed();
         match (&mut self.lead, term) {
@@ -103,6 +106,7 @@ impl Group {
                 }
             }
             (None, Some(term)) => {
+                self.effects.push(Effect::Event(Event::Elected { group: self.group, term }));
                 let first_index = self.raft.raft_log.last_index();
                 self.lead = Some(Leadership {
                     term,

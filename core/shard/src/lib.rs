@@ -55,6 +55,7 @@ pub use leader::Leader;
 pub use ledger::commits_in;
 use tallyport_model::{
     Address, Slot,
+    event::Event,
     protocol::{ToCoordinator, ToShard},
     rows::Query,
 };
@@ -93,6 +94,8 @@ pub enum Effect {
     CloseView {
         view: u64,
     },
+    /// For the node's log.
+    Event(Event),
 }
 
 /// None of these bears on safety.

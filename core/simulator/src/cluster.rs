@@ -11,6 +11,7 @@ use std::{
 use tallyport_model::{
     Envelope, GroupId, Message, NodeId, Timestamp, codec,
     disk::{DiskEvent, DiskRequest, EntryKind, Work},
+    event::Event,
     placement::{AdminAnswer, AdminRequest, Leading, Role, ShardMap},
     protocol::ToShard,
     request::{Answer, Request, Ticket},
@@ -67,6 +68,8 @@ pub struct Cluster {
     pub history: History,
     /// The machine and worker that took each call for a pin, until it is released.
     pub pinners: BTreeMap<usize, (usize, usize)>,
+    /// Every event so far, with its time and its machine.
+    pub events: Vec<(Time, usize, Event)>,
     pub trace: Trace,
     pub notices: VecDeque<Notice>,
     pub ambush: Option<Kind>,
@@ -100,6 +103,7 @@ impl Cluster {
             pinners: BTreeMap::new(),
             history: History::of(setup.shards, setup.skew),
             notices: VecDeque::new(),
+            events: Vec::new(),
             ambush: None,
             map: None,
             worst_wall_error: Duration::ZERO,
@@ -409,6 +413,13 @@ impl Cluster {
             Effect::Map(map) => {
                 process.map = Some(map.clone());
                 return self.compare_map(index, map);
+            }
+            Effect::Event(event) => {
+                let name = |node| {
+                    self.homes.get(&node).map_or(format!("{node:?}"), |home| format!("m{home}"))
+                };
+                say!(self, "== m{index}: {}", event.describe(name));
+                self.events.push((self.now, index, event));
             }
             Effect::Dispose(_) => {}
             Effect::Cleared => {

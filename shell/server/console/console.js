@@ -166,8 +166,17 @@ function showContention({ status, shards, hot_keys }) {
   table($("intents"), unseen || (!rows.length && "None."), ["Shard", "Open", "Oldest"], rows);
 }
 
+function showEvents({ events }) {
+  const row = ({ unix_ms, node, warning, text }) => [
+    el("span", "dim", new Date(unix_ms).toLocaleTimeString("en-GB")),
+    el("span", "mono", node),
+    el("span", warning ? "toned warn" : "", text),
+  ];
+  table($("events"), !events.length && "None in the last hour.", ["Time", "Node", "Event"], events.map(row));
+}
+
 function show() {
-  if (latest) [showStatus, showCharts, showNodes, showShards, showContention].forEach((part) => part(latest));
+  if (latest) [showStatus, showCharts, showNodes, showShards, showContention, showEvents].forEach((part) => part(latest));
 }
 
 /** A shard reports only a count, which starts again with each leader, so its rate is found here. */

@@ -299,11 +299,13 @@ impl Post {
             Effect::Disk(request) => self.for_disk.push(request),
             Effect::Note(worker, note) => self.hand_to(worker, Mail::Input(Input::Note(note))),
             Effect::Map(map) => {
+                self.node.events.set_map(map.clone());
                 self.node.warden.learn(&map.users);
                 clients.enforce(self.node.warden.policy());
                 self.learn(map);
             }
             Effect::Dispose(garbage) => self.node.door.post(Notice::Dispose(garbage)),
+            Effect::Event(event) => self.node.door.post(Notice::Event(event)),
             Effect::Cleared => self.node.door.post(Notice::Cleared),
             Effect::Delivered(_) => unreachable!("no echo was asked for"),
             Effect::Stop(stop) => self.node.door.post(Notice::Stop(stop)),

@@ -68,6 +68,7 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
         porter: porter.mailbox(),
         warden: Arc::new(Warden::start(config, mailboxes.clone())?),
         inquiries: Inquiries::default(),
+        events: monitor::EventLog::default(),
         cache_allowance: shares.caches.into(),
         tallies: mailboxes.iter().map(|_| Mutex::default()).collect(),
         mailboxes,
@@ -142,6 +143,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
                     tracing::warn!("the disk will be doubted again at the next start: {error}");
                 }
             }
+            Some(Notice::Event(event)) => shared.events.record(event),
             Some(Notice::Dispose(garbage)) => drop(garbage),
             Some(Notice::Terminate | Notice::WoundDown) => {}
             None => {
@@ -171,6 +173,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
         match door.serve(shared, deadline) {
             Some(Notice::WoundDown) => busy -= 1,
             Some(Notice::Interrupt) | None => break,
+            Some(Notice::Event(event)) => shared.events.record(event),
             Some(Notice::Terminate | Notice::Cleared | Notice::Stop(_) | Notice::Dispose(_)) => {}
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tallyport_model::{Envelope, request::Ticket};
+use tallyport_model::{Envelope, event::Event, request::Ticket};
 use tallyport_node::{Input, Stop};
 use tallyport_redis::Response;
 
@@ -42,6 +42,8 @@ pub enum Notice {
     Stop(Stop),
     /// A worker has answered all that it took before [`Mail::WindDown`].
     WoundDown,
+    /// To be logged. Writing the log may block, which no worker may do.
+    Event(Event),
     /// Too large for a worker to stop and free.
     Dispose(Box<dyn std::any::Any + Send>),
 }

@@ -18,6 +18,7 @@ use crate::{
     mailbox::Mailbox,
     memory::{self, Shares},
     meter::Tally,
+    monitor::EventLog,
     peers::{CopyBudget, Roster},
     users::Warden,
 };
@@ -33,6 +34,7 @@ pub struct Shared {
     pub porter: Arc<Mailbox<Option<Arrival>>>,
     pub warden: Arc<Warden>,
     pub inquiries: Inquiries,
+    pub events: EventLog,
     /// What the workers' caches may hold between them just now.
     pub cache_allowance: AtomicUsize,
     /// These two have an entry for each worker.

@@ -6,7 +6,9 @@
 
 use std::{collections::VecDeque, iter};
 
-use tallyport_model::{GroupId, HashMap, HashSet, NodeId, ReplicaId, placement::ShardMap, probe};
+use tallyport_model::{
+    GroupId, HashMap, HashSet, NodeId, ReplicaId, event::Event, placement::ShardMap, probe,
+};
 
 use super::{ledger::Ledger, seating::Seating};
 
@@ -48,7 +50,15 @@ pub(super) fn choose(seating: &mut Seating, ledger: &mut Ledger) -> Vec<GroupId>
         };
         for (group, to) in handovers {
             probe::reached("placement: a leader moves");
-            involved.extend([preferred(ledger.draft(), group).node(), to.node()]);
+            let from = preferred(ledger.draft(), group);
+            let reason = seating.reason_to_move(group, from);
+            seating.events.push(Event::PreferredLeaderChanged {
+                group,
+                from: from.node(),
+                to: to.node(),
+                reason,
+            });
+            involved.extend([from.node(), to.node()]);
             changed.push(group);
             seating.edit(ledger, group, |assignment| assignment.target.sort_by_key(|&it| it != to));
         }

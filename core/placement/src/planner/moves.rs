@@ -14,6 +14,7 @@ use std::{
 
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
+    event::{Event, MoveReason},
     placement::{Assignment, Role},
     probe,
 };
@@ -284,6 +285,9 @@ fn start(
     from: Option<ReplicaId>,
     to: NodeId,
 ) {
+    let reason = from.map_or(MoveReason::UnderReplicated, |it| seating.reason_to_move(group, it));
+    let event = Event::ReplicaMoveBegan { group, from: from.map(ReplicaId::node), to, reason };
+    seating.events.push(event);
     seating.count_copy(leader, to);
     seating.edit(ledger, group, |assignment| {
         from.into_iter().for_each(|replica| dismiss(assignment, replica));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     GroupId, HashMap, Instant, NodeId, ReplicaId,
+    event::{Event, MoveReason},
     placement::{Assignment, Role, ShardMap},
 };
 
@@ -33,6 +34,8 @@ pub(super) struct Seating<'a> {
     pub fleet: &'a Fleet,
     pub now: Instant,
     pub seats: Vec<Seat>,
+    /// What this round has decided.
+    pub events: Vec<Event>,
     index: HashMap<NodeId, usize>,
     /// How many shards each pair of nodes has in common, lower ID first.
     shared: HashMap<(NodeId, NodeId), i32>,
@@ -60,8 +63,14 @@ impl<'a> Seating<'a> {
             }
         });
         let index = map.members.keys().enumerate().map(|(index, &node)| (node, index)).collect();
-        let mut seating =
-            Seating { fleet, now, seats: seats.collect(), index, shared: HashMap::default() };
+        let mut seating = Seating {
+            fleet,
+            now,
+            seats: seats.collect(),
+            events: Vec::new(),
+            index,
+            shared: HashMap::default(),
+        };
         for (&group, assignment) in &map.groups {
             seating.count(group, assignment);
             if let Some(state) = seating.state(group) {
@@ -110,6 +119,20 @@ impl<'a> Seating<'a> {
 
     pub fn is_unfit(&self, group: GroupId, replica: ReplicaId) -> bool {
         self.seat(replica.node()).unfit || self.is_lost(group, replica)
+    }
+
+    /// Why a replica, or its preference as leader, would be taken from its node.
+    pub fn reason_to_move(&self, group: GroupId, replica: ReplicaId) -> MoveReason {
+        let seat = self.seat(replica.node());
+        if self.is_lost(group, replica) {
+            MoveReason::ReplicaLost
+        } else if seat.role != Role::Active || self.fleet.node(seat.node).draining {
+            MoveReason::NodeLeaving
+        } else if seat.silence >= self.fleet.tuning.down_after {
+            MoveReason::NodeDown
+        } else {
+            MoveReason::Balance
+        }
     }
 
     /// How many shards `node` has in common with each of the group's replicas but `replaced`, in all.

@@ -6,6 +6,24 @@ use tallyport_placement::Stop;
 use crate::rig::{Rig, seconds, spread};
 
 #[test]
+fn a_repair_is_announced_with_its_reason_and_a_quiet_cluster_announces_nothing() {
+    use tallyport_model::event::{Event, MoveReason};
+
+    let mut rig = Rig::formed(4);
+    rig.events.clear();
+    rig.run(seconds(20));
+    assert_eq!(rig.events, []);
+
+    let (dead, held) = (rig.nodes[3].disk.id, rig.nodes[3].view.as_ref().unwrap().duties.len());
+    rig.kill(3);
+    rig.run(seconds(60));
+    let is_repair = |event: &&Event| matches!(event, Event::ReplicaMoveBegan { from, reason: MoveReason::NodeDown, .. } if *from == Some(dead));
+    let has_ended = |event: &&Event| matches!(event, Event::ReplicaMoveEnded { .. });
+    assert_eq!(rig.events.iter().filter(is_repair).count(), held, "{:#?}", rig.events);
+    assert!(rig.events.iter().filter(has_ended).count() >= held);
+}
+
+#[test]
 fn a_short_absence_moves_leaders_but_no_replicas() {
     let mut rig = Rig::formed(5);
     rig.kill(1);

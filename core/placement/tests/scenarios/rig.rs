@@ -15,6 +15,7 @@ use fastrand::Rng;
 use tallyport_model::{
     Blob, ClusterId, GroupId, HashMap, Instant, NodeId, ReplicaId, codec,
     disk::Recovered,
+    event::Event,
     placement::{AdminAnswer, AdminRequest, Message, ReplicaReport, ShardMap, Status},
     request::Ticket,
     rows::{Changes, Row},
@@ -67,6 +68,7 @@ pub struct Rig {
     pub cluster: Option<ClusterId>,
     /// Messages and bytes that each node has sent.
     pub sent: Vec<(usize, usize)>,
+    pub events: Vec<Event>,
     pub damaged: BTreeSet<(GroupId, ReplicaId)>,
     dropped: BTreeSet<(GroupId, ReplicaId)>,
     by_id: HashMap<NodeId, usize>,
@@ -92,6 +94,7 @@ impl Rig {
             groups: BTreeMap::new(),
             cluster: None,
             sent: Vec::new(),
+            events: Vec::new(),
             damaged: BTreeSet::new(),
             dropped: BTreeSet::new(),
             by_id: HashMap::default(),
@@ -205,6 +208,7 @@ impl Rig {
                     self.transmit(index, self.by_address.get(&address).copied(), message);
                 }
                 Effect::Save { save, record } => self.nodes[index].unsynced = Some((save, record)),
+                Effect::Event(event) => self.events.push(event),
                 Effect::Publish(view) => self.publish(index, view),
                 Effect::Answer { ticket, answer } => {
                     assert!(self.answers.insert(ticket, answer).is_none())

@@ -259,6 +259,7 @@ impl Rig {
                 changes.flatten().for_each(|change| change.apply(&mut node.disk.engine.rows));
                 self.perform(index, Effect::Elected);
             }
+            Effect::Event(_) => {}
             Effect::OldDisk => node.found_old = true,
             _ if !self.checks_promises => {}
             Effect::Elected => {

@@ -109,6 +109,7 @@ impl Shard {
                 Effect::LoadView { view, load, query } => {
                     self.loads.push((load, query.answer(&self.views[&view])));
                 }
+                Effect::Event(_) => {}
                 Effect::CloseView { view } => drop(self.views.remove(&view)),
                 message => messages.push(message),
             }

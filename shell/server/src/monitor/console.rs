@@ -9,21 +9,24 @@ use std::{
 
 use serde_json::{Value, json};
 use tallyport_model::{
-    Blob, Slot, codec,
-    placement::{AdminAnswer, AdminRequest, Overview},
+    Blob, NodeId, Slot, codec,
+    placement::{AdminAnswer, AdminRequest, NodeStatus, Overview},
     request::{Answer, Outcome, Request},
     step::Output,
 };
 use tallyport_node::{Input, Latency};
 use tallyport_redis::limits::MAX_ID_BYTES;
 
-use super::{vitals::Vitals, window::Window};
+use super::{events::RecordedEvent, vitals::Vitals, window::Window};
 use crate::{inquiries::Heard, meter::Pulse, web::Reply};
 
 const JSON: &str = "application/json";
 /// An overview is reused for this long, and for longer in a larger cluster, where it costs more.
 const FRESH_FOR: Duration = Duration::from_millis(900);
 const FRESH_FOR_EACH_NODE: Duration = Duration::from_millis(4);
+
+/// How many of the whole cluster's events an overview lists.
+const LISTED_EVENTS: usize = 100;
 
 /// The last overview and when it expires. All viewers share it.
 #[derive(Default)]
@@ -48,11 +51,13 @@ pub fn overview(window: &Window, overviews: &Overviews) -> Result<Reply, Reply> 
 
 fn describe(Overview { status, vitals, shards }: &Overview, lasts: Duration) -> Value {
     let mut total = Pulse::default();
-    let vitals: Vec<_> = (vitals.iter())
-        .map(|vitals| {
+    let mut events = Vec::new();
+    let vitals: Vec<_> = (vitals.iter().zip(&status.nodes))
+        .map(|(vitals, node)| {
             // A node of another release may say it differently. It is then shown without.
             let vitals: Vitals = codec::decode(vitals).ok()?;
             total.add(&vitals.pulse);
+            events.extend(vitals.events.into_iter().map(|event| (node, event)));
             Some(json!({
                 "rates": rates(&vitals.pulse),
                 "clients": vitals.clients,
@@ -71,9 +76,31 @@ fn describe(Overview { status, vitals, shards }: &Overview, lasts: Duration) -> 
         "status": status,
         "rates": rates(&total),
         "hot_keys": total.hot_keys.iter().map(hot_key).collect::<Vec<_>>(),
+        "events": list_events(events, &status.nodes),
         "vitals": vitals,
         "shards": shards,
     })
+}
+
+/// The latest events, the newest first. Routine ones give way to warnings if there are too many.
+fn list_events(mut events: Vec<(&NodeStatus, RecordedEvent)>, nodes: &[NodeStatus]) -> Vec<Value> {
+    events.sort_by_key(|(_, recorded)| (recorded.event.is_warning(), recorded.unix_ms));
+    events.drain(..events.len().saturating_sub(LISTED_EVENTS));
+    events.sort_by_key(|(_, recorded)| recorded.unix_ms);
+    let name = |node: NodeId| {
+        let id = format!("{node:?}");
+        nodes.iter().find(|known| known.id == id).map_or(id, |known| known.addr.clone())
+    };
+    let describe = |(node, RecordedEvent { unix_ms, event }): &(&NodeStatus, RecordedEvent)| {
+        json!({
+            "unix_ms": unix_ms,
+            "node": node.addr,
+            "kind": event.kind().name(),
+            "warning": event.is_warning(),
+            "text": event.describe(name),
+        })
+    };
+    events.iter().rev().map(describe).collect()
 }
 
 fn rates(pulse: &Pulse) -> Value {

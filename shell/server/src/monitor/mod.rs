@@ -5,10 +5,12 @@
 //! |---|---|
 //! | `window` | how a page sees the node, and puts a question to it |
 //! | `figures` | the node's numbers, for `INFO` and Prometheus |
+//! | `events` | the log of elections, moves and other events, and the latest of them |
 //! | `vitals` | what it tells the other nodes' consoles |
 //! | `console` | the cluster's overview, and the look-up of an ID |
 
 mod console;
+mod events;
 mod figures;
 mod vitals;
 mod window;
@@ -16,6 +18,7 @@ mod window;
 use std::{io, net::TcpListener, sync::Arc, time::Duration};
 
 use console::Overviews;
+pub use events::EventLog;
 pub use figures::facts;
 use tallyport_tls::NodeTls;
 pub use vitals::{VITALS_EVERY, take_vitals};

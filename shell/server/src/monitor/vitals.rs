@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::codec;
 use tallyport_node::Input;
 
+use super::events::RecordedEvent;
 use crate::{mail::Mail, meter::Pulse, shared::Shared};
 
 pub const VITALS_EVERY: Duration = Duration::from_millis(500);
@@ -19,6 +20,7 @@ pub struct Vitals {
     pub disk_used: u64,
     pub disk_free: u64,
     pub disk_full: bool,
+    pub events: Vec<RecordedEvent>,
 }
 
 /// Not for a worker to call, since asking the disk for its size may take a lock.
@@ -32,6 +34,7 @@ pub fn take_vitals(node: &Shared) {
         disk_used: disk.log_bytes + disk.engine_bytes,
         disk_free: disk.free_bytes,
         disk_full: tallies.iter().any(|tally| tally.disk_full),
+        events: node.events.recent(),
     };
     node.mailbox(0).post(Mail::Input(Input::Vitals(codec::encode(&vitals).into())));
 }
