@@ -37,7 +37,7 @@ enum Command {
     /// Put a backup into an empty cluster of any size
     Restore(backup::RestoreArgs),
     /// Load, run and check a game economy's trades
-    Workload(tallyport_workload::Args),
+    Workload(Box<tallyport_workload::Args>),
     /// Make a secure cluster's certificates, and its first admin's password
     Certs(certs::Args),
     /// Print a script that completes these commands in a shell
@@ -70,7 +70,7 @@ fn run(command: Command) -> Result<()> {
         Command::Decommission(args) => decommission::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
-        Command::Workload(args) => tallyport_workload::run(args),
+        Command::Workload(args) => tallyport_workload::run(*args),
         Command::Certs(args) => certs::run(args),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -2,9 +2,11 @@
 
 use std::{fmt, num::NonZeroUsize, path::PathBuf, str::FromStr};
 
-use clap::{Subcommand, ValueEnum, value_parser};
+use clap::{Subcommand, ValueEnum, builder::ArgPredicate::IsPresent, value_parser};
 use serde::{Deserialize, Serialize};
 use tallyport_client::CredentialOptions;
+
+use crate::economy::mix::MixOptions;
 
 /// Load, run and check the benchmark workloads
 #[derive(clap::Args, Debug)]
@@ -45,6 +47,8 @@ pub enum Name {
     Drop,
     /// Trades that rewrite two 2 KB inventories, with five reads for each (closed loop)
     Swap,
+    /// Hot keys, races and bursts drawn from the seed, beside bystanders on cold keys (open loop)
+    Mix,
 }
 
 #[derive(clap::Args, Debug)]
@@ -67,7 +71,7 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     pub record: Option<PathBuf>,
 
-    /// [default: 100000 for peak, 200000 for the others; after the load, what was loaded]
+    /// [default: 100000 for peak, 20000 for mix, 200000 for the others; after the load, what was loaded]
     #[arg(long, help_heading = "Data", value_parser = value_parser!(u32).range(8..=100_000_000))]
     pub players: Option<u32>,
     /// peak: further keys of 2 KB for each player
@@ -80,17 +84,21 @@ pub struct Options {
     #[arg(long, help_heading = "Data")]
     pub stock: Option<u32>,
 
-    /// peak and drop: transactions that this generator offers each second
+    /// Transactions that this generator offers each second, in an open loop
     #[arg(long, help_heading = "Traffic", default_value_t = 1000, value_parser = value_parser!(u32).range(1..))]
     pub rate: u32,
-    /// Seconds to measure
-    #[arg(long, help_heading = "Traffic", default_value = "60", value_parser = seconds)]
-    pub duration: u32,
+    /// Seconds to measure [default: 60, or until 10 s after the surge]
+    #[arg(long, help_heading = "Traffic", value_parser = seconds)]
+    duration: Option<u32>,
+    /// Ignore --rate: each of --connections workers sends its next request when its last one ends
+    #[arg(long, help_heading = "Traffic", conflicts_with = "surge")]
+    pub closed_loop: bool,
     /// Seconds of traffic before measuring starts
     #[arg(long, help_heading = "Traffic", default_value = "0", value_parser = seconds)]
     pub warmup: u32,
-    /// Seconds after which a request is no longer resent
+    /// Seconds after which a request is no longer resent [with --surge: 3]
     #[arg(long, help_heading = "Traffic", default_value = "10", value_parser = seconds)]
+    #[arg(default_value_if("surge", IsPresent, "3"))]
     pub give_up: u32,
     /// peak: nothing but trades, and no reads
     #[arg(long, help_heading = "Traffic")]
@@ -108,6 +116,30 @@ pub struct Options {
     #[arg(long, help_heading = "Traffic", value_name = "N", num_args = 0..=1, default_missing_value = "2", value_parser = value_parser!(u8).range(1..=8))]
     pub bundle: Option<u8>,
 
+    /// Offer another rate for a part of the run, such as 100000@10s+60s, and report how it was borne
+    #[arg(long, help_heading = "Overload", value_name = "RATE@START+LENGTH")]
+    pub surge: Option<Surge>,
+    /// Send a request again, under the same ID, after this much silence. With --async, this also
+    /// lifts the generator's limit on requests in flight [with --surge: 1000]
+    #[arg(long, help_heading = "Overload", value_name = "MS", value_parser = value_parser!(u64).range(1..))]
+    #[arg(default_value_if("surge", IsPresent, "1000"))]
+    pub resend_after: Option<u64>,
+    /// Drop a request once it has been answered OVERLOADED this many times [with --surge: 1]
+    #[arg(long, help_heading = "Overload", value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    #[arg(default_value_if("surge", IsPresent, "1"))]
+    pub refusals: Option<u32>,
+    /// Drop a request unsent if no connection can take it for this long [with --surge: 100]
+    #[arg(long, help_heading = "Overload", value_name = "MS")]
+    #[arg(default_value_if("surge", IsPresent, "100"))]
+    pub pool_timeout: Option<u64>,
+    /// One request in this many is never dropped, but resent until it is served [with --surge: 1000]
+    #[arg(long, help_heading = "Overload", value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    #[arg(default_value_if("surge", IsPresent, "1000"))]
+    pub persistent: Option<u32>,
+
+    #[command(flatten)]
+    pub mix: MixOptions,
+
     /// Connections for transactions, one at a time on each; also swap's workers [default: 512; swap: 128]
     #[arg(long, help_heading = "Connections", value_parser = value_parser!(u32).range(1..))]
     pub connections: Option<u32>,
@@ -120,6 +152,9 @@ pub struct Options {
     /// Instead, give each thread one connection to each node, and send it everything with ASYNC
     #[arg(long = "async", help_heading = "Connections")]
     pub overlap: bool,
+    /// With --async: connections from each thread to each node
+    #[arg(long, help_heading = "Connections", value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub async_connections: u32,
     /// With --async: how long requests gather before they are sent together
     #[arg(long, help_heading = "Connections", value_name = "MICROSECONDS", default_value_t = 500)]
     pub gather: u64,
@@ -152,6 +187,49 @@ pub struct Options {
 
 fn seconds(text: &str) -> Result<u32, std::num::ParseIntError> {
     text.strip_suffix('s').unwrap_or(text).parse()
+}
+
+impl Options {
+    /// The seed, which [`run`](crate::run) draws if none was given.
+    pub fn seed(&self) -> u64 {
+        self.seed.expect("a seed is drawn first of all")
+    }
+
+    /// The seconds to measure.
+    pub fn duration(&self) -> u32 {
+        self.duration.or(self.surge.map(|surge| surge.end() + 10)).unwrap_or(60)
+    }
+}
+
+/// A part of a run that has a rate of its own. Its seconds are counted from the end of the warm-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Surge {
+    pub rate: u32,
+    pub start: u32,
+    pub length: u32,
+}
+
+impl Surge {
+    pub fn end(self) -> u32 {
+        self.start + self.length
+    }
+}
+
+impl FromStr for Surge {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Surge, Self::Err> {
+        let parse = || {
+            let (rate, times) = text.split_once('@')?;
+            let (start, length) = times.split_once('+')?;
+            let (start, length) = (seconds(start).ok()?, seconds(length).ok()?);
+            Some(Surge { rate: rate.parse().ok()?, start, length })
+        };
+        parse()
+            .filter(|surge| surge.rate > 0 && surge.length > 0)
+            .filter(|surge| surge.start.max(surge.length) < 1 << 30)
+            .ok_or("expected RATE@START+LENGTH, such as 100000@10s+60s")
+    }
 }
 
 /// One generator's part of the work: the numbers that leave `index` when divided by `of`.

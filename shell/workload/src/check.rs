@@ -85,6 +85,13 @@ fn conserved((found, loaded): (i64, i64)) -> Result<String> {
     Ok(format!("{} coins, exactly as loaded", HumanCount(found as u64)))
 }
 
+/// What `OUTCOME` must say about a recorded ID.
+enum Expected {
+    Committed(Serials),
+    Anything,
+    Aborted,
+}
+
 fn ask_outcomes(
     cluster: &Cluster,
     dataset: &Dataset,
@@ -103,21 +110,29 @@ fn ask_outcomes(
         .flat_map(|record| std::iter::repeat(record.series).zip(record))
         .take(entries)
         .filter_map(|(series, entry)| match entry {
-            Entry::Committed(id, serials) => Some((series.spell(id), Some(serials))),
-            Entry::InDoubt(id) => Some((series.spell(id), None)),
+            Entry::Committed(id, serials) => Some((series.spell(id), Expected::Committed(serials))),
+            Entry::InDoubt(id) => Some((series.spell(id), Expected::Anything)),
+            Entry::Refused(id) => Some((series.spell(id), Expected::Aborted)),
             Entry::SoldOut { product } => {
                 sold_out.insert(product);
                 None
             }
         });
-    let ask = |(id, _): &(Word, Option<Serials>)| Command::new(&[b"OUTCOME", id]);
+    let ask = |(id, _): &(Word, Expected)| Command::new(&[b"OUTCOME", id]);
     cluster.sweep(
         "asking for outcomes",
         Kind::Write,
         questions,
         ask,
-        |(id, promised), mut reply| {
-            let Some(promised) = promised else { return reply.array().map(drop) };
+        |(id, expected), mut reply| {
+            let promised = match expected {
+                Expected::Committed(promised) => promised,
+                Expected::Anything => return reply.array().map(drop),
+                Expected::Aborted => {
+                    let refused = || format!("{} was only ever refused", id.escape_ascii());
+                    return confirm_aborted(reply).with_context(refused);
+                }
+            };
             confirm(&promised, reply)
                 .with_context(|| format!("{} was acknowledged", id.escape_ascii()))?;
             acknowledged.fetch_add(1, Relaxed);
@@ -134,6 +149,13 @@ fn ask_outcomes(
         verdict += &format!("; NOT CHECKED: {elsewhere} runs whose records are not in {directory}");
     }
     Ok(verdict)
+}
+
+/// A refused request had no effect, so its ID must not have committed.
+fn confirm_aborted(mut reply: Reply) -> Result<()> {
+    reply.array()?;
+    ensure!(reply.value()? == b"aborted", "it has committed");
+    Ok(())
 }
 
 fn confirm(promised: &Serials, mut reply: Reply) -> Result<()> {

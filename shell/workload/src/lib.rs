@@ -1,6 +1,6 @@
 //! `tallyport workload`: loads a game economy, drives it, and checks that every answer was right.
 //!
-//! - `economy` has the three workloads: what each stores, what it asks, and what must stay true.
+//! - `economy` has the four workloads: what each stores, what it asks, and what must stay true.
 //! - `wire` carries requests to the cluster until their answers are final, for very little CPU.
 //! - `generator` is one thread of a run, and `measure` turns what it saw into a report.
 //! - `record` remembers every acknowledged ID, so that `check` can ask about each one.
@@ -25,12 +25,12 @@ use anyhow::{Context, Result};
 pub use args::Args;
 use args::{Name, Options, Verb};
 use dataset::Dataset;
-use economy::{Economy, drop::ItemDrop, peak::Peak, swap::Swap};
+use economy::{Economy, drop::ItemDrop, mix::Mix, peak::Peak, swap::Swap};
 use wire::Cluster;
 
 /// Does what the command line asks. A wrong answer from the cluster is an error; a slow one is not.
 pub fn run(args: Args) -> Result<()> {
-    let (action, options) = match args.verb {
+    let (action, mut options) = match args.verb {
         Verb::Load(options) => (Action::Load, options),
         Verb::Run(options) => (Action::Run, options),
         Verb::Check(options) => (Action::Check, options),
@@ -44,10 +44,12 @@ pub fn run(args: Args) -> Result<()> {
         }
     };
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    options.seed.get_or_insert_with(rand::random);
     match options.workload {
         Name::Peak => action.perform::<Peak>(&options),
         Name::Drop => action.perform::<ItemDrop>(&options),
         Name::Swap => action.perform::<Swap>(&options),
+        Name::Mix => action.perform::<Mix>(&options),
     }
 }
 

@@ -19,7 +19,7 @@ pub fn load<E: Economy>(cluster: &Cluster, options: &Options) -> Result<()> {
     let proposal = Dataset {
         workload: options.workload,
         identity: rand::random(),
-        seed: options.seed.unwrap_or_else(rand::random),
+        seed: options.seed(),
         players: options.players.unwrap_or(E::PLAYERS),
         filler: options.filler,
         items: options.items,

@@ -48,6 +48,8 @@ pub enum Entry {
     SoldOut {
         product: u32,
     },
+    /// Every copy was answered with an error that means "no effect". Only a sample is recorded.
+    Refused(Id),
 }
 
 impl Series {

@@ -9,10 +9,10 @@ use anyhow::{Context, Result, ensure};
 use rand::{SeedableRng, rngs::SmallRng};
 
 use crate::{
-    args::Options,
+    args::{Options, Surge},
     dataset::Dataset,
-    economy::{Economy, Lane},
-    generator::{Generator, Schedule},
+    economy::{Economy, Lane, Pace},
+    generator::{Generator, RetryPolicy, Schedule},
     measure::{Budget, Run, Second, Usage},
     record::{self, Recorder},
     say,
@@ -22,10 +22,13 @@ use crate::{
 /// What one thread is given by default: well under what it can do.
 const REQUESTS_PER_THREAD: usize = 40_000;
 const WORKERS_PER_THREAD: usize = 32;
+const BYSTANDER_CONNECTIONS: usize = 256;
 const TIME_TO_CONNECT: Duration = Duration::from_millis(500);
 
 pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -> Result<Run> {
-    ensure!(options.duration > 0, "give a --duration of at least one second");
+    ensure!(options.duration() > 0, "give a --duration of at least one second");
+    let surge_end = options.surge.map_or(0, Surge::end);
+    ensure!(surge_end <= options.duration(), "the surge must end within --duration");
     let economy = E::new(dataset, options);
     let disturbed =
         dataset.runs(cluster)?.iter().any(|(_, share)| !share.is_apart_from(options.share));
@@ -34,66 +37,112 @@ pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -
     dataset.note_run(cluster, identity, options.share)?;
     let leaders = options.to_leaders.then(|| Leaders::follow(cluster)).transpose()?;
 
-    let reads_per_transaction = if options.trades_only { 0 } else { E::PACE.reads_per_transaction };
-    let requests = options.rate as usize * (1 + reads_per_transaction as usize);
-    let threads = cluster.threads(match E::PACE.closed_loop {
+    let pace = pace(&economy, options)?;
+    let highest_rate = options.rate.max(options.surge.map_or(0, |surge| surge.rate));
+    let requests = highest_rate as usize * (1 + pace.reads_per_transaction as usize);
+    let threads = cluster.threads(match pace.closed_loop {
         true => cluster.write_connections.div_ceil(WORKERS_PER_THREAD),
         false => requests.div_ceil(REQUESTS_PER_THREAD),
     });
-    let kinds: &[Kind] = match reads_per_transaction {
-        0 => &[Kind::Write],
-        _ => &[Kind::Write, Kind::Read],
-    };
-    let seed = options.seed.unwrap_or_else(rand::random);
+    let seed = options.seed();
     let mut seeds = SmallRng::seed_from_u64(seed ^ u64::from(options.share.index).reverse_bits());
     let (started_at, start) = starting_time(options)?;
+    let mut setup = format!("seed {seed}, {}", describe(cluster, options, kinds(pace), threads));
+    setup.extend(economy.describe().map(|traffic| format!(", {traffic}")));
     let mut run = Run {
         workload: dataset.workload,
-        setups: vec![format!("seed {seed}, {}", describe(cluster, options, kinds, threads))],
+        setups: vec![setup],
         started_at: started_at + u64::from(options.warmup),
-        offered_per_second: (!E::PACE.closed_loop).then_some(options.rate),
-        workers: E::PACE.closed_loop.then_some(cluster.write_connections),
+        offered_per_second: (!pace.closed_loop).then_some(options.rate),
+        surge: options.surge,
+        workers: pace.closed_loop.then_some(cluster.write_connections),
         budget: Budget { transaction_p99_ms: options.budget, read_p99_ms: options.read_budget },
         seconds: Vec::new(),
         stragglers: Second::default(),
+        bystanders: None,
         servers: None,
         generators: None,
     };
+    let schedule = Schedule {
+        start,
+        seconds: options.warmup + options.duration(),
+        pace,
+        retries: RetryPolicy::new(options),
+        rate: options.rate,
+        surge: options.surge.map(|surge| Surge { start: options.warmup + surge.start, ..surge }),
+        threads,
+        workers: 0,
+    };
+    let bystanders_cluster = cluster.with_connections(BYSTANDER_CONNECTIONS);
 
     std::thread::scope(|scope| {
-        let (mut tallies, mut handles) = (Vec::new(), Vec::new());
-        for thread in 0..threads {
-            let schedule = Schedule {
-                start,
-                seconds: options.warmup + options.duration,
-                give_up_after: Duration::from_secs(options.give_up.into()),
-                reads_per_transaction,
-                rate: f64::from(options.rate) / threads as f64,
-                workers: (thread..cluster.write_connections).step_by(threads).count(),
-            };
+        let mut spawn = |schedule: Schedule, bystander| -> Result<_> {
             let directory = record::directory(&dataset, options);
             let recorder = Recorder::create(&directory, identity, options.plain_ids)?;
-            let lane = Lane { rng: SmallRng::from_rng(&mut seeds), recorder };
+            let lane = Lane { rng: SmallRng::from_rng(&mut seeds), recorder, bystander };
+            let cluster = if bystander { &bystanders_cluster } else { cluster };
             let (economy, leaders, (sender, receiver)) =
                 (&economy, leaders.as_deref(), mpsc::channel());
-            tallies.push(receiver);
-            handles.push(scope.spawn(move || {
-                let pool = Pool::new(cluster, kinds, threads)?;
+            let handle = scope.spawn(move || {
+                let pool = Pool::new(cluster, kinds(schedule.pace), schedule.threads)?;
                 Generator::new(economy, leaders, lane, schedule).run(pool, sender)
-            }));
-        }
+            });
+            Ok((receiver, handle))
+        };
+        let main = (0..threads).map(|thread| {
+            let workers = (thread..cluster.write_connections).step_by(threads).count();
+            spawn(Schedule { workers, ..schedule }, false)
+        });
+        let (tallies, handles): (Vec<_>, Vec<_>) = main.collect::<Result<_>>()?;
+        let bystanders = bystanders_schedule(schedule).map(|schedule| spawn(schedule, true));
+        let bystanders = bystanders.transpose()?;
+
         std::thread::sleep(start - Instant::now());
         let gathered = gather(&mut run, tallies, options);
         for handle in handles {
             run.stragglers.absorb(&handle.join().expect("no generator panics")?);
+        }
+        if let Some((tallies, handle)) = bystanders {
+            let mut all = handle.join().expect("no generator panics")?;
+            for (nth, second) in (0..).zip(tallies) {
+                if nth < options.warmup {
+                    all.absorb_wrong_answers(&second)
+                } else {
+                    all.absorb(&second)
+                }
+            }
+            run.stragglers.absorb_wrong_answers(&all);
+            run.bystanders = Some(all);
         }
         gathered
     })?;
     Ok(run)
 }
 
+fn pace(economy: &impl Economy, options: &Options) -> Result<Pace> {
+    let mut pace = economy.pace();
+    pace.closed_loop |= options.closed_loop;
+    if options.trades_only {
+        pace.reads_per_transaction = 0;
+    }
+    ensure!(options.surge.is_none() || !pace.closed_loop, "a closed loop cannot have a --surge");
+    Ok(pace)
+}
+
+fn kinds(pace: Pace) -> &'static [Kind] {
+    if pace.reads_per_transaction == 0 { &[Kind::Write] } else { &[Kind::Write, Kind::Read] }
+}
+
+/// Bystanders have a thread and connections of their own, so that only the cluster can delay them.
+/// They keep one rate throughout, and make one read for each transaction.
+fn bystanders_schedule(main: Schedule) -> Option<Schedule> {
+    let pace = Pace { closed_loop: false, reads_per_transaction: 1, burst: 1, ..main.pace };
+    let rate = pace.bystander_rate;
+    (rate > 0).then_some(Schedule { pace, rate, surge: None, threads: 1, ..main })
+}
+
 fn gather(run: &mut Run, tallies: Vec<Receiver<Second>>, options: &Options) -> Result<()> {
-    let bar = progress_bar("running", (options.warmup + options.duration).into());
+    let bar = progress_bar("running", (options.warmup + options.duration()).into());
     let next_second = |label: String| -> Result<Second> {
         let mut second = Second::default();
         for tally in &tallies {
@@ -111,7 +160,7 @@ fn gather(run: &mut Run, tallies: Vec<Receiver<Second>>, options: &Options) -> R
     }
     let usage = || (Usage::of(&options.server_pids), Usage::of(&[std::process::id()]));
     let before = usage();
-    for nth in 1..=options.duration {
+    for nth in 1..=options.duration() {
         run.seconds.push(next_second(format!("{nth} s"))?);
     }
     let after = usage();
@@ -143,6 +192,7 @@ fn describe(cluster: &Cluster, options: &Options, kinds: &[Kind], threads: usize
     let target = if options.to_leaders { "the leader among" } else { "any of" };
     parts.push(format!("to {target} {} nodes", cluster.hosts()));
     parts.push(if options.plain_ids { "plain IDs" } else { "tagged IDs" }.into());
+    parts.extend(options.resend_after.map(|ms| format!("resending after {ms} ms of silence")));
     let variants = [
         (options.even, "even"),
         (options.numbered, "numbered"),

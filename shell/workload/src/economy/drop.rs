@@ -44,7 +44,7 @@ type Basket = SmallVec<[Tag; 2]>;
 impl Economy for ItemDrop {
     type Job = Basket;
     const PLAYERS: u32 = 200_000;
-    const PACE: Pace = Pace { closed_loop: false, reads_per_transaction: 0 };
+    const PACE: Pace = Pace::open_loop(0);
 
     fn new(dataset: Dataset, options: &Options) -> ItemDrop {
         ItemDrop {

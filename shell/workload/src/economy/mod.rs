@@ -1,6 +1,7 @@
-//! The three workloads. Each has keys of its own, so all can run on one cluster at once.
+//! The four workloads. Each has keys of its own, so all can run on one cluster at once.
 
 pub mod drop;
+pub mod mix;
 pub mod peak;
 mod popularity;
 mod roll;
@@ -31,6 +32,15 @@ pub trait Economy: Sized + Sync {
 
     fn new(dataset: Dataset, options: &Options) -> Self;
 
+    /// How requests arrive, for a workload whose options decide that.
+    fn pace(&self) -> Pace {
+        Self::PACE
+    }
+    /// The options that would give the same traffic, where the seed has chosen them.
+    fn describe(&self) -> Option<String> {
+        None
+    }
+
     /// Everything that the load creates, one hash tag at a time.
     fn accounts(&self) -> impl Iterator<Item = Tag> + Send;
     /// Adds the clauses that create an account.
@@ -52,6 +62,8 @@ pub trait Economy: Sized + Sync {
     fn read(&self, lane: &mut Lane, nth: u32) -> Call<Self::Job>;
     /// An error here means that the cluster gave a wrong answer.
     fn judge(&self, job: Self::Job, reply: Reply, lane: &mut Lane) -> Result<Verdict<Self::Job>>;
+    /// Takes back a transaction that was dropped, and is known to have had no effect.
+    fn withdraw(&self, _: Self::Job) {}
 
     /// Checks everything but the coins and the IDs, on a cluster at rest.
     fn audit(&self, cluster: &Cluster, promises: Promises, findings: &mut Findings);
@@ -64,12 +76,24 @@ pub struct Pace {
     /// Whether each request waits for the one before it, instead of arriving on a schedule.
     pub closed_loop: bool,
     pub reads_per_transaction: u32,
+    /// How many requests arrive at the same instant, in an open loop.
+    pub burst: u32,
+    /// Transactions a second from bystanders, who keep to cold keys and are reported apart.
+    pub bystander_rate: u32,
+}
+
+impl Pace {
+    const fn open_loop(reads_per_transaction: u32) -> Pace {
+        Pace { closed_loop: false, reads_per_transaction, burst: 1, bystander_rate: 0 }
+    }
 }
 
 /// What one generator thread owns.
 pub struct Lane {
     pub rng: SmallRng,
     pub recorder: Recorder,
+    /// Whether this thread sends the bystanders' traffic.
+    pub bystander: bool,
 }
 
 /// A request about to be sent.

@@ -51,7 +51,7 @@ pub enum Job {
 impl Economy for Swap {
     type Job = Job;
     const PLAYERS: u32 = 200_000;
-    const PACE: Pace = Pace { closed_loop: true, reads_per_transaction: 5 };
+    const PACE: Pace = Pace { closed_loop: true, ..Pace::open_loop(5) };
 
     fn new(dataset: Dataset, _: &Options) -> Swap {
         Swap { dataset, players: Popularity::new(PLAYER, dataset.players, 0.6) }

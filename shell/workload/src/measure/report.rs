@@ -1,5 +1,6 @@
 //! A run's figures and its verdict. The JSON carries the whole run, so that several can be merged.
 
+mod overload;
 mod text;
 
 use std::path::PathBuf;
@@ -11,7 +12,11 @@ use super::{
     Second, Usage,
     second::{Counts, Latencies, Moments},
 };
-use crate::{args::Name, say};
+use crate::{
+    args::{Name, Surge},
+    say,
+};
+use overload::{Bystanders, Persistent, Refusals, SurgeReport};
 
 const FAILED_SHARE_MAX: f64 = 0.001;
 /// Beyond either of these, it was the generator that set the pace, and the run is void.
@@ -27,12 +32,15 @@ pub struct Run {
     /// The Unix time of the first measured second.
     pub started_at: u64,
     pub offered_per_second: Option<u32>,
+    pub surge: Option<Surge>,
     pub workers: Option<usize>,
     pub budget: Budget,
     /// Requests are tallied in the second in which they ended.
     pub seconds: Vec<Second>,
     /// Those that ended after the last second count towards latency and failures, but not the rate.
     pub stragglers: Second,
+    /// All that the bystanders saw, if the workload has any. No other figure includes them.
+    pub bystanders: Option<Second>,
     pub servers: Option<Usage>,
     pub generators: Option<Usage>,
 }
@@ -56,6 +64,10 @@ struct Report<'a> {
     #[serde(flatten)]
     counts: Counts,
     first_error: Option<String>,
+    overloaded: Refusals,
+    persistent: Option<Persistent>,
+    surge: Option<SurgeReport>,
+    bystanders: Option<Bystanders>,
     worst_window: Window,
     longest_gap_ms: u64,
     longest_hot_key_gap_ms: u64,
@@ -150,6 +162,16 @@ impl Run {
             ours.absorb(theirs);
         }
         self.stragglers.absorb(&later.stragglers);
+        if let Some(theirs) = &later.bystanders {
+            self.bystanders.get_or_insert_default().absorb(theirs);
+        }
+        self.surge = match (self.surge, later.surge) {
+            (None, None) => None,
+            (Some(a), Some(b)) if (a.start, a.length) == (b.start + offset as u32, b.length) => {
+                Some(Surge { rate: a.rate + b.rate, ..a })
+            }
+            _ => bail!("these runs did not surge together; give them one --start-at and --surge"),
+        };
         self.setups.extend(later.setups);
         self.offered_per_second =
             self.offered_per_second.zip(later.offered_per_second).map(|(a, b)| a + b);
@@ -180,6 +202,10 @@ impl Run {
             transaction_ms: Spread::of(&all.transactions),
             read_ms: Spread::of(&all.reads),
             counts: all.counts,
+            overloaded: Refusals::of(&all),
+            persistent: Persistent::of(&all),
+            surge: self.surge.map(|surge| SurgeReport::new(self, surge)),
+            bystanders: self.bystanders.as_ref().map(Bystanders::of),
             first_error: all.first_error,
             worst_window: self.worst_window(),
             longest_gap_ms: Moments::longest_gap_ms(
@@ -276,6 +302,8 @@ mod tests {
             setups: Vec::new(),
             started_at,
             offered_per_second: Some(100),
+            surge: None,
+            bystanders: None,
             workers: None,
             budget: Budget { transaction_p99_ms: 25.0, read_p99_ms: 5.0 },
             seconds: latencies_ms.iter().map(second).collect(),
@@ -308,6 +336,24 @@ mod tests {
         let run = run(0, &latencies, 0);
         assert!(run.report().within_budget);
         assert!(run.report().worst_window.transaction_p99_ms >= 300.0);
+    }
+
+    #[test]
+    fn recovery_is_the_first_of_two_good_seconds_and_silence_is_not_good() {
+        let recovery = |run: &mut Run| {
+            run.surge = Some(Surge { rate: 500, start: 1, length: 1 });
+            run.report().surge.unwrap().recovery_seconds
+        };
+        assert_eq!(recovery(&mut run(0, &[2, 900, 2, 2], 0)), Some(0));
+        assert_eq!(recovery(&mut run(0, &[2, 900, 80, 2, 80, 2, 2], 0)), Some(3));
+        assert_eq!(recovery(&mut run(0, &[2, 900, 80, 80, 2], 0)), None);
+
+        let mut silent = run(0, &[2, 900, 2, 2], 0);
+        for second in &mut silent.seconds[2..] {
+            *second = Second::default();
+            second.counts.requests = 100;
+        }
+        assert_eq!(recovery(&mut silent), None);
     }
 
     #[test]

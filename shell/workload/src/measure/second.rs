@@ -18,6 +18,12 @@ pub struct Second {
     pub counts: Counts,
     pub transactions: Latencies,
     pub reads: Latencies,
+    /// Of every `OVERLOADED` reply, from when the copy that it answers was sent.
+    #[serde(default)]
+    pub refusals: Latencies,
+    /// Of the requests that are resent until they are served.
+    #[serde(default)]
+    pub persistent: Latencies,
     pub commits: Moments,
     /// When the most popular key was written, or said to be sold out.
     pub hot_commits: Moments,
@@ -28,6 +34,7 @@ pub struct Second {
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Counts {
     /// Transactions and reads that arrived.
     pub requests: u64,
@@ -42,6 +49,12 @@ pub struct Counts {
     pub conflicts: u64,
     pub errors: u64,
     pub gave_up: u64,
+    /// Requests that were dropped because they were answered `OVERLOADED`.
+    pub refused: u64,
+    /// Requests that were dropped because no connection could take them in time.
+    pub unsent: u64,
+    /// Persistent requests that were never served. They count as errors or as given up too.
+    pub persistent_unserved: u64,
     /// Requests that were answered, but after more than 2 seconds.
     pub slow: u64,
     pub wrong_answers: u64,
@@ -49,7 +62,12 @@ pub struct Counts {
 
 impl Counts {
     pub fn failures(&self) -> u64 {
-        self.errors + self.gave_up + self.slow
+        self.errors + self.gave_up + self.refused + self.unsent + self.slow
+    }
+
+    /// Requests that got a final answer.
+    pub fn answered(&self) -> u64 {
+        self.committed + self.aborted + self.reads
     }
 }
 
@@ -72,7 +90,16 @@ impl Second {
     pub fn note_latency(&mut self, kind: Kind, latency: Duration, answered: bool) {
         self.counts.slow += u64::from(answered && latency > SLOW);
         let latencies = if kind == Kind::Read { &mut self.reads } else { &mut self.transactions };
-        latencies.0.record(latency.as_micros() as u64).expect("the histogram grows");
+        latencies.record(latency);
+    }
+
+    pub fn note_refusal(&mut self, latency: Duration) {
+        self.refusals.record(latency);
+    }
+
+    pub fn note_persistent(&mut self, latency: Duration, answered: bool) {
+        self.counts.persistent_unserved += u64::from(!answered);
+        self.persistent.record(latency);
     }
 
     pub fn note_error(&mut self, line: &[u8]) {
@@ -100,9 +127,14 @@ impl Second {
         sum.conflicts += more.conflicts;
         sum.errors += more.errors;
         sum.gave_up += more.gave_up;
+        sum.refused += more.refused;
+        sum.unsent += more.unsent;
+        sum.persistent_unserved += more.persistent_unserved;
         sum.slow += more.slow;
         self.transactions.absorb(&other.transactions);
         self.reads.absorb(&other.reads);
+        self.refusals.absorb(&other.refusals);
+        self.persistent.absorb(&other.persistent);
         self.commits.absorb(&other.commits);
         self.hot_commits.absorb(&other.hot_commits);
         self.busiest = self.busiest.max(other.busiest);
@@ -134,6 +166,8 @@ impl fmt::Display for Second {
         let notable = [
             (counts.aborted, "aborted"),
             (counts.resends, "resent"),
+            (counts.refused, "refused"),
+            (counts.unsent, "unsent"),
             (counts.errors, "errors"),
             (counts.gave_up, "given up"),
             (counts.wrong_answers, "WRONG"),
@@ -151,6 +185,14 @@ pub struct Latencies(Histogram<u32>);
 impl Latencies {
     pub fn ms(&self, quantile: f64) -> f64 {
         self.0.value_at_quantile(quantile) as f64 / 1e3
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
+    fn record(&mut self, latency: Duration) {
+        self.0.record(latency.as_micros() as u64).expect("the histogram grows");
     }
 
     fn absorb(&mut self, other: &Latencies) {

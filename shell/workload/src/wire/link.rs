@@ -12,13 +12,15 @@ use mio::{Interest, Registry, Token, net::TcpStream};
 use slab::Slab;
 use tallyport_tls::{ClientTls, Tunnel};
 
-use super::{Command, Kind, Reply, Request};
+use super::{Command, Kind, Reply};
 
 /// A node that is running answers within 3 seconds.
-const SILENCE_MAX: Duration = Duration::from_secs(4);
+pub const SILENCE_MAX: Duration = Duration::from_secs(4);
 const REDIAL_AFTER: Duration = Duration::from_millis(250);
 /// As many `ASYNC` requests as a node works on for one connection.
 pub const ASYNC_MAX: usize = 4096;
+/// A connection with this much output that its socket would not take is given no new requests.
+const UNSENT_BYTES_MAX: usize = 64 << 10;
 
 /// A node, and what it takes to be let in.
 #[derive(Clone)]
@@ -29,7 +31,16 @@ pub struct Destination {
     pub login: Option<(String, String)>,
 }
 
-pub struct Link<T> {
+/// One copy of a request that was sent. A request that is resent after silence may have several.
+#[derive(Clone, Copy)]
+pub struct Sent {
+    /// The request's place in the pool's table. Places are reused, and `serial` tells their users apart.
+    pub place: usize,
+    pub serial: u64,
+    pub at: Instant,
+}
+
+pub struct Link {
     pub host: usize,
     pub kind: Kind,
     stream: Option<TcpStream>,
@@ -37,15 +48,15 @@ pub struct Link<T> {
     greeted: bool,
     /// When it last connected, closed, began to wait or heard a reply.
     stirred: Instant,
-    awaiting: VecDeque<Request<T>>,
+    awaiting: VecDeque<Sent>,
     /// Those sent with `ASYNC`, by their numbers.
-    overlapping: Slab<Request<T>>,
+    overlapping: Slab<Sent>,
     input: Vec<u8>,
     output: Vec<u8>,
 }
 
-impl<T> Link<T> {
-    pub fn new(host: usize, kind: Kind, now: Instant) -> Link<T> {
+impl Link {
+    pub fn new(host: usize, kind: Kind, now: Instant) -> Link {
         Link {
             host,
             kind,
@@ -64,16 +75,22 @@ impl<T> Link<T> {
         self.greeted && self.awaiting.is_empty() && self.overlapping.is_empty()
     }
 
-    /// How many more `ASYNC` requests it can take.
-    pub fn room(&self) -> usize {
-        if self.greeted { ASYNC_MAX - self.overlapping.len() } else { 0 }
+    pub fn is_open(&self) -> bool {
+        self.greeted
     }
 
-    /// Dials if it is time to, and fails if the node has been silent for too long.
+    /// How many more `ASYNC` requests it can take, if it may have `window` of them in flight.
+    pub fn room(&self, window: usize) -> usize {
+        let takes_more = self.greeted && self.output.len() < UNSENT_BYTES_MAX;
+        if takes_more { window.saturating_sub(self.overlapping.len()) } else { 0 }
+    }
+
+    /// Dials if it is time to, and fails if the node has been silent for longer than `silence_max`.
     pub fn tend(
         &mut self,
         to: &Destination,
         (registry, token): (&Registry, Token),
+        silence_max: Duration,
         now: Instant,
     ) -> io::Result<()> {
         let quiet = now - self.stirred;
@@ -90,38 +107,23 @@ impl<T> Link<T> {
             };
             greeting.write_to(&mut self.output);
             (self.stream, self.stirred) = (Some(stream), now);
-        } else if !self.is_idle() && quiet > SILENCE_MAX {
+        } else if self.stream.is_some() && !self.is_idle() && quiet > silence_max {
             return Err(ErrorKind::TimedOut.into());
         }
         Ok(())
     }
 
-    pub fn send(
-        &mut self,
-        batch: impl Iterator<Item = Request<T>>,
-        now: Instant,
-    ) -> io::Result<()> {
-        self.stirred = now;
-        for request in batch {
-            request.command.write_to(&mut self.output);
-            self.awaiting.push_back(request);
-        }
-        self.flush()
-    }
-
-    pub fn send_async(
-        &mut self,
-        batch: impl Iterator<Item = Request<T>>,
-        now: Instant,
-    ) -> io::Result<()> {
+    /// Adds a request to the output, which [`Link::flush`] sends.
+    pub fn push(&mut self, command: &Command, sent: Sent, overlap: bool) {
         if self.is_idle() {
-            self.stirred = now;
+            self.stirred = sent.at;
         }
-        for request in batch {
-            request.command.write_async(self.overlapping.vacant_key(), &mut self.output);
-            self.overlapping.insert(request);
+        if overlap {
+            command.write_async(self.overlapping.insert(sent), &mut self.output);
+        } else {
+            command.write_to(&mut self.output);
+            self.awaiting.push_back(sent);
         }
-        self.flush()
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
@@ -145,7 +147,7 @@ impl<T> Link<T> {
         &mut self,
         scratch: &mut [u8],
         now: Instant,
-        mut answered: impl FnMut(Request<T>, Reply),
+        mut answered: impl FnMut(Sent, Reply),
     ) -> io::Result<()> {
         while let Some(stream) = &mut self.stream {
             match stream.read(scratch) {
@@ -188,8 +190,10 @@ impl<T> Link<T> {
     }
 
     /// Hangs up, and gives back the requests whose replies will now never come.
-    pub fn close(&mut self, now: Instant) -> Vec<Request<T>> {
-        (self.stream, self.greeted, self.stirred) = (None, false, now);
+    pub fn close(&mut self, now: Instant) -> Vec<Sent> {
+        // A connection that had been working is dialled again at once, as client libraries do.
+        self.stirred = if self.greeted { now - REDIAL_AFTER } else { now };
+        (self.stream, self.greeted) = (None, false);
         self.input.clear();
         self.output.clear();
         self.awaiting.drain(..).chain(self.overlapping.drain()).collect()

@@ -32,6 +32,7 @@ pub enum Kind {
 }
 
 /// The nodes to talk to, and over how many connections.
+#[derive(Clone)]
 pub struct Cluster {
     names: Vec<String>,
     destinations: Vec<Destination>,
@@ -41,6 +42,9 @@ pub struct Cluster {
     pub pipeline: usize,
     /// If requests are sent with `ASYNC`, how long they gather first.
     pub gather: Option<Duration>,
+    async_connections: usize,
+    /// How much silence makes a client send its request again.
+    resend_after: Option<Duration>,
     threads: Option<usize>,
 }
 
@@ -66,8 +70,15 @@ impl Cluster {
             read_connections: reads as usize,
             pipeline: options.pipeline as usize,
             gather: options.overlap.then(|| Duration::from_micros(options.gather)),
+            async_connections: options.async_connections as usize,
+            resend_after: options.resend_after.map(Duration::from_millis),
             threads: options.threads.map(|threads| threads as usize),
         })
+    }
+
+    /// The same nodes over other connections, of which there are `count` for each kind of request.
+    pub fn with_connections(&self, count: usize) -> Cluster {
+        Cluster { write_connections: count, read_connections: count, ..self.clone() }
     }
 
     /// A wrong `--host` looks just like a cluster that is restarting, which is worth waiting for.
@@ -94,7 +105,7 @@ impl Cluster {
     /// One thread's part of the connections of a kind. Each thread has one to every host at least.
     pub fn connections_per_host(&self, kind: Kind, threads: usize) -> usize {
         let total = match kind {
-            _ if self.gather.is_some() => 0,
+            _ if self.gather.is_some() => return self.async_connections,
             Kind::Write => self.write_connections,
             Kind::Read => self.read_connections,
         };

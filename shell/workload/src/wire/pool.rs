@@ -1,5 +1,5 @@
 //! One thread's connections. Every request submitted comes back exactly once: with a final reply,
-//! or with none when its deadline has passed.
+//! or with none when its deadline has passed or it has been refused too often.
 //!
 //! A request that is turned away, or loses its connection, is sent again byte for byte, so under the
 //! same ID, after a pause and to whichever host is next. A connection carries one batch at a time: a
@@ -7,7 +7,11 @@
 //! connections may be busy before a batch has to be full, so reads are pipelined when the cluster is
 //! quick, and are not starved of connections when it is slow.
 //!
-//! With `ASYNC` there is one connection to each host, and all that has gathered is dealt among them.
+//! With `ASYNC` there are few connections to each host, and all that has gathered is dealt among them.
+//!
+//! With `--resend-after`, silence is treated as stock clients treat it. A plain connection is closed
+//! and dialled again, and its requests are resent. An `ASYNC` request is sent again on the next
+//! connection while the first copy stays in flight, and the first final reply to any copy ends it.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,10 +20,11 @@ use std::{
 };
 
 use mio::{Events, Poll, Token};
+use slab::Slab;
 
 use super::{
     Cluster, Command, Kind, Reply,
-    link::{ASYNC_MAX, Destination, Link},
+    link::{ASYNC_MAX, Destination, Link, SILENCE_MAX, Sent},
 };
 
 const TEND_EVERY: Duration = Duration::from_millis(20);
@@ -27,26 +32,96 @@ const TEND_EVERY: Duration = Duration::from_millis(20);
 const LOYALTY: Duration = Duration::from_millis(20);
 const BACKOFF_MIN: Duration = Duration::from_millis(5);
 const BACKOFF_DOUBLINGS_MAX: u32 = 6;
-const NOT_FINAL: [&[u8]; 3] = [b"UNAVAILABLE", b"OVERLOADED", b"UNKNOWN"];
 
 pub struct Request<T> {
     pub kind: Kind,
     pub command: Command,
     /// When to give up on it, unless a node is working on it just then.
     pub deadline: Instant,
+    /// How many more `OVERLOADED` replies make its client give up.
+    pub refusals_left: u32,
     pub resends: u32,
+    /// Whether some copy of it may have taken effect, or may yet.
+    pub in_doubt: bool,
     pub purpose: T,
+}
+
+impl<T> Request<T> {
+    pub fn new(kind: Kind, command: Command, deadline: Instant, purpose: T) -> Request<T> {
+        let refusals_left = u32::MAX;
+        Request { kind, command, deadline, refusals_left, resends: 0, in_doubt: false, purpose }
+    }
+}
+
+/// How one copy of a request can end without a final reply.
+#[derive(Clone, Copy, PartialEq)]
+enum Setback {
+    Overloaded,
+    Unavailable,
+    /// The reply was `UNKNOWN`, or the connection was lost.
+    Unknown,
+}
+
+impl Setback {
+    fn of(reply: Reply) -> Option<Setback> {
+        match reply.error()?.split(|&byte| byte == b' ').next()? {
+            b"OVERLOADED" => Some(Setback::Overloaded),
+            b"UNAVAILABLE" => Some(Setback::Unavailable),
+            b"UNKNOWN" => Some(Setback::Unknown),
+            _ => None,
+        }
+    }
+}
+
+/// The requests of which at least one copy awaits a reply.
+struct InFlight<T> {
+    table: Slab<Flight<T>>,
+    serials: u64,
+}
+
+struct Flight<T> {
+    request: Request<T>,
+    serial: u64,
+    copies: u32,
+}
+
+impl<T> InFlight<T> {
+    fn send(&mut self, request: Request<T>, link: &mut Link, overlap: bool, at: Instant) -> Sent {
+        self.serials += 1;
+        let sent = Sent { place: self.table.vacant_key(), serial: self.serials, at };
+        link.push(&request.command, sent, overlap);
+        self.table.insert(Flight { request, serial: sent.serial, copies: 1 });
+        sent
+    }
+
+    /// Finds nothing if the request has ended since this copy was sent.
+    fn get(&mut self, sent: Sent) -> Option<&mut Flight<T>> {
+        self.table.get_mut(sent.place).filter(|flight| flight.serial == sent.serial)
+    }
+
+    fn remove(&mut self, sent: Sent) -> Option<Request<T>> {
+        self.get(sent)?;
+        let Flight { mut request, copies, .. } = self.table.remove(sent.place);
+        request.in_doubt |= copies > 0;
+        Some(request)
+    }
 }
 
 pub struct Pool<T> {
     poll: Poll,
     events: Events,
     destinations: Vec<Destination>,
-    links: Vec<Link<T>>,
+    links: Vec<Link>,
+    in_flight: InFlight<T>,
     lines: [Line<T>; 2],
     /// With `ASYNC`: how long requests gather, and when they are next sent.
     gather: Option<Duration>,
     send_at: Instant,
+    resend_after: Option<Duration>,
+    /// With `ASYNC` and `resend_after`: the newest copy of each request and its link, oldest first.
+    resend_timers: VecDeque<(Sent, usize)>,
+    /// How long each `OVERLOADED` took to come, from when its copy was sent.
+    refusal_latencies: Vec<Duration>,
     /// Requests that are backing off, by when they are due. Their deadlines bound their number.
     resting: BTreeMap<(Instant, u64), Request<T>>,
     rests: u64,
@@ -61,8 +136,6 @@ struct Line<T> {
     batch_max: usize,
     /// This many of a host's connections are kept for full batches.
     reserved: usize,
-    /// Callers stop submitting while this many wait: enough to refill every connection.
-    waiting_max: usize,
     waiting: usize,
     for_any: VecDeque<Request<T>>,
     for_host: Vec<VecDeque<(Instant, Request<T>)>>,
@@ -82,7 +155,6 @@ impl<T> Pool<T> {
         let line = |kind, batch_max| Line {
             batch_max,
             reserved: count(kind) / hosts * 3 / 4,
-            waiting_max: count(kind) * cluster.gather.map_or(batch_max, |_| ASYNC_MAX / 4),
             waiting: 0,
             for_any: VecDeque::new(),
             for_host: (0..hosts).map(|_| VecDeque::new()).collect(),
@@ -94,9 +166,13 @@ impl<T> Pool<T> {
             events: Events::with_capacity(1024),
             destinations: cluster.destinations.clone(),
             links: links.collect(),
+            in_flight: InFlight { table: Slab::new(), serials: 0 },
             lines: [line(Kind::Write, 1), line(Kind::Read, cluster.pipeline)],
             gather: cluster.gather,
             send_at: now,
+            resend_after: cluster.resend_after,
+            resend_timers: VecDeque::new(),
+            refusal_latencies: Vec::new(),
             resting: BTreeMap::new(),
             rests: 0,
             unfinished: 0,
@@ -106,9 +182,18 @@ impl<T> Pool<T> {
         })
     }
 
+    /// Whether too few requests wait to fill the connections that could take them.
     pub fn has_room(&self, kind: Kind) -> bool {
         let line = &self.lines[kind as usize];
-        line.waiting < line.waiting_max
+        if self.gather.is_some() {
+            return line.waiting < self.links.len() * ASYNC_MAX / 4;
+        }
+        let batches: usize = line.idle.iter().map(|idle| idle.len() + 1).sum();
+        line.waiting < batches * line.batch_max
+    }
+
+    pub fn take_refusal_latencies(&mut self) -> impl Iterator<Item = Duration> {
+        self.refusal_latencies.drain(..)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -145,6 +230,7 @@ impl<T> Pool<T> {
         self.wake_rested(now, &mut ended);
         if now >= self.tend_at {
             self.tend(now, &mut ended);
+            self.resend_unanswered(now, &mut ended);
         }
         match self.gather {
             Some(gather) => self.dispatch_async(gather, now),
@@ -173,7 +259,7 @@ impl<T> Pool<T> {
     ) {
         while let Some(entry) = self.resting.first_entry().filter(|entry| entry.key().0 <= now) {
             let request = entry.remove();
-            if request.deadline <= now {
+            if request.deadline <= now || request.refusals_left == 0 {
                 ended(request, None, now);
             } else {
                 let line = &mut self.lines[request.kind as usize];
@@ -185,10 +271,12 @@ impl<T> Pool<T> {
 
     fn tend(&mut self, now: Instant, ended: &mut impl FnMut(Request<T>, Option<Reply>, Instant)) {
         self.tend_at = now + TEND_EVERY;
+        let plain_timeout = self.resend_after.filter(|_| self.gather.is_none());
+        let silence_max = plain_timeout.unwrap_or(SILENCE_MAX);
         for index in 0..self.links.len() {
             let link = &mut self.links[index];
             let registration = (self.poll.registry(), Token(index));
-            if link.tend(&self.destinations[link.host], registration, now).is_err() {
+            if link.tend(&self.destinations[link.host], registration, silence_max, now).is_err() {
                 self.close(index, now);
             }
         }
@@ -224,7 +312,10 @@ impl<T> Pool<T> {
             passed_over = 0;
             line.waiting -= loyal + others;
             let loyal = line.for_host[host].drain(..loyal).map(|(_, request)| request);
-            if self.links[index].send(loyal.chain(line.for_any.drain(..others)), now).is_err() {
+            for request in loyal.chain(line.for_any.drain(..others)) {
+                self.in_flight.send(request, &mut self.links[index], false, now);
+            }
+            if self.links[index].flush().is_err() {
                 broken.push(index);
             }
         }
@@ -236,44 +327,81 @@ impl<T> Pool<T> {
             return;
         }
         self.send_at = now + gather;
-        let hosts = self.links.len();
-        let mut open = self.links.iter().filter(|link| link.room() > 0).count();
-        let first = rand::random_range(0..hosts);
-        for host in (first..hosts).chain(0..first) {
-            let mut room = self.links[host].room();
+        // Clients that resend are limited only by what the node will read from their sockets.
+        let window = if self.resend_after.is_some() { usize::MAX } else { ASYNC_MAX };
+        let count = self.links.len();
+        let mut open = self.links.iter().filter(|link| link.room(window) > 0).count();
+        let first = rand::random_range(0..count);
+        for index in (first..count).chain(0..first) {
+            let link = &mut self.links[index];
+            let (host, mut room) = (link.host, link.room(window));
             if room == 0 {
                 continue;
             }
-            let batch = self.lines.iter_mut().flat_map(|line| {
+            for line in &mut self.lines {
                 let loyal = line.for_host[host].len().min(room);
                 let others = line.for_any.len().div_ceil(open).min(room - loyal);
                 room -= loyal + others;
                 line.waiting -= loyal + others;
                 let loyal = line.for_host[host].drain(..loyal).map(|(_, request)| request);
-                loyal.chain(line.for_any.drain(..others))
-            });
-            if self.links[host].send_async(batch, now).is_err() {
-                self.close(host, now);
+                for request in loyal.chain(line.for_any.drain(..others)) {
+                    let sent = self.in_flight.send(request, link, true, now);
+                    self.resend_timers.extend(self.resend_after.map(|_| (sent, index)));
+                }
+            }
+            if link.flush().is_err() {
+                self.close(index, now);
             }
             open -= 1;
         }
     }
 
+    /// Sends another copy of each `ASYNC` request that has met with silence, or gives it up.
+    fn resend_unanswered(
+        &mut self,
+        now: Instant,
+        ended: &mut impl FnMut(Request<T>, Option<Reply>, Instant),
+    ) {
+        let Some(silence) = self.resend_after.filter(|_| self.gather.is_some()) else { return };
+        let is_due = |(sent, _): &mut (Sent, usize)| sent.at + silence <= now;
+        while let Some((sent, last)) = self.resend_timers.pop_front_if(is_due) {
+            let Some(flight) = self.in_flight.get(sent) else { continue };
+            if flight.request.deadline <= now {
+                ended(self.in_flight.remove(sent).expect("it was just found"), None, now);
+                continue;
+            }
+            let mut others = (last + 1..self.links.len()).chain(0..last);
+            let index = others.find(|&index| self.links[index].is_open()).unwrap_or(last);
+            let sent = Sent { at: now, ..sent };
+            if self.links[index].is_open() {
+                self.links[index].push(&flight.request.command, sent, true);
+                flight.copies += 1;
+                flight.request.resends += 1;
+            }
+            self.resend_timers.push_back((sent, index));
+        }
+        for index in 0..self.links.len() {
+            if self.links[index].flush().is_err() {
+                self.close(index, now);
+            }
+        }
+    }
+
     fn receive(&mut self, ended: &mut impl FnMut(Request<T>, Option<Reply>, Instant)) {
-        let (mut broken, mut turned_away) = (Vec::new(), Vec::new());
+        let (mut broken, mut setbacks) = (Vec::new(), Vec::new());
         for event in &self.events {
             let Token(index) = event.token();
             let (link, now) = (&mut self.links[index], Instant::now());
             let was_idle = link.is_idle();
             let mut health = link.flush();
             if health.is_ok() && event.is_readable() {
-                health =
-                    link.receive(&mut self.scratch, now, |request, reply| match reply.error() {
-                        Some(line) if NOT_FINAL.iter().any(|code| line.starts_with(code)) => {
-                            turned_away.push(request);
-                        }
-                        _ => ended(request, Some(reply), now),
-                    });
+                health = link.receive(&mut self.scratch, now, |sent, reply| {
+                    if let Some(setback) = Setback::of(reply) {
+                        setbacks.push((sent, setback, now));
+                    } else if let Some(request) = self.in_flight.remove(sent) {
+                        ended(request, Some(reply), now);
+                    }
+                });
             }
             if health.is_err() || event.is_read_closed() || event.is_error() {
                 broken.push(index);
@@ -283,16 +411,40 @@ impl<T> Pool<T> {
         }
         let now = Instant::now();
         broken.into_iter().for_each(|index| self.close(index, now));
-        turned_away.into_iter().for_each(|request| self.rest(request, now));
+        for (sent, setback, at) in setbacks {
+            if let Some(request) = self.end_copy(sent, setback, at) {
+                match request.refusals_left {
+                    0 => ended(request, None, at),
+                    _ => self.back_off(request, now),
+                }
+            }
+        }
     }
 
     fn close(&mut self, index: usize, now: Instant) {
         let link = &mut self.links[index];
-        self.lines[link.kind as usize].idle[link.host].retain(|&idle| idle != index);
-        link.close(now).into_iter().for_each(|request| self.rest(request, now));
+        if link.is_idle() {
+            self.lines[link.kind as usize].idle[link.host].retain(|&idle| idle != index);
+        }
+        for sent in link.close(now) {
+            if let Some(request) = self.end_copy(sent, Setback::Unknown, now) {
+                self.back_off(request, now);
+            }
+        }
     }
 
-    fn rest(&mut self, mut request: Request<T>, now: Instant) {
+    /// Notes that a copy will get no final reply. Returns the request if that was its last copy.
+    fn end_copy(&mut self, sent: Sent, setback: Setback, now: Instant) -> Option<Request<T>> {
+        let refused = setback == Setback::Overloaded;
+        self.refusal_latencies.extend(refused.then(|| now - sent.at));
+        let Flight { request, copies, .. } = self.in_flight.get(sent)?;
+        request.refusals_left = request.refusals_left.saturating_sub(refused.into());
+        request.in_doubt |= setback == Setback::Unknown;
+        *copies -= 1;
+        if *copies > 0 { None } else { self.in_flight.remove(sent) }
+    }
+
+    fn back_off(&mut self, mut request: Request<T>, now: Instant) {
         let backoff = BACKOFF_MIN * (1 << request.resends.min(BACKOFF_DOUBLINGS_MAX));
         let due = request.deadline.min(now + backoff.mul_f32(rand::random_range(0.5..1.0)));
         request.resends += 1;

@@ -46,11 +46,7 @@ impl Cluster {
                         break;
                     };
                     let (command, deadline) = (ask(&purpose), now + PATIENCE);
-                    pool.submit(
-                        Request { kind, command, deadline, resends: 0, purpose },
-                        None,
-                        now,
-                    );
+                    pool.submit(Request::new(kind, command, deadline, purpose), None, now);
                 }
                 if pool.is_empty() {
                     break;
@@ -65,6 +61,7 @@ impl Cluster {
                     }
                 })?;
                 verdict?;
+                pool.take_refusal_latencies().for_each(drop);
                 bar.inc(heard);
             }
             Ok(())

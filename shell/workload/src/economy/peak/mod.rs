@@ -73,7 +73,7 @@ pub enum Job {
 impl Economy for Peak {
     type Job = Job;
     const PLAYERS: u32 = 100_000;
-    const PACE: Pace = Pace { closed_loop: false, reads_per_transaction: 5 };
+    const PACE: Pace = Pace::open_loop(5);
 
     fn new(dataset: Dataset, options: &Options) -> Peak {
         let players = Popularity::new(PLAYER, dataset.players, 0.6);
@@ -193,6 +193,12 @@ impl Economy for Peak {
             }
         }
         Ok(Verdict::Read)
+    }
+
+    fn withdraw(&self, job: Job) {
+        if let Job::Move { item, from, .. } = job {
+            self.market.put(item, from);
+        }
     }
 
     fn audit(&self, cluster: &Cluster, _: Promises, findings: &mut Findings) {

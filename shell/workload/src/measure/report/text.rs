@@ -31,12 +31,22 @@ impl fmt::Display for Report<'_> {
         if counts.reads > 0 {
             writeln!(f, "reads         {:.0} a second; {}", self.reads_per_second, self.read_ms)?;
         }
-        let Counts { errors, gave_up, slow, resends, conflicts, .. } = counts;
-        writeln!(f, "failures      {errors} errors, {gave_up} given up, {slow} over 2 s")?;
+        let Counts { errors, gave_up, refused, unsent, slow, resends, conflicts, .. } = counts;
+        write!(f, "failures      {errors} errors, {gave_up} given up, {slow} over 2 s")?;
+        match refused + unsent {
+            0 => writeln!(f)?,
+            _ => writeln!(f, ", {refused} dropped when refused, {unsent} dropped unsent")?,
+        }
         if let Some(error) = &self.first_error {
             writeln!(f, "first error   {error}")?;
         }
         writeln!(f, "repeats       {resends} resends, {conflicts} conflicts")?;
+        if self.overloaded.replies > 0 {
+            writeln!(f, "{}", self.overloaded)?;
+        }
+        self.surge.iter().try_for_each(|surge| writeln!(f, "{surge}"))?;
+        self.persistent.iter().try_for_each(|persistent| writeln!(f, "{persistent}"))?;
+        self.bystanders.iter().try_for_each(|bystanders| writeln!(f, "{bystanders}"))?;
         let Window { committed_per_second: rate, transaction_p99_ms: p99, read_p99_ms } = worst;
         writeln!(
             f,
