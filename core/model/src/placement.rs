@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use admin::{
     AdminAnswer, AdminRequest, Condition, Formed, IntentStatus, MapStatus, NodeStatus, Overview,
-    ShardDetail, ShardStatus, Status,
+    ShardDetail, ShardStatus, StalledShard, Status,
 };
 use bytes::Bytes;
 pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
@@ -132,4 +132,33 @@ pub struct Leading {
     pub requests: u64,
     pub open_intents: u64,
     pub oldest_intent: Duration,
+    /// Set while the group is asked to commit and does not.
+    pub stall: Option<StallCause>,
+}
+
+/// The likeliest reason why a group that has a leader commits nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StallCause {
+    DiskFull,
+    LogWrite,
+    EngineWrite,
+    EngineRead,
+    Replication,
+    Worker,
+    Unknown,
+}
+
+impl StallCause {
+    pub fn describe(self) -> &'static str {
+        match self {
+            StallCause::DiskFull => "too many disks are full",
+            StallCause::LogWrite => "the leader's disk does not finish writing its log",
+            StallCause::EngineWrite => "the leader's storage engine does not take writes",
+            StallCause::EngineRead => "the leader's storage engine does not answer reads",
+            StallCause::Replication => "too few followers accept the leader's entries",
+            StallCause::Worker => "the leader's worker thread does not respond",
+            StallCause::Unknown => "every write waits or is turned away",
+        }
+    }
 }

@@ -1,12 +1,13 @@
 //! How a worker keeps the steward informed: promptly of a new leadership, every so often of its
-//! counters, and not at all while nothing changes.
+//! counters, and rarely while nothing changes. A worker that leads repeats itself, because its
+//! silence is how the node knows that its thread is stuck.
 
 use std::time::Duration;
 
 use tallyport_model::{Instant, placement::ReplicaReport};
 
 use crate::{
-    ReplicaState,
+    ReplicaState, Tuning,
     note::{Bulletin, News},
     post::Post,
     replica::Replica,
@@ -15,7 +16,9 @@ use crate::{
 
 pub(crate) struct Bulletins {
     every: Duration,
+    stall_timeout: Duration,
     next: Instant,
+    sent_at: Instant,
     /// Something may have changed, so the next bulletin is worth waking for. Otherwise it waits for
     /// a turn that would have happened anyway.
     stirred: bool,
@@ -25,8 +28,17 @@ pub(crate) struct Bulletins {
 }
 
 impl Bulletins {
-    pub fn new(every: Duration, mark: u64, now: Instant) -> Bulletins {
-        Bulletins { every, next: now, stirred: false, mark, has_view: false, sent: None }
+    pub fn new(tuning: &Tuning, mark: u64, now: Instant) -> Bulletins {
+        Bulletins {
+            every: tuning.report_every,
+            stall_timeout: tuning.placement.stall_timeout,
+            next: now,
+            sent_at: now,
+            stirred: false,
+            mark,
+            has_view: false,
+            sent: None,
+        }
     }
 
     pub fn stir(&mut self) {
@@ -53,13 +65,14 @@ impl Bulletins {
         self.stirred.then_some(self.next)
     }
 
-    pub fn send_if_due(&mut self, roster: &Roster, desk_finished: bool, post: &mut Post) {
+    pub fn send_if_due(&mut self, roster: &mut Roster, desk_finished: bool, post: &mut Post) {
         let now = post.now();
         let drained = desk_finished && !roster.iter().any(Replica::could_hand_over);
         if now < self.next && drained == self.sent.as_ref().is_some_and(|sent| sent.drained) {
             return;
         }
         self.next = now + self.every;
+        roster.check_progress(self.stall_timeout, now);
         let report = |replica: &Replica| {
             let ReplicaState { group, replica, leading, .. } = replica.state(now);
             ReplicaReport { group, replica, leading }
@@ -72,7 +85,9 @@ impl Bulletins {
             drained,
         };
         self.stirred = self.sent.as_ref() != Some(&bulletin);
-        if self.stirred {
+        let leads = bulletin.replicas.iter().any(|replica| replica.leading.is_some());
+        if self.stirred || leads && now - self.sent_at >= self.stall_timeout / 2 {
+            self.sent_at = now;
             self.sent = Some(bulletin.clone());
             post.tell_steward(News::Bulletin(bulletin));
         }

@@ -24,6 +24,7 @@ mod replica;
 mod roster;
 mod steward;
 mod surroundings;
+mod watchdog;
 mod worker;
 
 pub use api::{

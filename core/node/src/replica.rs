@@ -2,12 +2,12 @@
 
 mod succession;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
     Address, GroupId, Instant, Message, NodeId, Place, ReplicaId,
     disk::Done,
-    placement::{Assignment, Leading},
+    placement::{Assignment, Leading, StallCause},
     probe,
     protocol::{ToCoordinator, ToShard, Voucher},
     replication,
@@ -17,7 +17,11 @@ use tallyport_shard as shard;
 
 use self::succession::{Farewell, Rehearsal};
 use crate::{
-    Effect, QuickLoad, ReplicaState, Stop, office::Office, post::Post, surroundings::Surroundings,
+    Effect, QuickLoad, ReplicaState, Stop,
+    office::Office,
+    post::Post,
+    surroundings::Surroundings,
+    watchdog::{Sample, Step, Watchdog},
 };
 
 pub(crate) struct Replica {
@@ -29,13 +33,16 @@ pub(crate) struct Replica {
     held: Vec<(Address, ToShard)>,
     farewell: Option<Farewell>,
     rehearsal: Option<Rehearsal>,
+    watchdog: Watchdog,
+    stall: Option<StallCause>,
 }
 
 impl Replica {
     pub fn new(group: GroupId, raft: Group, assignment: Arc<Assignment>) -> Replica {
         let office = Office::new(group, raft.replica());
-        let (held, farewell, rehearsal) = Default::default();
-        let mut replica = Replica { group, raft, office, assignment, held, farewell, rehearsal };
+        let (held, farewell, rehearsal, watchdog, stall) = Default::default();
+        let mut replica =
+            Replica { group, raft, office, assignment, held, farewell, rehearsal, watchdog, stall };
         replica.aim();
         replica
     }
@@ -254,6 +261,7 @@ impl Replica {
         }
         if elected {
             self.rehearsal = None;
+            (self.watchdog, self.stall) = Default::default();
             self.aim();
         }
     }
@@ -268,11 +276,49 @@ impl Replica {
         self.office.deposed(around);
     }
 
+    /// Brings up to date whether this leader is stalled.
+    pub fn check_progress(&mut self, timeout: Duration, now: Instant) {
+        if !self.office.is_open() {
+            return;
+        }
+        let RaftReport { committed, last_index, .. } = self.raft.report();
+        let shard = self.office.leader().map(|leader| leader.report(now)).unwrap_or_default();
+        let shard::Counters { prepares, commits, failed_writes, shed_writes, .. } = shard.counters;
+        let sample = Sample {
+            commit_index: committed,
+            has_uncommitted: last_index > committed || shard.has_unproposed,
+            evaluated_writes: prepares + commits + failed_writes,
+            shed_writes,
+            has_parked_writes: shard.parked_writes > 0,
+        };
+        self.watchdog.observe(sample, now);
+        // Coordinators send a full shard no writes, so its leader would see no demand.
+        self.stall = match self.leads_shard() && self.raft.is_full() {
+            true => Some(StallCause::DiskFull),
+            false => self.watchdog.stalled_step(timeout).map(|step| self.diagnose(step, timeout)),
+        };
+    }
+
+    fn diagnose(&self, stalled: Step, timeout: Duration) -> StallCause {
+        let (log_wait, engine_wait) = self.raft.disk_waits();
+        match stalled {
+            _ if self.raft.is_full() => StallCause::DiskFull,
+            Step::Replicate if log_wait >= timeout / 2 => StallCause::LogWrite,
+            Step::Replicate if engine_wait >= timeout / 2 && !self.raft.is_keeping_up() => {
+                StallCause::EngineWrite
+            }
+            Step::Replicate => StallCause::Replication,
+            Step::Evaluate if self.office.is_loading() => StallCause::EngineRead,
+            Step::Evaluate => StallCause::Unknown,
+        }
+    }
+
     pub fn state(&self, now: Instant) -> ReplicaState {
         let shard = self.office.leader().map(|leader| leader.report(now));
         let leading = self.office.is_open().then(|| {
             let RaftReport { term, membership, caught_up, .. } = self.raft.report();
-            let mut leading = Leading { term, membership, caught_up, ..Leading::default() };
+            let stall = self.stall;
+            let mut leading = Leading { term, membership, caught_up, stall, ..Leading::default() };
             if let Some(shard) = &shard {
                 let shard::Counters { prepares, commits, reads, .. } = shard.counters;
                 leading.requests = prepares + commits + reads;

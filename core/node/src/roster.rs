@@ -1,7 +1,10 @@
 //! A worker's replicas: exactly those that the latest [`View`] gives it, and which of them a turn
 //! must visit. A turn costs nothing for a replica that got no input and has no timer due.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tallyport_model::{
     GroupId, Instant, Place, ReplicaId,
@@ -177,6 +180,11 @@ impl Roster {
             self.damaged.insert(group, replica);
             around.post.tell_steward(News::Lost(group, replica));
         }
+    }
+
+    /// This gives no replica anything to do, so none counts as touched.
+    pub fn check_progress(&mut self, timeout: Duration, now: Instant) {
+        self.running.values_mut().for_each(|seat| seat.replica.check_progress(timeout, now));
     }
 
     pub fn is_disk_full(&self) -> bool {

@@ -59,7 +59,7 @@ impl Worker {
         let Config { tuning, memory, .. } = config;
         Ok(Worker {
             roster: Roster::new(recovered, &post),
-            bulletins: Bulletins::new(tuning.report_every, recovered.mark, now),
+            bulletins: Bulletins::new(&tuning, recovered.mark, now),
             around: Surroundings {
                 post,
                 desk,
@@ -187,7 +187,7 @@ impl Worker {
             self.roster.share_memory(self.cache_allowance);
             self.bulletins.hurry();
         }
-        self.bulletins.send_if_due(&self.roster, desk.is_finished(), post);
+        self.bulletins.send_if_due(&mut self.roster, desk.is_finished(), post);
     }
 
     fn take(&mut self, input: Input) {

@@ -142,7 +142,7 @@ impl Agent {
 
     /// These are all the replicas that `worker` runs.
     pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
-        self.reporter.observe(worker, replicas);
+        self.reporter.observe(worker, replicas, now);
         self.tick(now);
     }
 
@@ -273,6 +273,7 @@ impl Agent {
             }
             Message::OldDisk { .. } => {}
             Message::RollCall { call } => {
+                self.reporter.mark_silent_workers(self.tuning.stall_timeout, now);
                 if let Some(report) = self.reporter.report(self.keeper.record(), &self.out.me) {
                     let vitals = self.vitals.clone();
                     self.out.send(from, Message::Present { call, report, vitals });

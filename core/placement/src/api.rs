@@ -95,6 +95,9 @@ pub struct Tuning {
     pub save_within: Duration,
     /// How long `status` waits for a silent node, in a small cluster. A large one gets twice this.
     pub roll_call: Duration,
+    /// A leader that has had work for this long and committed none is stalled. So is one whose
+    /// worker has been silent for this long.
+    pub stall_timeout: Duration,
     /// How often the planner looks for something to improve.
     pub plan_every: Duration,
     /// A node silent for this long is not chosen for anything.
@@ -126,6 +129,7 @@ impl Default for Tuning {
             rest_per_node: Duration::from_millis(50),
             save_within: Duration::from_secs(10),
             roll_call: Duration::from_millis(700),
+            stall_timeout: Duration::from_secs(2),
             plan_every: Duration::from_millis(250),
             down_after: Duration::from_secs(2),
             dead_after: Duration::from_secs(300),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     GroupId, Instant, NodeId,
-    placement::{Message, Profile, ReplicaReport, Report, ShardMap},
+    placement::{Message, Profile, ReplicaReport, Report, ShardMap, StallCause},
 };
 
 use crate::{keeper::Record, outbox::Outbox};
@@ -25,6 +25,8 @@ pub(crate) struct Reporter {
     sequence: u64,
     /// Each worker's replicas.
     replicas: Vec<Vec<ReplicaReport>>,
+    /// When each worker last said so.
+    observed_at: Vec<Instant>,
     every: Duration,
     last: Instant,
     next: Instant,
@@ -50,6 +52,7 @@ impl Reporter {
             boot_mark: mark,
             sequence: 0,
             replicas: vec![Vec::new(); usize::from(workers)],
+            observed_at: vec![now; usize::from(workers)],
             every,
             last: now,
             next: now,
@@ -60,7 +63,7 @@ impl Reporter {
         }
     }
 
-    pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>) {
+    pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
         // The planner acts on who leads and who votes, so it should hear of those soon.
         let led = |replicas: &[ReplicaReport]| -> Vec<_> {
             let leaders = replicas.iter().filter_map(|it| Some((it.group, it.leading.as_ref()?)));
@@ -70,7 +73,16 @@ impl Reporter {
         if led(&self.replicas[worker]) != led(&replicas) {
             self.hurry();
         }
-        self.replicas[worker] = replicas;
+        (self.replicas[worker], self.observed_at[worker]) = (replicas, now);
+    }
+
+    /// A worker that is stuck cannot report that its leaders are, so its silence says it.
+    pub fn mark_silent_workers(&mut self, timeout: Duration, now: Instant) {
+        let workers = self.replicas.iter_mut().zip(&self.observed_at);
+        let silent = workers.filter(|(_, at)| now - **at >= timeout).flat_map(|(led, _)| led);
+        for leading in silent.filter_map(|replica| replica.leading.as_mut()) {
+            leading.stall = Some(StallCause::Worker);
+        }
     }
 
     pub fn hurry(&mut self) {

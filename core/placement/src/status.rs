@@ -1,6 +1,6 @@
 //! Turns a roll call into a verdict. A replica counts only if its own node says that it runs
 //! and has room, the planner has accepted that node's disk, and its leader says that it votes and
-//! has caught up.
+//! has caught up. A shard is healthy only if its leader also says that it is not stalled.
 
 use std::collections::BTreeMap;
 
@@ -9,9 +9,12 @@ use tallyport_model::{
     GroupId, HashMap, HashSet, NodeId, ReplicaId,
     placement::{
         AdminAnswer, AdminRequest, Condition, IntentStatus, Leading, NodeStatus, Overview, Report,
-        Role, ShardDetail, ShardMap, Status,
+        Role, ShardDetail, ShardMap, StalledShard, Status,
     },
 };
+
+/// The verdict names at most this many stalled shards.
+const MAX_NAMED: usize = 8;
 
 /// Each node's report and vitals, or `None` if it has not answered.
 pub(crate) type Roll = BTreeMap<NodeId, Option<(Report, Bytes)>>;
@@ -129,6 +132,13 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
                 (false, true) => Condition::Moving,
                 (false, false) => Condition::Sound,
             };
+            status.shards.under_replicated += usize::from(shard.condition == Condition::Short);
+            if let Some(cause) = leading.stall {
+                shard.condition = Condition::Stalled;
+                let leader = map.profile(leader).map(|it| it.client.clone()).unwrap_or_default();
+                let why = cause.describe().into();
+                status.stalled.push(StalledShard { shard: group.0, leader, cause, why });
+            }
             (shard.leader, shard.requests) = (place(&leader), leading.requests);
             let oldest_ms = leading.oldest_intent.as_millis() as u64;
             shard.intents = IntentStatus { open: leading.open_intents, oldest_ms };
@@ -146,8 +156,15 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
     let map_is_whole = planner.is_some_and(|(_, leading)| {
         census.sound_voters(GroupId::MAP, leading) >= map.groups[&GroupId::MAP].target.len()
     });
-    status.healthy = status.shards.under_replicated == 0 && map_is_whole;
+    let map_stall = planner.and_then(|(_, leading)| leading.stall);
+    status.healthy = status.shards.under_replicated + status.shards.stalled == 0
+        && map_is_whole
+        && map_stall.is_none();
     status.verdict = verdict(&status, map_is_whole);
+    if let Some(cause) = map_stall {
+        status.verdict +=
+            &format!("; the shard map's group commits nothing ({})", cause.describe());
+    }
     Overview { status, vitals, shards }
 }
 
@@ -155,7 +172,8 @@ fn count(shard: &ShardDetail, Status { shards, nodes, intents, .. }: &mut Status
     let unavailable = shard.condition == Condition::Unavailable;
     shards.total += 1;
     shards.unavailable += usize::from(unavailable);
-    shards.under_replicated += usize::from(unavailable || shard.condition == Condition::Short);
+    shards.under_replicated += usize::from(unavailable);
+    shards.stalled += usize::from(shard.condition == Condition::Stalled);
     shard.replicas.iter().for_each(|&node| nodes[node].replicas += 1);
     shard.leader.iter().for_each(|&node| nodes[node].leaders += 1);
     intents.open = intents.open.saturating_add(shard.intents.open);
@@ -167,6 +185,7 @@ fn verdict(status: &Status, map_is_whole: bool) -> String {
     let total = shards.total;
     let full = status.nodes.iter().filter(|node| node.disk_full).count();
     let mut parts = vec![match (shards.unavailable, shards.under_replicated) {
+        (0, _) if shards.stalled > 0 => format!("STALLED: {}", describe_stalls(status)),
         (0, 0) if status.healthy => format!("HEALTHY: all {total} shards serve"),
         (0, 0) => format!("DEGRADED: all {total} shards serve"),
         (0, short) => format!("DEGRADED: all {total} shards serve, {short} short of a replica"),
@@ -174,6 +193,9 @@ fn verdict(status: &Status, map_is_whole: bool) -> String {
             format!("UNAVAILABLE: {down} of {total} shards have no leader with a majority")
         }
     }];
+    if shards.unavailable > 0 && shards.stalled > 0 {
+        parts.push(describe_stalls(status));
+    }
     let down = status.nodes.iter().filter(|node| !node.up).count();
     if down > 0 {
         parts.push(format!("{down} of {} nodes down", status.nodes.len()));
@@ -191,4 +213,17 @@ fn verdict(status: &Status, map_is_whole: bool) -> String {
         parts.push(format!("{} moving", shards.moving));
     }
     parts.join("; ")
+}
+
+/// For example, "2 of 12 shards commit nothing (3, 7: too many disks are full)".
+fn describe_stalls(status: &Status) -> String {
+    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
+    for stalled in status.stalled.iter().take(MAX_NAMED) {
+        by_cause.entry(stalled.cause).or_default().push(stalled.shard.to_string());
+    }
+    let named =
+        by_cause.iter().map(|(cause, it)| format!("{}: {}", it.join(", "), cause.describe()));
+    let more = (status.stalled.len() > MAX_NAMED).then(|| "and more".to_string());
+    let list = named.chain(more).collect::<Vec<_>>().join("; ");
+    format!("{} of {} shards commit nothing ({list})", status.shards.stalled, status.shards.total)
 }

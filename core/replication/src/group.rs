@@ -1,6 +1,6 @@
 //! One replica: how it starts, what it is told, and the order of work in a turn.
 
-use std::vec::Drain;
+use std::{time::Duration, vec::Drain};
 
 use raft::{Raft, eraftpb::HardState};
 use tallyport_model::{
@@ -251,6 +251,11 @@ impl Group {
                 let full = |id| lead.peer(id).is_some_and(|peer| peer.health == Health::Full);
                 !members::is_quorum(&self.membership, |id| !full(id))
             })
+    }
+
+    /// How long the oldest unfinished write to the log has waited, and the oldest to the engine.
+    pub fn disk_waits(&self) -> (Duration, Duration) {
+        (self.writer.longest_wait(self.age), self.applier.longest_wait(self.age))
     }
 
     pub(crate) fn health(&self) -> Health {

@@ -319,6 +319,8 @@ impl Leader {
             oldest_intent: oldest.unwrap_or_default(),
             records: self.ledger.len(),
             waiting: self.jobs.len() + self.readers.len(),
+            parked_writes: self.jobs.len(),
+            has_unproposed: self.outbox.is_urgent(),
             pins: self.pins.len(),
             cached_bytes: self.cache.bytes(),
             counters: self.counters,

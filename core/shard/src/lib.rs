@@ -56,7 +56,7 @@ pub use ledger::commits_in;
 use tallyport_model::{
     Address, Slot,
     event::Event,
-    protocol::{ToCoordinator, ToShard},
+    protocol::{Refusal, ToCoordinator, ToShard},
     rows::Query,
 };
 pub use understudy::Understudy;
@@ -182,6 +182,10 @@ pub struct Report {
     pub records: usize,
     /// Parked writes and reads.
     pub waiting: usize,
+    /// The writes among those.
+    pub parked_writes: usize,
+    /// Whether a reply waits for changes that have not been proposed yet.
+    pub has_unproposed: bool,
     pub pins: usize,
     pub cached_bytes: usize,
     pub counters: Counters,
@@ -193,9 +197,24 @@ pub struct Counters {
     pub prepares: u64,
     pub commits: u64,
     pub reads: u64,
+    /// Writes that failed on their own terms, such as a guard.
+    pub failed_writes: u64,
+    /// Writes that the shard could not take.
+    pub shed_writes: u64,
     /// Writes that had to wait for their keys.
     pub conflicts: u64,
     /// Pushes and Lookups that this shard sent.
     pub pushes: u64,
     pub lookups: u64,
+}
+
+impl Counters {
+    fn count_refusal(&mut self, refusal: &Refusal) {
+        match refusal {
+            Refusal::Failed(_) | Refusal::Settled(_) | Refusal::Expired => self.failed_writes += 1,
+            // The attempt was ended from outside, which says nothing about this shard.
+            Refusal::Wounded => {}
+            _ => self.shed_writes += 1,
+        }
+    }
 }

@@ -340,6 +340,7 @@ impl Leader {
     fn refuse(&mut self, job: Job, refusal: Refusal, clock: &mut Clock) {
         self.leave_queues(&job);
         let refusal = if self.is_too_old(&job) { Refusal::TooOld } else { refusal };
+        self.counters.count_refusal(&refusal);
         let (attempt, batch) = (job.attempt, job.plan.certain_after(&self.cache));
         let reply = |message| Effect::Reply { to: job.from, message };
         match (&job.task, refusal) {

@@ -194,7 +194,13 @@ impl Cluster {
             };
             let worker = Worker::new(config, &recovered, clock.read(self.now));
             let worker = worker.expect("a node can read what it wrote");
-            Thread { worker, inbox: Vec::new(), next_turn: self.now, restless_turns: 0 }
+            Thread {
+                worker,
+                inbox: Vec::new(),
+                next_turn: self.now,
+                stuck_until: self.now,
+                restless_turns: 0,
+            }
         };
         machine.process = Some(Process {
             threads: (0..workers).map(thread).collect(),
@@ -338,7 +344,7 @@ impl Cluster {
         let overdue = process.overdue(self.now);
         ensure!(overdue.is_none(), Answered, "m{index} has left call {overdue:?} unanswered");
         let thread = process.threads.iter_mut().min_by_key(|thread| thread.next_turn);
-        let Thread { worker, inbox, next_turn, restless_turns } = thread.expect("there is one");
+        let Thread { worker, inbox, next_turn, restless_turns, .. } = thread.expect("there is one");
         let (now, had_input) = (process.clock.read(self.now), !inbox.is_empty());
         self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
         worker.set_wall(now, wall_time(self.now) + process.wall_error);

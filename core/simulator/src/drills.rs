@@ -181,7 +181,7 @@ impl Run {
         self.pass(length + lag)
     }
 
-    fn unused_key(&mut self, shard: GroupId) -> Blob {
+    pub fn unused_key(&mut self, shard: GroupId) -> Blob {
         loop {
             let key = Blob::from(format!("drill:{:x}", self.dice.bits()).as_str());
             if Slot::of(&key).shard(self.cluster.setup.shards) == shard {
@@ -191,13 +191,13 @@ impl Run {
     }
 }
 
-fn write(keys: &[Blob]) -> Request {
+pub fn write(keys: &[Blob]) -> Request {
     Request::Write {
         steps: keys.iter().map(|key| set(key, None, "x".into())).collect(),
         label: None,
     }
 }
 
-fn read(keys: &[Blob]) -> Request {
+pub fn read(keys: &[Blob]) -> Request {
     Request::Read(keys.iter().map(|key| answered(key, Op::Get { field: None })).collect())
 }

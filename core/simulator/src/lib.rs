@@ -18,6 +18,8 @@ mod machine;
 mod network;
 mod promise;
 mod run;
+#[cfg(test)]
+mod scenarios;
 mod setup;
 mod steps;
 mod trace;

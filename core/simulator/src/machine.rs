@@ -45,6 +45,8 @@ pub struct Thread {
     pub worker: Worker,
     pub inbox: Vec<Input>,
     pub next_turn: Time,
+    /// It takes no turn before this, though the rest of its process runs.
+    pub stuck_until: Time,
     /// Turns in a row after which the worker wanted another at once.
     pub restless_turns: u32,
 }
@@ -68,7 +70,7 @@ impl Process {
     pub fn post(&mut self, worker: u16, input: Input, turn: Time) {
         let thread = &mut self.threads[usize::from(worker)];
         thread.inbox.push(input);
-        thread.next_turn = thread.next_turn.min(turn);
+        thread.next_turn = thread.next_turn.min(turn.max(thread.stuck_until));
     }
 
     pub fn post_disk_event(&mut self, event: DiskEvent, turn: Time) {

@@ -71,6 +71,10 @@ impl Run {
         let mut dice = Dice::new(seed);
         let setup = Setup::draw(&mut dice.fork());
         trace.say(Time::default(), format_args!("seed {seed}: {setup:?}"));
+        Run::with_setup(dice, setup, trace)
+    }
+
+    pub fn with_setup(mut dice: Dice, setup: Setup, trace: Trace) -> Run {
         let shards = setup.shards;
         Run {
             cluster: Cluster::new(dice.fork(), setup, trace),
@@ -109,7 +113,7 @@ impl Run {
     }
 
     /// Runs `init`, perhaps on two nodes at once and in bad weather.
-    fn form(&mut self) -> Verdict {
+    pub fn form(&mut self) -> Verdict {
         self.cluster.network.storm = self.dice.chance(0.2).then(|| Storm::draw(&mut self.dice));
         let machines = self.cluster.in_service();
         machines.iter().for_each(|&machine| self.cluster.start(machine));
@@ -139,7 +143,7 @@ impl Run {
     }
 
     /// Ends every fault, and waits until the cluster is whole and says so.
-    fn recover(&mut self) -> Verdict {
+    pub fn recover(&mut self) -> Verdict {
         say!(self.cluster, "== calm");
         (self.cluster.network.storm, self.cluster.ambush, self.ambush) = (None, None, None);
         for action in std::mem::take(&mut self.agenda).into_values() {
@@ -304,7 +308,7 @@ impl Run {
         Ok(answer(self))
     }
 
-    fn ask(
+    pub fn ask(
         &mut self,
         machine: usize,
         request: AdminRequest,

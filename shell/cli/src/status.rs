@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use tallyport_model::placement::{NodeStatus, Role, Status};
+use tallyport_model::placement::{NodeStatus, Role, StalledShard, Status};
 
 use crate::{admin::Admin, options::Host};
 
@@ -41,6 +41,9 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
         _ if shards.unavailable > 0 => {
             writeln!(out, "can take no more failures: some shards are down")
         }
+        _ if shards.stalled > 0 => {
+            writeln!(out, "some shards take no writes, though they have leaders")
+        }
         0 => writeln!(out, "can take no more failures: the next may stop a shard"),
         1 => writeln!(out, "can take 1 more node failure"),
         many => writeln!(out, "can take {many} more node failures"),
@@ -53,6 +56,9 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
         "shards   {}: {} unavailable, {} under-replicated, {} moving",
         shards.total, shards.unavailable, shards.under_replicated, shards.moving
     )?;
+    for StalledShard { shard, leader, why, .. } in status.stalled.iter().take(LIST_ALL_UP_TO) {
+        writeln!(out, "stalled  shard {shard}, led by {leader}: {why}")?;
+    }
     writeln!(out, "intents  {} open, the oldest {} ms", intents.open, intents.oldest_ms)?;
     let planner = map.leader.as_deref().unwrap_or("nobody, so nothing moves");
     writeln!(out, "map      version {}, kept by {planner}\n", map.version)?;

@@ -30,8 +30,8 @@ const CHARTS = [
   ["Errors a second", count, [["", "bad", (r) => r.errors], ["waited for a key", "warn", (r) => r.conflicts]]],
 ];
 const NODE_TONES = { down: "bad", "disk full": "bad", draining: "warn", leaving: "moving", up: "good" };
-const SHARD_TONES = { unavailable: "bad", short: "warn", moving: "moving", sound: "good" };
-const SHARD_WORDS = { unavailable: "unavailable", short: "short of a replica", moving: "moving", sound: "sound" };
+const SHARD_TONES = { unavailable: "bad", stalled: "bad", short: "warn", moving: "moving", sound: "good" };
+const SHARD_WORDS = { unavailable: "unavailable", stalled: "stalled", short: "short of a replica", moving: "moving", sound: "sound" };
 
 const history = [];
 let latest;
@@ -44,7 +44,7 @@ function showVerdict(tone, word, sentence, margin) {
 
 function showStatus({ status }) {
   const [, word, sentence] = status.verdict.match(/(.*?): (.*)/);
-  const serves = status.cluster && !status.shards.unavailable;
+  const serves = status.cluster && !status.shards.unavailable && !status.shards.stalled;
   const margin = status.tolerates
     ? `Can lose any ${plural(status.tolerates, "node")}`
     : "One more failure could stop a shard";
@@ -140,6 +140,7 @@ function showShards({ status, shards }) {
     label: number,
     describe: () => [
       `Shard ${number}: ${SHARD_WORDS[condition]}`,
+      status.stalled.find(({ shard }) => shard === number)?.why,
       leader !== null && `${count(rate)} requests/s, ${plural(intents.open, "open intent")}`,
       ...replicas.map((node) => name(node) + (node === leader ? " leads" : "")),
     ],

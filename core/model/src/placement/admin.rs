@@ -5,7 +5,7 @@ use std::{fmt, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Role;
+use super::{Role, StallCause};
 use crate::users::Users;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +64,8 @@ impl fmt::Display for Formed {
 /// The cluster as its nodes described it after the question was asked.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// Every shard, and the map's group, has a leader and all its replicas, caught up.
+    /// Every shard, and the map's group, has a leader and all its replicas, caught up, and commits
+    /// what it is asked to.
     pub healthy: bool,
     /// One line for a person.
     pub verdict: String,
@@ -74,6 +75,8 @@ pub struct Status {
     pub cluster: Option<String>,
     pub nodes: Vec<NodeStatus>,
     pub shards: ShardStatus,
+    /// The shards that have a leader and yet commit nothing, in order.
+    pub stalled: Vec<StalledShard>,
     pub intents: IntentStatus,
     pub map: MapStatus,
 }
@@ -101,6 +104,18 @@ pub struct ShardStatus {
     /// With a replica that is missing or behind. The unavailable ones are counted here too.
     pub under_replicated: usize,
     pub moving: usize,
+    /// How many are listed in [`Status::stalled`].
+    pub stalled: usize,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StalledShard {
+    pub shard: u16,
+    /// The client address of its leader.
+    pub leader: String,
+    pub cause: StallCause,
+    /// The cause, for a person.
+    pub why: String,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,5 +162,7 @@ pub enum Condition {
     Moving,
     /// A replica is missing or behind.
     Short,
+    /// It has a leader, but commits nothing.
+    Stalled,
     Unavailable,
 }

@@ -83,6 +83,7 @@ impl Group {
             requests: self.requests,
             open_intents: self.open_intents,
             oldest_intent: Duration::from_millis(self.open_intents),
+            stall: None,
         }
     }
 }

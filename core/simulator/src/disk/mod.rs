@@ -151,6 +151,12 @@ impl Disk {
         *slowness = (by, until.max(slowness.1));
     }
 
+    /// From now on every load needs I/O.
+    #[cfg(test)]
+    pub fn empty_cache(&mut self) {
+        self.habits.cached = 0.0;
+    }
+
     pub fn slow_until(&self) -> Time {
         self.slowness.iter().map(|&(_, until)| until).max().unwrap_or_default()
     }
