@@ -15,6 +15,7 @@ each transaction a good ID, and sends that ID to one node after another until th
 """
 
 from .client import Client, Unsettled
+from .retry import RetryBudget
 from .transaction import Outcome, Transaction
 
-__all__ = ["Client", "Outcome", "Transaction", "Unsettled"]
+__all__ = ["Client", "Outcome", "RetryBudget", "Transaction", "Unsettled"]

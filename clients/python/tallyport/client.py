@@ -2,19 +2,18 @@
 
 from __future__ import annotations
 
-import random
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
+from .retry import RetryBudget, pauses
 from .transaction import Outcome, Transaction, Value
 
 NOT_FINAL = ("UNAVAILABLE", "OVERLOADED", "UNKNOWN")
 LOCKED_OUT = (redis.AuthenticationError, redis.exceptions.NoPermissionError)
-BACKOFF_MIN, BACKOFF_MAX = 0.005, 0.5
 DEFAULTS = {
     "socket_connect_timeout": 1,
     # A node that is running answers within 3 seconds.
@@ -32,11 +31,12 @@ class Client:
     """A client for one cluster, which threads may share. It connects when it is first used.
 
     `hosts` are the "HOST:PORT" client addresses of any of the nodes, and are tried in order.
-    `patience` is how many seconds to go on resending. Other options, such as `username`,
-    `password`, `ssl` and `decode_responses`, are passed to `redis.Redis`.
+    `patience` is how many seconds to go on resending. The client's threads share one
+    `retry_budget`, which may be given so that several clients share it. Other options, such as
+    `username`, `password`, `ssl` and `decode_responses`, are passed to `redis.Redis`.
     """
 
-    def __init__(self, hosts: Iterable[str], patience: float = 30, **options):
+    def __init__(self, hosts: Iterable[str], patience: float = 30, retry_budget: RetryBudget | None = None, **options):
         addresses = [host.rpartition(":") for host in hosts]
         if not addresses or not all(host and port.isdigit() for host, _, port in addresses):
             raise ValueError('hosts is a list of at least one "HOST:PORT"')
@@ -44,6 +44,7 @@ class Client:
         self._nodes = [redis.Redis(host.strip("[]"), int(port), **options) for host, _, port in addresses]
         self._current = 0
         self._patience = patience
+        self._retry_budget = retry_budget or RetryBudget()
 
     @property
     def redis(self) -> redis.Redis:
@@ -65,24 +66,33 @@ class Client:
 
     def insist(self, *command: Value):
         """Sends a command that is harmless to repeat, such as a read, until its answer is final."""
-        deadline, backoff = time.monotonic() + self._patience, BACKOFF_MIN
+        deadline, backoff = time.monotonic() + self._patience, pauses()
         resent = False
         while True:
             current = self._current
             try:
-                return self._nodes[current].execute_command(*command)
+                reply = self._nodes[current].execute_command(*command)
+                self._retry_budget.deposit(resent)
+                return reply
             except redis.RedisError as error:
                 # Being locked out says nothing of a copy that went out before.
                 if resent and isinstance(error, LOCKED_OUT):
                     raise Unsettled(f"no final answer to {command[0]}: {error}") from error
                 if is_final(error):
+                    self._retry_budget.deposit(resent)
                     raise
                 resent = True
                 self._current = (current + 1) % len(self._nodes)
-                if time.monotonic() + backoff > deadline:
+                if not self._wait_to_resend(backoff, deadline):
                     raise Unsettled(f"no final answer to {command[0]}: {error}") from error
-            time.sleep(random.uniform(backoff / 2, backoff))
-            backoff = min(BACKOFF_MAX, backoff * 2)
+
+    def _wait_to_resend(self, backoff: Iterator[float], deadline: float) -> bool:
+        """Backs off until the budget allows a resend. Says whether that was before the deadline."""
+        while time.monotonic() + (pause := next(backoff)) <= deadline:
+            time.sleep(pause)
+            if self._retry_budget.withdraw():
+                return True
+        return False
 
     def close(self) -> None:
         for node in self._nodes:

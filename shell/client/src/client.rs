@@ -6,14 +6,15 @@ use std::time::{Duration, Instant};
 
 use redis::{Cmd, Connection, FromRedisValue, RedisError, RedisResult, Value};
 
-use crate::{Credentials, Outcome, Transaction};
+use crate::{Credentials, Outcome, RetryBudget, Transaction, retry::Backoff};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node that is running answers within 3 seconds.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(30);
-const BACKOFF_MIN: Duration = Duration::from_millis(5);
-const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// A new connection costs a busy cluster a handshake and a login, so the client stays with a node
+/// that says `OVERLOADED` until it has said so this many times in a row.
+const REFUSALS_PER_HOST: u32 = 4;
 /// How the errors begin that speak of one node at one moment, and not of the request.
 const NOT_FINAL: [&str; 4] = ["UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max number of clients"];
 
@@ -25,6 +26,9 @@ pub struct Client {
     connection: Option<Connection>,
     reply_timeout: Duration,
     patience: Duration,
+    retry_budget: RetryBudget,
+    /// How many times in a row the current host has said `OVERLOADED`.
+    refusals: u32,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -71,6 +75,8 @@ impl Client {
             connection: None,
             reply_timeout: REPLY_TIMEOUT,
             patience: PATIENCE,
+            retry_budget: RetryBudget::default(),
+            refusals: 0,
         }
     }
 
@@ -87,6 +93,11 @@ impl Client {
     /// How long to go on resending before giving up. The default is 30 seconds.
     pub fn with_patience(self, patience: Duration) -> Client {
         Client { patience, ..self }
+    }
+
+    /// Give all of a process's clients of one cluster the same budget. By default each has its own.
+    pub fn with_retry_budget(self, retry_budget: RetryBudget) -> Client {
+        Client { retry_budget, ..self }
     }
 
     /// Runs a transaction exactly once, however often it has to be sent.
@@ -113,8 +124,14 @@ impl Client {
     pub fn call<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
         self.connect()?;
         let connection = self.connection.as_mut().expect("just connected");
-        match command.query::<Value>(connection) {
+        let reply = command.query::<Value>(connection);
+        let overloaded = reply.as_ref().is_err_and(|cause| cause.code() == Some("OVERLOADED"));
+        self.refusals = if overloaded { self.refusals + 1 } else { 0 };
+        match reply {
             Ok(reply) => Ok(T::from_redis_value(reply)?),
+            Err(cause) if overloaded && self.refusals < REFUSALS_PER_HOST => {
+                Err(Error::Unsettled { host: self.hosts[self.current].clone(), cause })
+            }
             Err(cause) => Err(refusal(&cause)
                 .unwrap_or_else(|| Error::Unsettled { host: self.leave_host(), cause })),
         }
@@ -123,8 +140,8 @@ impl Client {
     /// Sends a command that is harmless to repeat, such as a read, until its answer is final.
     pub fn insist<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
         let deadline = Instant::now() + self.patience;
-        let mut backoff = BACKOFF_MIN;
-        let mut unsettled = None;
+        let mut backoff = Backoff::new();
+        let (mut unsettled, mut was_resent) = (None, false);
         loop {
             let unreachable = match self.call(command) {
                 Err(error @ Error::Unreachable { .. }) => Some(error),
@@ -136,14 +153,30 @@ impl Client {
                 Err(error) if error.is_lockout() && unsettled.is_some() => {
                     return Err(unsettled.expect("just checked"));
                 }
-                settled => return settled,
+                settled => {
+                    self.retry_budget.deposit(was_resent);
+                    return settled;
+                }
             };
-            if Instant::now() + backoff > deadline {
+            if !self.wait_to_resend(&mut backoff, deadline) {
                 // Once a copy has gone out, "nothing was sent" would be a lie.
                 return Err(unsettled.or(unreachable).expect("the last try failed"));
             }
-            std::thread::sleep(backoff);
-            backoff = BACKOFF_MAX.min(backoff * 2);
+            was_resent = true;
+        }
+    }
+
+    /// Backs off until the budget allows a resend. Says whether that was before the deadline.
+    fn wait_to_resend(&self, backoff: &mut Backoff, deadline: Instant) -> bool {
+        loop {
+            let pause = backoff.next_pause();
+            if Instant::now() + pause > deadline {
+                return false;
+            }
+            std::thread::sleep(pause);
+            if self.retry_budget.withdraw(Instant::now()) {
+                return true;
+            }
         }
     }
 
@@ -182,7 +215,7 @@ impl Client {
     /// Moves on to the next host, and names the one left behind.
     fn leave_host(&mut self) -> String {
         let left = self.hosts[self.current].clone();
-        self.connection = None;
+        (self.connection, self.refusals) = (None, 0);
         self.current = (self.current + 1) % self.hosts.len();
         left
     }

@@ -24,6 +24,7 @@
 
 mod client;
 mod credentials;
+mod retry;
 mod transaction;
 
 pub use client::{Client, Error, Location};
@@ -31,4 +32,5 @@ pub use client::{Client, Error, Location};
 pub use credentials::CredentialOptions;
 pub use credentials::Credentials;
 pub use redis;
+pub use retry::RetryBudget;
 pub use transaction::{Outcome, Test, Transaction};

@@ -1,0 +1,42 @@
+"""How much the Python client asks of a cluster that is overloaded."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import redis
+from tallyport import Client, Unsettled
+
+CALLERS = 200
+
+
+def refuse_until(client, monkeypatch, moment):
+    """Makes the client's node refuse everything until then. Returns a list of the copies it gets."""
+    copies = []
+
+    def execute_command(*command):
+        copies.append(command)
+        if time.monotonic() < moment:
+            raise redis.ResponseError("OVERLOADED try later")
+        return b"served"
+
+    monkeypatch.setattr(client.redis, "execute_command", execute_command)
+    return copies
+
+
+def call_together(client):
+    with ThreadPoolExecutor(CALLERS) as pool:
+        return [pool.submit(client.insist, "GET", "key") for _ in range(CALLERS)]
+
+
+def test_threads_resend_no_more_than_the_budget_allows(monkeypatch):
+    began, client = time.monotonic(), Client(["127.0.0.1:1"], patience=2)
+    copies = refuse_until(client, monkeypatch, float("inf"))
+    assert all(isinstance(call.exception(), Unsettled) for call in call_together(client))
+    assert CALLERS <= len(copies) <= CALLERS + 100 + 10 * (time.monotonic() - began)
+
+
+def test_all_who_waited_for_the_budget_are_served_once_the_cluster_recovers(monkeypatch):
+    # The trickle of 10 tokens a second alone would serve only half of them in this time.
+    client = Client(["127.0.0.1:1"], patience=12)
+    refuse_until(client, monkeypatch, time.monotonic() + 1)
+    assert all(call.result() == b"served" for call in call_together(client))
