@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GroupId, NodeId, Timestamp, placement,
+    GroupId, NodeId, Timestamp,
+    link::{self, RelayPath},
+    placement,
     protocol::{ToCoordinator, ToShard},
     replication, succession,
 };
@@ -42,6 +44,21 @@ pub struct Envelope {
     /// The sender's clock, which keeps the receiver's in step.
     pub clock: Timestamp,
     pub message: Message,
+    /// Only while the direct link between the two nodes is broken.
+    pub relay: Option<Box<RelayPath>>,
+}
+
+impl Envelope {
+    /// An envelope that takes the direct link.
+    pub fn new(from: Address, to: Address, clock: Timestamp, message: Message) -> Envelope {
+        Envelope { from, to, clock, message, relay: None }
+    }
+
+    /// The node that the envelope must be carried to next: a relay, or its receiver.
+    #[inline]
+    pub fn next_hop(&self) -> NodeId {
+        self.relay.as_ref().and_then(|path| path.next_relay()).unwrap_or(self.to.node)
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -51,4 +68,5 @@ pub enum Message {
     Replication(replication::Message),
     Placement(Box<placement::Message>),
     Succession(succession::Message),
+    Link(link::Message),
 }

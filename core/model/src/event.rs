@@ -38,6 +38,11 @@ pub enum Event {
     /// A key has become contended. Build this with [`Event::hot_key`].
     HotKey { key: Blob, waiting: usize },
 
+    /// This node cannot reach `peer` directly, and has begun to send to it through `relay`.
+    LinkBroken { peer: NodeId, relay: NodeId },
+    /// This node sends directly to `peer` again.
+    LinkMended { peer: NodeId },
+
     /// So many events of this kind were left out because they came too quickly.
     Suppressed { kind: Kind, count: u64 },
 }
@@ -50,6 +55,7 @@ pub enum Kind {
     Move,
     Shedding,
     HotKey,
+    Link,
     SlowNode,
 }
 
@@ -89,13 +95,14 @@ impl Event {
             Event::ReplicaMoveBegan { .. } | Event::ReplicaMoveEnded { .. } => Kind::Move,
             Event::SheddingBegan { .. } | Event::SheddingEnded { .. } => Kind::Shedding,
             Event::HotKey { .. } => Kind::HotKey,
+            Event::LinkBroken { .. } | Event::LinkMended { .. } => Kind::Link,
             Event::Suppressed { kind, .. } => *kind,
         }
     }
 
     /// Whether it tells of trouble, as opposed to routine work or the end of trouble.
     pub fn is_warning(&self) -> bool {
-        matches!(self, Event::SheddingBegan { .. })
+        matches!(self, Event::SheddingBegan { .. } | Event::LinkBroken { .. })
     }
 
     /// One line for a person, with each node called by its `name`.
@@ -138,6 +145,14 @@ impl Event {
             Event::HotKey { key, waiting } => {
                 format!("the key \"{}\" is hot, with {waiting} waiting", key.escape_ascii())
             }
+            Event::LinkBroken { peer, relay } => {
+                format!(
+                    "no direct answer from {}, so relaying through {}",
+                    name(*peer),
+                    name(*relay)
+                )
+            }
+            Event::LinkMended { peer } => format!("the direct link to {} works again", name(*peer)),
             Event::Suppressed { kind, count } => {
                 format!("{count} more {} events were left out", kind.name())
             }
@@ -157,6 +172,7 @@ impl Kind {
             Kind::Move => "move",
             Kind::Shedding => "shedding",
             Kind::HotKey => "hot_key",
+            Kind::Link => "link",
             Kind::SlowNode => "slow_node",
         }
     }

@@ -10,6 +10,7 @@ pub mod disk;
 mod envelope;
 pub mod event;
 mod identity;
+pub mod link;
 pub mod order;
 pub mod placement;
 pub mod probe;

@@ -109,6 +109,8 @@ pub struct Report {
     pub replicas: Vec<ReplicaReport>,
     /// Replicas that the map gives this node, but whose data it has lost.
     pub lost: Vec<(GroupId, ReplicaId)>,
+    /// The peers that are up, but that this node reaches only through a relay.
+    pub broken_links: Vec<NodeId>,
 }
 
 /// One running replica.

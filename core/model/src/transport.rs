@@ -53,6 +53,7 @@ impl Message {
                     | Body::Inquire { .. }
                     | Body::Testify { .. }
             ),
+            Message::Link(_) => true,
             _ => false,
         }
     }

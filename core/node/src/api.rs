@@ -16,7 +16,7 @@ use tallyport_placement::{self as placement, Identity};
 use tallyport_replication as replication;
 use tallyport_shard as shard;
 
-use crate::Note;
+use crate::{LinkTuning, Note};
 
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -41,6 +41,7 @@ pub struct Tuning {
     pub coordinator: coordinator::Tuning,
     pub replication: replication::Tuning,
     pub placement: placement::Tuning,
+    pub links: LinkTuning,
     /// How many messages may wait for a new leader to load its ledger. The rest are dropped.
     pub max_held: usize,
     /// How stale the agent's idea of this worker's counters may be.
@@ -56,6 +57,7 @@ impl Default for Tuning {
             coordinator: Default::default(),
             replication: Default::default(),
             placement: Default::default(),
+            links: Default::default(),
             max_held: 1024,
             report_every: Duration::from_millis(250),
             drain_limit: Duration::from_secs(2),
@@ -92,7 +94,8 @@ pub enum Effect {
     Admin(Ticket, AdminAnswer),
     /// `None` until the node belongs to a cluster.
     Located(Ticket, Option<Location>),
-    /// For another node, or another worker of this one. It may be lost, late or repeated.
+    /// For its [next hop](Envelope::next_hop), which is another node or another worker of this one.
+    /// It may be lost, late or repeated.
     Send(Envelope),
     /// For worker 0 of whichever node is at this peer address. Its `to.node` means nothing.
     SendToAddress(String, Envelope),
@@ -171,6 +174,8 @@ pub struct Counters {
     pub sent: u64,
     pub delivered: u64,
     pub dropped: u64,
+    /// Envelopes that were forwarded between two other nodes, whose own link is broken.
+    pub relayed: u64,
     /// Log entries proposed, and the bytes in them.
     pub entries: u64,
     pub entry_bytes: u64,

@@ -17,6 +17,7 @@ mod api;
 mod bulletin;
 mod desk;
 mod event_limiter;
+mod links;
 mod note;
 mod office;
 mod post;
@@ -30,6 +31,7 @@ mod worker;
 pub use api::{
     Config, Counters, Effect, Input, Location, QuickLoad, ReplicaState, Report, Stop, Tuning,
 };
+pub use links::LinkTuning;
 pub use note::Note;
 pub use tallyport_coordinator::Latency;
 pub use tallyport_shard::Counters as ShardCounters;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyport_model::{GroupId, ReplicaId, placement::ReplicaReport};
+use tallyport_model::{GroupId, NodeId, ReplicaId, placement::ReplicaReport};
 use tallyport_placement::View;
 
 /// A message between two workers of one node. The driver only carries it.
@@ -20,6 +20,8 @@ pub(crate) enum Memo {
 pub(crate) enum Directive {
     Adopt(Arc<View>),
     Drain,
+    /// Reach this peer through these relays, or directly if there are none.
+    Reroute(NodeId, Vec<NodeId>),
 }
 
 /// From a worker to the steward.
@@ -28,6 +30,8 @@ pub(crate) enum News {
     Bulletin(Bulletin),
     /// This replica is damaged and has been stopped.
     Lost(GroupId, ReplicaId),
+    /// This peer has left the worker's messages unanswered.
+    Silent(NodeId),
 }
 
 /// All that the steward needs to know of one worker.

@@ -3,11 +3,14 @@
 
 use std::{collections::VecDeque, vec::Drain};
 
-use tallyport_model::{Address, Clock, Envelope, Instant, Message, NodeId, Place, event::Event};
+use tallyport_model::{
+    Address, Clock, Envelope, Instant, Message, NodeId, Place, event::Event, link::RelayPath,
+};
 
 use crate::{
     Config, Counters, Effect, Input, Note,
     event_limiter::EventLimiter,
+    links::PeerRoutes,
     note::{Directive, Memo, News},
 };
 
@@ -15,6 +18,7 @@ pub(crate) struct Post {
     pub node: NodeId,
     pub clock: Clock,
     pub counters: Counters,
+    pub routes: PeerRoutes,
     index: u16,
     workers: u16,
     echo_local: bool,
@@ -30,6 +34,7 @@ impl Post {
             node: config.node,
             clock: Clock::new(now, config.wall),
             counters: Counters::default(),
+            routes: PeerRoutes::new(config.tuning.links.silence_timeout),
             index: config.index,
             workers: config.workers,
             echo_local: config.echo_local,
@@ -50,11 +55,14 @@ impl Post {
 
     pub fn envelope(&self, from: Place, to: Address, message: Message) -> Envelope {
         let from = Address { node: self.node, place: from };
-        Envelope { from, to, clock: self.clock.reading(), message }
+        Envelope::new(from, to, self.clock.reading(), message)
     }
 
     pub fn send(&mut self, from: Place, to: Address, message: Message) {
-        let envelope = self.envelope(from, to, message);
+        let mut envelope = self.envelope(from, to, message);
+        if to.node != self.node {
+            self.routes.route(&mut envelope, self.clock.now());
+        }
         if to.node != self.node || !self.owns(to.place) {
             self.counters.sent += 1;
             return self.emit(Effect::Send(envelope));
@@ -64,6 +72,28 @@ impl Post {
         }
         self.counters.delivered += 1;
         self.local.push_back(Input::Envelope(envelope));
+    }
+
+    /// Passes on an envelope for another node, if this node is its next relay.
+    pub fn forward(&mut self, mut envelope: Envelope) {
+        match &mut envelope.relay {
+            Some(path)
+                if path.next_relay() == Some(self.node)
+                    && path.relays.len() <= RelayPath::MAX_RELAYS =>
+            {
+                path.forwarded += 1;
+                self.counters.relayed += 1;
+                self.emit(Effect::Send(envelope));
+            }
+            _ => self.counters.dropped += 1,
+        }
+    }
+
+    /// Tells the link monitor of every peer that has left this worker's messages unanswered.
+    pub fn report_silent_peers(&mut self) {
+        for peer in self.routes.take_silent(self.clock.now()) {
+            self.tell_steward(News::Silent(peer));
+        }
     }
 
     pub fn tell_steward(&mut self, news: News) {

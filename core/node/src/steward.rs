@@ -8,17 +8,20 @@ use tallyport_model::{
     Address, Instant, Message, NodeId, Place,
     codec::Malformed,
     disk::{DiskRequest, Recovered},
+    link::{self, RelayPath},
 };
 use tallyport_placement::{self as placement, Agent};
 
 use crate::{
     Config, Effect, Stop,
+    links::{LinkEffect, LinkMonitor},
     note::{Bulletin, Directive, News},
     post::Post,
 };
 
 pub(crate) struct Steward {
     agent: Agent,
+    links: LinkMonitor,
     /// The agent has been called since its effects were last relayed.
     stirred: bool,
     /// For each worker, what its last bulletin said.
@@ -46,7 +49,8 @@ impl Steward {
             Agent::new(config.node, config.workers, identity, recovered, seed, tuning, now)?;
         let nobody = vec![false; usize::from(config.workers)];
         let (cleared, drained) = (nobody.clone(), nobody);
-        Ok(Steward { agent, stirred: true, cleared, drained, drain: Drain::NotAsked })
+        let links = LinkMonitor::new(config.node, config.tuning.links.clone());
+        Ok(Steward { agent, links, stirred: true, cleared, drained, drain: Drain::NotAsked })
     }
 
     pub fn agent(&mut self) -> &mut Agent {
@@ -62,6 +66,7 @@ impl Steward {
     pub fn hear(&mut self, worker: u16, news: News, post: &mut Post) {
         match news {
             News::Lost(group, replica) => self.agent().lose(group, replica, post.now()),
+            News::Silent(peer) => self.links.suspect(peer, post.now()),
             News::Bulletin(Bulletin { replicas, mark, cleared, drained }) => {
                 self.agent().synced(mark);
                 self.agent().observe(worker, replicas, post.now());
@@ -77,6 +82,38 @@ impl Steward {
                 }
             }
         }
+    }
+
+    /// `way_back` is the reverse of the path by which the message came.
+    pub fn receive_link_message(
+        &mut self,
+        from: NodeId,
+        way_back: Vec<NodeId>,
+        message: link::Message,
+        post: &mut Post,
+    ) {
+        self.links.receive(from, way_back, message, post.now());
+        self.post_link_effects(post);
+    }
+
+    fn post_link_effects(&mut self, post: &mut Post) {
+        for effect in self.links.effects() {
+            match effect {
+                LinkEffect::Send { to, relays, message } => {
+                    let to = Address { node: to, place: Place::Agent };
+                    let mut envelope = post.envelope(Place::Agent, to, Message::Link(message));
+                    envelope.relay = (!relays.is_empty()).then(|| RelayPath::through(relays));
+                    post.emit(Effect::Send(envelope));
+                }
+                LinkEffect::Event(event) => post.record(event),
+                LinkEffect::Reroute { peer, relays } => {
+                    // This worker may have a reply to send before it reads its own note.
+                    post.routes.set_relays(peer, relays.clone());
+                    post.tell_workers(Directive::Reroute(peer, relays));
+                }
+            }
+        }
+        self.agent.set_broken_links(self.links.broken_links());
     }
 
     pub fn drain(&mut self, limit: Duration, post: &mut Post) {
@@ -98,16 +135,21 @@ impl Steward {
         if self.agent.deadline() <= now {
             self.agent().tick(now);
         }
+        if self.links.deadline().is_some_and(|due| due <= now) {
+            self.links.tick(now);
+            self.post_link_effects(post);
+        }
         if matches!(self.drain, Drain::Until(limit) if limit <= now) {
             self.end_drain(post);
         }
     }
 
     pub fn deadline(&self, now: Instant) -> Instant {
+        let due = self.links.deadline().into_iter().fold(self.agent.deadline(), Instant::min);
         match self.drain {
             _ if self.stirred => now,
-            Drain::Until(limit) => limit.min(self.agent.deadline()),
-            Drain::NotAsked | Drain::Over => self.agent.deadline(),
+            Drain::Until(limit) => limit.min(due),
+            Drain::NotAsked | Drain::Over => due,
         }
     }
 
@@ -132,6 +174,7 @@ impl Steward {
                     post.emit(Effect::Disk(DiskRequest::SaveNode { save, record }));
                 }
                 placement::Effect::Publish(view) => {
+                    self.links.set_map(view.map.clone());
                     post.emit(Effect::Map(view.map.clone()));
                     post.tell_workers(Directive::Adopt(Arc::new(view)));
                 }

@@ -93,6 +93,7 @@ impl Worker {
         around.post.counters.turns += 1;
         around.post.report_suppressed_events();
 
+        around.post.report_silent_peers();
         around.desk.tick(&mut around.post);
         if let Some(steward) = &mut around.steward {
             steward.tick(&mut around.post);
@@ -120,6 +121,7 @@ impl Worker {
         let now = post.now();
         let deadlines = [
             post.has_local().then_some(now),
+            post.routes.deadline(),
             desk.deadline(),
             steward.as_ref().map(|steward| steward.deadline(now)),
             self.roster.deadline(now),
@@ -219,8 +221,14 @@ impl Worker {
     }
 
     /// Anything may arrive from the network, so only the pairings named here get through.
-    fn deliver(&mut self, Envelope { from, to, clock, message }: Envelope) {
+    fn deliver(&mut self, envelope: Envelope) {
         let around = &mut self.around;
+        if envelope.relay.is_none() {
+            around.post.routes.heard_from(envelope.from.node);
+        } else if envelope.to.node != around.post.node {
+            return around.post.forward(envelope);
+        }
+        let Envelope { from, to, clock, message, relay } = envelope;
         around.post.clock.observe(clock);
         // A stranger greets the agent without knowing whose it is.
         let for_this_node = to.node == around.post.node || to.place == Place::Agent;
@@ -267,6 +275,11 @@ impl Worker {
                 let now = around.post.now();
                 around.agent().receive(from.node, *message, now);
             }
+            (Place::Agent, Place::Agent, Message::Link(message)) => {
+                let way_back = relay.map(|path| path.reversed()).unwrap_or_default();
+                let (steward, post) = around.steward();
+                steward.receive_link_message(from.node, way_back, message, post);
+            }
             _ => around.post.counters.dropped += 1,
         }
     }
@@ -311,6 +324,7 @@ impl Worker {
                 }
                 self.bulletins.adopted_view();
             }
+            Directive::Reroute(peer, relays) => self.around.post.routes.set_relays(peer, relays),
             Directive::Drain => {
                 self.around.desk.close();
                 self.roster.touch_all().for_each(Replica::hand_over);

@@ -40,7 +40,7 @@ fn turn(worker: &mut Worker, now: Instant, inputs: impl IntoIterator<Item = Inpu
 
 fn from_peer(from: Place, to: Place, clock: Timestamp, message: Message) -> Input {
     let (from, to) = (Address { node: PEER, place: from }, Address { node: HERE, place: to });
-    Input::Envelope(Envelope { from, to, clock, message })
+    Input::Envelope(Envelope::new(from, to, clock, message))
 }
 
 /// Passes on the notes among `effects`, and returns what the sibling then does.

@@ -140,6 +140,11 @@ impl Agent {
         self.reporter.disk_full = full;
     }
 
+    /// These peers are up, but this node reaches them only through a relay.
+    pub fn set_broken_links(&mut self, peers: Vec<NodeId>) {
+        self.reporter.broken_links = peers;
+    }
+
     /// These are all the replicas that `worker` runs.
     pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
         self.reporter.observe(worker, replicas, now);

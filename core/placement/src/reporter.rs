@@ -21,6 +21,7 @@ pub(crate) struct Reporter {
     pub mark: u64,
     pub draining: bool,
     pub disk_full: bool,
+    pub broken_links: Vec<NodeId>,
     boot_mark: u64,
     sequence: u64,
     /// Each worker's replicas.
@@ -49,6 +50,7 @@ impl Reporter {
             mark,
             draining: false,
             disk_full: false,
+            broken_links: Vec::new(),
             boot_mark: mark,
             sequence: 0,
             replicas: vec![Vec::new(); usize::from(workers)],
@@ -105,6 +107,7 @@ impl Reporter {
             disk_full: self.disk_full,
             replicas: self.replicas.concat(),
             lost: record.lost.clone(),
+            broken_links: self.broken_links.clone(),
         })
     }
 

@@ -2,7 +2,7 @@
 //! and has room, the planner has accepted that node's disk, and its leader says that it votes and
 //! has caught up. A shard is healthy only if its leader also says that it is not stalled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tallyport_model::{
@@ -160,12 +160,36 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
     status.healthy = status.shards.under_replicated + status.shards.stalled == 0
         && map_is_whole
         && map_stall.is_none();
+    note_broken_links(map, roll, &mut status);
     status.verdict = verdict(&status, map_is_whole);
     if let Some(cause) = map_stall {
         status.verdict +=
             &format!("; the shard map's group commits nothing ({})", cause.describe());
     }
     Overview { status, vitals, shards }
+}
+
+/// Lists the broken links. Losing every node that could relay for one may stop a shard, which
+/// limits how many more failures the cluster tolerates.
+fn note_broken_links(map: &ShardMap, roll: &Roll, status: &mut Status) {
+    let reports = || roll.values().flatten().map(|(report, _)| report);
+    let pair = |one: NodeId, other: NodeId| [one.min(other), one.max(other)];
+    let broken: BTreeSet<_> = reports()
+        .flat_map(|report| report.broken_links.iter().map(|&peer| pair(report.profile.id, peer)))
+        .filter(|ends| ends.iter().all(|end| roll.get(end).is_some_and(Option::is_some)))
+        .collect();
+    for ends in &broken {
+        let reaches_both = |node: &NodeId| {
+            ends.iter().all(|end| end != node && !broken.contains(&pair(*end, *node)))
+        };
+        let relays = reports().map(|report| report.profile.id).filter(reaches_both);
+        let spare_relays = relays.skip(1).take(status.tolerates).count();
+        status.tolerates = spare_relays;
+        let mut addresses = ends.map(|end| map.members[&end].profile.client.clone());
+        addresses.sort();
+        status.broken_links.push(addresses);
+    }
+    status.broken_links.sort();
 }
 
 fn count(shard: &ShardDetail, Status { shards, nodes, intents, .. }: &mut Status) {
@@ -199,6 +223,11 @@ fn verdict(status: &Status, map_is_whole: bool) -> String {
     let down = status.nodes.iter().filter(|node| !node.up).count();
     if down > 0 {
         parts.push(format!("{down} of {} nodes down", status.nodes.len()));
+    }
+    match status.broken_links.len() {
+        0 => {}
+        1 => parts.push("1 link between nodes is broken, and relayed".into()),
+        many => parts.push(format!("{many} links between nodes are broken, and relayed")),
     }
     if full > 0 {
         parts

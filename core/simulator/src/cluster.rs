@@ -327,7 +327,12 @@ impl Cluster {
         }
         let (source, target) = (envelope.from.place, envelope.to.place);
         say!(self, "m{to} {target:?} <- m{from} {source:?} {:?}", envelope.message);
-        process.callers.insert(envelope.from.node);
+        match &envelope.relay {
+            None => _ = process.callers.insert(envelope.from.node),
+            Some(path) => {
+                say!(self, "    from {:?} to {:?} by {path:?}", envelope.from, envelope.to)
+            }
+        }
         process.post(process.owner(target), Input::Envelope(envelope), turn);
     }
 
@@ -380,7 +385,7 @@ impl Cluster {
                 say!(self, "m{index} admin answer {answer:?}");
                 self.notices.push_back(Notice::Admin(ticket, answer));
             }
-            Effect::Send(mut envelope) if envelope.to.node == machine.node => {
+            Effect::Send(mut envelope) if envelope.next_hop() == machine.node => {
                 let worker = process.owner(envelope.to.place);
                 // A leader's word for itself proves nothing, and a zombie must see that.
                 process.threads[usize::from(worker)].worker.vouch(&mut envelope);
@@ -390,13 +395,9 @@ impl Cluster {
             Effect::Send(mut envelope) => {
                 let owner = usize::from(process.owner(envelope.to.place));
                 process.threads[owner].worker.vouch(&mut envelope);
-                if process.knows(envelope.to.node) {
-                    self.send(
-                        index,
-                        self.home(envelope.to.node),
-                        Some(envelope.to.node),
-                        &envelope,
-                    )?;
+                let next_hop = envelope.next_hop();
+                if process.knows(next_hop) {
+                    self.send(index, self.home(next_hop), Some(next_hop), &envelope)?;
                 }
             }
             Effect::SendToAddress(address, envelope) => {

@@ -14,6 +14,7 @@ mod drills;
 mod faults;
 mod fuzz;
 mod history;
+mod link_drills;
 mod machine;
 mod network;
 mod promise;

@@ -54,7 +54,10 @@ impl Kind {
             Message::Coordinator(ToCoordinator::Decided { .. }) => Kind::Decided,
             Message::Coordinator(ToCoordinator::Sealed { .. }) => Kind::Sealed,
             Message::Coordinator(ToCoordinator::Read { .. }) => Kind::Reading,
-            Message::Shard(_) | Message::Coordinator(_) | Message::Succession(_) => Kind::Routing,
+            Message::Shard(_)
+            | Message::Coordinator(_)
+            | Message::Succession(_)
+            | Message::Link(_) => Kind::Routing,
             Message::Replication(_) => Kind::Replication,
             Message::Placement(_) => Kind::Placement,
         }

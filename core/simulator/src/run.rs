@@ -104,6 +104,10 @@ impl Run {
         }
         self.drill()?;
         self.recover()?;
+        if self.dice.chance(0.4) {
+            self.break_links()?;
+            self.recover()?;
+        }
         self.race_slow_logs()?;
         self.recover()?;
         self.await_expiries()?;

@@ -60,6 +60,9 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
         writeln!(out, "stalled  shard {shard}, led by {leader}: {why}")?;
     }
     writeln!(out, "intents  {} open, the oldest {} ms", intents.open, intents.oldest_ms)?;
+    for [one, other] in status.broken_links.iter().take(LIST_ALL_UP_TO) {
+        writeln!(out, "link     {one} - {other} is BROKEN, and relayed through another node")?;
+    }
     let planner = map.leader.as_deref().unwrap_or("nobody, so nothing moves");
     writeln!(out, "map      version {}, kept by {planner}\n", map.version)?;
 

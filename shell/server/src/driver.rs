@@ -314,12 +314,13 @@ impl Post {
 
     fn send(&mut self, envelope: Envelope) {
         let (roster, workers) = (&self.node.roster, self.node.config.threads);
-        if envelope.to.node == roster.node {
+        let next_hop = envelope.next_hop();
+        if next_hop == roster.node {
             let owner = envelope.to.place.worker(workers);
             return self.hand_to(owner, Mail::Input(Input::Envelope(envelope)));
         }
         let lane = Lane::of(&envelope, workers, roster.peers());
-        let rank = match self.ranks.entry(envelope.to.node) {
+        let rank = match self.ranks.entry(next_hop) {
             Entry::Occupied(known) => *known.get(),
             Entry::Vacant(new) => roster.rank_of(*new.key()).map_or(0, |rank| *new.insert(rank)),
         };
@@ -361,7 +362,7 @@ impl Post {
         self.flush_siblings();
         for (lane, mut envelope) in self.for_peers.drain(..) {
             worker.vouch(&mut envelope);
-            self.peers.send(Target::Node(envelope.to.node), lane, &envelope, now);
+            self.peers.send(Target::Node(envelope.next_hop()), lane, &envelope, now);
         }
         self.peers.flush(now);
     }

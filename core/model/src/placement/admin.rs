@@ -79,6 +79,9 @@ pub struct Status {
     pub stalled: Vec<StalledShard>,
     pub intents: IntentStatus,
     pub map: MapStatus,
+    /// Pairs of nodes, by client address, that are both up but reach each other only through a relay.
+    #[serde(default)]
+    pub broken_links: Vec<[String; 2]>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

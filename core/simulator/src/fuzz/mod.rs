@@ -84,11 +84,12 @@ fn forge_for_shards(node: &mut Node, choices: &mut Choices) {
 
 fn forge_anything(node: &mut Node, choices: &mut Choices) {
     let group = Place::Group(choices.pick(&[GroupId(0), GroupId(1), GroupId::MAP]));
-    let (place, message) = match choices.below(9) {
+    let (place, message) = match choices.below(10) {
         0 => return codec::decode(choices.bytes(200)).into_iter().for_each(|it| node.deliver(it)),
         1 => return node.specimens.forge(choices).into_iter().for_each(|it| node.deliver(it)),
         2..4 => (group, node.specimens.forge(choices).map(Message::Replication)),
         8 => (group, node.specimens.forge(choices).map(Message::Succession)),
+        9 => (Place::Agent, node.specimens.forge(choices).map(Message::Link)),
         _ => (Place::Agent, node.specimens.forge(choices).map(Message::Placement)),
     };
     deliver(node, choices, place, place, message);
@@ -97,7 +98,7 @@ fn forge_anything(node: &mut Node, choices: &mut Choices) {
 fn deliver(node: &mut Node, choices: &mut Choices, from: Place, to: Place, it: Option<Message>) {
     let from = Address { node: choices.pick(&[HERE, NodeId(2)]), place: from };
     if let (Some(clock), Some(message)) = (node.specimens.forge(choices), it) {
-        node.deliver(Envelope { from, to: Address { node: HERE, place: to }, clock, message });
+        node.deliver(Envelope::new(from, Address { node: HERE, place: to }, clock, message));
     }
 }
 

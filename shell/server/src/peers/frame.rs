@@ -15,7 +15,7 @@ use super::Fault;
 
 const MAGIC: [u8; 2] = *b"TP";
 /// Rises whenever older nodes could misread what newer ones send.
-pub const FORMAT: u16 = 3;
+pub const FORMAT: u16 = 4;
 const HEADER: usize = 24;
 /// The largest payload. A message that does not fit is dropped by its sender.
 pub const MAX_PAYLOAD: usize = 64 << 20;

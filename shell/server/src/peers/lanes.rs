@@ -94,7 +94,7 @@ mod tests {
         let (from, to) =
             (Address { node: NodeId(1), place: from }, Address { node: NodeId(13), place: to });
         let message = Message::Shard(ToShard::Hail);
-        Lane::of(&Envelope { from, to, clock: Timestamp(0), message }, 8, peers)
+        Lane::of(&Envelope::new(from, to, Timestamp(0), message), 8, peers)
     }
 
     fn lanes(peers: usize) -> HashSet<Lane> {

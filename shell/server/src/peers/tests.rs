@@ -43,7 +43,7 @@ impl End {
         let [from, to] =
             [self.roster.node, NodeId(to)].map(|node| Address { node, place: Place::Agent });
         let message = Message::Shard(ToShard::Hail);
-        Envelope { from, to, clock: Timestamp(number), message }
+        Envelope::new(from, to, Timestamp(number), message)
     }
 
     fn send(&mut self, to: u64, number: u64) {

@@ -1,0 +1,84 @@
+//! One worker's view of its links: which peers are reached through relays, and which owe it a message.
+//!
+//! A link that fails in one direction only is noticed by the end that hears nothing. That end's
+//! pings then tell the other.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Envelope, HashMap, Instant, Message, NodeId, link::RelayPath, placement, protocol::ToShard,
+};
+
+pub(crate) struct PeerRoutes {
+    silence_timeout: Duration,
+    /// The relays for each peer whose direct link is broken. It is nearly always empty.
+    relays: HashMap<NodeId, Vec<NodeId>>,
+    /// Since when each peer has owed this worker a message.
+    awaited_since: HashMap<NodeId, Instant>,
+    next_check: Option<Instant>,
+}
+
+impl PeerRoutes {
+    pub fn new(silence_timeout: Duration) -> PeerRoutes {
+        let (relays, awaited_since) = Default::default();
+        PeerRoutes { silence_timeout, relays, awaited_since, next_check: None }
+    }
+
+    /// Gives an envelope for another node its relays, if it needs any.
+    pub fn route(&mut self, envelope: &mut Envelope, now: Instant) {
+        let peer = envelope.to.node;
+        if let Some(relays) = self.relays.get(&peer) {
+            envelope.relay = Some(RelayPath::through(relays.clone()));
+        } else if expects_reply(&envelope.message) {
+            self.awaited_since.entry(peer).or_insert(now);
+            self.next_check.get_or_insert(now + self.silence_timeout);
+        }
+    }
+
+    /// A message has arrived from `peer`, by the direct link.
+    pub fn heard_from(&mut self, peer: NodeId) {
+        self.awaited_since.remove(&peer);
+    }
+
+    /// With no relays, the direct link is used again.
+    pub fn set_relays(&mut self, peer: NodeId, relays: Vec<NodeId>) {
+        if relays.is_empty() {
+            self.relays.remove(&peer);
+        } else {
+            self.relays.insert(peer, relays);
+        }
+    }
+
+    /// The peers that have been silent for too long. Each is named again if it ignores more.
+    pub fn take_silent(&mut self, now: Instant) -> Vec<NodeId> {
+        if self.next_check.is_none_or(|due| now < due) {
+            return Vec::new();
+        }
+        let timeout = self.silence_timeout;
+        let silent = self.awaited_since.extract_if(|_, since| now - *since >= timeout);
+        let silent = silent.map(|(peer, _)| peer).collect();
+        self.next_check = self.awaited_since.values().min().map(|&since| since + timeout);
+        silent
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.next_check
+    }
+}
+
+/// Whether a working peer soon sends something back. A lost reply is noticed by the node that waits
+/// for it, so replies start no timer, and a node that only answers never pings.
+fn expects_reply(message: &Message) -> bool {
+    use placement::Message::{Changes, Invite, Map, Present};
+    match message {
+        Message::Coordinator(_) => false,
+        Message::Shard(message) => !matches!(
+            message,
+            ToShard::Release { .. } | ToShard::Resolved { .. } | ToShard::Status { .. }
+        ),
+        Message::Placement(message) => {
+            !matches!(**message, Changes { .. } | Present { .. } | Map(_) | Invite)
+        }
+        _ => true,
+    }
+}
