@@ -26,6 +26,7 @@ pub mod survey;
 mod time;
 pub mod transport;
 pub mod users;
+pub mod work;
 
 pub use blob::{Blob, integer};
 pub use envelope::{Address, Envelope, Message, Place};

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use tallyport_model::{
     Blob, integer,
     step::{Op, Output, Pairs, Reason, Test},
+    work::Work,
 };
 
 use crate::{
@@ -41,6 +42,7 @@ impl Draft {
     }
 
     pub fn run(&mut self, key: &Key, op: &Op) -> Result<Output, Reason> {
+        Work::Step.count();
         let field = op.field();
         if self.traits.is_set && (field.is_some() || matches!(op, Op::Count | Op::Fields)) {
             return Err(Reason::WrongType);

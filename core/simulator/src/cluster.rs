@@ -22,6 +22,7 @@ use tallyport_node::{Config, Effect, Input, Stop, Worker};
 use tallyport_placement::Identity;
 
 use crate::{
+    cost::TurnCost,
     dice::{Dice, Time, millis_of, wall_time},
     disk::{Contents, Disk, Habits},
     history::History,
@@ -32,11 +33,11 @@ use crate::{
     trace::{Trace, say},
 };
 
-/// What a turn costs, so that time passes even for a worker that is never idle.
+/// The least that a turn takes, so that time passes even for a worker that is never idle.
 const TURN: Duration = Duration::from_micros(5);
 /// A worker that asks for this many turns in a row with no input would spin a real core.
 const MAX_RESTLESS_TURNS: u32 = 2000;
-/// Far more than any run needs. Beyond it, messages must be breeding.
+/// Far more than an ordinary run needs. Beyond it, messages must be breeding.
 const MAX_PACKETS: u64 = 3_000_000;
 
 /// Something that whoever directs the run may want to react to.
@@ -75,6 +76,7 @@ pub struct Cluster {
     pub ambush: Option<Kind>,
     /// The newest that any node has.
     pub map: Option<Arc<ShardMap>>,
+    pub max_packets: u64,
     worst_wall_error: Duration,
     dice: Dice,
     packets: BTreeMap<(Time, u64), Packet>,
@@ -106,6 +108,7 @@ impl Cluster {
             events: Vec::new(),
             ambush: None,
             map: None,
+            max_packets: MAX_PACKETS,
             worst_wall_error: Duration::ZERO,
             packets: BTreeMap::new(),
             serial: 0,
@@ -199,6 +202,7 @@ impl Cluster {
                 inbox: Vec::new(),
                 next_turn: self.now,
                 stuck_until: self.now,
+                unsent: None,
                 restless_turns: 0,
             }
         };
@@ -292,7 +296,7 @@ impl Cluster {
     /// Lets time pass until `limit`, or until there is a notice.
     pub fn step(&mut self, limit: Time) -> Verdict {
         while self.notices.is_empty() {
-            ensure!(self.serial < MAX_PACKETS, Recovers, "the network is flooded");
+            ensure!(self.serial < self.max_packets, Recovers, "the network is flooded");
             let arrival = self.packets.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at);
             let deadlines = self.machines.iter().map(Machine::deadline).zip(0..);
             let (due, index) = deadlines.min().expect("there are machines");
@@ -349,18 +353,27 @@ impl Cluster {
         let overdue = process.overdue(self.now);
         ensure!(overdue.is_none(), Answered, "m{index} has left call {overdue:?} unanswered");
         let thread = process.threads.iter_mut().min_by_key(|thread| thread.next_turn);
-        let Thread { worker, inbox, next_turn, restless_turns, .. } = thread.expect("there is one");
-        let (now, had_input) = (process.clock.read(self.now), !inbox.is_empty());
-        self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
-        worker.set_wall(now, wall_time(self.now) + process.wall_error);
-        inbox.drain(..).for_each(|input| worker.handle(now, input));
-        worker.turn(now, &mut |group, query| disk.try_load(group, query));
-        self.history.saw_clock(worker.clock(now));
-        let effects: Vec<_> = worker.effects().collect();
+        let Thread { worker, inbox, next_turn, stuck_until, unsent, restless_turns } =
+            thread.expect("there is one");
+        let had_input = !inbox.is_empty();
+        let Some(effects) = unsent.take() else {
+            let now = process.clock.read(self.now);
+            self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
+            worker.set_wall(now, wall_time(self.now) + process.wall_error);
+            let cost = TurnCost::begin(inbox);
+            inbox.drain(..).for_each(|input| worker.handle(now, input));
+            worker.turn(now, &mut |group, query| disk.try_load(group, query));
+            self.history.saw_clock(worker.clock(now));
+            let effects = unsent.insert(worker.effects().collect());
+            *stuck_until = self.now + cost.end(effects, self.setup.slowdown);
+            *next_turn = *stuck_until;
+            let is_restless = !had_input && worker.deadline().is_some_and(|due| due <= now);
+            *restless_turns = if is_restless { *restless_turns + 1 } else { 0 };
+            ensure!(*restless_turns < MAX_RESTLESS_TURNS, Recovers, "a worker on m{index} spins");
+            return Ok(());
+        };
         let deadline = worker.deadline().map_or(Time::NEVER, |due| process.clock.when(due));
-        *restless_turns = if had_input || deadline > self.now { 0 } else { *restless_turns + 1 };
-        ensure!(*restless_turns < MAX_RESTLESS_TURNS, Recovers, "a worker on m{index} spins");
-        *next_turn = deadline.max(self.now + TURN);
+        *next_turn = (if had_input { self.now } else { deadline }).max(self.now + TURN);
         for effect in effects {
             if self.machines[index].process.is_some() {
                 self.carry_out(index, effect)?;

@@ -8,6 +8,7 @@
 mod bandwidth;
 mod check;
 mod cluster;
+mod cost;
 mod dice;
 mod disk;
 mod drills;
@@ -17,6 +18,7 @@ mod history;
 mod link_drills;
 mod machine;
 mod network;
+mod overload;
 mod promise;
 mod run;
 #[cfg(test)]
@@ -33,6 +35,7 @@ use std::{
 };
 
 pub use fuzz::fuzz;
+pub use overload::Figures;
 pub use promise::{Promise, Verdict, Violation};
 use tallyport_model::{
     probe,
@@ -40,7 +43,7 @@ use tallyport_model::{
 };
 pub use trace::Narrator;
 
-use crate::{history::Call, run::Run, trace::Trace};
+use crate::{history::Call, overload::OverloadRun, run::Run, trace::Trace};
 
 /// How one seed went.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -58,11 +61,30 @@ pub struct Report {
 /// Runs one seed, and tells the narrator all that happens.
 pub fn simulate(seed: u64, narrator: Option<Narrator>) -> Report {
     let mut run = Run::new(seed, Trace::new(narrator));
-    let verdict = panic::catch_unwind(AssertUnwindSafe(|| run.play())).unwrap_or_else(|panic| {
+    let verdict = catch_panic(|| run.play());
+    report(&run, verdict)
+}
+
+/// Runs one seed of the overload check, on cores that are `slowdown` times slower than real ones.
+pub fn simulate_overload(
+    seed: u64,
+    slowdown: u32,
+    narrator: Option<Narrator>,
+) -> (Report, Figures) {
+    let mut overload = OverloadRun::new(seed, slowdown, Trace::new(narrator));
+    let verdict = catch_panic(|| overload.play());
+    (report(&overload.run, verdict), overload.figures)
+}
+
+fn catch_panic(play: impl FnOnce() -> Verdict) -> Verdict {
+    panic::catch_unwind(AssertUnwindSafe(play)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
         Err(Promise::NoPanic.broken(text.into()))
-    });
+    })
+}
+
+fn report(run: &Run, verdict: Verdict) -> Report {
     let mut answers = BTreeMap::new();
     for call in &run.cluster.history.calls {
         *answers.entry(kind_of_answer(call)).or_default() += 1;

@@ -9,7 +9,7 @@ use std::{
 use tallyport_model::{
     GroupId, Instant, NodeId, Place, Timestamp, disk::DiskEvent, placement::ShardMap,
 };
-use tallyport_node::{Input, Worker};
+use tallyport_node::{Effect, Input, Worker};
 
 use crate::{
     dice::{Time, seconds},
@@ -47,6 +47,8 @@ pub struct Thread {
     pub next_turn: Time,
     /// It takes no turn before this, though the rest of its process runs.
     pub stuck_until: Time,
+    /// While a turn is under way: the effects that will leave when it ends.
+    pub unsent: Option<Vec<Effect>>,
     /// Turns in a row after which the worker wanted another at once.
     pub restless_turns: u32,
 }

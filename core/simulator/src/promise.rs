@@ -28,6 +28,8 @@ pub enum Promise {
     NoEffect,
     /// A running node answers every request within 3 seconds.
     Answered,
+    /// Offered too much, the cluster still serves most of what it could.
+    Goodput,
     /// Once faults stop, the cluster becomes healthy, tidies up and its replicas agree.
     Recovers,
     /// No assertion fails.

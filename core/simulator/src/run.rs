@@ -239,7 +239,7 @@ impl Run {
     }
 
     /// No intents, no status records, and the same rows on every replica.
-    fn await_tidiness(&mut self) -> Verdict {
+    pub fn await_tidiness(&mut self) -> Verdict {
         // Commits are witnessed at checkpoints, so the last must have time to reach one.
         let witnessed = self.cluster.now + seconds(1);
         self.eventually(|run| {

@@ -29,6 +29,8 @@ pub struct Setup {
     pub fault_every: Duration,
     pub memory: usize,
     pub tuning: Tuning,
+    /// How many times slower than a real core a worker is. With zero, work takes no time.
+    pub slowdown: u32,
 }
 
 impl Setup {
@@ -50,6 +52,7 @@ impl Setup {
             fault_every: millis(dice.pick(&[150, 500, 1500])),
             memory: dice.pick(&[0, 4 << 10, 16 << 20]),
             tuning: shrunken_tuning(dice),
+            slowdown: dice.pick(&[0, 1, 1, 10]),
         }
     }
 

@@ -17,7 +17,7 @@ use std::{
 };
 
 use clap::Parser;
-use tallyport_simulator::{Report, simulate};
+use tallyport_simulator::{Narrator, Report, simulate, simulate_overload};
 
 /// Runs whole Tallyport clusters under faults, each from one seed, and checks every promise.
 #[derive(Parser)]
@@ -32,9 +32,38 @@ enum Command {
         /// How many to run at once [default: one for each core].
         #[arg(long)]
         jobs: Option<usize>,
+        #[command(flatten)]
+        kind: Kind,
     },
     /// Prints all that happens in one seed. Lines with `==` outline the run.
-    Replay { seed: u64 },
+    Replay {
+        seed: u64,
+        #[command(flatten)]
+        kind: Kind,
+    },
+}
+
+#[derive(clap::Args, Clone, Copy)]
+struct Kind {
+    /// In place of random faults, offer too much and check goodput and recovery.
+    #[arg(long)]
+    overload: bool,
+    /// How many times slower than real ones the cores of an overload run are.
+    #[arg(long, default_value_t = 4, requires = "overload")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    slowdown: u32,
+}
+
+impl Kind {
+    fn simulate(self, seed: u64, narrator: Option<Narrator>) -> Report {
+        SEED.set(seed);
+        if !self.overload {
+            return simulate(seed, narrator);
+        }
+        let (report, figures) = simulate_overload(seed, self.slowdown, narrator);
+        println!("seed {seed}, {figures}");
+        report
+    }
 }
 
 thread_local! {
@@ -72,22 +101,21 @@ fn main() -> ExitCode {
         usual(panic);
     }));
     let passed = match Command::parse() {
-        Command::Run { seeds, from, jobs } => {
+        Command::Run { seeds, from, jobs, kind } => {
             let cores = thread::available_parallelism().map_or(1, usize::from);
-            run(from, seeds, jobs.unwrap_or(cores))
+            run(from, seeds, jobs.unwrap_or(cores), kind)
         }
-        Command::Replay { seed } => replay(seed),
+        Command::Replay { seed, kind } => replay(seed, kind),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(from: u64, seeds: u64, jobs: usize) -> bool {
+fn run(from: u64, seeds: u64, jobs: usize, kind: Kind) -> bool {
     let (next, totals) = (AtomicU64::new(from), Mutex::new(Totals::default()));
     let work = || {
         let claim = || Some(next.fetch_add(1, Ordering::Relaxed));
         for seed in std::iter::from_fn(claim).take_while(|&seed| seed < from + seeds) {
-            SEED.set(seed);
-            let report = simulate(seed, None);
+            let report = kind.simulate(seed, None);
             totals.lock().expect("adding does not panic").add(seed, report);
         }
     };
@@ -106,9 +134,8 @@ fn run(from: u64, seeds: u64, jobs: usize) -> bool {
     failed == 0
 }
 
-fn replay(seed: u64) -> bool {
-    SEED.set(seed);
-    let report = simulate(
+fn replay(seed: u64, kind: Kind) -> bool {
+    let report = kind.simulate(
         seed,
         Some(|line| {
             if writeln!(io::stdout(), "{line}").is_err() {

@@ -35,6 +35,16 @@ pub struct Habits {
 }
 
 impl Habits {
+    /// A good disk, with all its data cached.
+    pub const HEALTHY: Habits = Habits {
+        sync: Duration::from_micros(500),
+        engine_write: millis(2),
+        read: Duration::from_micros(100),
+        flush_every: millis(5000),
+        log_budget: usize::MAX,
+        cached: 1.0,
+    };
+
     pub fn draw(dice: &mut Dice) -> Habits {
         let micros = Duration::from_micros;
         Habits {

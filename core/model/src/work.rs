@@ -1,0 +1,44 @@
+//! Counts of the work that a thread does, which the simulator turns into time.
+//!
+//! The simulator can see inputs and effects for itself. What it cannot see is a loop inside a turn,
+//! so **a loop whose length grows with a backlog must count its iterations here**. Counting has no
+//! effect on what the core does next, and nothing reads the counts in a real server.
+
+use std::cell::Cell;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Work {
+    /// A step is evaluated against a key.
+    Step,
+    /// A shard tries a read or a write, for the first time or after a wait.
+    ShardAttempt,
+    /// A coordinator polls a request in flight.
+    CoordinatorPoll,
+    /// A waiter, a holder or a queued request is looked at.
+    EntryVisited,
+}
+
+impl Work {
+    pub const ALL: [Work; 4] =
+        [Work::Step, Work::ShardAttempt, Work::CoordinatorPoll, Work::EntryVisited];
+
+    /// Notes that this work was done once.
+    #[inline]
+    pub fn count(self) {
+        self.count_many(1);
+    }
+
+    #[inline]
+    pub fn count_many(self, times: usize) {
+        DONE.with(|done| done[self as usize].update(|count| count.wrapping_add(times as u64)));
+    }
+
+    /// How often this thread has done this work since it last asked.
+    pub fn take(self) -> u64 {
+        DONE.with(|done| done[self as usize].take())
+    }
+}
+
+thread_local! {
+    static DONE: [Cell<u64>; Work::ALL.len()] = const { [const { Cell::new(0) }; Work::ALL.len()] };
+}
