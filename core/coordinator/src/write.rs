@@ -107,7 +107,7 @@ impl Write {
             if self.parts.parts.is_empty() {
                 return self.committed(Vec::new());
             }
-            if self.parts.parts.iter().any(|part| world.routes.is_full(part.shard, now)) {
+            if self.adds_to_full_shard(world, now) {
                 return self.give_up(Answer::DiskFull, world);
             }
             // Hearing from each shard first also keeps the attempt's birth above their floors.
@@ -150,6 +150,14 @@ impl Write {
             }
         }
         Progress::Waiting
+    }
+
+    /// A full shard still takes deletes, since they are how it is cured.
+    fn adds_to_full_shard(&self, world: &World, now: Instant) -> bool {
+        self.parts.parts.iter().enumerate().any(|(place, part)| {
+            world.routes.is_full(part.shard, now)
+                && (self.receipt == Some(place) || part.steps.iter().any(|it| it.op.may_add_data()))
+        })
     }
 
     fn participants(&self) -> impl Iterator<Item = &Part> {

@@ -15,6 +15,8 @@
 //! broken one says [`DiskEvent::Damaged`]. The queues need no cap of their own, because each
 //! replica bounds what it has outstanding.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -156,6 +158,9 @@ pub enum DiskEvent {
     /// For every worker, whenever it changes; a disk starts out not full. It should say `full`
     /// while it still has a reserve, since votes and truncation need a little room.
     Space { full: bool },
+    /// For every worker, whenever it changes: the disk is full, but most of its reserve is unused,
+    /// so its replicas may go on following their leaders. A disk starts out saying that it is not.
+    Reserve { spare: bool },
     /// A checksum or an fsync failed, or an entry's body was malformed. The request is never
     /// answered and never retried. For the owner of `group`, or for every worker if it is `None`,
     /// which means that the whole disk is in doubt.
@@ -210,6 +215,21 @@ pub enum Done {
     Trim {
         through: u64,
     },
+}
+
+/// How a disk's space is used. The figures are estimates, and none bears on safety.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskUsage {
+    /// How many more bytes of rows the disk can take without becoming full.
+    pub room: u64,
+    /// The bytes that each shard's rows take.
+    pub sizes: BTreeMap<GroupId, u64>,
+}
+
+impl DiskUsage {
+    pub fn size_of(&self, group: GroupId) -> u64 {
+        self.sizes.get(&group).copied().unwrap_or(0)
+    }
 }
 
 /// What a disk holds when its node starts. All of it is durable.

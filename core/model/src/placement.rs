@@ -13,7 +13,11 @@ use bytes::Bytes;
 pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, GroupId, NodeId, ReplicaId, disk::Membership, users::Users};
+use crate::{
+    ClusterId, GroupId, NodeId, ReplicaId,
+    disk::{DiskUsage, Membership},
+    users::Users,
+};
 
 /// From one node's agent to another's. Any of them may be lost, late or repeated.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -106,6 +110,8 @@ pub struct Report {
     /// About to exit, so it should lead nothing.
     pub draining: bool,
     pub disk_full: bool,
+    /// `None` if the disk has not said, in which case anything is taken to fit.
+    pub disk_usage: Option<Arc<DiskUsage>>,
     pub replicas: Vec<ReplicaReport>,
     /// Replicas that the map gives this node, but whose data it has lost.
     pub lost: Vec<(GroupId, ReplicaId)>,

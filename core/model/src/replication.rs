@@ -25,7 +25,8 @@ pub enum Health {
     Fit,
     /// It is behind with its disk, or has lately stalled or resigned.
     Busy,
-    /// Its disk is full. From a leader: the group takes no new writes for want of space.
+    /// Its disk is full. From a leader: the group takes no new writes for want of space, and
+    /// the receiver should spend its reserve on these entries.
     Full,
     /// It has no usable rows, and needs a snapshot.
     Empty,
@@ -80,6 +81,9 @@ pub enum Body {
     Offer {
         applied: Box<Applied>,
         log_start: Position,
+        /// The snapshot's size, given only while the group commits without the receiver. A full
+        /// disk takes a snapshot that is smaller than the rows that it would replace.
+        bytes: Option<u64>,
     },
     /// The snapshot on offer is older than the log that the sender has committed, through `commit`.
     Outdated {

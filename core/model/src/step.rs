@@ -104,6 +104,18 @@ impl Op {
         }
     }
 
+    /// Whether it may add to what is stored, and so is refused on a full disk. Giving a key a time
+    /// to live does not count, because that is a way to delete it.
+    pub fn may_add_data(&self) -> bool {
+        match self {
+            Op::Delete { .. } => false,
+            Op::Edit { edit, .. } => {
+                !matches!(**edit, Edit::Remove(_) | Edit::Pop { .. } | Edit::Expire { .. })
+            }
+            other => other.writes(),
+        }
+    }
+
     pub fn writes(&self) -> bool {
         matches!(self, Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::Edit { .. })
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tallyport_coordinator as coordinator;
 use tallyport_model::{
     Blob, Envelope, GroupId, NodeId, ReplicaId, Timestamp,
-    disk::{DiskEvent, DiskRequest},
+    disk::{DiskEvent, DiskRequest, DiskUsage},
     event::Event,
     placement::{AdminAnswer, AdminRequest, Leading, ShardMap},
     request::{Answer, Request, Ticket},
@@ -76,6 +76,8 @@ pub enum Input {
     /// For the worker that owns `to.place`. One that makes no sense there is dropped.
     Envelope(Envelope),
     Disk(DiskEvent),
+    /// For every worker, whenever it has changed noticeably.
+    DiskUsage(Arc<DiskUsage>),
     /// What a sibling emitted as [`Effect::Note`].
     Note(Note),
     /// For worker 0 only: what the node says of itself in any [`AdminAnswer::Overview`].

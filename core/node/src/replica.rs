@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
     Address, GroupId, Instant, Message, NodeId, Place, ReplicaId,
-    disk::Done,
+    disk::{DiskUsage, Done},
     placement::{Assignment, Leading, StallCause},
     probe,
     protocol::{ToCoordinator, ToShard, Voucher},
@@ -96,6 +96,14 @@ impl Replica {
 
     pub fn set_disk_full(&mut self, full: bool) {
         self.raft.set_disk_full(full);
+    }
+
+    pub fn set_spare_reserve(&mut self, spare: bool) {
+        self.raft.set_spare_reserve(spare);
+    }
+
+    pub fn set_disk_usage(&mut self, usage: &DiskUsage) {
+        self.raft.set_stored_bytes(usage.size_of(self.group));
     }
 
     pub fn set_memory(&mut self, bytes: usize) {

@@ -3,12 +3,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use tallyport_model::{
     GroupId, Instant, Place, ReplicaId,
-    disk::{DiskRequest, Recovered, RecoveredReplica, Work},
+    disk::{DiskRequest, DiskUsage, Recovered, RecoveredReplica, Work},
     probe,
 };
 use tallyport_placement::{Duty, View};
@@ -30,6 +31,8 @@ pub(crate) struct Roster {
     alarms: BTreeSet<(Instant, GroupId)>,
     suspect_disk: bool,
     disk_full: bool,
+    has_spare_reserve: bool,
+    disk_usage: Arc<DiskUsage>,
 }
 
 struct Seat {
@@ -51,6 +54,8 @@ impl Roster {
             alarms: BTreeSet::new(),
             suspect_disk: recovered.suspect,
             disk_full: false,
+            has_spare_reserve: false,
+            disk_usage: Arc::default(),
         }
     }
 
@@ -159,6 +164,8 @@ impl Roster {
             None => Group::found(identity, &duty.founders, tuning, now),
         };
         raft.set_disk_full(self.disk_full);
+        raft.set_spare_reserve(self.has_spare_reserve);
+        raft.set_stored_bytes(self.disk_usage.size_of(duty.group));
         raft
     }
 
@@ -194,6 +201,16 @@ impl Roster {
     pub fn set_disk_full(&mut self, full: bool) {
         self.disk_full = full;
         self.touch_all().for_each(|replica| replica.set_disk_full(full));
+    }
+
+    pub fn set_spare_reserve(&mut self, spare: bool) {
+        self.has_spare_reserve = spare;
+        self.touch_all().for_each(|replica| replica.set_spare_reserve(spare));
+    }
+
+    pub fn set_disk_usage(&mut self, usage: Arc<DiskUsage>) {
+        self.touch_all().for_each(|replica| replica.set_disk_usage(&usage));
+        self.disk_usage = usage;
     }
 
     /// Divides `bytes` of cache evenly among the shards that this worker leads, or is about to.

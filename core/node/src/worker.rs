@@ -206,6 +206,12 @@ impl Worker {
             Input::Admin(ticket, request) => around.agent().admin(ticket, request, now),
             Input::Envelope(envelope) => self.deliver(envelope),
             Input::Disk(event) => self.disk_event(event),
+            Input::DiskUsage(usage) => {
+                self.roster.set_disk_usage(usage.clone());
+                if let Some(steward) = &mut around.steward {
+                    steward.agent().set_disk_usage(usage);
+                }
+            }
             Input::Note(Note(Memo::Directive(directive))) => self.obey(directive),
             Input::Note(Note(Memo::News { worker, news })) => {
                 let (steward, post) = around.steward();
@@ -300,6 +306,7 @@ impl Worker {
                 around.agent().synced(mark);
                 around.agent().saved(save, now);
             }
+            DiskEvent::Reserve { spare } => self.roster.set_spare_reserve(spare),
             DiskEvent::Space { full } => {
                 self.roster.set_disk_full(full);
                 if let Some(steward) = &mut around.steward {

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use tallyport_model::{
     ClusterId, GroupId, Instant, NodeId, ReplicaId, Slot,
     codec::Malformed,
-    disk::Recovered,
+    disk::{DiskUsage, Recovered},
     placement::{
         AdminAnswer, AdminRequest, Candidate, Claim, Delta, Message, Profile, ReplicaReport, Role,
         ShardMap, Standing,
@@ -138,6 +138,11 @@ impl Agent {
 
     pub fn set_disk_full(&mut self, full: bool) {
         self.reporter.disk_full = full;
+        self.reporter.hurry();
+    }
+
+    pub fn set_disk_usage(&mut self, usage: Arc<DiskUsage>) {
+        self.reporter.disk_usage = Some(usage);
     }
 
     /// These peers are up, but this node reaches them only through a relay.

@@ -231,8 +231,10 @@ impl Planner {
         self.settle_addresses(now);
         self.retire_empty_nodes();
         self.fleet.weigh();
+        self.fleet.learn_from_overflows(self.ledger.draft(), now);
         let mut seating = Seating::new(self.ledger.draft(), &self.fleet, now);
         moves::repair(&mut seating, &mut self.ledger, &self.tuning);
+        moves::relieve_full_disks(&mut seating, &mut self.ledger, &self.tuning);
         self.cursor = moves::balance(&mut seating, &mut self.ledger, self.cursor, &self.tuning);
         let searched = moves::balance_stride(&seating);
         let changed = leaders::choose(&mut seating, &mut self.ledger);

@@ -4,10 +4,11 @@
 //! every replica of the map's group, and only the leader answers. While the planner lets it rest, a
 //! node leaves out any report that is the same as the last.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
     GroupId, Instant, NodeId,
+    disk::DiskUsage,
     placement::{Message, Profile, ReplicaReport, Report, ShardMap, StallCause},
 };
 
@@ -22,6 +23,7 @@ pub(crate) struct Reporter {
     pub draining: bool,
     pub disk_full: bool,
     pub broken_links: Vec<NodeId>,
+    pub disk_usage: Option<Arc<DiskUsage>>,
     boot_mark: u64,
     sequence: u64,
     /// Each worker's replicas.
@@ -51,6 +53,7 @@ impl Reporter {
             draining: false,
             disk_full: false,
             broken_links: Vec::new(),
+            disk_usage: None,
             boot_mark: mark,
             sequence: 0,
             replicas: vec![Vec::new(); usize::from(workers)],
@@ -105,6 +108,7 @@ impl Reporter {
             accepted: self.planner.is_some(),
             draining: self.draining,
             disk_full: self.disk_full,
+            disk_usage: self.disk_usage.clone(),
             replicas: self.replicas.concat(),
             lost: record.lost.clone(),
             broken_links: self.broken_links.clone(),

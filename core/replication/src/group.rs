@@ -51,6 +51,9 @@ pub struct Group {
     pub(crate) incoming: Option<Incoming>,
     pub(crate) vetting: Vetting,
     pub(crate) disk_full: bool,
+    pub(crate) has_spare_reserve: bool,
+    /// About how many bytes this replica's rows take.
+    pub(crate) stored_bytes: u64,
 }
 
 impl Group {
@@ -148,6 +151,8 @@ impl Group {
             incoming: None,
             vetting: Vetting::Cleared,
             disk_full: false,
+            has_spare_reserve: false,
+            stored_bytes: 0,
             tuning,
             rng,
         };
@@ -175,10 +180,6 @@ impl Group {
             Done::Installed { index } => self.installed(index),
             Done::Loaded { .. } => {}
         }
-    }
-
-    pub fn set_disk_full(&mut self, full: bool) {
-        self.disk_full = full;
     }
 
     /// Does all that the inputs since the last turn call for, and whatever has fallen due.
@@ -242,15 +243,6 @@ impl Group {
     pub fn set_memory(&mut self, bytes: usize, most: &Tuning) {
         self.tuning.tail_bytes = most.tail_bytes.min(bytes / 4);
         self.tuning.backlog_bytes = most.backlog_bytes.min(bytes - bytes / 4);
-    }
-
-    /// Whether new writes should be refused for want of space, here or on too many followers.
-    pub fn is_full(&self) -> bool {
-        self.disk_full
-            || self.lead.as_ref().is_some_and(|lead| {
-                let full = |id| lead.peer(id).is_some_and(|peer| peer.health == Health::Full);
-                !members::is_quorum(&self.membership, |id| !full(id))
-            })
     }
 
     /// How long the oldest unfinished write to the log has waited, and the oldest to the engine.
@@ -322,7 +314,11 @@ impl Group {
     }
 
     pub(crate) fn message(&self, to: ReplicaId, term: u64, body: Body) -> Message {
-        Message { from: self.replica, to, term, health: self.health(), body }
+        let health = match self.health() {
+            Health::Full if self.can_leave_behind(to) => Health::Busy,
+            health => health,
+        };
+        Message { from: self.replica, to, term, health, body }
     }
 
     pub(crate) fn post(&mut self, message: Message) {

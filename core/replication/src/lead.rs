@@ -51,7 +51,7 @@ pub(crate) struct Leadership {
 pub(crate) struct Peer {
     pub id: ReplicaId,
     pub health: Health,
-    heard_at: Instant,
+    pub heard_at: Instant,
     pub answers: bool,
     /// It answers, and has all that was committed a heartbeat ago.
     pub caught_up: bool,

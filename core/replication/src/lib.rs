@@ -27,6 +27,7 @@ mod members;
 mod rehearse;
 mod restart;
 mod snapshot;
+mod space;
 mod wire;
 mod write;
 

@@ -34,6 +34,7 @@ pub(crate) struct Outgoing {
     index: u64,
     /// What the view holds, once it is open.
     applied: Option<Applied>,
+    bytes: u64,
     /// The `after` of the chunk that is being read.
     reading: Option<Option<Blob>>,
 }
@@ -58,7 +59,9 @@ impl Group {
     pub(crate) fn tend_snapshots(&mut self) {
         let log_start = self.log().start();
         let needs = self.peers().map(|(peer, progress)| {
-            let is_needy = peer.health == Health::Empty || progress.next_idx <= log_start.index;
+            let is_needy = peer.health == Health::Empty
+                || progress.next_idx <= log_start.index
+                || peer.health == Health::Full && self.can_leave_behind(peer.id);
             (peer.id, is_needy, peer.answers)
         });
         for (id, is_needy, answers) in needs.collect::<Vec<_>>() {
@@ -89,10 +92,10 @@ impl Group {
             let applied = Applied { replica: self.replica, position: ORIGIN, membership };
             self.ask_disk(Work::Checkpoint { bodies: Vec::new(), applied });
         }
-        let (number, age) = (self.rng.u64(..), self.age);
+        let (number, age, bytes) = (self.rng.u64(..), self.age, self.stored_bytes);
         let Some(peer) = self.peer_mut(follower) else { return };
         peer.snapshot =
-            Some(Outgoing { number, index: applied.index, applied: None, reading: None });
+            Some(Outgoing { number, index: applied.index, applied: None, bytes, reading: None });
         peer.progressed_at = age;
         self.checkpoint();
         self.ask_disk(Work::OpenSnapshot { snapshot: number });
@@ -119,9 +122,10 @@ impl Group {
 
     fn offer(&mut self, follower: ReplicaId) {
         let view = self.peer_mut(follower).and_then(|peer| peer.snapshot.as_ref());
-        if let Some(applied) = view.and_then(|view| view.applied.clone()) {
+        if let Some((applied, bytes)) = view.and_then(|it| Some((it.applied.clone()?, it.bytes))) {
             let log_start = self.log().start();
-            self.send(follower, Body::Offer { applied: Box::new(applied), log_start });
+            let bytes = self.can_leave_behind(follower).then_some(bytes);
+            self.send(follower, Body::Offer { applied: Box::new(applied), log_start, bytes });
         }
     }
 
@@ -175,10 +179,13 @@ impl Group {
         term: u64,
         applied: Applied,
         log_start: Position,
+        bytes: Option<u64>,
     ) {
+        let frees_space = self.would_free_space(bytes);
         let can_follow =
             self.committed() >= log_start.index || self.position(log_start.index) == log_start;
-        if can_follow && self.applier.applied.is_some() {
+        let prefers_snapshot = frees_space && !self.has_spare_reserve;
+        if can_follow && self.applier.applied.is_some() && !prefers_snapshot {
             // It draws the acceptance that tells the leader so.
             return self.step_append(leader, term, log_start, Vec::new(), 0);
         }
@@ -194,7 +201,7 @@ impl Group {
         if at.index <= self.committed() && self.position(at.index) != at {
             return self.send(leader, Body::Outdated { commit: self.position(self.committed()) });
         }
-        if self.disk_full {
+        if self.disk_full && !frees_space {
             return probe::reached("replication: no room for a snapshot");
         }
         probe::reached("replication: snapshot begun");

@@ -42,7 +42,7 @@ fn is_well_formed(message: &Message) -> bool {
         }
         Body::Outdated { commit } => is_entry(*commit),
         Body::Rejected { index, hint } => hint.index <= *index,
-        Body::Offer { applied, log_start } => {
+        Body::Offer { applied, log_start, .. } => {
             is_entry(applied.position)
                 && is_entry(*log_start)
                 && members::is_well_formed(&applied.membership)
@@ -119,17 +119,17 @@ impl Group {
             Body::Confirm { .. } => {}
             Body::Confirmed { round } => self.round_answered(from, term, round),
 
-            Body::Offer { applied, log_start } => self.offered(from, term, *applied, log_start),
+            Body::Offer { applied, log_start, bytes } => {
+                self.offered(from, term, *applied, log_start, bytes)
+            }
             Body::Outdated { commit } => self.offer_outdated(from, commit),
             Body::Pull { index, after } => self.pulled(from, index, after),
             Body::Chunk { index, after, rows, last } => self.chunk(from, index, after, rows, last),
         }
     }
 
-    /// A full disk keeps its reserve for when the whole group is full, and logs only what settles
-    /// the work that is already open.
     fn takes_entries(&self, leader: Health) -> bool {
-        let has_room = !self.disk_full || leader == Health::Full;
+        let has_room = self.has_space_for_entries(leader);
         has_room && self.applier.applied.is_some() && self.is_keeping_up()
     }
 

@@ -307,7 +307,7 @@ impl Leader {
         self.cache.budget = bytes;
     }
 
-    /// While the disk is full, new writes are refused. Reads and settling go on.
+    /// While the disk is full, writes that add data are refused. Deletes, reads and settling go on.
     pub fn refuse_writes(&mut self, disk_is_full: bool) {
         self.disk_is_full = disk_is_full;
     }

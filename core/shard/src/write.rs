@@ -72,6 +72,11 @@ impl Job {
         matches!(self.task, Task::Prepare(..))
     }
 
+    /// A receipt is data too, and is kept for ever.
+    fn may_add_data(&self) -> bool {
+        self.plan.receipt.is_some() || self.plan.steps.iter().any(|step| step.op.may_add_data())
+    }
+
     fn is_queued(&self) -> bool {
         self.awaits.is_some()
     }
@@ -208,7 +213,7 @@ impl Leader {
         if let Some(refusal) = self.repeat_receipt(&job.plan) {
             return self.refuse(job, refusal, clock);
         }
-        if self.disk_is_full && !is_expiry {
+        if self.disk_is_full && job.may_add_data() {
             return self.refuse(job, Refusal::DiskFull, clock);
         }
         let (mut awaits, mut uncertain) = (None, Vec::new());

@@ -79,7 +79,7 @@ impl Process {
         let group = match event {
             DiskEvent::Replica { group, .. } => Some(group),
             DiskEvent::NodeSaved { .. } => Some(GroupId::MAP),
-            DiskEvent::Space { .. } => None,
+            DiskEvent::Space { .. } | DiskEvent::Reserve { .. } => None,
             DiskEvent::Damaged { group, .. } => group,
         };
         match group {

@@ -126,6 +126,8 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
 fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
     let (mut draining, mut next_vitals) = (false, Instant::now() + monitor::VITALS_EVERY);
     let (mut lookout, mut next_look) = (Lookout::new(shared.config.memory), next_vitals);
+    let mut disk_usage = None;
+    shared.publish_disk_usage(&mut disk_usage);
     let stop = loop {
         match door.serve(shared, next_look) {
             Some(Notice::Terminate) if !draining => {
@@ -152,6 +154,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
                 if now >= next_vitals {
                     monitor::take_vitals(shared);
                     shared.fit_caches();
+                    shared.publish_disk_usage(&mut disk_usage);
                     next_vitals = now + monitor::VITALS_EVERY;
                 }
                 next_look = next_vitals.min(now + wait);

@@ -8,6 +8,8 @@ use std::{
     time::Instant,
 };
 
+use tallyport_model::disk::DiskUsage;
+use tallyport_node::Input;
 use tallyport_storage::Disk;
 
 use crate::{
@@ -74,6 +76,14 @@ impl Shared {
         (self.config.release_memory)();
         if memory::resident() > Some(Shares::of(self.config.memory).brink) {
             self.fit_caches();
+        }
+    }
+
+    /// Tells the workers how the disk's space is used, unless that is as they were `last` told.
+    pub fn publish_disk_usage(&self, last: &mut Option<Arc<DiskUsage>>) {
+        let usage = Arc::new(self.disk.space_usage());
+        if last.replace(usage.clone()).as_ref() != Some(&usage) {
+            self.tell_all(|| Mail::Input(Input::DiskUsage(usage.clone())));
         }
     }
 

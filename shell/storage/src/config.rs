@@ -4,6 +4,10 @@ use std::path::PathBuf;
 
 pub(crate) const MIB: u64 = 1 << 20;
 
+const USUAL_RESERVE: u64 = 1024 * MIB;
+/// The reserve holds this many write buffers: what has yet to be flushed, and one compaction.
+const BUFFERS_IN_RESERVE: u64 = 8;
+
 #[derive(Debug, Clone)]
 pub struct Config {
     pub dir: PathBuf,
@@ -17,6 +21,8 @@ pub struct Config {
     /// About the most that the log's files take. Half of it holds recent entries, from which a
     /// replica that was away catches up without a snapshot, and a restart replays no more.
     pub log_budget: u64,
+    /// What the engine gathers in memory before it flushes.
+    pub write_buffer: usize,
     /// The disk counts as full below this much free space. By default it is what a flush and a
     /// compaction need, or a tenth of a small file system.
     pub reserve: Option<u64>,
@@ -30,7 +36,36 @@ impl Config {
             workers,
             readers: (4 * usize::from(workers)).min(64),
             log_budget: (memory as u64).clamp(64 * MIB, 1024 * MIB),
+            write_buffer: (memory / 6).clamp(1 << 20, 256 << 20),
             reserve: None,
         }
+    }
+
+    /// The same, with budgets that suit a file system of this size. On a small one the reserve is
+    /// small, so everything that may have to fit in the reserve must be small too.
+    pub(crate) fn fitted_to(&self, capacity: u64) -> Config {
+        if self.reserve.is_some() {
+            return self.clone();
+        }
+        let reserve = self.ample_reserve().min(capacity / 10);
+        Config {
+            reserve: Some(reserve),
+            write_buffer: self.write_buffer.min((reserve / BUFFERS_IN_RESERVE).max(MIB) as usize),
+            log_budget: self.log_budget.min(reserve.max(16 * MIB)),
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn reserve(&self) -> u64 {
+        self.reserve.unwrap_or(self.ample_reserve())
+    }
+
+    /// What the engine may take for a moment, to merge its files.
+    pub(crate) fn compaction_space(&self) -> u64 {
+        self.reserve().clamp(BUFFERS_IN_RESERVE * MIB, self.ample_reserve()) / 2
+    }
+
+    fn ample_reserve(&self) -> u64 {
+        USUAL_RESERVE.max(BUFFERS_IN_RESERVE * self.write_buffer as u64)
     }
 }

@@ -79,10 +79,11 @@ impl Janitor<'_> {
     }
 
     fn round(&mut self) -> Result<(), Damage> {
-        let Shared { space, directory, log, .. } = self.shared;
+        let Shared { space, directory, log, engine, .. } = self.shared;
+        space.set_unflushed(engine.unflushed());
         space.check();
         if log.size() > IN_USE {
-            space.lay_ballast();
+            space.lay_ballast(log.size());
         }
         let witnessed = directory.witnessed();
         if std::mem::replace(&mut self.witness_synced, witnessed) != witnessed {
@@ -95,6 +96,7 @@ impl Janitor<'_> {
         // Half a stride, so that all have answered before the next purge.
         let span = LONGEST_TRIMMING.min(self.last_stride.elapsed() / 2);
         self.shared.notifier.notify(self.trims.drain(..).map(|(_, trim)| trim));
+        self.shared.space.set_unflushed(self.shared.engine.unflushed());
         self.shared.space.check();
         // This frees what was discarded after the last time of asking.
         self.shared.log.purge()?;
@@ -125,7 +127,6 @@ impl Janitor<'_> {
         if std::mem::replace(&mut self.engine_version, version) == version {
             return Ok(());
         }
-        self.shared.engine.tend_blobs();
         let mut events = Vec::new();
         let told = std::mem::take(&mut self.flushed);
         for (group, Applied { replica, position, .. }) in self.shared.engine.flushed()? {

@@ -6,6 +6,7 @@
 //!         ├─ engine writer   checkpoints, staged and then spilled ── copier: reads snapshots
 //!         └─ readers         loads that missed the cache, and old log entries
 //!            janitor         flushes, trims the log, watches free space
+//!            reclaimer       compacts deleted rows away
 //!            shredder        frees dead files gently
 //! ```
 //!
@@ -34,7 +35,7 @@ use std::{
 use crossbeam_channel::{Sender, unbounded};
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
-    disk::{DiskEvent, DiskRequest, Done, Recovered, Work},
+    disk::{DiskEvent, DiskRequest, DiskUsage, Done, Recovered, Work},
     rows::{Query, Row},
 };
 
@@ -45,8 +46,8 @@ use crate::{
 };
 
 /// How the names start of the threads that no request is waiting for, in the ordinary course.
-pub const BACKGROUND_THREADS: [&str; 4] =
-    ["rocksdb:", "disk-engine", "disk-janitor", "disk-shredder"];
+pub const BACKGROUND_THREADS: [&str; 5] =
+    ["rocksdb:", "disk-engine", "disk-janitor", "disk-reclaimer", "disk-shredder"];
 
 /// An open data directory. Dropping it finishes the queued writes and flushes the engine.
 pub struct Disk {
@@ -74,6 +75,8 @@ pub struct Usage {
 
 /// What all the disk's threads use.
 struct Shared {
+    /// As fitted to the file system.
+    config: Config,
     log: Log,
     engine: Engine,
     space: Arc<Space>,
@@ -147,6 +150,13 @@ impl Disk {
         threads.spawn("log", move |shared| log_writer.run(shared, &log_queue, &log_chores))?;
         threads.spawn("engine", move |shared| engine::write(shared, &engine_queue, &chores))?;
         threads.spawn("janitor", move |shared| janitor::run(shared, &chore_queue))?;
+        if true {
+            let stop = stop.clone();
+            threads.spawn("reclaimer", move |shared| {
+                let result = engine::reclaim::run(&shared.engine, &shared.config, &stop);
+                result.unwrap_or_else(|error| shared.fail(error));
+            })?;
+        }
         let dir = config.dir.join(directory::ENGINE);
         threads.spawn("shredder", move |shared| shredder::run(&dir, &shared.space, &stop))?;
         let fetchers = repeat_n(fetch_queue, config.readers.div_ceil(2).max(1));
@@ -225,6 +235,14 @@ impl Disk {
         self.shared.directory.vouch()
     }
 
+    /// What placement needs to know. The log's budget counts as used, since it soon will be.
+    pub fn space_usage(&self) -> DiskUsage {
+        let Shared { config, log, engine, space, .. } = &*self.shared;
+        let room = space.room().saturating_sub(config.log_budget.saturating_sub(log.size()));
+        let sizes = engine.shard_sizes().into_iter().map(|(shard, size)| (shard, rounded(size)));
+        DiskUsage { room: rounded(room), sizes: sizes.collect() }
+    }
+
     pub fn usage(&self) -> Usage {
         let Shared { log, engine, space, directory, .. } = &*self.shared;
         Usage {
@@ -235,6 +253,12 @@ impl Disk {
             syncs: directory.witnessed(),
         }
     }
+}
+
+/// Drops all but the first six binary digits, so that a small change is not news.
+fn rounded(bytes: u64) -> u64 {
+    let step = 1 << bytes.max(1).ilog2().saturating_sub(5).max(16);
+    bytes - bytes % step
 }
 
 /// Queues work for a thread. One that has met damage has said so and gone, and its work is never

@@ -32,7 +32,9 @@ impl Notifier {
                 DiskEvent::Replica { group, .. }
                 | DiskEvent::Damaged { group: Some(group), .. } => Place::Group(group),
                 DiskEvent::NodeSaved { .. } => Place::Agent,
-                DiskEvent::Space { .. } | DiskEvent::Damaged { group: None, .. } => {
+                DiskEvent::Space { .. }
+                | DiskEvent::Reserve { .. }
+                | DiskEvent::Damaged { group: None, .. } => {
                     batches.iter_mut().for_each(|batch| batch.push(event.clone()));
                     continue;
                 }

@@ -10,7 +10,7 @@ use crate::{
     engine::Engine,
     log,
     notifier::Notifier,
-    space::Space,
+    space::{self, Space},
 };
 
 pub(crate) fn recover(
@@ -19,7 +19,8 @@ pub(crate) fn recover(
 ) -> Result<(Shared, log::Writer, Recovered), OpenError> {
     let directory = Directory::open(&config.dir)?;
     let suspect = !directory.is_new() && directory.check_seal()?;
-    let space = Arc::new(Space::new(config, notifier.clone())?);
+    let config = &config.fitted_to(space::capacity(&config.dir)?);
+    let space = Arc::new(Space::new(config, notifier.clone()));
     // Opening writes a little, so a disk that filled up may need its ballast back.
     space.check();
 
@@ -50,11 +51,16 @@ pub(crate) fn recover(
         });
     }
     engine.forget(stored.into_keys())?;
+    replicas.iter().for_each(|replica| engine.set_written(replica.group, Some(0)));
 
     if directory.is_new() {
         directory::sync_directory(&config.dir.join(directory::LOG))?;
         directory.vouch()?;
     }
     let recovered = Recovered { node, replicas, mark: writer.mark(), suspect };
-    Ok((Shared { log, engine, space, notifier, directory }, writer, recovered))
+    Ok((
+        Shared { config: config.clone(), log, engine, space, notifier, directory },
+        writer,
+        recovered,
+    ))
 }

@@ -1,13 +1,14 @@
 //! Free space. The disk says that it is full while a reserve is still left, so that writes are
-//! refused above rather than failing here.
+//! refused above rather than failing here, and so that deletes can be logged and compacted.
 //!
-//! If something else takes the reserve too, a ballast file is deleted so that the writes already
-//! accepted can finish. If even that is not enough, writers wait for room and nothing is lost.
+//! Part of the reserve is held as a ballast file, which no other program can take. It is deleted
+//! when space runs out. If even that is not enough, writers wait for room and nothing is lost.
 
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
-    path::PathBuf,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -21,70 +22,118 @@ use tallyport_model::disk::DiskEvent;
 
 use crate::{Config, config::MIB, directory::BALLAST, notifier::Notifier};
 
-const RESERVE: u64 = 1024 * MIB;
-const MAX_BALLAST: u64 = 64 * MIB;
 const RETRY: Duration = Duration::from_millis(200);
+/// The ballast grows in steps of this size.
+const BALLAST_STEP: u64 = 64 * MIB;
+/// However fast the disk is written, it is checked each time that this fraction of the reserve is.
+const CHECK_DIVISOR: u64 = 32;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Level {
+    Ample,
+    /// The reserve has been reached, but half of it is left.
+    Full,
+    Critical,
+}
 
 pub(crate) struct Space {
     dir: PathBuf,
     reserve: u64,
-    /// A small node cannot have accepted more than this, and many may share a file system.
-    memory: u64,
+    /// Enough to flush all that the engine can hold in memory.
+    max_ballast: u64,
     free: AtomicU64,
-    /// Locked while a change is announced, so that workers hear changes in order.
-    full: Mutex<bool>,
+    /// What is free or in the ballast, less what the engine is about to flush.
+    usable: AtomicU64,
+    unflushed: AtomicU64,
+    written_since_check: AtomicU64,
+    /// Locked while space is measured and a change is announced, so that workers hear the latest.
+    level: Mutex<Level>,
     stopping: AtomicBool,
     notifier: Arc<Notifier>,
 }
 
+/// The size of the file system that holds `dir`.
+pub(crate) fn capacity(dir: &Path) -> io::Result<u64> {
+    let volume = statvfs(dir)?;
+    Ok(volume.f_blocks * volume.f_frsize)
+}
+
 impl Space {
-    pub fn new(config: &Config, notifier: Arc<Notifier>) -> io::Result<Space> {
-        let volume = statvfs(&config.dir)?;
-        Ok(Space {
+    pub fn new(config: &Config, notifier: Arc<Notifier>) -> Space {
+        Space {
             dir: config.dir.clone(),
-            reserve: config.reserve.unwrap_or(RESERVE.min(volume.f_blocks * volume.f_frsize / 10)),
-            memory: config.memory as u64,
-            free: AtomicU64::new(volume.f_bavail * volume.f_frsize),
-            full: Mutex::new(false),
+            reserve: config.reserve(),
+            max_ballast: (config.reserve() / 2).min(4 * config.write_buffer as u64),
+            free: 0.into(),
+            usable: 0.into(),
+            unflushed: 0.into(),
+            written_since_check: 0.into(),
+            level: Mutex::new(Level::Ample),
             stopping: AtomicBool::new(false),
             notifier,
-        })
+        }
     }
 
     pub fn free(&self) -> u64 {
         self.free.load(Relaxed)
     }
 
+    /// How much more can be written before the disk is near to being full.
+    pub fn room(&self) -> u64 {
+        self.usable.load(Relaxed).saturating_sub(self.ample_from())
+    }
+
+    /// A full disk must gain some space before it is full no longer, or it would fill again at once.
+    fn ample_from(&self) -> u64 {
+        self.reserve.saturating_add(self.reserve / 4)
+    }
+
     pub fn is_full(&self) -> bool {
-        *self.full.lock().expect("not poisoned")
+        *self.level.lock().expect("not poisoned") != Level::Ample
+    }
+
+    pub fn set_unflushed(&self, bytes: u64) {
+        self.unflushed.store(bytes, Relaxed);
+    }
+
+    pub fn note_written(&self, bytes: u64) {
+        if self.written_since_check.fetch_add(bytes, Relaxed) + bytes > self.reserve / CHECK_DIVISOR
+        {
+            self.check();
+        }
     }
 
     /// Looks at the file system, and tells the workers of any change.
     pub fn check(&self) {
+        let mut level = self.level.lock().expect("not poisoned");
+        self.written_since_check.store(0, Relaxed);
         let Ok(volume) = statvfs(&self.dir) else { return };
-        let free = volume.f_bavail * volume.f_frsize;
+        let (mut free, ballast) = (volume.f_bavail * volume.f_frsize, self.ballast());
+        let usable = (free + ballast).saturating_sub(self.unflushed.load(Relaxed));
+        let new_level = match *level {
+            _ if usable < self.reserve / 2 => Level::Critical,
+            Level::Ample if usable >= self.reserve => Level::Ample,
+            _ if usable >= self.ample_from() => Level::Ample,
+            _ => Level::Full,
+        };
+        if new_level != Level::Ample && free < self.reserve / 2 && self.drop_ballast() {
+            free += ballast;
+        }
         self.free.store(free, Relaxed);
-        // The gap holds the ballast twice, so that dropping or laying it never flips the verdict.
-        let roomy = self.reserve.saturating_add(2 * self.ballast_size());
-        if free < self.reserve {
-            self.announce(true);
-        } else if free >= roomy {
-            self.announce(false);
-        }
-        if free < self.ballast_size() {
-            self.drop_ballast();
-        }
+        self.usable.store(usable, Relaxed);
+        self.announce(&mut level, new_level);
     }
 
-    /// Lays the ballast if there is room. An idle node never asks, and so stays small.
-    pub fn lay_ballast(&self) {
-        let path = self.dir.join(BALLAST);
-        if self.is_full() || path.exists() {
+    /// Grows the ballast, if there is room. All that the engine has not flushed is in the log, so a
+    /// node with a small log needs little, and an idle node never asks.
+    pub fn lay_ballast(&self, log_size: u64) {
+        let wanted = (2 * log_size).next_multiple_of(BALLAST_STEP).min(self.max_ballast);
+        if self.is_full() || self.ballast() >= wanted {
             return;
         }
         // A file system that cannot do this merely has less slack.
-        if let Ok(file) = File::create(path) {
-            let _ = fallocate(file, FallocateFlags::empty(), 0, self.ballast_size());
+        if let Ok(file) = File::options().append(true).create(true).open(self.dir.join(BALLAST)) {
+            let _ = fallocate(file, FallocateFlags::empty(), 0, wanted);
         }
     }
 
@@ -107,7 +156,7 @@ impl Space {
         if self.is_stopping() {
             return false;
         }
-        self.announce(true);
+        self.announce(&mut self.level.lock().expect("not poisoned"), Level::Critical);
         if !self.drop_ballast() {
             thread::sleep(RETRY);
         }
@@ -123,18 +172,19 @@ impl Space {
         self.stopping.load(Relaxed)
     }
 
-    fn ballast_size(&self) -> u64 {
-        MAX_BALLAST.min(self.reserve / 4).min(self.memory)
+    fn ballast(&self) -> u64 {
+        fs::metadata(self.dir.join(BALLAST)).map_or(0, |file| file.blocks() * 512)
     }
 
     fn drop_ballast(&self) -> bool {
         fs::remove_file(self.dir.join(BALLAST)).is_ok()
     }
 
-    fn announce(&self, full: bool) {
-        let mut was_full = self.full.lock().expect("not poisoned");
-        if std::mem::replace(&mut *was_full, full) != full {
-            self.notifier.notify([DiskEvent::Space { full }]);
-        }
+    fn announce(&self, level: &mut Level, new: Level) {
+        let old = std::mem::replace(level, new);
+        let (spare, full) = (new == Level::Full, new != Level::Ample);
+        let reserve = (spare != (old == Level::Full)).then_some(DiskEvent::Reserve { spare });
+        let space = (full != (old != Level::Ample)).then_some(DiskEvent::Space { full });
+        self.notifier.notify(reserve.into_iter().chain(space));
     }
 }

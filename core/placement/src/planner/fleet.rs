@@ -1,11 +1,12 @@
 //! What the planner has heard: which nodes are alive, how far their disks have got, and what each
 //! group's leader says. Only the marks outlive this planner.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     GroupId, HashMap, Instant, NodeId, ReplicaId,
+    disk::DiskUsage,
     placement::{Leading, Report, ShardMap},
 };
 
@@ -54,6 +55,9 @@ pub(super) struct Node {
     mark: Mark,
     mark_is_new: bool,
     pub draining: bool,
+    /// Since when its disk has been full.
+    pub full_since: Option<Instant>,
+    pub disk_usage: Option<Arc<DiskUsage>>,
     pub lost: Vec<(GroupId, ReplicaId)>,
 }
 
@@ -71,6 +75,8 @@ pub(super) struct Group {
     misweighed: Option<Instant>,
     /// When its leader or its voters last changed.
     disturbed: Instant,
+    /// What a copy that filled its disk has shown its size to be at least, and until when.
+    least_size: (u64, Instant),
 }
 
 pub(super) struct Fleet {
@@ -139,6 +145,13 @@ impl Fleet {
         if node.draining != report.draining || node.lost != report.lost {
             tidings = Tidings::Urgent;
         }
+        if node.full_since.is_some() != report.disk_full {
+            (node.full_since, tidings) = (report.disk_full.then_some(now), Tidings::Urgent);
+        }
+        if node.disk_usage != report.disk_usage {
+            node.disk_usage.clone_from(&report.disk_usage);
+            tidings = tidings.max(Tidings::Traffic);
+        }
         (node.heard, node.incarnation, node.sequence) = (now, report.incarnation, report.sequence);
         (node.version, node.draining) = (report.version, report.draining);
         node.lost.clone_from(&report.lost);
@@ -168,6 +181,7 @@ impl Fleet {
             weight: 1,
             misweighed: None,
             disturbed: now,
+            least_size: (0, now),
         });
         if leading.term < group.leading.term {
             return Tidings::News;
@@ -218,6 +232,29 @@ impl Fleet {
         self.groups.get(&group).map_or(1, |group| group.weight)
     }
 
+    /// About how many bytes a new replica of the group would take.
+    pub fn size(&self, group: GroupId, now: Instant) -> u64 {
+        let Some(state) = self.groups.get(&group) else { return 0 };
+        let reported = self.nodes.get(&state.leader).map_or(0, |leader| leader.size_of(group));
+        let (least, until) = state.least_size;
+        if now < until { reported.max(least) } else { reported }
+    }
+
+    /// Sizes are estimates. When an unfinished copy turns out larger than expected and its disk is
+    /// full, the group counts as larger still for a while, so that the move is not tried again.
+    pub fn learn_from_overflows(&mut self, map: &ShardMap, now: Instant) {
+        for (id, assignment) in &map.groups {
+            let Some(group) = self.groups.get_mut(id) else { continue };
+            let voters = &group.leading.membership.voters;
+            let newcomers = assignment.target.iter().filter(|it| !voters.contains(it));
+            let nodes = newcomers.filter_map(|replica| self.nodes.get(&replica.node()));
+            let full = nodes.filter(|node| node.full_since.is_some());
+            if let Some(copied) = full.map(|node| node.size_of(*id)).max() {
+                group.least_size = (copied.saturating_mul(2), now + self.tuning.dead_after);
+            }
+        }
+    }
+
     pub fn disturb(&mut self, group: GroupId, now: Instant) {
         self.groups.entry(group).and_modify(|group| group.disturbed = now);
     }
@@ -258,6 +295,10 @@ impl Fleet {
 }
 
 impl Node {
+    pub fn size_of(&self, group: GroupId) -> u64 {
+        self.disk_usage.as_ref().map_or(0, |usage| usage.size_of(group))
+    }
+
     pub fn silence(&self, now: Instant) -> Duration {
         now - self.heard
     }

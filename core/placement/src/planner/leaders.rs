@@ -79,6 +79,7 @@ fn able(seating: &Seating, map: &ShardMap, group: GroupId) -> impl Iterator<Item
     let leading = seating.state(group).map(|state| &state.leading);
     map.groups[&group].target[1..].iter().copied().filter(move |replica| {
         seating.seat(replica.node()).open
+            && seating.seat(replica.node()).full_for.is_none()
             && leading.is_some_and(|it| {
                 it.membership.voters.contains(replica) && it.caught_up.contains(replica)
             })

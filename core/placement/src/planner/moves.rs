@@ -4,6 +4,9 @@
 //! then if its worker holds less, then if it has more shards in common with those replicas, which
 //! keeps crews together, and then if its node holds less.
 //!
+//! No replica goes to a disk that is full, or that it would fill. Replicas leave a full disk a few
+//! at a time, until it is full no longer.
+//!
 //! Repairs come first. A group is touched only while it has a leader, and no node takes part in
 //! more than a few copies at once.
 
@@ -13,7 +16,7 @@ use std::{
 };
 
 use tallyport_model::{
-    GroupId, NodeId, ReplicaId,
+    GroupId, HashMap, NodeId, ReplicaId,
     event::{Event, MoveReason},
     placement::{Assignment, Role},
     probe,
@@ -35,6 +38,10 @@ const REPAIR_BUDGET: usize = 65_536;
 const BALANCE_BUDGET: usize = 8192;
 /// A newcomer whose node is down for this many times `down_after` is given up on.
 const STALLED_AFTER: u32 = 5;
+/// The space that a new replica must find, as a percentage of its size. A move that is merely for
+/// balance leaves more, so that it need not soon be undone.
+const SPACE_FOR_REPAIR: u8 = 125;
+const SPACE_FOR_BALANCE: u8 = 200;
 
 /// Replaces replicas that are gone or have to go, and adds those that a group is short of.
 pub(super) fn repair(seating: &mut Seating, ledger: &mut Ledger, tuning: &Tuning) {
@@ -66,16 +73,7 @@ pub(super) fn repair(seating: &mut Seating, ledger: &mut Ledger, tuning: &Tuning
         }
         searches -= 1;
         let assignment = &ledger.draft().groups[&group];
-        let others = sites_without(seating, assignment, doomed);
-        // A new disk at the old address restores the layout as it was.
-        let vacated = doomed.map(|replica| seating.seat(replica.node()).site);
-        let is_heir = |seat: &Seat| vacated.is_some_and(|site| site.is_at(seat.site));
-        let best = vacancies(seating, group, assignment, doomed).min_by_key(|seat| {
-            let (worker, average) = seat.replicas.with(group, 1);
-            let kinship = Reverse(seating.kinship(seat.node, assignment, doomed));
-            (seat.site.clashes(&others), !is_heir(seat), is_busy(seat), worker, kinship, average)
-        });
-        match (best, doomed) {
+        match (best_place(seating, group, assignment, doomed, tuning), doomed) {
             (Some(seat), _) if !is_busy(seat) => {
                 probe::reached("placement: a replica is rebuilt");
                 let to = seat.node;
@@ -96,6 +94,68 @@ pub(super) fn repair(seating: &mut Seating, ledger: &mut Ledger, tuning: &Tuning
                 }
             }
             _ => {}
+        }
+    }
+}
+
+/// The node that should get the replica which replaces `doomed`, or is added if that is `None`.
+fn best_place<'a>(
+    seating: &'a Seating,
+    group: GroupId,
+    assignment: &'a Assignment,
+    doomed: Option<ReplicaId>,
+    tuning: &Tuning,
+) -> Option<&'a Seat> {
+    let is_busy = |seat: &Seat| seat.copies >= tuning.repairs_per_node;
+    let others = sites_without(seating, assignment, doomed);
+    // A new disk at the old address restores the layout as it was.
+    let vacated = doomed.map(|replica| seating.seat(replica.node()).site);
+    let is_heir = |seat: &Seat| vacated.is_some_and(|site| site.is_at(seat.site));
+    vacancies(seating, group, assignment, doomed).min_by_key(|seat| {
+        let (worker, average) = seat.replicas.with(group, 1);
+        let kinship = Reverse(seating.kinship(seat.node, assignment, doomed));
+        (seat.site.clashes(&others), !is_heir(seat), is_busy(seat), worker, kinship, average)
+    })
+}
+
+/// Moves replicas off full disks. A group that takes no writes moves one at once. The others wait
+/// until the disk has stayed full for a while, since some other program may be about to free it.
+pub(super) fn relieve_full_disks(seating: &mut Seating, ledger: &mut Ledger, tuning: &Tuning) {
+    let mut leaving = HashMap::<NodeId, usize>::default();
+    let mut needs = Vec::new();
+    for (&group, assignment) in &ledger.draft().groups {
+        assignment.leaving.iter().for_each(|it| *leaving.entry(it.node()).or_default() += 1);
+        let is_full = |replica: &&ReplicaId| seating.seat(replica.node()).full_for.is_some();
+        let full = assignment.target.iter().filter(is_full).count();
+        if let Some(state) = seating.state(group).filter(|_| full > 0)
+            && assignment.leaving.is_empty()
+            && assignment.is_met_by(&state.leading.membership)
+        {
+            needs.push((2 * full >= assignment.target.len(), group, state.leader));
+        }
+    }
+    needs.sort_by_key(|&(is_urgent, ..)| !is_urgent);
+
+    let is_busy = |seat: &Seat| seat.copies >= tuning.repairs_per_node;
+    let mut searches = REPAIR_BUDGET.div_ceil(seating.seats.len());
+    for (is_urgent, group, leader) in needs {
+        let assignment = &ledger.draft().groups[&group];
+        let left = |replica: &ReplicaId| leaving.get(&replica.node()).copied().unwrap_or(0);
+        let may_leave = |replica: &ReplicaId| {
+            seating.seat(replica.node()).full_for.is_some_and(|full_for| {
+                is_urgent || full_for >= tuning.settle_for && left(replica) < tuning.moves_per_node
+            })
+        };
+        let from = assignment.target.iter().copied().filter(may_leave).min_by_key(left);
+        let Some(from) = from.filter(|_| searches > 0 && !is_busy(seating.seat(leader))) else {
+            continue;
+        };
+        searches -= 1;
+        let best = best_place(seating, group, assignment, Some(from), tuning);
+        if let Some(to) = best.filter(|seat| !is_busy(seat)).map(|seat| seat.node) {
+            probe::reached("placement: a replica leaves a full disk");
+            *leaving.entry(from.node()).or_default() += 1;
+            start(seating, ledger, group, leader, Some(from), to);
         }
     }
 }
@@ -131,6 +191,7 @@ fn is_doomed(
     seat.role != Role::Active
         || seat.silence >= tuning.dead_after
         || (is_newcomer && seat.silence >= tuning.down_after * STALLED_AFTER)
+        || (is_newcomer && seat.full_for.is_some())
         || seating.is_lost(group, replica)
 }
 
@@ -228,7 +289,8 @@ fn best_move(
         let donor = seating.seat(from.node());
         let here @ (clashes_left, level_left) = merit(donor, 0);
         let has_room = |seat: &Seat| fair.compare(&seat.replicas).is_lt();
-        let vacancies = vacancies(seating, group, assignment, Some(from));
+        let vacancies = vacancies(seating, group, assignment, Some(from))
+            .filter(|seat| seating.has_space(seat, group, SPACE_FOR_BALANCE));
         let best =
             vacancies.filter(|seat| seat.steady && merit(seat, 1) < here).min_by_key(|seat| {
                 let (clashes, (worker, average)) = merit(seat, 1);
@@ -263,6 +325,7 @@ fn vacancies<'a>(
     };
     seating.seats.iter().filter(move |seat| {
         seat.open
+            && seating.has_space(seat, group, SPACE_FOR_REPAIR)
             && assignment.generation < u16::MAX
             && assignment.replica_on(seat.node).is_none_or(yields)
     })

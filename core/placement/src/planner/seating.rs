@@ -21,7 +21,13 @@ pub(super) struct Seat {
     pub open: bool,
     /// Open for long enough to be given them merely for balance.
     pub steady: bool,
-    /// Known to be down or going.
+    /// For how long its disk has been full.
+    pub full_for: Option<Duration>,
+    /// The bytes that its disk said it could take.
+    room: u64,
+    /// How much larger its replicas will be once they are all copied.
+    incoming_bytes: i128,
+    /// Known to be down, full or going.
     unfit: bool,
     pub replicas: Tally,
     /// By weight.
@@ -56,7 +62,12 @@ impl<'a> Seating<'a> {
                 silence: node.silence(now),
                 open: uptime.is_some(),
                 steady: uptime.is_some_and(|uptime| uptime >= tuning.settle_for),
-                unfit: !staying || node.silence(now) >= tuning.down_after,
+                full_for: node.full_since.map(|since| now - since),
+                room: node.disk_usage.as_ref().map_or(u64::MAX, |usage| usage.room),
+                incoming_bytes: 0,
+                unfit: node.full_since.is_some()
+                    || !staying
+                    || node.silence(now) >= tuning.down_after,
                 replicas: Tally::new(member.profile.workers),
                 leaders: Tally::new(member.profile.workers),
                 copies: 0,
@@ -155,6 +166,21 @@ impl<'a> Seating<'a> {
         }
     }
 
+    /// Whether the node's disk can take this percentage of the group's size, besides all that is
+    /// already on its way there, and not be full.
+    pub fn has_space(&self, seat: &Seat, group: GroupId, percent: u8) -> bool {
+        let needed = i128::from(self.fleet.size(group, self.now)) * i128::from(percent) / 100;
+        seat.full_for.is_none() && needed + seat.incoming_bytes.max(0) <= seat.room.into()
+    }
+
+    fn count_bytes(&mut self, group: GroupId, assignment: &Assignment, sign: i128) {
+        let size = i128::from(self.fleet.size(group, self.now));
+        for node in assignment.target.iter().map(|replica| replica.node()) {
+            let missing = size - i128::from(self.fleet.node(node).size_of(group));
+            self.seat_mut(node).incoming_bytes += sign * missing;
+        }
+    }
+
     pub fn count_copy(&mut self, from: NodeId, to: NodeId) {
         self.seat_mut(from).copies += 1;
         self.seat_mut(to).copies += 1;
@@ -179,6 +205,7 @@ impl<'a> Seating<'a> {
     fn count(&mut self, group: GroupId, assignment: &Assignment) {
         self.tally(group, assignment, Tally::add);
         self.share(group, assignment, 1);
+        self.count_bytes(group, assignment, 1);
     }
 
     /// Changes an assignment, and keeps the counts true.
@@ -190,6 +217,7 @@ impl<'a> Seating<'a> {
     ) {
         self.tally(group, &ledger.draft().groups[&group], Tally::remove);
         self.share(group, &ledger.draft().groups[&group], -1);
+        self.count_bytes(group, &ledger.draft().groups[&group], -1);
         ledger.edit_group(group, edit);
         self.count(group, &ledger.draft().groups[&group]);
     }

@@ -21,6 +21,8 @@ pub struct Group {
     /// Requests a second.
     pub rate: u64,
     pub open_intents: u64,
+    /// How long a copy takes, if not `COPY`.
+    pub copy_time: Option<Duration>,
     requests: u64,
     last_led: Instant,
 }
@@ -58,12 +60,12 @@ impl Group {
         if assignment.is_behind(&self.membership()) {
             return;
         }
-        let target = &assignment.target;
+        let (target, copied) = (&assignment.target, now + self.copy_time.unwrap_or(COPY));
         self.learners.retain(|learner, _| target.contains(learner));
         for &newcomer in target.iter().filter(|replica| !self.voters.contains(replica)) {
-            let done = self.learners.entry(newcomer).or_insert(now + COPY);
+            let done = self.learners.entry(newcomer).or_insert(copied);
             if !runs(newcomer) {
-                *done = now + COPY;
+                *done = copied;
             }
         }
         if self.learners.values().all(|&done| done <= now) {

@@ -1,6 +1,7 @@
 //! Stories of whole clusters, told to real agents over a pretend network and a pretend Raft.
 
 mod forming;
+mod full_disks;
 mod groups;
 mod growing;
 mod healing;

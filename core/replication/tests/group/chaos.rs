@@ -141,7 +141,7 @@ fn nonsense(rng: &mut fastrand::Rng, term: u64, index: u64) -> Body {
         9 => Body::Confirmed { round: at.index },
         10 => {
             let applied = Box::new(Applied { replica: replica(0), position: at, membership });
-            Body::Offer { applied, log_start: other }
+            Body::Offer { applied, log_start: other, bytes: yes.then_some(0) }
         }
         11 => Body::Pull { index: at.index, after: None },
         12 => Body::Chunk { index: at.index, after: None, rows: Vec::new(), last: yes },

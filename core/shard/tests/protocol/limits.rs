@@ -57,6 +57,16 @@ fn a_full_disk_refuses_new_writes_but_settles_and_reads() {
 }
 
 #[test]
+fn full_disks_take_deletes_across_shards_but_nothing_that_adds_data() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("SET a1 1, SET b1 1"), "ok");
+    ['a', 'b'].into_iter().for_each(|shard| rig.shard(shard).leader.refuse_writes(true));
+    assert_eq!(rig.run("DEL a1, SET b2 1"), "DiskFull");
+    assert_eq!(rig.run("DEL a1, DEL b1"), "ok");
+    assert_eq!([rig.run("GET a1"), rig.run("GET b1")], ["nil", "nil"]);
+}
+
+#[test]
 fn a_new_leader_pushes_what_it_inherits_a_few_at_a_time() {
     let mut rig = Rig::tuned(|tuning| tuning.shard.cleanup_budget = 10);
     (0..100).for_each(|_| drop(rig.prepare(TRANSFER)));

@@ -7,10 +7,14 @@ use tallyport_model::{GroupId, codec, disk::Applied, rows::Row};
 
 use super::{
     Engine,
+    activity::WriteCounts,
     keys::{self, Family},
     run::{Net, Outcomes, Run},
 };
 use crate::error::Damage;
+
+/// A hash is deleted as a range only if it is large, but how large is not known here.
+const ROWS_IN_A_RANGE: u64 = 100_000;
 
 impl Engine {
     pub(super) fn checkpoint(
@@ -48,7 +52,10 @@ impl Engine {
         self.spill(group)?;
         // A range deletion slows every group's reads for a while, so a new replica is spared it.
         let has_rows = self.applied(group)?.is_some();
-        self.write(group, applied, || self.removal(has_rows.then_some(group)))
+        let counts = if has_rows { WriteCounts::RANGE_DELETED } else { WriteCounts::default() };
+        self.write(group, applied, || (self.removal(has_rows.then_some(group)), counts))?;
+        self.set_written(group, applied.map(|_| 0));
+        Ok(())
     }
 
     pub(super) fn spill(&self, group: GroupId) -> Result<(), Damage> {
@@ -70,7 +77,10 @@ impl Engine {
                 batch.delete_range_cf(self.family(Family::of(prefix)), first, end);
             }
             let outcomes = Outcomes::starting_at(runs, &[]);
-            self.with_rows(batch, group, outcomes.map(|outcome| (outcome.name, outcome.value())))
+            let rows = outcomes.map(|outcome| (outcome.name, outcome.value()));
+            let (batch, mut counts) = self.with_rows(batch, group, rows);
+            counts.deletes += deleted_first.len() as u64 * ROWS_IN_A_RANGE;
+            (batch, counts)
         })
     }
 
@@ -80,18 +90,24 @@ impl Engine {
         mut batch: WriteBatch,
         group: GroupId,
         rows: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
-    ) -> WriteBatch {
+    ) -> (WriteBatch, WriteCounts) {
         let families = Family::ALL.map(|family| self.family(family));
-        let mut key = Vec::new();
+        let (mut key, mut counts) = (Vec::new(), WriteCounts::default());
         for (name, value) in rows {
-            let family = families[Family::of(name) as usize];
+            let family = Family::of(name);
+            if family != Family::Ledger {
+                counts.puts += u64::from(value.is_some());
+                counts.deletes += u64::from(value.is_none());
+                counts.put_bytes += value.map_or(0, |value| name.len() + value.len()) as u64;
+            }
+            let family = families[family as usize];
             keys::set_row(&mut key, group, name);
             match value {
                 Some(value) => batch.put_cf(family, &key, value),
                 None => batch.delete_cf(family, &key),
             }
         }
-        batch
+        (batch, counts)
     }
 
     /// A batch that deletes these groups' rows and their [`Applied`].
@@ -112,15 +128,18 @@ impl Engine {
         &self,
         group: GroupId,
         applied: Option<&Applied>,
-        batch: impl Fn() -> WriteBatch,
+        batch: impl Fn() -> (WriteBatch, WriteCounts),
     ) -> Result<(), Damage> {
         self.patiently(|| {
-            let mut batch = batch();
+            let (mut batch, counts) = batch();
             if let Some(applied) = applied {
                 let ledger = self.family(Family::Ledger);
                 batch.put_cf(ledger, keys::applied(group), codec::encode(applied));
             }
-            self.db.write_without_wal(batch)
+            self.db.write_without_wal(batch)?;
+            self.note_write(group, counts);
+            self.space.note_written(counts.put_bytes);
+            Ok(())
         })
     }
 }

@@ -3,21 +3,20 @@
 //! Each write carries its group's [`Applied`], and a flush takes whole writes. So a crash leaves a
 //! group at the end of some write, and the Raft log supplies the rest.
 
+mod activity;
 mod change;
 mod cursor;
 mod keys;
 mod options;
 mod read;
+pub(crate) mod reclaim;
 mod run;
 mod stage;
 mod writer;
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex},
 };
 
 use rocksdb::{Cache, ColumnFamily, DB, ReadOptions, ReadTier, WriteBatch, properties};
@@ -28,17 +27,13 @@ use tallyport_model::{
 };
 
 pub(crate) use self::writer::{Job, write};
-use self::{keys::Family, stage::Stages};
+use self::{activity::Activity, keys::Family, stage::Stages};
 use crate::{
     Config, OpenError,
     directory::{Directory, ENGINE},
     error::Damage,
     space::Space,
 };
-
-/// The share of blob files that is garbage when its collection starts, and when it stops.
-const COLLECT_FROM_PERCENT: u64 = 20;
-const COLLECT_UNTIL_PERCENT: u64 = 10;
 
 pub(crate) struct Engine {
     db: DB,
@@ -48,7 +43,7 @@ pub(crate) struct Engine {
     /// Made once, since every transaction uses it.
     without_io: ReadOptions,
     scan_luck: read::Luck,
-    collects_blobs: AtomicBool,
+    activity: Mutex<Activity>,
 }
 
 impl Engine {
@@ -65,12 +60,12 @@ impl Engine {
         let without_io = reading(ReadTier::BlockCache);
         let engine = Engine {
             db,
-            stages: Stages::new(options::write_buffer(config)),
+            stages: Stages::new(config.write_buffer),
             cache,
             space,
             without_io,
             scan_luck: Default::default(),
-            collects_blobs: false.into(),
+            activity: Default::default(),
         };
         match engine.owner(directory).map_err(OpenError::from_library)? {
             Some(owner) if owner == codec::encode(&directory.node()) => Ok(engine),
@@ -124,21 +119,6 @@ impl Engine {
         self.db.flush_cfs_opt(&Family::ALL.map(|family| self.family(family)), &Default::default())
     }
 
-    /// While collection is on, every compaction moves the oldest blobs, even if they all live. So it
-    /// is on only while there is garbage enough to be worth that.
-    pub fn tend_blobs(&self) {
-        let garbage = self.total(c"rocksdb.live-blob-file-garbage-size");
-        let percent = garbage * 100 / self.total(c"rocksdb.live-blob-file-size").max(1);
-        let was_on = self.collects_blobs.load(Relaxed);
-        let on = percent >= if was_on { COLLECT_UNTIL_PERCENT } else { COLLECT_FROM_PERCENT };
-        let setting = [("enable_blob_garbage_collection", if on { "true" } else { "false" })];
-        let set = |family| self.db.set_options_cf(self.family(family), &setting).is_ok();
-        // A failure is tried again after the next flush.
-        if on != was_on && [Family::Data, Family::Receipts].into_iter().all(set) {
-            self.collects_blobs.store(on, Relaxed);
-        }
-    }
-
     /// A number that changes with every flush.
     pub fn version(&self) -> u64 {
         self.total(properties::CURRENT_SUPER_VERSION_NUMBER)
@@ -151,6 +131,11 @@ impl Engine {
     pub fn memory(&self) -> u64 {
         self.total(properties::SIZE_ALL_MEM_TABLES)
             + (self.cache.get_usage() + self.stages.size()) as u64
+    }
+
+    /// About how much the engine's files will grow at the next flush.
+    pub fn unflushed(&self) -> u64 {
+        self.total(properties::CUR_SIZE_ALL_MEM_TABLES) + self.stages.size() as u64
     }
 
     fn total(&self, property: impl rocksdb::CStrLike + Copy) -> u64 {

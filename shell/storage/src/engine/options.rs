@@ -32,7 +32,7 @@ pub fn database(config: &Config, new: bool) -> Options {
     options.create_missing_column_families(new);
     // Without a write-ahead log, only this keeps the families at one checkpoint.
     options.set_atomic_flush(true);
-    options.set_db_write_buffer_size(write_buffer(config));
+    options.set_db_write_buffer_size(config.write_buffer);
     options.set_allow_concurrent_memtable_write(false);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_max_file_opening_threads(2);
@@ -69,13 +69,16 @@ fn start_compaction_threads(count: i32) {
 }
 
 pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDescriptor {
-    let buffer = write_buffer(config);
+    let buffer = config.write_buffer;
     let mut options = Options::default();
     options.set_compression_type(DBCompressionType::None);
     options.set_write_buffer_size(buffer);
     options.set_max_write_buffer_number(2);
     options.set_arena_block_size((buffer / 32).min(1 << 20));
     options.set_max_bytes_for_level_base(4 * buffer as u64);
+    // A compaction keeps its inputs until it ends, so it has to fit in the disk's reserve.
+    options.set_max_compaction_bytes(config.compaction_space());
+    options.set_target_file_size_base((config.compaction_space() / 8).min(64 * MIB));
 
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(cache);
@@ -90,8 +93,9 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
         add_filters(&mut options, &mut table);
         options.set_enable_blob_files(true);
         options.set_min_blob_size(BLOB_BYTES);
+        options.set_blob_file_size(blob_file_size(config));
         options.set_blob_cache(cache);
-        // Collection is off until there is garbage: see `Engine::tend_blobs`.
+        // Collection is off until there is garbage: see `reclaim`.
         options.set_blob_gc_force_threshold(0.8);
     }
     if family == Family::Receipts {
@@ -119,7 +123,6 @@ fn add_filters(options: &mut Options, table: &mut BlockBasedOptions) {
     table.set_pin_l0_filter_and_index_blocks_in_cache(true);
 }
 
-/// What the families may gather between them before they are flushed together.
-pub fn write_buffer(config: &Config) -> usize {
-    (config.memory / 6).clamp(1 << 20, 256 << 20)
+pub fn blob_file_size(config: &Config) -> u64 {
+    config.compaction_space() / 4
 }

@@ -90,12 +90,14 @@ impl Writer {
         }
         let mut events = Vec::new();
         while let Some(first) = turns.pop() {
+            let written_before = self.written_this_stride;
             if let Err(damage) = self.write(shared, first, turns, &mut events) {
                 return shared.fail(damage);
             }
             shared.notifier.notify(events.drain(..));
             // Only after the answers, which need not wait for it. Failing costs only evidence.
             let _ = shared.directory.witness(self.stamp.mark);
+            shared.space.note_written(self.written_this_stride - written_before);
             if self.written_this_stride >= self.budget / STRIDES {
                 send(chores, Chore::Trim(self.end_stride(shared.log.size())));
             }
