@@ -238,7 +238,8 @@ impl Leader {
             && self.readers.is_empty()
             && self.pins.is_empty()
             && self.ledger.is_idle()
-            && !self.cache.has_history();
+            && !self.cache.has_history()
+            && self.cache.bytes() <= self.cache.budget;
         let due = |queue: &VecDeque<(Instant, Attempt)>| queue.front().map(|(due, _)| *due);
         let sweep = (!idle).then_some(self.next_sweep);
         let at_once = (!self.postponed.is_empty() && !self.batch_is_full()).then_some(Instant(0));

@@ -87,3 +87,13 @@ fn a_flood_of_overwrites_does_not_fill_memory_with_old_versions() {
     rig.pass(50);
     assert!(rig.report('a').cached_bytes < 5 << 20);
 }
+
+#[test]
+fn an_idle_leader_gives_memory_back_when_its_budget_shrinks() {
+    let mut rig = Rig::new();
+    fill(&mut rig, "d", 0..2000);
+    rig.pass(12_000);
+    rig.shard('d').leader.set_memory(1000);
+    rig.pass(100);
+    assert!(rig.report('d').cached_bytes <= 1000);
+}

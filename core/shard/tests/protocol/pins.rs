@@ -1,6 +1,9 @@
 //! A pinned snapshot is one moment for as long as it is held, or else it is lost.
 
-use crate::rig::{Kind::*, Rig, TRANSFER, WAITING};
+use crate::{
+    cache::fill,
+    rig::{Kind::*, Rig, TRANSFER, WAITING},
+};
 
 #[test]
 fn a_pin_outlives_the_history_and_keeps_none() {
@@ -53,6 +56,23 @@ fn what_commits_while_a_pin_is_being_made_is_undone_however_long_that_takes() {
     rig.shard('b').stalls.engine = false;
     assert_eq!(rig.wait(pin), "pinned");
     assert_eq!(rig.run("PINNED GET a, GET b, ALL b1, GET c"), "10 10 0-fields 10");
+    rig.kill_coordinator();
+}
+
+/// An add is undone by subtracting it, which needs the field's value to be in memory.
+#[test]
+fn a_large_hash_keeps_the_fields_that_an_unfinished_pin_must_undo() {
+    let mut rig = Rig::new();
+    fill(&mut rig, "d", 0..2000);
+    rig.pass(2000);
+    let earlier = rig.prepare("SET d1 1, ADD a -1");
+    let pin = rig.send("PIN");
+    assert_eq!(rig.run("ADD d.7 5, ADD a -5"), "ok");
+    rig.pass(100);
+    rig.shard('d').evict();
+    assert_eq!(rig.answer(pin), WAITING);
+    assert_eq!([rig.decide(&earlier), rig.wait(pin)], ["ok", "pinned"]);
+    assert_eq!([rig.run("PINNED GET d.7, GET a"), rig.run("GET d.7")], ["1 10", "6"]);
     rig.kill_coordinator();
 }
 
