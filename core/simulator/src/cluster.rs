@@ -9,7 +9,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Envelope, GroupId, Message, NodeId, Timestamp, codec,
+    Envelope, GroupId, Instant, Message, NodeId, Timestamp, codec,
     disk::{DiskEvent, DiskRequest, EntryKind, Work},
     event::Event,
     placement::{AdminAnswer, AdminRequest, Leading, Role, ShardMap},
@@ -243,7 +243,7 @@ impl Cluster {
         if request == Request::Pin {
             self.pinners.insert(self.history.calls.len(), (index, worker));
         }
-        self.request_of(index, worker, request)
+        self.request_of(index, worker, request, None)
     }
 
     /// Releases the pin that this call got, if it got one and its machine runs.
@@ -252,16 +252,27 @@ impl Cluster {
             && let Some((index, worker)) = self.pinners.remove(&call)
             && self.machines[index].process.is_some()
         {
-            self.request_of(index, worker, Request::Unpin(pin));
+            self.request_of(index, worker, Request::Unpin(pin), None);
         }
     }
 
-    fn request_of(&mut self, index: usize, worker: usize, request: Request) -> usize {
+    /// With `begun`, the request serves a command whose time has been running since then.
+    pub fn request_of(
+        &mut self,
+        index: usize,
+        worker: usize,
+        request: Request,
+        begun: Option<Instant>,
+    ) -> usize {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
         let slowest = processes.map(|process| process.slowest_clock(self.now + TURN)).min();
         let call = self.history.send(request, self.now, slowest.unwrap_or_default());
         let request = self.history.calls[call].request.clone();
         say!(self, "m{index} call {call} {request:?}");
+        let request = match begun {
+            Some(begun) => Request::Sequel { begun, request: Box::new(request) },
+            None => request,
+        };
         let turn = self.soon();
         let process = self.machines[index].process.as_mut().expect("clients call running nodes");
         process.calls.insert(call, self.now.max(process.paused_until));

@@ -15,7 +15,7 @@ use tallyport_model::{
 use crate::{dice::Time, steps::step};
 
 /// Step positions count on from call to call, so that a position names its call too.
-const POSITIONS_PER_CALL: u32 = 1000;
+const POSITIONS_PER_CALL: u32 = 20_000;
 
 /// One request, sent once to one node. A resend is another call.
 #[derive(Debug)]
@@ -60,6 +60,31 @@ impl Call {
     }
 }
 
+/// A Redis command.
+#[derive(Debug, Clone)]
+pub struct Command {
+    pub name: &'static str,
+    pub arguments: Vec<Blob>,
+}
+
+impl Command {
+    /// Every key of the workload has a hash tag, and no other argument does.
+    pub fn keys(&self) -> impl Iterator<Item = &Blob> {
+        self.arguments.iter().filter(|argument| argument.contains(&b'{'))
+    }
+}
+
+/// A command, or a block of several, that a client sent to a session.
+#[derive(Debug)]
+pub struct Conversation {
+    pub commands: Vec<Command>,
+    pub sent: Time,
+    /// The calls that the session made for it, in order.
+    pub calls: Vec<usize>,
+    /// All that the client heard, unless its connection was lost.
+    pub reply: Option<(Time, String)>,
+}
+
 /// A status record that some replica found in its committed log.
 #[derive(Debug, Clone, Copy)]
 pub struct Commit {
@@ -73,6 +98,9 @@ pub struct Commit {
 #[derive(Default)]
 pub struct History {
     pub calls: Vec<Call>,
+    pub conversations: Vec<Conversation>,
+    /// This many calls went to a cluster that has since been replaced, and were judged then.
+    pub judged: usize,
     attempts: HashMap<Attempt, usize>,
     commits: BTreeMap<(Timestamp, Attempt), Time>,
     /// The most that any worker's clock has shown, and what that was at each answer.
@@ -88,6 +116,17 @@ pub struct History {
 impl History {
     pub fn of(shards: u16, skew: std::time::Duration) -> History {
         History { shards, skew, ..History::default() }
+    }
+
+    /// A new cluster takes over from a backup at `at`, which lacks the keys' later expiries.
+    pub fn continue_from_backup(&mut self, at: Timestamp, shards: u16, skew: std::time::Duration) {
+        self.commits.retain(|&(committed, _), _| committed <= at);
+        self.elections.clear();
+        (self.judged, self.shards, self.skew) = (self.calls.len(), shards, self.skew.max(skew));
+    }
+
+    pub fn fastest_clock(&self) -> Timestamp {
+        self.fastest_clock
     }
 
     /// Records a call, and marks its request so that whatever comes of it can be traced back.

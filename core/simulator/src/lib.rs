@@ -6,6 +6,7 @@
 //! [`Promise`] for what is checked.
 
 mod bandwidth;
+mod budgets;
 mod check;
 mod cluster;
 mod cost;
@@ -20,9 +21,11 @@ mod machine;
 mod network;
 mod overload;
 mod promise;
+mod restore;
 mod run;
 #[cfg(test)]
 mod scenarios;
+mod sessions;
 mod setup;
 mod steps;
 mod trace;
@@ -89,7 +92,8 @@ fn report(run: &Run, verdict: Verdict) -> Report {
     for call in &run.cluster.history.calls {
         *answers.entry(kind_of_answer(call)).or_default() += 1;
     }
-    let (digest, simulated) = (run.cluster.trace.digest, Duration::from_nanos(run.cluster.now.0));
+    let digest = run.cluster.trace.digest;
+    let simulated = Duration::from_nanos(run.cluster.now.0) - run.skipped;
     Report { verdict, digest, simulated, answers, probes: probe::take() }
 }
 

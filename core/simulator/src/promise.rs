@@ -32,6 +32,8 @@ pub enum Promise {
     Goodput,
     /// Once faults stop, the cluster becomes healthy, tidies up and its replicas agree.
     Recovers,
+    /// Caches and requests take no more memory than they are given.
+    WithinMemory,
     /// No assertion fails.
     NoPanic,
 }

@@ -20,9 +20,11 @@ use crate::{
     dice::{Dice, Time, millis, millis_of, seconds, wall_time},
     disk::Contents,
     faults::{Fault, Repair},
+    history::Command,
     machine::Machine,
     network::Storm,
     promise::{Promise, Verdict, Violation, ensure},
+    sessions::Connection,
     setup::Setup,
     trace::{Trace, say},
     workload::Workload,
@@ -38,6 +40,8 @@ pub enum Action {
     /// Many turn up at one machine.
     Visit(usize),
     Request(Request),
+    /// A client sends these to a session.
+    Commands(Vec<Command>),
     /// The client that made this call has done with its pin.
     Unpin(usize),
     /// A fault from the storm's mix.
@@ -51,6 +55,10 @@ pub struct Run {
     pub workload: Workload,
     agenda: BTreeMap<(Time, u64), Action>,
     serial: u64,
+    /// The time between the end of one cluster and the start of the next, in which nothing runs.
+    pub skipped: Duration,
+    /// The sessions that wait for these calls.
+    pub connections: BTreeMap<usize, Connection>,
     admin_answers: BTreeMap<Ticket, AdminAnswer>,
     /// Until when clients play, and until when faults from `faults` strike.
     pub play_until: Time,
@@ -82,6 +90,8 @@ impl Run {
             dice,
             agenda: BTreeMap::new(),
             serial: 0,
+            skipped: Duration::ZERO,
+            connections: BTreeMap::new(),
             admin_answers: BTreeMap::new(),
             play_until: Time::default(),
             storm_until: Time::default(),
@@ -110,9 +120,20 @@ impl Run {
         }
         self.race_slow_logs()?;
         self.recover()?;
+        self.conclude()?;
+        if self.dice.chance(0.15) {
+            self.restore_into_a_new_cluster()?;
+            self.conclude()?;
+        }
+        Ok(())
+    }
+
+    fn conclude(&mut self) -> Verdict {
         self.await_expiries()?;
         self.audit()?;
         self.await_tidiness()?;
+        self.eventually(|run| Ok(run.cluster.cache_over_budget()))
+            .map_err(|violation| Promise::WithinMemory.broken(violation.detail))?;
         check::check(&self.cluster.history)
     }
 
@@ -135,6 +156,11 @@ impl Run {
     }
 
     fn storm(&mut self) -> Verdict {
+        self.begin_storm();
+        self.pass(self.storm_until - self.cluster.now)
+    }
+
+    pub fn begin_storm(&mut self) {
         let length = millis(self.dice.pick(&[1000, 3000, 7000]));
         self.faults = self.dice.mix(&Fault::ALL);
         self.cluster.network.storm = self.dice.chance(0.7).then(|| Storm::draw(&mut self.dice));
@@ -143,7 +169,6 @@ impl Run {
         self.storm_until = self.cluster.now + length;
         self.schedule(millis(100), Action::Strike);
         self.let_clients_play(length);
-        self.pass(length)
     }
 
     /// Ends every fault, and waits until the cluster is whole and says so.
@@ -270,7 +295,7 @@ impl Run {
     }
 
     /// Polls until there is nothing to complain of.
-    fn eventually(
+    pub fn eventually(
         &mut self,
         mut complaint: impl FnMut(&mut Run) -> Result<Option<String>, Violation>,
     ) -> Verdict {
@@ -348,6 +373,9 @@ impl Run {
                 self.agenda.first_entry().filter(|due| due.key().0 <= self.cluster.now)
             {
                 let action = due.remove();
+                if self.workload.is_large() {
+                    self.cluster.check_budgets()?;
+                }
                 self.act(action);
             }
         }
@@ -363,6 +391,10 @@ impl Run {
                 let spread = millis(self.dice.pick(&[1, 10, 50]));
                 for _ in 0..=self.dice.below(crowd) {
                     let mut delay = self.dice.up_to(spread);
+                    if let Some(commands) = self.workload.commands() {
+                        self.schedule(delay, Action::Commands(commands));
+                        continue;
+                    }
                     for request in self.workload.next() {
                         self.schedule(delay, Action::Request(request));
                         let gap = millis(self.dice.pick(&[0, 3, 300]));
@@ -383,6 +415,10 @@ impl Run {
                     self.cluster.request(self.dice.pick(&running), request);
                 }
             }
+            Action::Commands(commands) => {
+                let machine = self.dice.pick(&self.cluster.in_service());
+                self.converse(machine, commands);
+            }
             Action::Strike if self.cluster.now < self.storm_until => {
                 self.strike_somewhere();
                 let delay = self.dice.around(fault_every);
@@ -396,6 +432,7 @@ impl Run {
 
     fn react(&mut self, notice: Notice) -> Verdict {
         match notice {
+            Notice::Ended(call) if self.resume_session(call) => {}
             Notice::Ended(call) => {
                 if let Some(Answer::Pinned(_)) = self.cluster.history.calls[call].answer() {
                     let held = millis(self.dice.pick(&[30, 500, 3000]));

@@ -50,7 +50,7 @@ impl Setup {
             crowd,
             crowd_every: millis(crowd_every),
             fault_every: millis(dice.pick(&[150, 500, 1500])),
-            memory: dice.pick(&[0, 4 << 10, 16 << 20]),
+            memory: dice.pick(&[0, 4 << 10, 256 << 10, 16 << 20]),
             tuning: shrunken_tuning(dice),
             slowdown: dice.pick(&[0, 1, 1, 10]),
         }
@@ -96,6 +96,7 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         coordinator.heat => [millis(100)];
         coordinator.ramp => [2];
         coordinator.key_gate => [1];
+        coordinator.max_request_bytes => [200_000];
         coordinator.bulky => [40];
         coordinator.bulk_gate => [400];
 

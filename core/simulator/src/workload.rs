@@ -3,7 +3,9 @@
 //! Each seed draws how many players there are, and so how hot the keys get, and a mix of plays.
 //! The plays need keep no invariant of their own, because the checker replays them exactly.
 
+mod commands;
 mod extras;
+mod large;
 mod pins;
 
 use std::collections::BTreeSet;
@@ -49,9 +51,12 @@ pub struct Workload {
     watch_share: f64,
     extra_share: f64,
     operator_share: f64,
+    command_share: f64,
+    large_share: f64,
+    longest_value: usize,
     /// Whether operators set a retention period.
     retires: bool,
-    shards: u16,
+    pub shards: u16,
     /// The true time, by which keys are given their lifetimes.
     pub wall: UnixMillis,
     serial: u64,
@@ -60,6 +65,7 @@ pub struct Workload {
 
 impl Workload {
     pub fn new(mut dice: Dice, shards: u16) -> Workload {
+        let is_large = dice.chance(0.1);
         Workload {
             players: dice.pick(&[2, 3, 5, 12, 60]),
             shops: dice.pick(&[1, 2, 4]),
@@ -69,7 +75,14 @@ impl Workload {
             twin_share: dice.pick(&[0.0, 0.1, 0.5]),
             watch_share: dice.pick(&[0.0, 0.1, 0.5]),
             extra_share: dice.pick(&[0.0, 0.0, 0.2, 0.7]),
-            operator_share: dice.pick(&[0.0, 0.01, 0.04]),
+            operator_share: dice.pick(if is_large {
+                &[0.01, 0.04, 0.1]
+            } else {
+                &[0.0, 0.01, 0.04]
+            }),
+            command_share: dice.pick(&[0.0, 0.0, 0.05, 0.3]),
+            large_share: if is_large { dice.pick(&[0.2, 0.6]) } else { 0.0 },
+            longest_value: dice.pick(&large::LONGEST_VALUES),
             retires: dice.chance(0.4),
             shards,
             wall: 0,
@@ -79,12 +92,20 @@ impl Workload {
         }
     }
 
+    /// Whether it has large values, hashes and sets.
+    pub fn is_large(&self) -> bool {
+        self.large_share > 0.0
+    }
+
     /// Gives everyone something to trade.
     pub fn opening(&mut self) -> Request {
         let mut steps = self.restock();
         for player in 0..self.players {
             steps.push(set(&self.key("wallet", player), None, 100.into()));
             steps.push(set(&self.key("bag", player), self.item(), self.fresh_value()));
+        }
+        if self.is_large() {
+            steps.extend(self.large_opening());
         }
         Request::Write { steps, label: None }
     }
@@ -100,8 +121,12 @@ impl Workload {
         if self.dice.chance(self.read_share) {
             return vec![self.read()];
         }
-        let steps = self.play();
-        let mut requests = vec![self.write(steps)];
+        let mut requests = vec![if self.dice.chance(self.large_share) {
+            self.large_write()
+        } else {
+            let steps = self.play();
+            self.write(steps)
+        }];
         while let Request::Write { steps, label: Some(label) } = requests[0].clone()
             && self.dice.chance(self.twin_share)
         {
@@ -173,6 +198,9 @@ impl Workload {
     }
 
     fn read(&mut self) -> Request {
+        if self.dice.chance(self.large_share) {
+            return self.large_read();
+        }
         let mut keys: Vec<_> = self.play().into_iter().map(|step| step.key).collect();
         keys.dedup();
         keys.extend((0..self.dice.pick(&[0, 0, 2, 6])).map(|_| self.any_key()));

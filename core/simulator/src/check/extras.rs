@@ -78,7 +78,10 @@ impl Value {
                 return Ok(Output::Integer(longer.len() as i64));
             }
             Edit::Insert(member) | Edit::Remove(member) => {
-                let mut members = self.members()?;
+                let mut members = match self {
+                    Value::Set(members) => std::mem::take(members),
+                    _ => self.members()?,
+                };
                 let done = match edit {
                     Edit::Insert(_) => members.insert(member.clone()),
                     _ => members.remove(member),

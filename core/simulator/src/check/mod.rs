@@ -4,6 +4,7 @@
 //! output, snapshot and reason for aborting is compared with the replay, and the order must be
 //! [strict]. Promises about time are checked while the cluster runs, in the drills.
 
+mod commands;
 mod extras;
 mod pins;
 mod sequential;
@@ -32,10 +33,19 @@ use crate::{
 
 pub fn check(history: &History) -> Verdict {
     let mut replay = Replay::new(history);
+    let conversations: HashMap<usize, usize> = (history.conversations.iter().enumerate())
+        .flat_map(|(number, it)| it.calls.iter().map(move |&call| (call, number)))
+        .collect();
     for commit in history.commits() {
+        let conversation = conversations.get(&commit.call).copied();
+        let before = conversation.map(|it| (it, replay.latest_values(&history.conversations[it])));
         replay.commit(commit)?;
+        if let Some((conversation, before)) = before {
+            replay.check_committed(conversation, before)?;
+        }
     }
-    for (number, call) in history.calls.iter().enumerate() {
+    (0..history.conversations.len()).try_for_each(|number| replay.judge_conversation(number))?;
+    for (number, call) in history.calls.iter().enumerate().skip(history.judged) {
         replay.judge(number, call)?;
         if let Some((answered, Answer::Snapshot { at, .. })) = call.heard
             && let Request::Read(steps) = &call.request

@@ -1,12 +1,11 @@
 //! Pinned snapshots and retired IDs. A pin is one moment, so unlike an ordinary survey, all that is
 //! seen through it must be exact.
 
-use std::collections::BTreeMap;
-
 use tallyport_model::{
-    Blob, GroupId, Slot,
-    order::{Content, Order, Page, Pin, Report},
+    Blob, GroupId, HashMap, Slot,
+    order::{Content, Entry, Order, Page, Pin, Report},
     request::{Answer, Outcome, Request},
+    step::UnixMillis,
     survey::{Cursor, Scope, Survey},
 };
 
@@ -16,6 +15,9 @@ use crate::{
     history::Call,
     promise::{Promise, Verdict, ensure},
 };
+
+/// The first byte of the name of every row of a key.
+const KEY_SPACE: u8 = 1;
 
 impl Replay<'_> {
     /// Returns `None` for the calls and answers that are not of this kind.
@@ -34,8 +36,8 @@ impl Replay<'_> {
                 Request::Order { shard: Some(shard), order: Order::Export(pin, bookmark) },
                 Answer::Reports(reports),
             ) => match &reports[..] {
-                [Report::Page(page)] if bookmark.is_empty() => {
-                    self.check_keys(number, *pin, *shard, page)
+                [Report::Page(page)] if is_among_keys(bookmark) => {
+                    self.check_keys(number, *pin, *shard, bookmark, page)
                 }
                 [Report::Page(page)] => self.check_receipts(number, *pin, *shard, bookmark, page),
                 [Report::Lost] => Ok(()),
@@ -80,51 +82,54 @@ impl Replay<'_> {
         Ok(())
     }
 
-    /// A simulated shard is small enough for its keys to fit in one page.
-    fn check_keys(&self, number: usize, pin: Pin, shard: GroupId, page: &Page) -> Verdict {
-        let (mut found, mut sizes) = (BTreeMap::new(), BTreeMap::new());
-        for entry in page.entries.iter().rev() {
-            let (value, expires) = found.entry(&entry.name).or_insert((Value::Missing, None));
-            match (&entry.content, &mut *value) {
-                (Content::Text { value: text, expires: at }, Value::Missing) => {
-                    (*value, *expires) = (Value::Text(text.clone()), *at);
-                }
-                (Content::Field { field, value: text }, Value::Missing) => {
-                    *value = Value::Hash([(field.clone(), text.clone())].into());
-                }
-                (Content::Field { field, value: text }, Value::Hash(fields)) => {
-                    fields.insert(field.clone(), text.clone());
-                }
-                (Content::Collection { size, is_set, expires: at }, Value::Hash(fields)) => {
-                    sizes.insert(&entry.name, *size == fields.len() as u64);
-                    *expires = *at;
-                    if *is_set {
-                        *value = Value::Set(fields.keys().cloned().collect());
-                    }
-                }
-                _ => return Err(Promise::WholeReads.broken(format!("call {number} got {entry:?}"))),
-            }
-        }
-        let whole = |(key, (value, expires))| match expires {
-            Some(at) => (key, Value::Expiring(Box::new(value), at)),
-            None => (key, value),
-        };
-        let found: BTreeMap<&Blob, Value> = found.into_iter().map(whole).collect();
+    /// Each entry of a page must be true of the pin. If a shard's pages of keys were read from the
+    /// first to the last, then together they must hold each entry once, with fields after their key.
+    fn check_keys(
+        &self,
+        number: usize,
+        pin: Pin,
+        shard: GroupId,
+        from: &Blob,
+        page: &Page,
+    ) -> Verdict {
         let own = self.state_at(pin).filter(|(key, _)| self.shard_of(key) == shard);
-        let expected: BTreeMap<_, _> = own.map(|(key, value)| (key, value.clone())).collect();
-        let has_head = |(key, value): (&&Blob, &Value)| {
-            let plain = if let Value::Expiring(value, _) = value { value } else { value };
-            matches!(plain, Value::Text(_)) || sizes.get(key) == Some(&true)
-        };
-        ensure!(
-            found == expected && found.iter().all(has_head),
-            WholeReads,
-            "call {number} exported {page:?} at {pin:?}, and not {expected:?}"
-        );
+        let mut unseen: HashMap<_, _> = own
+            .flat_map(|(key, value)| entries(key, value, None))
+            .map(|it| (place(&it), it))
+            .collect();
+        let (mut page, mut current_key) = (page, None);
+        loop {
+            for entry in &page.entries {
+                let expected = unseen.remove(&place(entry));
+                ensure!(
+                    expected.as_ref() == Some(entry),
+                    WholeReads,
+                    "call {number} exported {entry:?} at {pin:?}, and not {expected:?}"
+                );
+                current_key = if entry.is_key() { Some(&entry.name) } else { current_key };
+                let is_in_order = !from.is_empty() || current_key == Some(&entry.name);
+                ensure!(is_in_order, WholeReads, "call {number} exported {entry:?} astray");
+            }
+            let Some(next) = page.next.as_ref().filter(|next| is_among_keys(next)) else { break };
+            let Some(following) = self.page_at(pin, shard, next) else { return Ok(()) };
+            page = following;
+        }
+        let missed = unseen.values().next().filter(|_| from.is_empty());
+        ensure!(missed.is_none(), WholeReads, "call {number} at {pin:?} left out {missed:?}");
         // Receipts are judged only from a page's bookmark on, so the first must come before them all.
         let is_at_start = page.next.as_ref().is_some_and(|next| next.len() == 1);
         ensure!(is_at_start, OneOutcome, "call {number} goes on at {:?}", page.next);
         Ok(())
+    }
+
+    /// The page that some call got from this bookmark.
+    fn page_at(&self, pin: Pin, shard: GroupId, bookmark: &Blob) -> Option<&Page> {
+        let order = Order::Export(pin, bookmark.clone());
+        let request = Request::Order { shard: Some(shard), order };
+        self.calls.iter().filter(|call| call.request == request).find_map(|call| {
+            let Answer::Reports(reports) = call.answer()? else { return None };
+            if let [Report::Page(page)] = &reports[..] { Some(page) } else { None }
+        })
     }
 
     /// A backup has a commit's receipt if and only if it has the commit, or else retires its ID.
@@ -196,4 +201,40 @@ impl Replay<'_> {
 fn made_at(id: &Blob) -> Option<i64> {
     let (_, uuid) = str::from_utf8(id).ok()?.split_once('@')?;
     i64::from_str_radix(&uuid[..13].replace('-', ""), 16).ok()
+}
+
+/// Whether a page from this bookmark holds keys, and not receipts.
+fn is_among_keys(bookmark: &Blob) -> bool {
+    bookmark.first().is_none_or(|&space| space == KEY_SPACE)
+}
+
+/// The key that an entry belongs to, and its field if it is one.
+fn place(entry: &Entry) -> (Blob, Option<Blob>) {
+    match &entry.content {
+        Content::Field { field, .. } => (entry.name.clone(), Some(field.clone())),
+        _ => (entry.name.clone(), None),
+    }
+}
+
+/// What a backup must hold for one key.
+fn entries(key: &Blob, value: &Value, expires: Option<UnixMillis>) -> Vec<Entry> {
+    let collection =
+        |is_set, size: usize| Content::Collection { size: size as u64, is_set, expires };
+    let field = |(field, value): (&Blob, &Blob)| Content::Field {
+        field: field.clone(),
+        value: value.clone(),
+    };
+    let (head, fields) = match value {
+        Value::Missing => return Vec::new(),
+        Value::Expiring(value, at) => return entries(key, value, Some(*at)),
+        Value::Text(value) => (Content::Text { value: value.clone(), expires }, Vec::new()),
+        Value::Hash(fields) => {
+            (collection(false, fields.len()), fields.iter().map(field).collect())
+        }
+        Value::Set(members) => {
+            let fields = members.iter().map(|member| field((member, &Blob::default())));
+            (collection(true, members.len()), fields.collect())
+        }
+    };
+    [head].into_iter().chain(fields).map(|content| Entry { name: key.clone(), content }).collect()
 }

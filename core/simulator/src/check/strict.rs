@@ -67,8 +67,11 @@ impl Graph {
         let mut cells: BTreeMap<_, Vec<(usize, Access)>> = BTreeMap::new();
         for (node, event) in events.iter().enumerate() {
             for &(step, access) in &event.accesses {
-                let touches = |field: &&_| step.op.field().is_none() || step.op.field() == **field;
-                for field in fields[&step.key].iter().filter(touches) {
+                let touched = match step.op.field() {
+                    None => fields[&step.key].range(..),
+                    one => fields[&step.key].range(one..=one),
+                };
+                for field in touched {
                     let cell = cells.entry((&step.key, *field)).or_default();
                     match cell.last_mut().filter(|(last, _)| *last == node) {
                         Some((_, earlier)) if *earlier == access => {}

@@ -82,7 +82,7 @@ impl Workload {
         self.write(steps)
     }
 
-    fn fleeting_key(&mut self) -> Blob {
+    pub(super) fn fleeting_key(&mut self) -> Blob {
         let namesake = self.dice.pick(&NAMESAKES);
         match self.dice.below(10) {
             0 => {
@@ -135,11 +135,11 @@ impl Workload {
         }
     }
 
-    fn member(&mut self) -> Blob {
+    pub(super) fn member(&mut self) -> Blob {
         self.item().expect("there are items")
     }
 }
 
-fn whole(edit: Edit) -> Op {
+pub(super) fn whole(edit: Edit) -> Op {
     Op::Edit { field: None, edit: Box::new(edit) }
 }

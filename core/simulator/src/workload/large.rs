@@ -1,0 +1,148 @@
+//! Plays on large values, and on hashes and sets that are too large to stay whole in a small cache.
+//! Only some seeds have these keys, since they make a run several times slower.
+
+use tallyport_model::{
+    Blob,
+    request::Request,
+    step::{Conditions, Edit, Lifetime, Look, MAX_VALUE_BYTES, Op, Step},
+};
+
+use super::{Workload, extras::whole};
+use crate::steps::{add, answered, set, step, take};
+
+/// A full collection has more fields than a shard deletes one by one, or exports in one page.
+const FIELDS: usize = 1300;
+/// How many keys there are of each kind.
+const KEYS: usize = 2;
+
+impl Workload {
+    /// Fills every large hash and set.
+    pub(super) fn large_opening(&mut self) -> Vec<Step> {
+        let mut keys = Vec::from_iter((0..KEYS).map(|owner| self.key("bank", owner)));
+        keys.push(self.key("roster", 0));
+        keys.iter().flat_map(|key| (0..FIELDS).map(|number| insert(key, number))).collect()
+    }
+
+    pub(super) fn large_write(&mut self) -> Request {
+        let mut steps = match self.dice.below(20) {
+            0..=10 => self.move_between_accounts(),
+            11..=14 => self.change_many_fields(),
+            15..=18 => self.change_large_value(),
+            _ => self.change_whole_collection(),
+        };
+        if self.dice.chance(0.3) {
+            steps.push(add(&self.owned("wallet"), None, 1));
+        }
+        self.write(steps)
+    }
+
+    pub(super) fn large_read(&mut self) -> Request {
+        Request::Read((0..=self.dice.below(3)).map(|_| self.large_look()).collect())
+    }
+
+    pub(super) fn large_key(&mut self) -> Blob {
+        let kind = self.dice.pick(&["bank", "bank", "roster", "scroll"]);
+        self.large_key_of(kind)
+    }
+
+    fn large_look(&mut self) -> Step {
+        let (key, field) = (self.large_key(), self.account());
+        let ops = match key[0] {
+            b'b' => [Op::Fields, Op::Fields, Op::Count, Op::Get { field: Some(field) }],
+            b'r' => [Look::Members, Look::Cardinality, Look::Expiry, Look::IsMember(field)]
+                .map(Op::Look),
+            _ => [Op::GetIfText, Op::Get { field: None }, Op::Count, Op::Look(Look::Kind)],
+        };
+        answered(&key, self.dice.pick(&ops))
+    }
+
+    /// Adds that may share their counters, and whose undoing needs the field to be in memory.
+    fn move_between_accounts(&mut self) -> Vec<Step> {
+        let (from, to) = (self.large_key_of("bank"), self.large_key_of("bank"));
+        let mut steps = take(&from, Some(self.account()), 7);
+        steps.push(add(&to, Some(self.account()), 7));
+        steps
+    }
+
+    fn change_many_fields(&mut self) -> Vec<Step> {
+        let (key, count) = (self.collection(), self.dice.pick(&[1, 3, 70, 200]));
+        let (first, removes) = (self.dice.below(FIELDS), self.dice.chance(0.4));
+        let change = |number| if removes { remove(&key, number) } else { insert(&key, number) };
+        let mut steps: Vec<_> = (first..first + count).map(change).collect();
+        if is_hash(&key) && self.dice.chance(0.3) {
+            steps.push(set(&key, Some("statement".into()), self.long_value(9000)));
+        }
+        steps
+    }
+
+    fn change_large_value(&mut self) -> Vec<Step> {
+        let key = self.large_key_of("scroll");
+        let longest = self.dice.pick(&[3000, 3000, 70_000, 70_000, 300_000, self.longest_value]);
+        let value = self.long_value(longest.min(self.longest_value));
+        vec![self.dice.pick(&[set(&key, None, value), step(&key, Op::Delete { field: None })])]
+    }
+
+    fn change_whole_collection(&mut self) -> Vec<Step> {
+        let (key, lifetime) = (self.collection(), self.dice.pick(&[300, 100_000_000]));
+        let refill = (0..FIELDS).map(|number| insert(&key, number));
+        let delete = step(&key, Op::Delete { field: None });
+        match self.dice.below(6) {
+            0 => vec![delete],
+            1 => {
+                let (lifetime, only) =
+                    (Lifetime::Until(self.wall + lifetime), Conditions::default());
+                vec![answered(&key, whole(Edit::Expire { lifetime, only }))]
+            }
+            2 => [delete].into_iter().chain(refill).collect(),
+            _ => refill.collect(),
+        }
+    }
+
+    fn large_key_of(&mut self, kind: &str) -> Blob {
+        let owner = self.dice.below(KEYS);
+        self.key(kind, owner)
+    }
+
+    fn collection(&mut self) -> Blob {
+        let kind = self.dice.pick(&["bank", "bank", "roster"]);
+        self.large_key_of(kind)
+    }
+
+    /// Half the time, one of a few that are hot.
+    fn account(&mut self) -> Blob {
+        let among = self.dice.pick(&[3, FIELDS]);
+        field(self.dice.below(among))
+    }
+
+    /// It has at least half of `longest` bytes, and differs from every other value throughout.
+    fn long_value(&mut self, longest: usize) -> Blob {
+        self.serial += 1;
+        let (unit, length) = (format!("{}.", self.serial), longest - self.dice.below(longest / 2));
+        Blob::new(unit.repeat(length / unit.len()).as_bytes())
+    }
+}
+
+/// The longest value that a seed may write.
+pub const LONGEST_VALUES: [usize; 3] = [3000, 200_000, MAX_VALUE_BYTES];
+
+fn is_hash(key: &Blob) -> bool {
+    key.starts_with(b"bank")
+}
+
+fn field(number: usize) -> Blob {
+    Blob::from(number as i64)
+}
+
+fn insert(key: &Blob, number: usize) -> Step {
+    match is_hash(key) {
+        true => set(key, Some(field(number)), 100.into()),
+        false => step(key, whole(Edit::Insert(field(number)))),
+    }
+}
+
+fn remove(key: &Blob, number: usize) -> Step {
+    match is_hash(key) {
+        true => step(key, Op::Delete { field: Some(field(number)) }),
+        false => step(key, whole(Edit::Remove(field(number)))),
+    }
+}
