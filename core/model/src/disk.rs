@@ -12,8 +12,8 @@
 //! Reads may overtake writes that have not been reported, and may finish in any order.
 //!
 //! No request is refused or dropped. A full disk delays writes and says [`DiskEvent::Space`]; a
-//! broken one says [`DiskEvent::Damaged`]. The queues need no cap of their own, because each
-//! replica bounds what it has outstanding.
+//! broken one says [`DiskEvent::Damaged`] or [`DiskEvent::Failed`].
+//! The queues need no cap of their own, because each replica bounds what it has outstanding.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, GroupId, NodeId, ReplicaId,
+    Blob, ClusterId, GroupId, NodeId, ReplicaId,
     rows::{Query, Row},
 };
 
@@ -161,10 +161,13 @@ pub enum DiskEvent {
     /// For every worker, whenever it changes: the disk is full, but most of its reserve is unused,
     /// so its replicas may go on following their leaders. A disk starts out saying that it is not.
     Reserve { spare: bool },
-    /// A checksum or an fsync failed, or an entry's body was malformed. The request is never
-    /// answered and never retried. For the owner of `group`, or for every worker if it is `None`,
-    /// which means that the whole disk is in doubt.
+    /// A checksum failed, or an entry's body was malformed. The request is never answered and never
+    /// retried. For the owner of `group`, or for every worker if it is `None`, which means that the
+    /// disk can take no more writes.
     Damaged { group: Option<GroupId>, detail: String },
+    /// For every worker: a sync, or any other operation, failed for a reason that is not damage. No
+    /// later write is answered. All that was answered is intact, and the disk may be opened again.
+    Failed { detail: String },
 }
 
 #[derive(Debug, Clone)]
@@ -244,6 +247,22 @@ pub struct Recovered {
     pub mark: u64,
     /// The files look copied or restored, so they may be old.
     pub suspect: bool,
+    pub condition: DiskCondition,
+    /// The clusters from whose nodes the directory keeps files in quarantine.
+    pub quarantined: Vec<ClusterId>,
+}
+
+/// What the node has found out about its files since the process started. Files that are not sound
+/// stay where they are until the cluster says that it holds every shard without them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum DiskCondition {
+    #[default]
+    Sound,
+    /// Some rows are damaged. The node serves meanwhile, since the others are not.
+    Damaged,
+    /// The files are old, or too damaged to open. The node runs on a temporary, empty disk, only to
+    /// ask the cluster. The fields say whose files they are, as far as that is known.
+    Unusable { node: Option<NodeId>, cluster: Option<ClusterId> },
 }
 
 impl Recovered {

@@ -63,6 +63,32 @@ pub enum Message {
         /// How the node is doing, in its shell's own words.
         vitals: Bytes,
     },
+
+    /// Asks how well the groups are held without some damaged or old files. They are those of the
+    /// node at the peer `address`; its name and its cluster are given if they are known.
+    RedundancyQuery { address: String, node: Option<NodeId>, cluster: Option<ClusterId> },
+    /// The answer, from a roll call that began after the question arrived.
+    RedundancyResponse { cluster: ClusterId, redundancy: Redundancy },
+
+    /// From a temporary name: the files of `node` have been started at this new peer address.
+    Moved { cluster: ClusterId, node: NodeId, address: String },
+    /// The answer of a running member of that cluster.
+    Unmoved { cluster: ClusterId },
+    /// The answer of a member whose whole cluster has moved, and now has another ID.
+    Renamed { former: ClusterId, cluster: ClusterId, addresses: Vec<(NodeId, String)> },
+    /// To the node that `asker` says it is, in case that node is still running.
+    NameQuery { asker: NodeId },
+    /// Its answer, which is passed on to `asker`.
+    NameInUse { asker: NodeId },
+}
+
+/// How well the worst-off group is held by running nodes whose disks are sound.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Redundancy {
+    Minority,
+    Majority,
+    /// It has all its replicas.
+    Full,
 }
 
 /// A node, as `init` finds it.
@@ -105,15 +131,17 @@ pub struct Report {
     /// The disk's sync mark as this process found it, and as it is now.
     pub boot_mark: u64,
     pub mark: u64,
-    /// A planner has answered this process. Until then its disk may yet be found old, and wiped.
+    /// A planner has answered this process. Until then its disk may yet be found old.
     pub accepted: bool,
     /// About to exit, so it should lead nothing.
     pub draining: bool,
     pub disk_full: bool,
     /// `None` if the disk has not said, in which case anything is taken to fit.
     pub disk_usage: Option<Arc<DiskUsage>>,
+    /// Its disk has damaged rows, and will be replaced as soon as the groups can do without it.
+    pub disk_damaged: bool,
     pub replicas: Vec<ReplicaReport>,
-    /// Replicas that the map gives this node, but whose data it has lost.
+    /// Replicas that the map gives this node, but which it has stopped because they are damaged.
     pub lost: Vec<(GroupId, ReplicaId)>,
     /// The peers that are up, but that this node reaches only through a relay.
     pub broken_links: Vec<NodeId>,

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyport_coordinator as coordinator;
 use tallyport_model::{
-    Blob, Envelope, GroupId, NodeId, ReplicaId, Timestamp,
+    Blob, ClusterId, Envelope, GroupId, NodeId, ReplicaId, Timestamp,
     disk::{DiskEvent, DiskRequest, DiskUsage},
     event::Event,
     placement::{AdminAnswer, AdminRequest, Leading, ShardMap},
@@ -111,6 +111,8 @@ pub enum Effect {
     Cleared,
     /// For the log and the console. Each worker limits the rate of its events.
     Event(Event),
+    /// From worker 0: this cluster no longer needs the files that are in quarantine.
+    DeleteQuarantined(ClusterId),
     /// A copy of an envelope that never left this worker, for an observer.
     Delivered(Envelope),
     /// Drop this, on another thread if there is one: freeing a whole cache takes a long time.
@@ -125,10 +127,21 @@ pub enum Stop {
     Drained,
     /// The node was decommissioned: exit.
     Removed,
-    /// The disk is old or damaged, for this reason: erase it and start as a new node.
-    Wipe(String),
-    /// The whole disk is in doubt, for this reason: erase it, unless it may be the only copy.
+    /// The disk is old, for this reason: leave it as it is, and start again with
+    /// [`DiskCondition::Unusable`](tallyport_model::disk::DiskCondition::Unusable).
+    OldDisk(String),
+    /// The disk has met this damage and takes no more writes: start again with the next worse
+    /// [`DiskCondition`](tallyport_model::disk::DiskCondition).
+    Damaged(String),
+    /// This cluster has a live majority of every group without the damaged or old files: put them
+    /// in quarantine, and start as a new node.
+    Replaceable(ClusterId),
+    /// The disk failed in this way, which says nothing about its files: exit with an error.
     Failed(String),
+    /// The node has established who it is at its new address: start again under the disk's name.
+    Relocated,
+    /// The files are a copy of a running node's: exit with an error.
+    Duplicate,
     /// These bytes are intact but make no sense, so another version wrote them: exit with an error,
     /// and erase nothing. Every replica holds the same, and each would be erased in turn.
     Foreign(String),

@@ -260,7 +260,7 @@ impl Replica {
                 }
                 RaftEffect::OldDisk => {
                     let reason = format!("{:?} has lost writes that it had synced", self.group);
-                    around.post.emit(Effect::Stop(Stop::Wipe(reason)));
+                    around.post.emit(Effect::Stop(Stop::OldDisk(reason)));
                 }
             }
         }

@@ -23,7 +23,7 @@ pub(crate) struct Roster {
     running: BTreeMap<GroupId, Box<Seat>>,
     /// Found on the disk at the start. They wait for the first view to say whether they are wanted.
     recovered: BTreeMap<GroupId, RecoveredReplica>,
-    /// Stopped, and never started again. Their data stays until a view no longer lists them.
+    /// Stopped until the process restarts. Their data stays until a view no longer lists them.
     damaged: BTreeMap<GroupId, ReplicaId>,
     /// Those that this turn visits, each once.
     touched: Vec<GroupId>,

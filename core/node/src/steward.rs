@@ -65,8 +65,8 @@ impl Steward {
 
     pub fn hear(&mut self, worker: u16, news: News, post: &mut Post) {
         match news {
-            News::Lost(group, replica) => self.agent().lose(group, replica, post.now()),
             News::Silent(peer) => self.links.suspect(peer, post.now()),
+            News::Lost(group, replica) => self.agent().lose(group, replica),
             News::Bulletin(Bulletin { replicas, mark, cleared, drained }) => {
                 self.agent().synced(mark);
                 self.agent().observe(worker, replicas, post.now());
@@ -182,16 +182,27 @@ impl Steward {
                 placement::Effect::Answer { ticket, answer } => {
                     post.emit(Effect::Admin(ticket, answer));
                 }
-                placement::Effect::Stop(placement::Stop::Removed) => {
-                    post.emit(Effect::Stop(Stop::Removed));
+                placement::Effect::DeleteQuarantined(cluster) => {
+                    post.emit(Effect::DeleteQuarantined(cluster));
                 }
-                placement::Effect::Stop(placement::Stop::Wipe) => {
-                    let reason = "the cluster has seen a later state of this disk, or replaced it";
-                    post.emit(Effect::Stop(Stop::Wipe(reason.into())));
-                }
+                placement::Effect::Stop(why) => post.emit(Effect::Stop(why.into())),
             }
         }
         true
+    }
+}
+
+impl From<placement::Stop> for Stop {
+    fn from(why: placement::Stop) -> Stop {
+        match why {
+            placement::Stop::Removed => Stop::Removed,
+            placement::Stop::OldDisk => Stop::OldDisk(
+                "the cluster has seen a later state of this disk, or replaced it".into(),
+            ),
+            placement::Stop::Replaceable(cluster) => Stop::Replaceable(cluster),
+            placement::Stop::Relocated => Stop::Relocated,
+            placement::Stop::Duplicate => Stop::Duplicate,
+        }
     }
 }
 

@@ -315,8 +315,9 @@ impl Worker {
             }
             DiskEvent::Damaged { group: Some(group), .. } => self.roster.lose(group, around),
             DiskEvent::Damaged { group: None, detail } => {
-                around.post.emit(Effect::Stop(Stop::Failed(detail)));
+                around.post.emit(Effect::Stop(Stop::Damaged(detail)));
             }
+            DiskEvent::Failed { detail } => around.post.emit(Effect::Stop(Stop::Failed(detail))),
         }
     }
 

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use tallyport_model::{
     ClusterId, GroupId, Instant, NodeId, ReplicaId, Slot,
     codec::Malformed,
-    disk::{DiskUsage, Recovered},
+    disk::{DiskCondition, DiskUsage, Recovered},
     placement::{
         AdminAnswer, AdminRequest, Candidate, Claim, Delta, Message, Profile, ReplicaReport, Role,
         ShardMap, Standing,
@@ -22,10 +22,12 @@ use crate::{
     Effect, Identity, Stop, Tuning,
     greeter::Greeter,
     init::{self, Init, Outcome},
-    keeper::{self, Keeper},
+    keeper::{self, Keeper, Record},
     layout,
     outbox::Outbox,
     planner::Planner,
+    redundancy::{self, RedundancyCheck},
+    relocation::{self, Relocation},
     reporter::Reporter,
     roll_call::RollCalls,
     status,
@@ -36,6 +38,10 @@ const FAN_OUT: usize = 8;
 /// How long a decommissioned node stays, so that an operator who is asking it hears the end.
 const FAREWELL: Duration = Duration::from_millis(1500);
 const AWAITING_PLANNER: &str = "waiting for the shard map's group to agree";
+const RELOCATING: &str = "WAITING: this node has a new peer address, and has yet to find its \
+    cluster through --join; see its log";
+const UNUSABLE: &str = "WAITING: this node's files are damaged or old, and it keeps them until the \
+    other nodes hold every shard without them; see its log";
 
 pub struct Agent {
     tuning: Tuning,
@@ -45,6 +51,8 @@ pub struct Agent {
     greeter: Greeter,
     reporter: Reporter,
     roll_calls: RollCalls,
+    redundancy: RedundancyCheck,
+    relocation: Option<Relocation>,
     vitals: Bytes,
     init: Option<Init>,
     /// An `init` that is answered once its map is durable.
@@ -66,13 +74,22 @@ impl Agent {
         tuning: Tuning,
         now: Instant,
     ) -> Result<Agent, Malformed> {
-        let Identity { client, peer, zone, join } = identity;
+        let mut record = Record::decode(disk.node.as_deref())?;
+        let relocation = Relocation::new(&record, &identity, disk.suspect, &tuning, now);
+        if relocation.is_some() {
+            record = Record::default();
+        }
+        let Identity { client, peer, zone, join, .. } = identity;
         let mut rng = Rng::with_seed(seed);
         let mut out = Outbox::new(Profile { id: node, client, peer, zone, workers });
+        let mut reporter = Reporter::new(rng.u64(..), workers, disk.mark, tuning.report_every, now);
+        reporter.disk_damaged = disk.condition == DiskCondition::Damaged;
         Ok(Agent {
-            keeper: Keeper::new(disk.node.as_deref(), tuning.save_within, &mut out)?,
+            keeper: Keeper::new(record, tuning.save_within, &mut out),
+            redundancy: RedundancyCheck::new(disk, &join, tuning.report_every * 2, now),
+            relocation,
             greeter: Greeter::new(join, tuning.greet_every, now),
-            reporter: Reporter::new(rng.u64(..), workers, disk.mark, tuning.report_every, now),
+            reporter,
             roll_calls: RollCalls::new(tuning.roll_call, rng.u64(..), now),
             vitals: Bytes::new(),
             init: None,
@@ -96,6 +113,15 @@ impl Agent {
     }
 
     pub fn admin(&mut self, ticket: Ticket, request: AdminRequest, now: Instant) {
+        if let Some(reason) = self.reason_to_wait() {
+            let answer = match request {
+                AdminRequest::Status | AdminRequest::Overview => {
+                    status::answer(&request, &status::only_verdict(reason))
+                }
+                _ => AdminAnswer::Refused(reason.into()),
+            };
+            return self.out.answer(ticket, answer);
+        }
         match request {
             AdminRequest::Init { nodes, shards } => self.start_init(ticket, (nodes, shards), now),
             AdminRequest::Status | AdminRequest::Overview if self.keeper.published().is_some() => {
@@ -121,6 +147,9 @@ impl Agent {
 
     /// An [`Effect::Save`] is durable.
     pub fn saved(&mut self, save: u64, now: Instant) {
+        if let Some(outcome) = self.relocation.as_ref().and_then(Relocation::outcome) {
+            return self.stop(outcome);
+        }
         let had_map = self.keeper.published().is_some();
         self.keeper.saved(save, now, &mut self.out);
         match self.keeper.published().cloned() {
@@ -161,9 +190,10 @@ impl Agent {
         self.vitals = vitals;
     }
 
-    /// A replica is damaged and has been stopped. It leaves the view, and the planner replaces it.
-    pub fn lose(&mut self, group: GroupId, replica: ReplicaId, now: Instant) {
-        self.keeper.lose(group, replica, now, &mut self.out);
+    /// A replica is damaged and has been stopped. It stays in the view, and so keeps its data, until
+    /// the planner sees that its group can do without it.
+    pub fn lose(&mut self, group: GroupId, replica: ReplicaId) {
+        self.reporter.lost.push((group, replica));
         self.reporter.hurry();
     }
 
@@ -207,24 +237,39 @@ impl Agent {
     }
 
     pub fn deadline(&self) -> Instant {
+        if let Some(relocation) = &self.relocation {
+            return relocation.deadline();
+        }
         let reports = self.keeper.record().map.is_some();
         let deadlines = [
             self.keeper.deadline(),
             self.needs_greeting().then(|| self.greeter.deadline()),
             reports.then(|| self.reporter.deadline()),
             self.roll_calls.deadline(),
+            self.redundancy.deadline(self.keeper.published().map(Arc::as_ref)),
             self.init.as_ref().map(Init::deadline),
             self.planner.as_ref().map(Planner::deadline),
             self.exit_at.filter(|_| !self.stopped),
         ];
-        deadlines.into_iter().flatten().min().expect("a node either greets or reports")
+        deadlines.into_iter().flatten().min().expect("a node greets, reports or asks")
+    }
+
+    /// Says why the node runs under a temporary name, if it does. It then joins no cluster.
+    fn reason_to_wait(&self) -> Option<&'static str> {
+        let relocating = self.relocation.as_ref().map(|_| RELOCATING);
+        relocating.or(self.redundancy.is_unusable().then_some(UNUSABLE))
     }
 
     fn needs_greeting(&self) -> bool {
-        self.keeper.record().map.is_none() || self.reporter.has_lost_planner()
+        self.reason_to_wait().is_none()
+            && (self.keeper.record().map.is_none() || self.reporter.has_lost_planner())
     }
 
     fn tick_parts(&mut self, now: Instant) {
+        if let Some(relocation) = &mut self.relocation {
+            return relocation.tick(now, &mut self.out);
+        }
+        self.redundancy.tick(self.keeper.published().map(Arc::as_ref), now, &mut self.out);
         let outcome = self.init.as_mut().and_then(|init| init.tick(now, &mut self.out));
         self.conclude_init(outcome, now);
         self.keeper.tick(now, &mut self.out);
@@ -254,7 +299,33 @@ impl Agent {
     }
 
     fn dispatch(&mut self, from: NodeId, message: Message, now: Instant) {
+        if let Some(relocation) = &mut self.relocation {
+            return relocation.receive(message, now, &mut self.out);
+        }
         match message {
+            Message::RedundancyResponse { cluster, redundancy }
+                if from == self.out.me.id || self.redundancy.is_unusable() =>
+            {
+                let is_full = self.reporter.disk_full;
+                let stop = self.redundancy.answered(cluster, redundancy, is_full, &mut self.out);
+                stop.into_iter().for_each(|why| self.stop(why));
+            }
+            Message::Invite if self.redundancy.is_unusable() => self.redundancy.invited_by(from),
+            _ if self.redundancy.is_unusable() => {}
+            Message::RedundancyResponse { .. } => {}
+            Message::RedundancyQuery { address, node, cluster } => {
+                let map = self.keeper.published();
+                if map.is_some_and(|map| redundancy::concerns(map, &address, node, cluster)) {
+                    self.roll_calls.request_redundancy(from);
+                }
+            }
+            Message::Moved { .. }
+            | Message::Unmoved { .. }
+            | Message::Renamed { .. }
+            | Message::NameQuery { .. }
+            | Message::NameInUse { .. } => {
+                relocation::answer(self.keeper.record(), from, message, &mut self.out);
+            }
             Message::Hello { profile, holds } => self.greeted(profile, holds, now),
             Message::Invite => {
                 self.greeter.invited_by(from);
@@ -279,7 +350,7 @@ impl Agent {
             }
             Message::OldDisk { incarnation } if incarnation == self.reporter.incarnation => {
                 probe::reached("placement: the planner knows that this disk is old");
-                self.stop(Stop::Wipe);
+                self.stop(Stop::OldDisk);
             }
             Message::OldDisk { .. } => {}
             Message::RollCall { call } => {
@@ -330,7 +401,7 @@ impl Agent {
             None if map.version == ShardMap::FIRST_VERSION => {}
             None if map.replicas_on(me).any(|(_, replica)| replica.generation() == 0) => {
                 probe::reached("placement: a founder has forgotten its claim");
-                self.stop(Stop::Wipe);
+                self.stop(Stop::OldDisk);
             }
             None => self.adopt(map, now),
         }
@@ -362,7 +433,7 @@ impl Agent {
             self.keeper.adopt(map, now, &mut self.out);
         } else {
             probe::reached("placement: a forgotten node returns");
-            self.stop(Stop::Wipe);
+            self.stop(Stop::OldDisk);
         }
     }
 

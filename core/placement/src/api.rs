@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyport_model::{
-    GroupId, NodeId, ReplicaId,
+    ClusterId, GroupId, NodeId, ReplicaId,
     event::Event,
     placement::{AdminAnswer, Message, ShardMap},
     request::Ticket,
@@ -21,6 +21,9 @@ pub struct Identity {
     pub zone: String,
     /// Peer addresses to greet. They may include this node's own.
     pub join: Vec<String>,
+    /// If the node has moved and finds no member that has not, it and the other nodes that were
+    /// given this name become a cluster of their own, without waiting for the rest.
+    pub new_cluster: Option<String>,
 }
 
 #[derive(Debug, Clone)]
@@ -48,13 +51,21 @@ pub enum Effect {
     },
     /// For the node's log.
     Event(Event),
+    /// The files from this cluster that are in quarantine are no longer needed.
+    DeleteQuarantined(ClusterId),
     Stop(Stop),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Stop {
-    /// The disk is old, or belongs to a node that was replaced: erase it and start as a new node.
-    Wipe,
+    /// The disk is old, or belongs to a node that was replaced. It must not be used again.
+    OldDisk,
+    /// This cluster has a live majority of every group without the node's bad files.
+    Replaceable(ClusterId),
+    /// The node has moved, and may now run under its own name at its new address.
+    Relocated,
+    /// The files are a copy of those of a node that is running.
+    Duplicate,
     /// The node was decommissioned and holds nothing: exit.
     Removed,
 }

@@ -1,4 +1,4 @@
-//! The node's durable record: its claim, its copy of the map, and the replicas that it has lost.
+//! The node's durable record: its claim, its copy of the map, and where it last ran.
 //!
 //! A change to this node's own duties is published only once it is durable. So after any crash the
 //! record never asks for a replica that was dropped, which would vote with no memory, and never
@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    ClusterId, GroupId, Instant, NodeId, ReplicaId,
+    ClusterId, Instant, NodeId,
     codec::{self, Malformed},
     placement::{Claim, Role, ShardMap},
 };
@@ -20,10 +20,28 @@ use crate::{Duty, Effect, View, outbox::Outbox};
 pub(crate) struct Record {
     pub claim: Option<Claim>,
     pub map: Option<Arc<ShardMap>>,
-    pub lost: Vec<(GroupId, ReplicaId)>,
+    /// The node's name, and its peer address.
+    pub owner: Option<(NodeId, String)>,
+    /// The cluster's ID before it last moved as a whole.
+    pub former_cluster: Option<ClusterId>,
+    /// A peer address at which these files were found to be a copy of a running node's.
+    pub duplicate_at: Option<String>,
 }
 
 impl Record {
+    pub fn decode(saved: Option<&[u8]>) -> Result<Record, Malformed> {
+        let record: Record = saved.map(codec::decode).transpose()?.unwrap_or_default();
+        if record.map.as_ref().is_some_and(|map| !map.is_sound()) {
+            return Err(Malformed);
+        }
+        Ok(record)
+    }
+
+    /// Whether this is the record of a member that last ran at another peer address.
+    pub fn has_moved(&self, peer: &str) -> bool {
+        self.map.is_some() && self.owner.as_ref().is_some_and(|(_, address)| address != peer)
+    }
+
     pub fn claimed_by(&self) -> Option<ClusterId> {
         self.claim.as_ref().map(|claim| claim.cluster)
     }
@@ -35,8 +53,7 @@ impl Record {
             let founders = if founders.contains(&replica) { founders.clone() } else { Vec::new() };
             Duty { group, replica, founders }
         };
-        let held = map.replicas_on(node).filter(|replica| !self.lost.contains(replica));
-        Some(View { duties: held.map(duty).collect(), map })
+        Some(View { duties: map.replicas_on(node).map(duty).collect(), map })
     }
 }
 
@@ -54,20 +71,13 @@ pub(crate) struct Keeper {
 }
 
 impl Keeper {
-    pub fn new(
-        saved: Option<&[u8]>,
-        save_within: Duration,
-        out: &mut Outbox,
-    ) -> Result<Keeper, Malformed> {
-        let record: Record = saved.map(codec::decode).transpose()?.unwrap_or_default();
-        if record.map.as_ref().is_some_and(|map| !map.is_sound()) {
-            return Err(Malformed);
-        }
+    pub fn new(mut record: Record, save_within: Duration, out: &mut Outbox) -> Keeper {
         let node = out.me.id;
+        record.owner = Some((node, out.me.peer.clone()));
         let published = record.view(node);
         out.effects.extend(published.clone().map(Effect::Publish));
         let durable_claim = record.claimed_by();
-        Ok(Keeper {
+        Keeper {
             node,
             record,
             saving: None,
@@ -76,7 +86,7 @@ impl Keeper {
             save_within,
             durable_claim,
             published,
-        })
+        }
     }
 
     pub fn record(&self) -> &Record {
@@ -99,18 +109,8 @@ impl Keeper {
     }
 
     pub fn adopt(&mut self, map: Arc<ShardMap>, now: Instant, out: &mut Outbox) {
-        self.record.lost.retain(|(group, replica)| {
-            map.groups.get(group).and_then(|group| group.replica_on(self.node)) == Some(*replica)
-        });
         self.record.map = Some(map);
         self.changed(now, out);
-    }
-
-    pub fn lose(&mut self, group: GroupId, replica: ReplicaId, now: Instant, out: &mut Outbox) {
-        if !self.record.lost.contains(&(group, replica)) {
-            self.record.lost.push((group, replica));
-            self.changed(now, out);
-        }
     }
 
     fn changed(&mut self, now: Instant, out: &mut Outbox) {
@@ -142,10 +142,8 @@ impl Keeper {
         let Some(saved) = self.saving.take_if(|_| save == self.saves) else { return };
         self.durable_claim = saved.claimed_by();
         if let Some(new) = saved.view(self.node) {
-            let is_news = self.published.as_ref().is_none_or(|old| {
-                new.map.version > old.map.version
-                    || (new.map.version == old.map.version && new.duties != old.duties)
-            });
+            let is_news =
+                self.published.as_ref().is_none_or(|old| new.map.version > old.map.version);
             if is_news {
                 self.publish(new, out);
             }

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
-    GroupId, Instant, NodeId,
+    GroupId, Instant, NodeId, ReplicaId,
     disk::DiskUsage,
     placement::{Message, Profile, ReplicaReport, Report, ShardMap, StallCause},
 };
@@ -24,6 +24,9 @@ pub(crate) struct Reporter {
     pub disk_full: bool,
     pub broken_links: Vec<NodeId>,
     pub disk_usage: Option<Arc<DiskUsage>>,
+    pub disk_damaged: bool,
+    /// Not durable: the damage may have been a passing fault, and a restart tries each one again.
+    pub lost: Vec<(GroupId, ReplicaId)>,
     boot_mark: u64,
     sequence: u64,
     /// Each worker's replicas.
@@ -54,6 +57,8 @@ impl Reporter {
             disk_full: false,
             broken_links: Vec::new(),
             disk_usage: None,
+            disk_damaged: false,
+            lost: Vec::new(),
             boot_mark: mark,
             sequence: 0,
             replicas: vec![Vec::new(); usize::from(workers)],
@@ -97,6 +102,9 @@ impl Reporter {
     pub fn report(&mut self, record: &Record, me: &Profile) -> Option<Report> {
         let map = record.map.as_ref()?;
         self.sequence += 1;
+        self.lost.retain(|(group, lost)| {
+            map.groups.get(group).and_then(|group| group.replica_on(me.id)) == Some(*lost)
+        });
         Some(Report {
             cluster: map.cluster,
             profile: me.clone(),
@@ -109,9 +117,10 @@ impl Reporter {
             draining: self.draining,
             disk_full: self.disk_full,
             disk_usage: self.disk_usage.clone(),
+            disk_damaged: self.disk_damaged,
             replicas: self.replicas.concat(),
-            lost: record.lost.clone(),
             broken_links: self.broken_links.clone(),
+            lost: self.lost.clone(),
         })
     }
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyport_model::{
-    Instant,
+    Instant, NodeId,
     placement::{AdminAnswer, AdminRequest, Message, Report, Role, ShardMap},
     request::Ticket,
 };
@@ -28,19 +28,43 @@ const LARGE_CLUSTER: u32 = 1000;
 
 pub(crate) struct RollCalls {
     patience: Duration,
-    waiting: Vec<(Ticket, AdminRequest)>,
+    waiting: Vec<Asker>,
     calls: BTreeMap<u64, Call>,
     last_call: u64,
     next_call_at: Instant,
 }
 
+enum Asker {
+    Admin(Ticket, AdminRequest),
+    /// A node that has sent a [`Message::RedundancyQuery`].
+    Peer(NodeId),
+}
+
 struct Call {
-    tickets: Vec<(Ticket, AdminRequest)>,
+    askers: Vec<Asker>,
     map: Arc<ShardMap>,
     reports: Roll,
     silent: usize,
     asks: u32,
     ask_at: Instant,
+}
+
+impl Call {
+    fn answer(&self, out: &mut Outbox) {
+        let overview = status::judge(&self.map, &self.reports);
+        let cluster = self.map.cluster;
+        let redundancy = status::redundancy(&self.map, &self.reports, &overview.status);
+        for asker in &self.askers {
+            match asker {
+                Asker::Admin(ticket, request) => {
+                    out.answer(*ticket, status::answer(request, &overview));
+                }
+                Asker::Peer(node) => {
+                    out.send(*node, Message::RedundancyResponse { cluster, redundancy });
+                }
+            }
+        }
+    }
 }
 
 impl RollCalls {
@@ -57,9 +81,16 @@ impl RollCalls {
 
     pub fn request(&mut self, ticket: Ticket, request: AdminRequest, out: &mut Outbox) {
         if self.waiting.len() < MAX_WAITING {
-            self.waiting.push((ticket, request));
+            self.waiting.push(Asker::Admin(ticket, request));
         } else {
             out.answer(ticket, AdminAnswer::Refused("too many status requests; try again".into()));
+        }
+    }
+
+    /// A query that finds no room is dropped, and is asked again.
+    pub fn request_redundancy(&mut self, from: NodeId) {
+        if self.waiting.len() < MAX_WAITING {
+            self.waiting.push(Asker::Peer(from));
         }
     }
 
@@ -82,8 +113,8 @@ impl RollCalls {
             self.last_call = self.last_call.wrapping_add(1);
             let members = map.members.iter().filter(|(_, member)| member.role != Role::Left);
             let reports: BTreeMap<_, _> = members.map(|(&node, _)| (node, None)).collect();
-            let (tickets, silent) = (mem::take(&mut self.waiting), reports.len());
-            let call = Call { tickets, map: map.clone(), reports, silent, asks: 0, ask_at: now };
+            let (askers, silent) = (mem::take(&mut self.waiting), reports.len());
+            let call = Call { askers, map: map.clone(), reports, silent, asks: 0, ask_at: now };
             self.calls.insert(self.last_call, call);
         }
         self.calls.retain(|&number, call| {
@@ -91,10 +122,7 @@ impl RollCalls {
                 return true;
             }
             if call.asks == ASKS {
-                let overview = status::judge(&call.map, &call.reports);
-                for (ticket, request) in &call.tickets {
-                    out.answer(*ticket, status::answer(request, &overview));
-                }
+                call.answer(out);
                 return false;
             }
             let size = (call.reports.len() as u32).min(LARGE_CLUSTER);

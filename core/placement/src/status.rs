@@ -8,8 +8,8 @@ use bytes::Bytes;
 use tallyport_model::{
     GroupId, HashMap, HashSet, NodeId, ReplicaId,
     placement::{
-        AdminAnswer, AdminRequest, Condition, IntentStatus, Leading, NodeStatus, Overview, Report,
-        Role, ShardDetail, ShardMap, StalledShard, Status,
+        AdminAnswer, AdminRequest, Condition, IntentStatus, Leading, NodeStatus, Overview,
+        Redundancy, Report, Role, ShardDetail, ShardMap, StalledShard, Status,
     },
 };
 
@@ -28,7 +28,11 @@ pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer
 }
 
 pub(crate) fn unformed() -> Overview {
-    let verdict = "NO CLUSTER: this node is in none yet; run `tallyport init`, or check --join";
+    only_verdict("NO CLUSTER: this node is in none yet; run `tallyport init`, or check --join")
+}
+
+/// The status of a node that has no map to make a roll call with.
+pub(crate) fn only_verdict(verdict: &str) -> Overview {
     let status = Status { verdict: verdict.into(), ..Status::default() };
     Overview { status, ..Overview::default() }
 }
@@ -37,7 +41,7 @@ pub(crate) fn unformed() -> Overview {
 #[derive(Default)]
 struct Census<'a> {
     running: HashSet<(GroupId, ReplicaId)>,
-    /// Nodes whose disks are full, or may yet be wiped.
+    /// Nodes whose disks are full or damaged, or may yet be found old.
     doubtful: HashSet<NodeId>,
     /// The claimant with the highest term.
     leaders: HashMap<GroupId, (NodeId, &'a Leading)>,
@@ -47,7 +51,7 @@ impl<'a> Census<'a> {
     fn take(reports: impl Iterator<Item = &'a Report> + Clone) -> Census<'a> {
         let doubtful = reports
             .clone()
-            .filter(|it| it.disk_full || !it.accepted)
+            .filter(|it| it.disk_full || it.disk_damaged || !it.accepted)
             .map(|it| it.profile.id)
             .collect();
         let mut census = Census { doubtful, ..Census::default() };
@@ -75,11 +79,34 @@ impl<'a> Census<'a> {
     }
 
     fn sound_voters(&self, group: GroupId, leading: &Leading) -> usize {
-        let voters =
-            leading.membership.voters.iter().filter(|it| !self.doubtful.contains(&it.node()));
+        self.count_sound(group, leading, &leading.membership.voters)
+    }
+
+    fn count_sound(&self, group: GroupId, leading: &Leading, voters: &[ReplicaId]) -> usize {
+        let voters = voters.iter().filter(|it| !self.doubtful.contains(&it.node()));
         voters
             .filter(|&&it| self.running.contains(&(group, it)) && leading.caught_up.contains(&it))
             .count()
+    }
+
+    fn has_sound_majority(&self, group: GroupId) -> bool {
+        self.leader(group).is_some_and(|(_, leading)| {
+            [&leading.membership.voters, &leading.membership.outgoing].iter().all(|voters| {
+                voters.is_empty() || self.count_sound(group, leading, voters) > voters.len() / 2
+            })
+        })
+    }
+}
+
+/// `status` is the verdict on the same roll call.
+pub(crate) fn redundancy(map: &ShardMap, roll: &Roll, status: &Status) -> Redundancy {
+    let census = Census::take(roll.values().flatten().map(|(report, _)| report));
+    if !map.groups.keys().all(|&group| census.has_sound_majority(group)) {
+        Redundancy::Minority
+    } else if status.healthy {
+        Redundancy::Full
+    } else {
+        Redundancy::Majority
     }
 }
 
@@ -107,6 +134,8 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
             role: member.role,
             draining: said.as_ref().is_some_and(|(report, _)| report.draining),
             disk_full: said.as_ref().is_some_and(|(report, _)| report.disk_full),
+            disk_damaged: said.as_ref().is_some_and(|(report, _)| report.disk_damaged),
+            damaged_replicas: said.as_ref().map_or(0, |(report, _)| report.lost.len()),
         });
     }
 
@@ -232,6 +261,11 @@ fn verdict(status: &Status, map_is_whole: bool) -> String {
     if full > 0 {
         parts
             .push(format!("{full} of {} disks full, so writes may be refused", status.nodes.len()));
+    }
+    let damaged =
+        status.nodes.iter().filter(|it| it.disk_damaged || it.damaged_replicas > 0).count();
+    if damaged > 0 {
+        parts.push(format!("{damaged} of {} disks damaged", status.nodes.len()));
     }
     if status.map.leader.is_none() {
         parts.push("the shard map's group has no leader, so nothing is repaired or moved".into());

@@ -10,7 +10,7 @@ use std::{
 
 use tallyport_model::{
     Envelope, GroupId, Instant, Message, NodeId, Timestamp, codec,
-    disk::{DiskEvent, DiskRequest, EntryKind, Work},
+    disk::{DiskCondition, DiskEvent, DiskRequest, EntryKind, Work},
     event::Event,
     placement::{AdminAnswer, AdminRequest, Leading, Role, ShardMap},
     protocol::ToShard,
@@ -96,6 +96,8 @@ impl Cluster {
                 process: None,
                 in_service: index < setup.nodes,
                 disk_spoiled: false,
+                condition: DiskCondition::Sound,
+                unused: None,
             }
         };
         let machines: Vec<_> = (0..setup.nodes + Setup::SPARES).map(blank).collect();
@@ -139,7 +141,9 @@ impl Cluster {
 
     /// Whether the newest map has the machine's node as an active member.
     pub fn is_member(&self, index: usize) -> bool {
-        let member = self.map.as_ref().and_then(|map| map.members.get(&self.machines[index].node));
+        let Machine { node, unused, .. } = &self.machines[index];
+        let own = unused.as_ref().map_or(node, |(own, _)| own);
+        let member = self.map.as_ref().and_then(|map| map.members.get(own));
         member.is_some_and(|member| member.role == Role::Active)
     }
 
@@ -162,9 +166,10 @@ impl Cluster {
         leaders
     }
 
-    /// Starts the machine's node, unless it runs already or is a spare.
+    /// Starts the machine's node, unless it runs already, is a spare, or has a disk that cannot sync.
     pub fn start(&mut self, index: usize) {
-        if self.machines[index].process.is_some() || !self.machines[index].in_service {
+        let Machine { process, in_service, disk, .. } = &self.machines[index];
+        if process.is_some() || !in_service || disk.fails_syncs {
             return;
         }
         let mut others = self.in_service();
@@ -175,6 +180,7 @@ impl Cluster {
             peer: peer_address(index),
             zone: self.setup.zone(index),
             join: join.map(peer_address).to_vec(),
+            new_cluster: None,
         };
         let (dice, setup, machine) = (&mut self.dice, &self.setup, &mut self.machines[index]);
         let rate = (1000 + dice.between(-setup.drift, setup.drift)) as u64;
@@ -182,7 +188,7 @@ impl Cluster {
         let wall_error = dice.up_to(setup.skew);
         let wall = wall_time(self.now) + wall_error;
         let workers = dice.pick(&setup.workers);
-        let recovered = machine.disk.recover();
+        let recovered = machine.open_disk(|| NodeId::from_random(dice.bits()));
         let thread = |worker| {
             let config = Config {
                 node: machine.node,
@@ -223,7 +229,7 @@ impl Cluster {
     pub fn crash(&mut self, index: usize) {
         let Some(process) = self.machines[index].process.take() else { return };
         say!(self, "m{index} stops");
-        self.machines[index].disk.crash();
+        self.machines[index].close_disk();
         self.notices.extend(process.calls.into_keys().map(Notice::Ended));
     }
 
@@ -234,7 +240,7 @@ impl Cluster {
         let machine = &mut self.machines[index];
         machine.disk.contents = Contents::default();
         machine.node = NodeId::from_random(self.dice.bits());
-        machine.disk_spoiled = false;
+        (machine.disk_spoiled, machine.condition) = (false, DiskCondition::Sound);
     }
 
     /// Sends a client's request to a running node, and returns the call's number.
@@ -458,20 +464,43 @@ impl Cluster {
                     self.notices.push_back(Notice::Vouched(index));
                 }
             }
-            Effect::Stop(stop) => {
-                say!(self, "m{index} exits: {stop:?}");
-                // No fault makes bytes that are intact and senseless, and a real node would stay down.
-                ensure!(!matches!(stop, Stop::Foreign(_)), Recovers, "m{index} exits: {stop:?}");
-                let gives_up = matches!(stop, Stop::Wipe(_) | Stop::Failed(_));
-                ensure!(
-                    !gives_up || machine.disk_spoiled,
-                    Durable,
-                    "m{index}, with a good disk: {stop:?}"
-                );
-                self.crash(index);
-                self.notices.push_back(Notice::Exited(index, stop));
+            Effect::DeleteQuarantined(cluster) => {
+                machine.disk.contents.quarantined.retain(|&other| other != cluster);
             }
+            Effect::Stop(stop) => return self.stop(index, stop),
         }
+        Ok(())
+    }
+
+    /// Ends a node that has asked for it, and leaves its files as a server would for its next life.
+    fn stop(&mut self, index: usize, stop: Stop) -> Verdict {
+        say!(self, "m{index} exits: {stop:?}");
+        let machine = &mut self.machines[index];
+        let cluster = machine.process.as_ref().and_then(|it| Some(it.map.as_ref()?.cluster));
+        let unusable = DiskCondition::Unusable { node: Some(machine.files().0), cluster };
+        let (was_sound, is_spoiled) =
+            (machine.condition == DiskCondition::Sound, machine.disk_spoiled);
+        let gives_up = matches!(stop, Stop::OldDisk(_) | Stop::Damaged(_) | Stop::Replaceable(_));
+        ensure!(!gives_up || is_spoiled, Durable, "m{index}, with a good disk: {stop:?}");
+        // No fault makes bytes that are intact and senseless, or moves a node to another address.
+        let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Relocated | Stop::Duplicate);
+        ensure!(!is_impossible, Recovers, "m{index} exits: {stop:?}");
+        self.crash(index);
+        let machine = &mut self.machines[index];
+        match stop {
+            Stop::OldDisk(_) => {
+                (machine.disk.contents.suspect, machine.condition) = (true, unusable)
+            }
+            Stop::Damaged(_) if was_sound => machine.condition = DiskCondition::Damaged,
+            Stop::Damaged(_) => machine.condition = unusable,
+            // Nothing is ever taken out of quarantine here, so a node that goes too soon loses data.
+            Stop::Replaceable(cluster) => {
+                self.erase(index);
+                self.machines[index].disk.contents.quarantined.push(cluster);
+            }
+            _ => {}
+        }
+        self.notices.push_back(Notice::Exited(index, stop));
         Ok(())
     }
 

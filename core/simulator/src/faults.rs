@@ -1,5 +1,6 @@
 //! What goes wrong in a storm. None of it is more than the promises allow: any number of nodes may
-//! stop or be cut off, but one disk at most is lost before the cluster is whole again.
+//! stop or be cut off, and any number of disks may fail or seem damaged for a while, but one disk at
+//! most is lost for good before the cluster is whole again.
 
 use std::time::Duration;
 
@@ -37,13 +38,18 @@ pub enum Fault {
     EmptyDisk,
     /// An earlier copy of its files is put back.
     OldDisk,
+    /// One disk is damaged for good.
     Damage,
+    /// Several disks, or all, seem damaged at about the same time. Then their nodes are restarted.
+    PassingDamage,
+    /// Every sync fails on several disks, or on all.
+    FailingSyncs,
     Join,
     Decommission,
 }
 
 impl Fault {
-    pub const ALL: [Fault; 20] = {
+    pub const ALL: [Fault; 22] = {
         use Fault::*;
         [
             Crash,
@@ -64,6 +70,8 @@ impl Fault {
             EmptyDisk,
             OldDisk,
             Damage,
+            PassingDamage,
+            FailingSyncs,
             Join,
             Decommission,
         ]
@@ -75,6 +83,10 @@ pub enum Repair {
     Start(usize),
     Reconnect(Vec<(usize, usize)>),
     FreeSpace(usize),
+    /// The machine's disk syncs again.
+    Syncs(usize),
+    /// The machine's disk was sound after all, and its node is restarted.
+    Damage(usize),
 }
 
 const AMBUSHES: [Kind; 11] = {
@@ -160,6 +172,22 @@ impl Run {
             Fault::EmptyDisk | Fault::OldDisk | Fault::Damage => {
                 self.spoil_disk(fault, victim, length)
             }
+            Fault::PassingDamage if self.has_lost_disk => {}
+            Fault::PassingDamage => {
+                self.may_lose_disk = false;
+                let (group, spread) = (self.any_group(), millis(self.dice.pick(&[0, 100, 1500])));
+                for machine in self.several_with(victim) {
+                    let delay = self.dice.up_to(spread);
+                    self.schedule(delay, Action::Damage(machine, group));
+                    self.schedule(spread + length * 2, Action::Repair(Repair::Damage(machine)));
+                }
+            }
+            Fault::FailingSyncs => {
+                for machine in self.several_with(victim) {
+                    self.cluster.machines[machine].disk.fails_syncs = true;
+                    self.schedule(length, Action::Repair(Repair::Syncs(machine)));
+                }
+            }
             Fault::Join => {
                 let spare = self.cluster.machines.iter().position(|machine| !machine.in_service);
                 if let Some(spare) = spare.filter(|&spare| self.leaving != Some(spare)) {
@@ -177,6 +205,16 @@ impl Run {
             Repair::Reconnect(links) => {
                 say!(self.cluster, "== links mend: {links:?}");
                 self.cluster.network.cuts.retain(|link| !links.contains(link));
+            }
+            Repair::Syncs(machine) => {
+                self.cluster.machines[machine].disk.fails_syncs = false;
+                self.cluster.start(machine);
+            }
+            Repair::Damage(machine) => {
+                say!(self.cluster, "== m{machine}'s disk is sound again");
+                self.cluster.crash(machine);
+                self.cluster.machines[machine].disk.contents.unreadable = false;
+                self.cluster.start(machine);
             }
             Repair::FreeSpace(machine) => {
                 self.cluster.post_disk_event(machine, DiskEvent::Space { full: false });
@@ -198,9 +236,12 @@ impl Run {
     }
 
     pub fn copy_disk(&mut self, index: usize) {
-        let machine = &self.cluster.machines[index];
         say!(self.cluster, "== m{index}'s disk is copied");
-        self.images.insert(index, (machine.node, machine.disk.contents.clone()));
+        let (node, contents) = self.cluster.machines[index].files();
+        let mut copy = contents.clone();
+        // Damage that passes would not pass from the copy.
+        copy.unreadable = false;
+        self.images.insert(index, (node, copy));
     }
 
     /// Puts back the last copy. Restored files look `suspect`, and a block-level rollback does not.
@@ -220,23 +261,49 @@ impl Run {
         if !std::mem::take(&mut self.may_lose_disk) {
             return;
         }
+        self.has_lost_disk = true;
         match fault {
             Fault::OldDisk => {
                 let copied = self.dice.pick(&self.images.keys().copied().collect::<Vec<_>>());
                 self.roll_back(copied, true, length);
             }
             Fault::Damage => {
-                let shard = GroupId(self.dice.below(self.cluster.setup.shards.into()) as u16);
-                let group = self.dice.pick(&[Some(shard), Some(shard), Some(GroupId::MAP), None]);
-                self.cluster.machines[victim].disk_spoiled = true;
-                let event = DiskEvent::Damaged { group, detail: "a bad checksum".into() };
-                self.cluster.post_disk_event(victim, event);
+                let group = self.any_group();
+                self.damage(victim, group);
             }
             _ => {
                 self.power_off(victim, length);
                 self.cluster.erase(victim);
             }
         }
+    }
+
+    /// Damages the machine's replica of `group`, or its engine, or its files so that they do not open.
+    pub fn damage(&mut self, machine: usize, group: GroupId) {
+        self.cluster.machines[machine].disk_spoiled = true;
+        match self.dice.pick(&[Some(Some(group)), Some(Some(group)), Some(None), None]) {
+            Some(group) => {
+                let event = DiskEvent::Damaged { group, detail: "a bad checksum".into() };
+                self.cluster.post_disk_event(machine, event);
+            }
+            None => {
+                say!(self.cluster, "== m{machine}'s files no longer open");
+                self.power_off(machine, Duration::ZERO);
+                self.cluster.machines[machine].disk.contents.unreadable = true;
+            }
+        }
+    }
+
+    fn any_group(&mut self) -> GroupId {
+        let shard = GroupId(self.dice.below(self.cluster.setup.shards.into()) as u16);
+        self.dice.pick(&[shard, shard, GroupId::MAP])
+    }
+
+    /// The victim, and about half of the other machines or all of them.
+    fn several_with(&mut self, victim: usize) -> Vec<usize> {
+        let (mut machines, share) = (self.cluster.in_service(), self.dice.pick(&[0.5, 1.0]));
+        machines.retain(|&machine| machine == victim || self.dice.chance(share));
+        machines
     }
 
     fn decommission(&mut self, victim: usize) {

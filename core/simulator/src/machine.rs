@@ -7,13 +7,15 @@ use std::{
 };
 
 use tallyport_model::{
-    GroupId, Instant, NodeId, Place, Timestamp, disk::DiskEvent, placement::ShardMap,
+    GroupId, Instant, NodeId, Place, Timestamp,
+    disk::{DiskCondition, DiskEvent, Recovered},
+    placement::ShardMap,
 };
 use tallyport_node::{Effect, Input, Worker};
 
 use crate::{
     dice::{Time, seconds},
-    disk::Disk,
+    disk::{Contents, Disk},
 };
 
 const ANSWER_WITHIN: Duration = seconds(3);
@@ -26,6 +28,10 @@ pub struct Machine {
     pub in_service: bool,
     /// The disk was rolled back or damaged, so the node may rightly give it up.
     pub disk_spoiled: bool,
+    /// What the running process, or the one that is about to start again, knows of its files.
+    pub condition: DiskCondition,
+    /// The node's own name and files, while it runs on a temporary disk because they are unusable.
+    pub unused: Option<(NodeId, Contents)>,
 }
 
 pub struct Process {
@@ -54,6 +60,35 @@ pub struct Thread {
 }
 
 impl Machine {
+    /// The node's own name and files, whether or not it is using them.
+    pub fn files(&mut self) -> (NodeId, &mut Contents) {
+        match &mut self.unused {
+            Some((node, contents)) => (*node, contents),
+            None => (self.node, &mut self.disk.contents),
+        }
+    }
+
+    /// Opens the disk as a server does: if its files are unusable, an empty one takes their place.
+    pub fn open_disk(&mut self, temporary_name: impl FnOnce() -> NodeId) -> Recovered {
+        if self.disk.contents.unreadable {
+            self.condition = DiskCondition::Unusable { node: Some(self.node), cluster: None };
+        }
+        if let DiskCondition::Unusable { .. } = self.condition {
+            self.unused = Some((self.node, std::mem::take(&mut self.disk.contents)));
+            self.node = temporary_name();
+        }
+        Recovered { condition: self.condition, ..self.disk.recover() }
+    }
+
+    /// The process has ended, and what it knew of its files is forgotten.
+    pub fn close_disk(&mut self) {
+        self.disk.crash();
+        self.condition = DiskCondition::Sound;
+        if let Some(own) = self.unused.take() {
+            (self.node, self.disk.contents) = own;
+        }
+    }
+
     /// When its last pause or spell of slowness ends.
     pub fn hindered_until(&self) -> Time {
         let paused = self.process.as_ref().map(|process| process.paused_until);
@@ -79,7 +114,7 @@ impl Process {
         let group = match event {
             DiskEvent::Replica { group, .. } => Some(group),
             DiskEvent::NodeSaved { .. } => Some(GroupId::MAP),
-            DiskEvent::Space { .. } | DiskEvent::Reserve { .. } => None,
+            DiskEvent::Space { .. } | DiskEvent::Reserve { .. } | DiskEvent::Failed { .. } => None,
             DiskEvent::Damaged { group, .. } => group,
         };
         match group {

@@ -46,6 +46,8 @@ pub enum Action {
     Unpin(usize),
     /// A fault from the storm's mix.
     Strike,
+    /// Damage to this machine's disk, perhaps only to its replica of this group.
+    Damage(usize, GroupId),
     Repair(Repair),
 }
 
@@ -68,6 +70,8 @@ pub struct Run {
     pub ambush: Option<Fault>,
     /// A second lost disk, before the first is made good, could rightly lose data.
     pub may_lose_disk: bool,
+    /// Whether one has been lost in this storm. Damage that passes can cost a disk too.
+    pub has_lost_disk: bool,
     /// Copies of disks as they once were.
     pub images: BTreeMap<usize, (NodeId, Contents)>,
     /// The machine whose address an operator is decommissioning, until the answer is "done".
@@ -98,6 +102,7 @@ impl Run {
             faults: Vec::new(),
             ambush: None,
             may_lose_disk: false,
+            has_lost_disk: false,
             images: BTreeMap::new(),
             leaving: None,
         }
@@ -166,6 +171,7 @@ impl Run {
         self.cluster.network.storm = self.dice.chance(0.7).then(|| Storm::draw(&mut self.dice));
         say!(self.cluster, "== storm of {:?} in {:?}", self.faults, self.cluster.network.storm);
         self.may_lose_disk = self.cluster.tolerates_a_failure();
+        self.has_lost_disk = false;
         self.storm_until = self.cluster.now + length;
         self.schedule(millis(100), Action::Strike);
         self.let_clients_play(length);
@@ -219,7 +225,10 @@ impl Run {
         let present = status.nodes.iter().filter(|node| node.up).map(|node| node.id.clone());
         let is_current = present.collect::<BTreeSet<_>>() == machines.iter().map(name).collect();
         let whole = is_current && machines.iter().all(has_joined);
-        let well = whole && status.healthy && status.shards.moving == 0;
+        let is_tidy =
+            |&machine: &usize| self.cluster.machines[machine].disk.contents.quarantined.is_empty();
+        let well =
+            whole && machines.iter().all(is_tidy) && status.healthy && status.shards.moving == 0;
         Ok((!well).then(|| format!("{status:?}")))
     }
 
@@ -425,6 +434,7 @@ impl Run {
                 self.schedule(delay, Action::Strike);
             }
             Action::Unpin(call) => self.cluster.unpin(call),
+            Action::Damage(machine, group) => self.damage(machine, group),
             Action::Repair(repair) => self.repair(repair),
             Action::Crowd | Action::Visit(_) | Action::Request(_) | Action::Strike => {}
         }
@@ -472,12 +482,7 @@ impl Run {
                 }
                 self.retire(machine);
             }
-            Notice::Exited(machine, stop) => {
-                if stop != Stop::Drained {
-                    self.cluster.erase(machine);
-                }
-                self.cluster.start(machine);
-            }
+            Notice::Exited(machine, _) => self.cluster.start(machine),
         }
         Ok(())
     }

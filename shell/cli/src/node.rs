@@ -70,6 +70,10 @@ pub struct Args {
     /// Serve from the copied or restored files of a one-node cluster: no node has joined it since
     #[arg(long)]
     never_grown: bool,
+    /// If only some of a cluster's nodes were moved or copied to new addresses, make them a cluster
+    /// of their own. Give each the same NAME
+    #[arg(long, value_name = "NAME")]
+    new_cluster: Option<String>,
     /// How log lines are written, on standard error
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
@@ -121,6 +125,7 @@ pub fn run(args: Args) -> Result<()> {
         copy_rate: args.copy_rate.as_u64(),
         strict_recovery: args.strict_recovery,
         never_grown: args.never_grown,
+        new_cluster: args.new_cluster,
         security,
         insecure: args.insecure,
         require_ids: args.require_ids,

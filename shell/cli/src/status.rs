@@ -85,6 +85,7 @@ fn state(node: &NodeStatus) -> &'static str {
         Role::Replaced => "replaced",
         Role::Left => "left",
         _ if !node.up => "DOWN",
+        _ if node.disk_damaged || node.damaged_replicas > 0 => "DAMAGED",
         _ if node.disk_full => "FULL",
         _ if node.draining => "stopping",
         Role::Leaving => "leaving",

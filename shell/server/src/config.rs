@@ -29,6 +29,8 @@ pub struct Config {
     pub copy_rate: u64,
     pub strict_recovery: bool,
     pub never_grown: bool,
+    /// The name under which nodes that have moved become a cluster without waiting for the rest.
+    pub new_cluster: Option<String>,
     pub security: Option<Security>,
     /// Whether to listen beyond loopback even without `security`.
     pub insecure: bool,

@@ -17,6 +17,7 @@ mod clients;
 mod config;
 mod door;
 mod driver;
+mod files;
 mod inquiries;
 mod life;
 mod mail;
@@ -34,9 +35,7 @@ mod system;
 mod users;
 mod web;
 
-use std::time::{Duration, Instant};
-
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use tallyport_node::Stop;
 use tallyport_redis::Hasher;
 
@@ -45,14 +44,11 @@ pub use crate::{
     system::once_released,
     users::new_password,
 };
-use crate::{door::Door, life::Ending};
+use crate::{door::Door, files::DataFiles, life::Ending};
 
-/// A disk that needs erasing more often than this is itself the fault.
-const MAX_WIPES: usize = 3;
-const MAX_WIPES_WITHIN: Duration = Duration::from_secs(600);
-
-/// Runs a node until it is told to stop. If its disk proves old or damaged, the node erases it and
-/// carries on, in the same process, as a new member that its peers fill again.
+/// Runs a node until it is told to stop. If its files prove old or damaged, and the cluster can do
+/// without them, the node sets them aside and carries on, in the same process, as a new member that
+/// its peers fill again.
 pub fn run(config: &Config) -> Result<()> {
     ensure!(
         config.security.as_ref().is_none_or(|security| users::Argon.is_hash(&security.admin_hash)),
@@ -60,33 +56,31 @@ pub fn run(config: &Config) -> Result<()> {
     );
     let mut door = Door::open(config)?;
     let dir = config.dir.display();
-    let mut wipes: Vec<Instant> = Vec::new();
-    loop {
-        let reason = match life::live(config, &mut door)? {
-            Ending::Interrupted | Ending::Stopped(Stop::Drained) => break,
-            Ending::Stopped(Stop::Removed) => {
+    let mut files = DataFiles::new(config);
+    while let Ending::Stopped(stop) = life::live(config, &mut files, &mut door)? {
+        match stop {
+            Stop::Drained => break,
+            Stop::Removed => {
                 tracing::info!("decommissioned; {dir} may be deleted");
                 break;
             }
-            Ending::Stopped(Stop::Foreign(what)) => {
+            Stop::Foreign(what) => {
                 bail!("this version cannot read {what} in {dir}; run the version that wrote it")
             }
-            Ending::Stopped(Stop::Wipe(reason)) => reason,
-            Ending::Stopped(Stop::Failed(reason)) => {
-                let own = [&config.peer_listen, &config.peer_advertise];
-                ensure!(
-                    config.join.iter().any(|peer| !own.contains(&peer)),
-                    "{dir} is damaged ({reason}) and may be the only copy, so it was not erased; \
-                     name another node in --join, or restore from a backup"
-                );
-                reason
-            }
-        };
-        wipes.retain(|at| at.elapsed() < MAX_WIPES_WITHIN);
-        ensure!(wipes.len() < MAX_WIPES, "{dir} keeps going bad ({reason}); replace its device");
-        wipes.push(Instant::now());
-        tracing::warn!("erasing {dir} to rejoin as a new node: {reason}");
-        tallyport_storage::wipe(&config.dir).with_context(|| format!("empty {dir} by hand"))?;
+            Stop::Failed(reason) => bail!(
+                "the disk under {dir} failed ({reason}); its files are kept, so start the node \
+                 again once the fault has passed"
+            ),
+            Stop::Duplicate => bail!(
+                "{dir} is a copy of the files of a node that was running when it was first started \
+                 here; empty it to add a node, or leave the original cluster out of --join and \
+                 give --new-cluster to start a separate one"
+            ),
+            Stop::Relocated => {}
+            Stop::OldDisk(reason) => files.found_unusable(&format!("old: {reason}")),
+            Stop::Damaged(reason) => files.found_damaged(&reason),
+            Stop::Replaceable(cluster) => files.set_aside(cluster)?,
+        }
     }
     tracing::info!("stopped");
     Ok(())

@@ -6,16 +6,16 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tallyport_model::disk::DiskEvent;
+use tallyport_model::{NodeId, disk::DiskEvent};
 use tallyport_node::{self as node, Input, Stop, Worker};
 use tallyport_placement::Identity;
-use tallyport_storage::{self as storage, Disk, OpenError};
 
 use crate::{
     clients::ClientLoad,
     config::Config,
     door::Door,
     driver::Driver,
+    files::{self, DataFiles},
     inquiries::Inquiries,
     mail::{Mail, Notice},
     mailbox::{Mailbox, Sleeper},
@@ -24,7 +24,7 @@ use crate::{
     peers::{CopyBudget, Roster},
     porter,
     shared::Shared,
-    system::{once_released, wall_time},
+    system::wall_time,
     users::Warden,
 };
 
@@ -39,18 +39,16 @@ pub enum Ending {
     Interrupted,
 }
 
-pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
+pub fn live(config: &Config, files: &mut DataFiles, door: &mut Door) -> Result<Ending> {
     let shares = Shares::of(config.memory);
     let sleepers: Result<Vec<_>, _> = (0..config.threads).map(|_| Sleeper::new()).collect();
     let sleepers = sleepers.context("raise the limit on open files")?;
     let mailboxes: Vec<_> = sleepers.iter().map(Sleeper::mailbox).collect();
 
-    let storage = storage::Config::new(&config.dir, shares.storage, config.threads);
-    let open = || Disk::open(&storage, deliver_to(mailboxes.clone()));
-    let (disk, recovered) = match once_released(open, |error| matches!(error, OpenError::Locked)) {
-        Err(OpenError::Damaged(reason)) => return Ok(Ending::Stopped(Stop::Failed(reason))),
-        result => result.with_context(|| format!("cannot use --dir {}", config.dir.display()))?,
-    };
+    let (disk, recovered) = files.open(shares.storage, || deliver_to(mailboxes.clone()))?;
+    let has_moved =
+        tallyport_placement::has_moved(recovered.node.as_deref(), &config.peer_advertise);
+    let name = if has_moved { NodeId::from_random(random()) } else { disk.node() };
     // Recorded before anything is served, so that no crash can make the operator say it twice.
     if config.never_grown && recovered.suspect && recovered.names_only(disk.node()) {
         disk.vouch().with_context(|| format!("cannot write to --dir {}", config.dir.display()))?;
@@ -60,7 +58,7 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
     let shared = Arc::new(Shared {
         config: config.clone(),
         born: Instant::now(),
-        roster: Arc::new(Roster::new(disk.node(), config.peer_advertise.clone())),
+        roster: Arc::new(Roster::new(name, config.peer_advertise.clone())),
         copying: CopyBudget::new(config.copy_rate, chunk_bytes),
         disk,
         clients: Arc::new(ClientLoad::new(config.threads, shares.clients)),
@@ -90,7 +88,13 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
         replicas = recovered.replicas.len(),
         "started"
     );
-    if recovered.suspect && !config.never_grown {
+    if has_moved {
+        tracing::warn!(
+            "these files last ran at another peer address, so nothing is served from them until \
+             --join leads to a member that has not moved, or to all the members at their new \
+             addresses; if only some were moved or copied, start each with --new-cluster NAME"
+        );
+    } else if recovered.suspect && !config.never_grown {
         tracing::warn!(
             "these files look copied or restored, so nothing is served from them until other nodes \
              vouch for them; if this has always been the only node, start it once with --never-grown"
@@ -119,7 +123,10 @@ pub fn live(config: &Config, door: &mut Door) -> Result<Ending> {
         shared.tell_all(|| Mail::Exit);
         ending.context("use fewer --threads")
     })
-    .inspect(|_| door.forget_workers())
+    .inspect(|_| {
+        door.forget_workers();
+        files.note_cluster(shared.roster.cluster());
+    })
 }
 
 /// Minds the door until the node should stop, and lets it stop gracefully if it can.
@@ -137,9 +144,23 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
             }
             Some(Notice::Interrupt) => return Ending::Interrupted,
             Some(Notice::Stop(stop @ (Stop::Drained | Stop::Removed))) => break stop,
-            // The next life will find the same fault, and deal with it.
-            Some(Notice::Stop(Stop::Wipe(_))) if draining => return Ending::Interrupted,
-            Some(Notice::Stop(stop)) => return Ending::Stopped(stop),
+            Some(Notice::Stop(stop)) => {
+                if matches!(stop, Stop::OldDisk(_))
+                    && let Err(error) = shared.disk.mark_suspect()
+                {
+                    return Ending::Stopped(Stop::Failed(error.to_string()));
+                }
+                // The next start will find the same fault, and deal with it.
+                let is_fatal = matches!(stop, Stop::Failed(_) | Stop::Foreign(_));
+                return if draining && !is_fatal {
+                    Ending::Interrupted
+                } else {
+                    Ending::Stopped(stop)
+                };
+            }
+            Some(Notice::DeleteQuarantined(cluster)) => {
+                files::delete_quarantined(&shared.config.dir, cluster);
+            }
             Some(Notice::Cleared) => {
                 if let Err(error) = shared.disk.vouch() {
                     tracing::warn!("the disk will be doubted again at the next start: {error}");
@@ -177,7 +198,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
             Some(Notice::WoundDown) => busy -= 1,
             Some(Notice::Interrupt) | None => break,
             Some(Notice::Event(event)) => shared.events.record(event),
-            Some(Notice::Terminate | Notice::Cleared | Notice::Stop(_) | Notice::Dispose(_)) => {}
+            Some(_) => {}
         }
     }
     Ending::Stopped(stop)
@@ -193,8 +214,16 @@ fn deliver_to(mailboxes: Vec<Arc<Mailbox<Mail>>>) -> impl Fn(usize, Vec<DiskEven
 
 fn warn_of_damage(event: &DiskEvent) {
     if let DiskEvent::Damaged { group: Some(group), detail } = event {
-        tracing::warn!("a replica of {group:?} is damaged, and will be rebuilt: {detail}");
+        tracing::warn!(
+            "a replica of {group:?} is damaged and has been stopped; it is kept until a majority \
+             holds that shard without it, and is then rebuilt: {detail}"
+        );
     }
+}
+
+/// The standard library keys its hashers from the operating system's entropy.
+fn random() -> u64 {
+    std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0)
 }
 
 fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
@@ -211,11 +240,11 @@ fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
             peer: config.peer_advertise.clone(),
             zone: config.zone.clone(),
             join: config.join.clone(),
+            new_cluster: config.new_cluster.clone(),
         },
         index,
         workers: config.threads,
-        // The standard library keys its hashers from the operating system's entropy.
-        seed: std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), index),
+        seed: random(),
         wall: wall_time(),
         memory,
         echo_local: false,

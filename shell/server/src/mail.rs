@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tallyport_model::{Envelope, event::Event, request::Ticket};
+use tallyport_model::{ClusterId, Envelope, event::Event, request::Ticket};
 use tallyport_node::{Input, Stop};
 use tallyport_redis::Response;
 
@@ -39,6 +39,8 @@ pub enum Notice {
     Interrupt,
     /// The disk is not old. Recording that takes a sync, which no worker may wait for.
     Cleared,
+    /// This cluster no longer needs the files that are in quarantine.
+    DeleteQuarantined(ClusterId),
     Stop(Stop),
     /// A worker has answered all that it took before [`Mail::WindDown`].
     WoundDown,

@@ -2,7 +2,7 @@
 
 use std::{io::ErrorKind, net::SocketAddr, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use socket2::{Domain, TcpKeepalive, Type};
 
 use crate::{config::Config, peers, system::once_released};
@@ -15,7 +15,24 @@ const KEEPALIVE: Duration = Duration::from_secs(300);
 pub fn check(config: &Config) -> Result<()> {
     check_exposure(config)?;
     check_advertised("--advertise", &config.advertise)?;
-    check_advertised("--peer-advertise", &config.peer_advertise)
+    check_advertised("--peer-advertise", &config.peer_advertise)?;
+    check_not_taken(config)
+}
+
+/// A cloned machine has its original's name and, often, its `--peer-advertise`. This node's port is
+/// not open yet, so any node that answers there is another. Binding shows the same for its own port.
+fn check_not_taken(config: &Config) -> Result<()> {
+    let address = &config.peer_advertise;
+    if *address == config.peer_listen {
+        return Ok(());
+    }
+    let check = || match peers::node_at(address, config.tls()) {
+        Some(node) => bail!(
+            "{node:?} is already running at {address}; give --peer-advertise this node's own address"
+        ),
+        None => Ok(()),
+    };
+    once_released(check, |_| true)
 }
 
 /// `option` is the flag that named the address.

@@ -1,101 +1,101 @@
-//! The data directory: whose it is, who may open it, and whether it is what was left here.
+//! The data directory: whose it is, and who may open it.
 //!
 //! ```text
-//! IDENTITY   the format and the node's name; written last on creation, removed first on a wipe
-//! WITNESS    a mark that the log is known to have synced, kept outside the log
-//! SEAL       an empty file that nothing touches, whose inode and change time IDENTITY records
-//! DAMAGED    if present, why this disk must not be used again
+//! IDENTITY, IDENTITY.copy   the format and the node's name, twice; either one restores the other
+//! IDENTITY.draft            the same, while the directory is being made and so holds nothing yet
+//! WITNESS                   how far the log and the engine are known to have synced
+//! SEAL.*                    shows whether the files were copied or restored: see `seal.rs`
+//! quarantine/               earlier nodes' files: see `quarantine.rs`
 //! LOCK  BALLAST  log/  engine/
 //! ```
+//!
+//! The log and the engine hold the data. The loss of any one of the other files loses none of it.
 
 use std::{
     fs::{self, File, TryLockError},
     hash::{BuildHasher, RandomState},
     io::{self, ErrorKind, Write},
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{
-        Mutex,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Mutex,
 };
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{NodeId, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::OpenError;
+use crate::{OpenError, quarantine, seal::Seal};
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const MAGIC: &[u8] = b"tallyport\n";
 
-const IDENTITY: &str = "IDENTITY";
+const IDENTITIES: [&str; 2] = ["IDENTITY", "IDENTITY.copy"];
 const DRAFT: &str = "IDENTITY.draft";
-const WITNESS: &str = "WITNESS";
-const SEAL: &str = "SEAL";
-const DAMAGED: &str = "DAMAGED";
+pub(crate) const WITNESS: &str = "WITNESS";
 const LOCK: &str = "LOCK";
 pub(crate) const BALLAST: &str = "BALLAST";
 pub(crate) const LOG: &str = "log";
 pub(crate) const ENGINE: &str = "engine";
-/// All that a wipe removes after `IDENTITY`.
-const CONTENTS: [&str; 7] = [BALLAST, LOG, ENGINE, WITNESS, SEAL, DRAFT, DAMAGED];
+/// All that belongs to one node, but for its seal and its ballast.
+pub(crate) const CONTENTS: [&str; 5] = [LOG, ENGINE, WITNESS, IDENTITIES[0], IDENTITIES[1]];
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Identity {
     node: NodeId,
     secret: [u8; 16],
-    /// `None` while the files are suspect.
-    seal: Option<Seal>,
 }
 
-/// What no copy can reproduce.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Seal {
-    inode: u64,
-    changed: (i64, i64),
-    witness_inode: u64,
+/// What has been synced, kept outside the log and the engine so that neither can lose its end
+/// unnoticed. It need not be synced itself: a witness that lags only proves less.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub(crate) struct Witness {
+    /// The number of a write to the log.
+    pub mark: u64,
+    /// The number of one of the engine's tables.
+    pub table: u64,
 }
 
 pub(crate) struct Directory {
     path: PathBuf,
-    identity: Mutex<Identity>,
-    witness: File,
-    witnessed: AtomicU64,
+    identity: Identity,
+    witness_file: File,
+    witness: Mutex<Witness>,
+    pub seal: Seal,
     new: bool,
     _lock: File,
 }
 
 impl Directory {
-    /// Locks the directory. One without an identity is cleared and given a name, which lasts only
-    /// once it has been vouched for.
+    /// Locks the directory. An empty one is given a name, which lasts only after `finish_creating`.
     pub fn open(path: &Path) -> Result<Directory, OpenError> {
         create_durably(path)?;
         let lock = lock(path)?;
-        let found = read_identity(path)?;
-        let new = found.is_none();
-        if new {
-            clear(path)?;
-            create_durably(&path.join(LOG))?;
-            create_durably(&path.join(ENGINE))?;
-            write_durably(&path.join(WITNESS), &checksummed(&0u64.to_le_bytes()))?;
-        }
-        if let Some(detail) = if_found(fs::read(path.join(DAMAGED)))? {
-            return Err(OpenError::Damaged(String::from_utf8_lossy(&detail).into()));
-        }
-        for name in [LOG, ENGINE, WITNESS] {
+        quarantine::finish_moves(path)?;
+        let (identity, new) = match read_identity(path)? {
+            Some(identity) => (identity, false),
+            None => (create(path)?, true),
+        };
+        for name in [LOG, ENGINE] {
             if !fs::exists(path.join(name))? {
                 return Err(OpenError::Damaged(format!("{name} is missing")));
             }
         }
-        let witnessed = verified(&fs::read(path.join(WITNESS))?)
-            .and_then(|mark| mark.try_into().ok().map(u64::from_le_bytes))
-            .ok_or_else(|| OpenError::Damaged(format!("{WITNESS} fails its checksum")))?;
+        if !new {
+            write_identities(path, identity)?;
+        }
+        let seal = Seal::open(path)?;
+        let witness = if_found(fs::read(path.join(WITNESS)))?.and_then(|it| Witness::decode(&it));
+        if witness.is_none() {
+            // Nothing can prove now that the log is whole, so the other replicas must confirm it.
+            seal.remove()?;
+            write_durably(&path.join(WITNESS), &Witness::default().encode())?;
+        }
         Ok(Directory {
             path: path.into(),
-            identity: Mutex::new(found.unwrap_or_else(Identity::draw)),
-            witness: File::options().write(true).open(path.join(WITNESS))?,
-            witnessed: AtomicU64::new(witnessed),
+            identity,
+            witness_file: File::options().write(true).open(path.join(WITNESS))?,
+            witness: Mutex::new(witness.unwrap_or_default()),
+            seal,
             new,
             _lock: lock,
         })
@@ -105,113 +105,119 @@ impl Directory {
         self.new
     }
 
+    /// Makes a new directory's name last. Its log and its engine must exist by now.
+    pub fn finish_creating(&self) -> io::Result<()> {
+        sync_directory(&self.path.join(LOG))?;
+        self.seal.create()?;
+        fs::rename(self.path.join(DRAFT), self.path.join(IDENTITIES[0]))?;
+        write_identities(&self.path, self.identity)
+    }
+
     pub fn node(&self) -> NodeId {
-        self.identity().node
+        self.identity.node
     }
 
     /// Random bytes that never leave this disk, so that no client's value contains them.
     pub fn secret(&self) -> [u8; 16] {
-        self.identity().secret
+        self.identity.secret
     }
 
-    /// Says whether the files look copied or restored, and remembers it if so.
-    pub fn check_seal(&self) -> io::Result<bool> {
-        // A restore that spares the unchanged seal must still put back the witness, and then its
-        // old modification time is not its change time.
-        let witness = self.witness.metadata()?;
-        let backdated =
-            (witness.mtime(), witness.mtime_nsec()) != (witness.ctime(), witness.ctime_nsec());
-        let Some(sealed) = self.identity().seal else { return Ok(true) };
-        let suspect = backdated || if_found(self.read_seal())? != Some(sealed);
-        if suspect {
-            self.record_seal(None)?;
-        }
-        Ok(suspect)
-    }
-
-    /// Seals the files as they are, unless they are sealed already.
-    pub fn vouch(&self) -> io::Result<()> {
-        if self.identity().seal.is_some() {
-            return Ok(());
-        }
-        write_durably(&self.path.join(SEAL), &[])?;
-        sync_directory(&self.path)?;
-        self.record_seal(Some(self.read_seal()?))
-    }
-
-    /// Notes that the log has synced this mark. The note itself need not be synced: one that lags
-    /// only proves less.
-    pub fn witness(&self, mark: u64) -> io::Result<()> {
-        self.witnessed.store(mark, Relaxed);
-        self.witness.write_all_at(&checksummed(&mark.to_le_bytes()), 0)
+    pub fn witness(&self, update: impl FnOnce(&mut Witness)) -> io::Result<()> {
+        let mut witness = self.witness.lock().expect("not poisoned");
+        update(&mut witness);
+        self.witness_file.write_all_at(&witness.encode(), 0)
     }
 
     pub fn sync_witness(&self) -> io::Result<()> {
-        self.witness.sync_data()
+        self.witness_file.sync_data()
     }
 
-    pub fn witnessed(&self) -> u64 {
-        self.witnessed.load(Relaxed)
+    pub fn witnessed(&self) -> Witness {
+        *self.witness.lock().expect("not poisoned")
+    }
+}
+
+impl Witness {
+    fn encode(self) -> Vec<u8> {
+        checksummed([self.mark, self.table].map(u64::to_le_bytes).as_flattened())
     }
 
-    fn identity(&self) -> Identity {
-        *self.identity.lock().expect("not poisoned")
-    }
-
-    fn read_seal(&self) -> io::Result<Seal> {
-        let seal = fs::metadata(self.path.join(SEAL))?;
-        Ok(Seal {
-            inode: seal.ino(),
-            changed: (seal.ctime(), seal.ctime_nsec()),
-            witness_inode: self.witness.metadata()?.ino(),
-        })
-    }
-
-    fn record_seal(&self, seal: Option<Seal>) -> io::Result<()> {
-        let mut identity = self.identity.lock().expect("not poisoned");
-        let sealed = Identity { seal, ..*identity };
-        let body = [MAGIC, &FORMAT.to_le_bytes(), &codec::encode(&sealed)].concat();
-        write_durably(&self.path.join(DRAFT), &checksummed(&body))?;
-        fs::rename(self.path.join(DRAFT), self.path.join(IDENTITY))?;
-        sync_directory(&self.path)?;
-        *identity = sealed;
-        Ok(())
+    fn decode(bytes: &[u8]) -> Option<Witness> {
+        let ([mark, table], []) = verified(bytes)?.as_chunks() else { return None };
+        Some(Witness { mark: u64::from_le_bytes(*mark), table: u64::from_le_bytes(*table) })
     }
 }
 
 impl Identity {
     fn draw() -> Identity {
-        // The standard library keys its hasher from the system's entropy.
-        let entropy = RandomState::new();
-        let secret = u128::from(entropy.hash_one(1)) << 64 | u128::from(entropy.hash_one(2));
-        let node = NodeId::from_random(entropy.hash_one(0));
-        Identity { node, secret: secret.to_le_bytes(), seal: None }
+        let secret = u128::from(random()) << 64 | u128::from(random());
+        Identity { node: NodeId::from_random(random()), secret: secret.to_le_bytes() }
+    }
+
+    /// Every format starts with the magic and its number, and ends with a checksum.
+    fn encode(self) -> Vec<u8> {
+        checksummed(&[MAGIC, &FORMAT.to_le_bytes(), &codec::encode(&self)].concat())
     }
 }
 
-/// Forgets the node that lived in this directory, so that it next opens as a new one. A crash
-/// leaves either the old node whole or no node.
-pub fn wipe(path: &Path) -> Result<(), OpenError> {
-    let _lock = lock(path)?;
-    if_found(fs::remove_file(path.join(IDENTITY)))?;
+/// The name of the node whose files these are, if that can still be read.
+pub fn node_of(path: &Path) -> Option<NodeId> {
+    Some(read_identity(path).ok()??.node)
+}
+
+/// Returns `None` if neither file passes its checksum.
+fn read_identity(path: &Path) -> Result<Option<Identity>, OpenError> {
+    for name in IDENTITIES {
+        let bytes = if_found(fs::read(path.join(name)))?.unwrap_or_default();
+        let parts = verified(&bytes).and_then(|it| it.strip_prefix(MAGIC)?.split_first_chunk());
+        let Some((format, body)) = parts else { continue };
+        return match u32::from_le_bytes(*format) {
+            FORMAT => codec::decode(body).map(Some).map_err(|_| OpenError::Foreign),
+            found => Err(OpenError::Format { found, supported: FORMAT }),
+        };
+    }
+    Ok(None)
+}
+
+/// Writes whichever of the two files does not hold `identity` already.
+fn write_identities(path: &Path, identity: Identity) -> io::Result<()> {
+    let bytes = identity.encode();
+    for file in IDENTITIES.map(|name| path.join(name)) {
+        if if_found(fs::read(&file))?.as_ref() != Some(&bytes) {
+            write_durably(&file, &bytes)?;
+            sync_directory(path)?;
+        }
+    }
+    Ok(())
+}
+
+/// Starts a new node in a directory that has no identity. Files that are there already are removed
+/// only if the draft proves them to be what is left of an earlier try, which never served.
+fn create(path: &Path) -> Result<Identity, OpenError> {
+    let has_any = |names: &[&str]| -> io::Result<bool> {
+        names.iter().try_fold(false, |any, name| Ok(any || fs::exists(path.join(name))?))
+    };
+    if has_any(&IDENTITIES)? || (has_any(&CONTENTS)? && !has_any(&[DRAFT])?) {
+        return Err(OpenError::Damaged("neither IDENTITY nor IDENTITY.copy can be read".into()));
+    }
+    let identity = Identity::draw();
+    write_durably(&path.join(DRAFT), &identity.encode())?;
     sync_directory(path)?;
-    Ok(clear(path)?)
+    if_found(fs::remove_file(path.join(WITNESS)))?;
+    for half in [LOG, ENGINE].map(|name| path.join(name)) {
+        if_found(fs::remove_dir_all(&half))?;
+        create_durably(&half)?;
+    }
+    Ok(identity)
 }
 
-/// Makes every later `open` fail, as far as a failing disk lets us.
-pub(crate) fn condemn(path: &Path, detail: &str) {
-    let _ = write_durably(&path.join(DAMAGED), detail.as_bytes());
-    let _ = sync_directory(path);
-}
-
-fn lock(path: &Path) -> Result<File, OpenError> {
-    // The lock file is the first thing that we make, so without it nothing here is ours to clear.
-    if !fs::exists(path.join(LOCK))? && !fs::exists(path.join(IDENTITY))? {
-        for entry in fs::read_dir(path)? {
-            let entry = entry?;
-            if CONTENTS.iter().any(|name| entry.file_name() == *name) {
-                return Err(OpenError::NotOurs(entry.path()));
-            }
+pub(crate) fn lock(path: &Path) -> Result<File, OpenError> {
+    // The lock file is the first thing that we make, so without it or a name nothing here is ours.
+    let is_ours = [LOCK, IDENTITIES[0], IDENTITIES[1]].map(|name| path.join(name).exists());
+    if !is_ours.contains(&true) {
+        let mut contents = CONTENTS.iter().chain(&[BALLAST]).map(|name| path.join(name));
+        if let Some(entry) = contents.find(|entry| entry.exists()) {
+            return Err(OpenError::NotOurs(entry));
         }
     }
     let file = File::options().append(true).create(true).open(path.join(LOCK))?;
@@ -223,24 +229,9 @@ fn lock(path: &Path) -> Result<File, OpenError> {
     Ok(file)
 }
 
-/// Every format starts with the magic and its number, and ends with a checksum.
-fn read_identity(path: &Path) -> Result<Option<Identity>, OpenError> {
-    let Some(bytes) = if_found(fs::read(path.join(IDENTITY)))? else { return Ok(None) };
-    let damaged = || OpenError::Damaged(format!("{IDENTITY} fails its checksum"));
-    let (format, body) = verified(&bytes)
-        .and_then(|bytes| bytes.strip_prefix(MAGIC)?.split_first_chunk())
-        .ok_or_else(damaged)?;
-    match u32::from_le_bytes(*format) {
-        FORMAT => codec::decode(body).map(Some).map_err(|_| OpenError::Foreign),
-        found => Err(OpenError::Format { found, supported: FORMAT }),
-    }
-}
-
-fn clear(path: &Path) -> io::Result<()> {
-    for entry in CONTENTS.map(|name| path.join(name)) {
-        if_found(if entry.is_dir() { fs::remove_dir_all(entry) } else { fs::remove_file(entry) })?;
-    }
-    sync_directory(path)
+pub(crate) fn random() -> u64 {
+    // The standard library keys its hasher from the system's entropy.
+    RandomState::new().hash_one(0)
 }
 
 fn checksummed(body: &[u8]) -> Vec<u8> {
@@ -252,21 +243,34 @@ fn verified(bytes: &[u8]) -> Option<&[u8]> {
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then_some(body)
 }
 
-fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(crate) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
     }
 }
 
-fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+/// The entries of a directory whose names pass `is_wanted`, in order. A missing directory has none.
+pub(crate) fn list(path: &Path, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
+    for entry in if_found(fs::read_dir(path))?.into_iter().flatten() {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(&is_wanted) {
+            found.push(entry.path());
+        }
+    }
+    found.sort();
+    Ok(found)
+}
+
+pub(crate) fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::create(path)?;
     file.write_all(bytes)?;
     file.sync_all()
 }
 
 /// Makes a directory and any missing parents, so that a power cut cannot unmake them.
-fn create_durably(path: &Path) -> io::Result<()> {
+pub(crate) fn create_durably(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_durably(parent)?;

@@ -1,4 +1,7 @@
 //! Why a disk does not open, or stops.
+//!
+//! Only stored bytes that fail a check are damage. Every other error, known or not, is a failure of
+//! the machine, which may pass and may strike all nodes at once.
 
 use std::{io, path::PathBuf};
 
@@ -15,7 +18,7 @@ pub enum OpenError {
     /// A record passed its checksum, so it is as it was written, but by a version unlike this one.
     #[error("the data has records that this version cannot read; run the version that wrote them")]
     Foreign,
-    /// Something that was acknowledged may be gone. [`wipe`](crate::wipe) makes a new node.
+    /// Something that was acknowledged may be gone. The log and the engine are as they were found.
     #[error("the data is damaged: {0}")]
     Damaged(String),
     /// The machine is at fault rather than the data, so opening may work later.
@@ -23,57 +26,80 @@ pub enum OpenError {
     Io(#[from] io::Error),
 }
 
-const UNDECODABLE: &str = "stored bytes do not decode";
+/// A read or a write that this process must not try again.
+#[derive(Debug, Clone, thiserror::Error)]
+pub(crate) enum DiskError {
+    /// Stored bytes fail their checksum, or are missing.
+    #[error("{0}")]
+    Damaged(String),
+    #[error("stored bytes do not decode")]
+    Undecodable,
+    /// Any other error. It says nothing about what is stored.
+    #[error("{0}")]
+    Failed(String),
+}
 
-/// A read or a write that must never be tried again.
-#[derive(Debug)]
-pub(crate) struct Damage(pub String);
-
-impl From<rocksdb::Error> for Damage {
-    fn from(error: rocksdb::Error) -> Damage {
-        Damage(format!("engine: {error}"))
+impl From<rocksdb::Error> for DiskError {
+    fn from(error: rocksdb::Error) -> DiskError {
+        let text = format!("engine: {error}");
+        // RocksDB also says "Corruption" when it could not read a table that it has listed.
+        let is_corrupt =
+            error.kind() == rocksdb::ErrorKind::Corruption && !text.contains("IO error");
+        if is_corrupt || text.contains("No such file") {
+            DiskError::Damaged(text)
+        } else {
+            DiskError::Failed(text)
+        }
     }
 }
 
-impl From<raft_engine::Error> for Damage {
-    fn from(error: raft_engine::Error) -> Damage {
-        Damage(format!("log: {error}"))
+impl From<raft_engine::Error> for DiskError {
+    fn from(error: raft_engine::Error) -> DiskError {
+        use raft_engine::Error::{Codec, Corruption, Protobuf};
+        let text = format!("log: {error}");
+        match error {
+            Corruption(_) | Codec(_) | Protobuf(_) => DiskError::Damaged(text),
+            _ => DiskError::Failed(text),
+        }
     }
 }
 
-impl From<Malformed> for Damage {
-    fn from(_: Malformed) -> Damage {
-        Damage(UNDECODABLE.into())
+impl From<Malformed> for DiskError {
+    fn from(_: Malformed) -> DiskError {
+        DiskError::Undecodable
     }
 }
 
-impl From<Damage> for OpenError {
-    fn from(damage: Damage) -> OpenError {
-        if damage.0 == UNDECODABLE { OpenError::Foreign } else { OpenError::Damaged(damage.0) }
-    }
-}
-
-impl Damage {
-    /// Whether the machine ran short of something. The libraries tell us only in words.
-    pub fn is_shortage(&self) -> bool {
-        const SHORTAGES: [&str; 7] = [
-            "Too many open files",
-            "Cannot allocate memory",
-            "Resource temporarily unavailable",
-            "No space left",
-            "quota exceeded",
-            "Permission denied",
-            "Read-only file system",
-        ];
-        SHORTAGES.iter().any(|shortage| self.0.contains(shortage))
+impl From<DiskError> for OpenError {
+    fn from(error: DiskError) -> OpenError {
+        match error {
+            DiskError::Damaged(detail) => OpenError::Damaged(detail),
+            DiskError::Undecodable => OpenError::Foreign,
+            DiskError::Failed(detail) => io::Error::other(detail).into(),
+        }
     }
 }
 
 impl OpenError {
-    /// Sorts a library's failure to open. Damage gets a disk wiped, so a mere shortage must not
-    /// pass for it.
-    pub(crate) fn from_library(failure: impl Into<Damage>) -> OpenError {
-        let damage = failure.into();
-        if damage.is_shortage() { io::Error::other(damage.0).into() } else { damage.into() }
+    pub(crate) fn from_library(error: impl Into<DiskError>) -> OpenError {
+        error.into().into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_that_is_not_recognised_is_not_damage() {
+        let strange = || io::Error::from_raw_os_error(117);
+        for error in
+            [raft_engine::Error::Io(strange()), raft_engine::Error::Other(strange().into())]
+        {
+            assert!(matches!(OpenError::from_library(error), OpenError::Io(_)));
+        }
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let error = rocksdb::DB::open_default(file.path()).unwrap_err();
+        assert!(matches!(OpenError::from_library(error), OpenError::Io(_)));
     }
 }

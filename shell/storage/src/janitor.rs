@@ -11,12 +11,15 @@ use tallyport_model::{
     disk::{Applied, DiskEvent, Done},
 };
 
-use crate::{Asker, Shared, error::Damage};
+use crate::{Asker, Shared, directory::Witness, error::DiskError};
 
 const ROUND: Duration = Duration::from_millis(500);
 /// A discard makes the log's thread copy that group's whole index of entries. For all groups at once
 /// that takes tens of milliseconds, so they are asked in turn, over at most this long.
 const LONGEST_TRIMMING: Duration = Duration::from_secs(2);
+/// How often the seal is renamed while the disk is being written. A copy that is this fresh is not
+/// recognised if it is put back in place, but a name that changes often trips up copying tools.
+const RENAME_SEAL_EVERY: Duration = Duration::from_secs(5);
 /// A node whose log is smaller than this has had no real work, and keeps no ballast.
 const IN_USE: u64 = 1 << 20;
 
@@ -33,7 +36,8 @@ struct Janitor<'a> {
     flushed: BTreeMap<GroupId, (ReplicaId, u64)>,
     /// The engine's files when that was last brought up to date.
     engine_version: u64,
-    witness_synced: u64,
+    witness_synced: Witness,
+    seal_renamed: Instant,
     /// Requests to discard, and when each is to go.
     trims: VecDeque<(Instant, DiskEvent)>,
     last_stride: Instant,
@@ -44,17 +48,19 @@ pub(crate) fn run(shared: &Shared, chores: &Receiver<Chore>) {
         shared,
         flushed: BTreeMap::new(),
         engine_version: 0,
-        witness_synced: 0,
+        witness_synced: Witness::default(),
+        seal_renamed: Instant::now(),
         trims: VecDeque::new(),
         last_stride: Instant::now(),
     };
-    if let Err(damage) = janitor.work(chores) {
-        shared.fail(damage);
+    if let Err(error) = janitor.work(chores) {
+        shared.fail(error);
     }
+    let _ = shared.directory.seal.rename();
 }
 
 impl Janitor<'_> {
-    fn work(&mut self, chores: &Receiver<Chore>) -> Result<(), Damage> {
+    fn work(&mut self, chores: &Receiver<Chore>) -> Result<(), DiskError> {
         let mut next_round = Instant::now() + ROUND;
         loop {
             let next_trim = self.trims.front().map_or(next_round, |(due, _)| *due);
@@ -78,7 +84,7 @@ impl Janitor<'_> {
         }
     }
 
-    fn round(&mut self) -> Result<(), Damage> {
+    fn round(&mut self) -> Result<(), DiskError> {
         let Shared { space, directory, log, engine, .. } = self.shared;
         space.set_unflushed(engine.unflushed());
         space.check();
@@ -87,12 +93,18 @@ impl Janitor<'_> {
         }
         let witnessed = directory.witnessed();
         if std::mem::replace(&mut self.witness_synced, witnessed) != witnessed {
-            directory.sync_witness().map_err(|error| Damage(format!("witness: {error}")))?;
+            let failed = |error| DiskError::Failed(format!("a sync of WITNESS failed: {error}"));
+            directory.sync_witness().map_err(failed)?;
+            if self.seal_renamed.elapsed() >= RENAME_SEAL_EVERY {
+                self.seal_renamed = Instant::now();
+                // Failing costs only evidence.
+                let _ = directory.seal.rename();
+            }
         }
         self.report_flushes()
     }
 
-    fn trim(&mut self, wishes: Vec<(Asker, u64)>) -> Result<(), Damage> {
+    fn trim(&mut self, wishes: Vec<(Asker, u64)>) -> Result<(), DiskError> {
         // Half a stride, so that all have answered before the next purge.
         let span = LONGEST_TRIMMING.min(self.last_stride.elapsed() / 2);
         self.shared.notifier.notify(self.trims.drain(..).map(|(_, trim)| trim));
@@ -118,15 +130,24 @@ impl Janitor<'_> {
         Ok(())
     }
 
-    fn flush(&self) -> Result<(), Damage> {
-        self.shared.engine.flush()
+    fn flush(&self) -> Result<(), DiskError> {
+        self.shared.engine.flush()?;
+        self.witness_engine()
     }
 
-    fn report_flushes(&mut self) -> Result<(), Damage> {
+    fn witness_engine(&self) -> Result<(), DiskError> {
+        let table = self.shared.engine.newest_table()?;
+        // Failing costs only evidence.
+        let _ = self.shared.directory.witness(|witness| witness.table = table);
+        Ok(())
+    }
+
+    fn report_flushes(&mut self) -> Result<(), DiskError> {
         let version = self.shared.engine.version();
         if std::mem::replace(&mut self.engine_version, version) == version {
             return Ok(());
         }
+        self.witness_engine()?;
         let mut events = Vec::new();
         let told = std::mem::take(&mut self.flushed);
         for (group, Applied { replica, position, .. }) in self.shared.engine.flushed()? {

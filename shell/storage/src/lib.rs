@@ -11,7 +11,8 @@
 //! ```
 //!
 //! No caller ever waits for I/O. A disk that cannot prove that it still holds all that it
-//! acknowledged refuses to open, and [`wipe`] turns it into the empty disk of a new node.
+//! acknowledged refuses to open, and is left as it was found. Nothing here decides to delete data:
+//! [`quarantine`] sets files aside, and deletes them, when the cluster has said that it may.
 
 mod config;
 mod directory;
@@ -20,9 +21,11 @@ mod error;
 mod janitor;
 mod log;
 mod notifier;
+pub mod quarantine;
 mod queue;
 mod reader;
 mod recovery;
+mod seal;
 mod shredder;
 mod space;
 
@@ -39,9 +42,9 @@ use tallyport_model::{
     rows::{Query, Row},
 };
 
-pub use crate::{config::Config, directory::wipe, error::OpenError};
+pub use crate::{config::Config, directory::node_of, error::OpenError};
 use crate::{
-    directory::Directory, engine::Engine, error::Damage, log::Log, notifier::Notifier,
+    directory::Directory, engine::Engine, error::DiskError, log::Log, notifier::Notifier,
     queue::Inlet, space::Space,
 };
 
@@ -87,28 +90,17 @@ struct Shared {
 
 impl Shared {
     /// Reports a write that failed.
-    fn fail(&self, failure: Damage) {
-        if let Some(damage) = self.unless_shortage(failure) {
-            self.notifier.condemn(damage);
-        }
+    fn fail(&self, error: DiskError) {
+        self.notifier.stop(error);
     }
 
-    /// Reports how a read went.
-    fn answer_read(&self, asker: Asker, result: Result<Done, Damage>) {
-        self.notifier.notify(match result {
-            Ok(done) => Some(asker.answer(done)),
-            Err(failure) => self.unless_shortage(failure).map(|damage| damage.to(asker.group)),
-        });
-    }
-
-    /// Damage gets a disk wiped or a replica dropped, and a shortage, of descriptors say, can strike
-    /// every node at once. So a shortage ends the process instead, with the data intact.
-    fn unless_shortage(&self, failure: Damage) -> Option<Damage> {
-        if !failure.is_shortage() {
-            return Some(failure);
+    /// Reports how a read went. Damage that a read meets stops only the replica that asked.
+    fn answer_read(&self, asker: Asker, result: Result<Done, DiskError>) {
+        match result {
+            Ok(done) => self.notifier.notify([asker.answer(done)]),
+            Err(error @ DiskError::Failed(_)) => self.fail(error),
+            Err(damage) => self.notifier.notify([damage.to(asker.group)]),
         }
-        assert!(self.space.is_stopping(), "cannot go on using the disk: {}", failure.0);
-        None
     }
 }
 
@@ -150,7 +142,7 @@ impl Disk {
         threads.spawn("log", move |shared| log_writer.run(shared, &log_queue, &log_chores))?;
         threads.spawn("engine", move |shared| engine::write(shared, &engine_queue, &chores))?;
         threads.spawn("janitor", move |shared| janitor::run(shared, &chore_queue))?;
-        if true {
+        if config.compacts {
             let stop = stop.clone();
             threads.spawn("reclaimer", move |shared| {
                 let result = engine::reclaim::run(&shared.engine, &shared.config, &stop);
@@ -232,7 +224,12 @@ impl Disk {
     /// Records that the cluster has found these files current, and syncs. Until then a disk that
     /// was [`Recovered::suspect`] stays so, however often it is opened.
     pub fn vouch(&self) -> std::io::Result<()> {
-        self.shared.directory.vouch()
+        self.shared.directory.seal.create()
+    }
+
+    /// Records that the cluster has found these files old, so that they next open as suspect.
+    pub fn mark_suspect(&self) -> std::io::Result<()> {
+        self.shared.directory.seal.remove()
     }
 
     /// What placement needs to know. The log's budget counts as used, since it soon will be.
@@ -250,7 +247,7 @@ impl Disk {
             engine_bytes: engine.size(),
             memory_bytes: engine.memory(),
             free_bytes: space.free(),
-            syncs: directory.witnessed(),
+            syncs: directory.witnessed().mark,
         }
     }
 }

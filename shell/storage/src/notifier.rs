@@ -1,28 +1,23 @@
 //! Gets events to the workers that they are for, one call for each worker and batch.
 
-use std::{
-    path::PathBuf,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
-};
+use std::sync::OnceLock;
 
 use tallyport_model::{GroupId, Place, disk::DiskEvent};
 
-use crate::{Config, directory, error::Damage};
+use crate::{Config, error::DiskError};
 
 type Deliver = Box<dyn Fn(usize, Vec<DiskEvent>) + Send + Sync>;
 
 pub(crate) struct Notifier {
     deliver: Deliver,
     workers: u16,
-    dir: PathBuf,
-    condemned: AtomicBool,
+    stopped: OnceLock<DiskError>,
 }
 
 impl Notifier {
     pub fn new(config: &Config, deliver: Deliver) -> Notifier {
         assert!(config.workers > 0);
-        let (workers, dir) = (config.workers, config.dir.clone());
-        Notifier { deliver, workers, dir, condemned: AtomicBool::new(false) }
+        Notifier { deliver, workers: config.workers, stopped: OnceLock::new() }
     }
 
     pub fn notify(&self, events: impl IntoIterator<Item = DiskEvent>) {
@@ -34,7 +29,8 @@ impl Notifier {
                 DiskEvent::NodeSaved { .. } => Place::Agent,
                 DiskEvent::Space { .. }
                 | DiskEvent::Reserve { .. }
-                | DiskEvent::Damaged { group: None, .. } => {
+                | DiskEvent::Damaged { group: None, .. }
+                | DiskEvent::Failed { .. } => {
                     batches.iter_mut().for_each(|batch| batch.push(event.clone()));
                     continue;
                 }
@@ -48,23 +44,28 @@ impl Notifier {
         }
     }
 
-    /// Puts the whole disk in doubt, now and at any later start: after a failed sync the page
-    /// cache shows data that the device may not have.
-    pub fn condemn(&self, Damage(detail): Damage) {
-        if !self.condemned.swap(true, SeqCst) {
-            directory::condemn(&self.dir, &detail);
-            self.notify([DiskEvent::Damaged { group: None, detail }]);
+    /// Stops the whole disk for as long as it stays open. Only the first error is reported, since
+    /// the later ones may be its consequences.
+    pub fn stop(&self, error: DiskError) {
+        let detail = error.to_string();
+        let event = match error {
+            DiskError::Damaged(_) => DiskEvent::Damaged { group: None, detail },
+            DiskError::Undecodable | DiskError::Failed(_) => DiskEvent::Failed { detail },
+        };
+        if self.stopped.set(error).is_ok() {
+            self.notify([event]);
         }
     }
 
-    pub fn is_condemned(&self) -> bool {
-        self.condemned.load(SeqCst)
+    /// Fails once the disk has been stopped.
+    pub fn check(&self) -> Result<(), DiskError> {
+        self.stopped.get().cloned().map_or(Ok(()), Err)
     }
 }
 
-impl Damage {
+impl DiskError {
     /// The event for damage that only this group has met.
     pub fn to(self, group: GroupId) -> DiskEvent {
-        DiskEvent::Damaged { group: Some(group), detail: self.0 }
+        DiskEvent::Damaged { group: Some(group), detail: self.to_string() }
     }
 }

@@ -1,33 +1,79 @@
 //! Opening a disk: each half is checked against itself, the witness and the other half.
+//!
+//! Both libraries tidy up as they open: raft-engine cuts its log at the first bad write, and RocksDB
+//! deletes the tables that its manifest does not list. After damage that would destroy good data.
+//! So both are first opened read-only, and for writing only once every check has passed.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use tallyport_model::disk::{Recovered, RecoveredReplica};
+use tallyport_model::{
+    GroupId,
+    disk::{Applied, Recovered, RecoveredReplica},
+};
 
 use crate::{
     Config, OpenError, Shared,
-    directory::{self, Directory},
+    directory::Directory,
     engine::Engine,
-    log,
+    log::{self, Files},
     notifier::Notifier,
+    quarantine,
     space::{self, Space},
 };
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    ReadOnly,
+    ReadWrite,
+}
 
 pub(crate) fn recover(
     config: &Config,
     notifier: Arc<Notifier>,
 ) -> Result<(Shared, log::Writer, Recovered), OpenError> {
     let directory = Directory::open(&config.dir)?;
-    let suspect = !directory.is_new() && directory.check_seal()?;
     let config = &config.fitted_to(space::capacity(&config.dir)?);
     let space = Arc::new(Space::new(config, notifier.clone()));
     // Opening writes a little, so a disk that filled up may need its ballast back.
     space.check();
+    let files = |access| Files { space: space.clone(), notifier: notifier.clone(), access };
 
-    let (log, writer, node) = log::recover(config, &directory, &space, &notifier)?;
-    let engine = Engine::open(config, &directory, space.clone())?;
-    let mut stored = engine.flushed().map_err(OpenError::from_library)?;
+    if !directory.is_new() {
+        let (_, writer, _) = log::recover(config, &directory, files(Access::ReadOnly))?;
+        let engine = Engine::open(config, &directory, space.clone(), Access::ReadOnly)?;
+        replicas(&writer, &mut engine.flushed()?)?;
+    }
+    let (log, writer, node) = log::recover(config, &directory, files(Access::ReadWrite))?;
+    let engine = Engine::open(config, &directory, space.clone(), Access::ReadWrite)?;
+    let mut stored = engine.flushed()?;
+    let replicas = replicas(&writer, &mut stored)?;
+    // The log is whole and has no record of these groups, so their replicas were dropped.
+    engine.forget(stored.into_keys())?;
+    replicas.iter().for_each(|replica| engine.set_written(replica.group, Some(0)));
 
+    if directory.is_new() {
+        directory.finish_creating()?;
+    }
+    let recovered = Recovered {
+        node,
+        replicas,
+        mark: writer.mark(),
+        suspect: !directory.seal.is_intact(),
+        quarantined: quarantine::list(&config.dir)?.into_iter().map(|set| set.0).collect(),
+        ..Recovered::default()
+    };
+    Ok((
+        Shared { config: config.clone(), log, engine, space, notifier, directory },
+        writer,
+        recovered,
+    ))
+}
+
+/// Pairs each replica in the log with its state in the engine, which is taken out of `stored`.
+fn replicas(
+    writer: &log::Writer,
+    stored: &mut BTreeMap<GroupId, Applied>,
+) -> Result<Vec<RecoveredReplica>, OpenError> {
     let mut replicas = Vec::new();
     for (&group, header) in writer.headers() {
         let applied = stored.remove(&group);
@@ -43,24 +89,8 @@ pub(crate) fn recover(
             )));
         }
         let last_index = header.entries.as_ref().map(|entries| *entries.end());
-        replicas.push(RecoveredReplica {
-            group,
-            record: header.record.clone(),
-            last_index,
-            applied,
-        });
+        let record = header.record.clone();
+        replicas.push(RecoveredReplica { group, record, last_index, applied });
     }
-    engine.forget(stored.into_keys())?;
-    replicas.iter().for_each(|replica| engine.set_written(replica.group, Some(0)));
-
-    if directory.is_new() {
-        directory::sync_directory(&config.dir.join(directory::LOG))?;
-        directory.vouch()?;
-    }
-    let recovered = Recovered { node, replicas, mark: writer.mark(), suspect };
-    Ok((
-        Shared { config: config.clone(), log, engine, space, notifier, directory },
-        writer,
-        recovered,
-    ))
+    Ok(replicas)
 }

@@ -97,6 +97,9 @@ pub struct NodeStatus {
     pub role: Role,
     pub draining: bool,
     pub disk_full: bool,
+    pub disk_damaged: bool,
+    /// How many of its replicas are stopped because they are damaged. Their data is kept.
+    pub damaged_replicas: usize,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

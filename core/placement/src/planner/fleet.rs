@@ -58,6 +58,7 @@ pub(super) struct Node {
     /// Since when its disk has been full.
     pub full_since: Option<Instant>,
     pub disk_usage: Option<Arc<DiskUsage>>,
+    disk_damaged: bool,
     pub lost: Vec<(GroupId, ReplicaId)>,
 }
 
@@ -154,6 +155,7 @@ impl Fleet {
         }
         (node.heard, node.incarnation, node.sequence) = (now, report.incarnation, report.sequence);
         (node.version, node.draining) = (report.version, report.draining);
+        node.disk_damaged = report.disk_damaged;
         node.lost.clone_from(&report.lost);
         for replica in &report.replicas {
             if let Some(leading) = &replica.leading {
@@ -266,6 +268,12 @@ impl Fleet {
 
     pub fn node(&self, node: NodeId) -> &Node {
         &self.nodes[&node]
+    }
+
+    /// Whether the replica is on a member that has reported no damage to it or to its disk.
+    pub fn is_sound(&self, group: GroupId, replica: ReplicaId) -> bool {
+        let node = self.nodes.get(&replica.node());
+        node.is_some_and(|node| !node.disk_damaged && !node.lost.contains(&(group, replica)))
     }
 
     /// The version of the map on a node that is up.

@@ -18,7 +18,7 @@ use std::{
 use tallyport_model::{
     GroupId, HashMap, NodeId, ReplicaId,
     event::{Event, MoveReason},
-    placement::{Assignment, Role},
+    placement::{Assignment, Leading, Role},
     probe,
 };
 
@@ -195,6 +195,21 @@ fn is_doomed(
         || seating.is_lost(group, replica)
 }
 
+/// Whether the group's leader has noticed that a damaged replica has stopped, and has heard from a
+/// sound majority since. Only then may a new replica on the same node delete the damaged one's data.
+fn is_held_without(seating: &Seating, group: GroupId, lost: ReplicaId) -> bool {
+    let Some(state) = seating.state(group) else { return false };
+    let Leading { membership, caught_up, .. } = &state.leading;
+    let is_sound =
+        |voter: &&ReplicaId| caught_up.contains(voter) && seating.fleet.is_sound(group, **voter);
+    let has_majority = |voters: &[ReplicaId]| {
+        voters.is_empty() || voters.iter().filter(is_sound).count() > voters.len() / 2
+    };
+    !caught_up.contains(&lost)
+        && has_majority(&membership.voters)
+        && has_majority(&membership.outgoing)
+}
+
 /// Moves replicas to better places, looking at the groups from `cursor` on. Returns where to go on.
 pub(super) fn balance(
     seating: &mut Seating,
@@ -321,6 +336,7 @@ fn vacancies<'a>(
     // A lost replica makes room only as it leaves the target, or its node would be there twice.
     let yields = move |held| {
         seating.is_lost(group, held)
+            && is_held_without(seating, group, held)
             && (Some(held) == replaced || !assignment.target.contains(&held))
     };
     seating.seats.iter().filter(move |seat| {

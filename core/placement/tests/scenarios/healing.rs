@@ -91,7 +91,7 @@ fn an_old_disk_is_found_out_even_by_a_later_planner() {
 
     rig.restart_with(node, backup);
     rig.run(seconds(1));
-    assert_eq!(rig.nodes[node].stops, [Stop::Wipe]);
+    assert_eq!(rig.nodes[node].stops, [Stop::OldDisk]);
     rig.await_rest(seconds(30));
     assert_eq!(rig.nodes[keepers[0]].stops, []);
 }
@@ -117,7 +117,7 @@ fn a_replaced_disk_that_comes_back_late_is_wiped() {
     rig.await_rest(seconds(30));
     rig.restart_with(1, original);
     assert_eq!(rig.await_rest(seconds(30)).nodes.len(), 3);
-    assert_eq!(rig.nodes[1].stops, [Stop::Wipe]);
+    assert_eq!(rig.nodes[1].stops, [Stop::OldDisk]);
 }
 
 #[test]
@@ -143,11 +143,28 @@ fn a_damaged_replica_is_rebuilt_under_a_new_name() {
     let mut rig = Rig::formed(3);
     let (group, id) = (GroupId(4), rig.nodes[2].disk.id);
     let replica = rig.map().groups[&group].replica_on(id).unwrap();
-    rig.damaged.insert((group, replica));
-    rig.with_agent(2, |agent, now| agent.lose(group, replica, now));
+    rig.damage(2, group, replica);
     rig.await_status(seconds(1), |status| !status.healthy);
     rig.await_rest(seconds(20));
     assert_eq!(rig.map().groups[&group].replica_on(id).unwrap().generation(), 1);
+}
+
+#[test]
+fn damaged_replicas_are_kept_while_no_majority_holds_their_shard_without_them() {
+    for victims in [&[0, 1][..], &[1, 2], &[0, 2], &[0, 1, 2]] {
+        let (mut rig, group) = (Rig::formed(3), GroupId(4));
+        let before = rig.map().groups[&group].clone();
+        let replicas = [0, 1, 2].map(|node| before.replica_on(rig.nodes[node].disk.id).unwrap());
+        victims.iter().for_each(|&node| rig.damage(node, group, replicas[node]));
+        let status = rig.await_status(seconds(3), |status| status.shards.unavailable == 1);
+        assert!(victims.iter().all(|&node| status.nodes[node].damaged_replicas == 1));
+        rig.run(seconds(10));
+        assert!((0..3).all(|node| rig.nodes[node].holds(group, replicas[node])));
+
+        // The fault has passed.
+        victims.iter().for_each(|&node| rig.restart_with(node, rig.nodes[node].disk.clone()));
+        rig.await_rest(seconds(30));
+    }
 }
 
 #[test]

@@ -46,11 +46,17 @@ pub struct Node {
     pub agent: Option<Agent>,
     pub view: Option<View>,
     pub stops: Vec<Stop>,
+    /// Replicas that it has stopped as damaged since it was started.
+    stopped: Vec<(GroupId, ReplicaId)>,
     unsynced: Option<(u64, Bytes)>,
 }
 
 impl Node {
     fn runs(&self, group: GroupId, replica: ReplicaId) -> bool {
+        self.holds(group, replica) && !self.stopped.contains(&(group, replica))
+    }
+
+    pub fn holds(&self, group: GroupId, replica: ReplicaId) -> bool {
         let mut duties = self.view.iter().flat_map(|view| &view.duties);
         duties.any(|duty| duty.group == group && duty.replica == replica)
     }
@@ -69,7 +75,7 @@ pub struct Rig {
     /// Messages and bytes that each node has sent.
     pub sent: Vec<(usize, usize)>,
     pub events: Vec<Event>,
-    pub damaged: BTreeSet<(GroupId, ReplicaId)>,
+    damaged: BTreeSet<(GroupId, ReplicaId)>,
     dropped: BTreeSet<(GroupId, ReplicaId)>,
     by_id: HashMap<NodeId, usize>,
     by_address: HashMap<String, usize>,
@@ -139,7 +145,7 @@ impl Rig {
             (format!("m{machine}:{}", 6000 + index), format!("m{machine}:{}", 8000 + index));
         let join = vec![self.nodes.first().map_or(&peer, |first| &first.identity.peer).clone()];
         self.by_address.insert(peer.clone(), index);
-        let identity = Identity { client, peer, zone: zone.into(), join };
+        let identity = Identity { client, peer, zone: zone.into(), join, new_cluster: None };
         let disk = self.empty_disk();
         self.nodes.push(Node {
             identity,
@@ -148,6 +154,7 @@ impl Rig {
             agent: None,
             view: None,
             stops: Vec::new(),
+            stopped: Vec::new(),
             unsynced: None,
         });
         self.sent.push((0, 0));
@@ -175,6 +182,7 @@ impl Rig {
     pub fn kill(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         (node.agent, node.view, node.unsynced) = (None, None, None);
+        node.stopped.clear();
         self.planner.take_if(|(planner, ..)| *planner == index);
     }
 
@@ -187,6 +195,12 @@ impl Rig {
     pub fn wipe(&mut self, index: usize) {
         let disk = self.empty_disk();
         self.restart_with(index, disk);
+    }
+
+    pub fn damage(&mut self, index: usize, group: GroupId, replica: ReplicaId) {
+        self.damaged.insert((group, replica));
+        self.nodes[index].stopped.push((group, replica));
+        self.with_agent(index, |agent, _| agent.lose(group, replica));
     }
 
     pub fn with_agent(&mut self, index: usize, call: impl FnOnce(&mut Agent, Instant)) {
@@ -213,9 +227,10 @@ impl Rig {
                 Effect::Answer { ticket, answer } => {
                     assert!(self.answers.insert(ticket, answer).is_none())
                 }
+                Effect::DeleteQuarantined(_) => unreachable!("nothing is in quarantine"),
                 Effect::Stop(why) => {
                     self.nodes[index].stops.push(why);
-                    return if why == Stop::Wipe { self.wipe(index) } else { self.kill(index) };
+                    return if why == Stop::OldDisk { self.wipe(index) } else { self.kill(index) };
                 }
             }
         }
@@ -245,7 +260,7 @@ impl Rig {
         let node = &mut self.nodes[index];
         for duty in node.view.replace(view).into_iter().flat_map(|old| old.duties) {
             let replica = (duty.group, duty.replica);
-            if !node.runs(duty.group, duty.replica) {
+            if !node.holds(duty.group, duty.replica) {
                 let votes = self.groups[&duty.group].voters.contains(&duty.replica);
                 assert!(!votes || self.damaged.contains(&replica), "{duty:?} dropped too soon");
                 self.dropped.insert(replica);
@@ -295,8 +310,12 @@ impl Rig {
             }
         }
         for index in 0..self.nodes.len() {
-            let Node { view: Some(view), disk, .. } = &mut self.nodes[index] else { continue };
-            let replicas = view.duties.iter().map(|duty| {
+            let Node { view: Some(view), disk, stopped, .. } = &mut self.nodes[index] else {
+                continue;
+            };
+            let running =
+                view.duties.iter().filter(|it| !stopped.contains(&(it.group, it.replica)));
+            let replicas = running.map(|duty| {
                 let leading = led.remove(&(duty.group, duty.replica));
                 ReplicaReport { group: duty.group, replica: duty.replica, leading }
             });

@@ -9,7 +9,7 @@ use std::{
 };
 
 use tallyport_model::{
-    GroupId, ReplicaId,
+    ClusterId, GroupId, ReplicaId,
     disk::{DiskEvent, DiskRequest, Done, Recovered, RecoveredReplica, Work},
     rows::{Query, Row},
 };
@@ -64,6 +64,10 @@ pub struct Contents {
     log: Log,
     engines: BTreeMap<GroupId, Engine>,
     pub suspect: bool,
+    /// A check fails when the files are opened.
+    pub unreadable: bool,
+    /// The clusters from which files have been set aside.
+    pub quarantined: Vec<ClusterId>,
 }
 
 impl Contents {
@@ -106,6 +110,10 @@ pub struct Disk {
     next_flush: Time,
     /// For each lane, the extra time that its work takes, and until when.
     slowness: [(Duration, Time); 3],
+    /// Every sync fails for as long as this is set.
+    pub fails_syncs: bool,
+    /// A sync has failed, so the log answers nothing more until the disk is opened again.
+    has_failed: bool,
 }
 
 impl Disk {
@@ -120,6 +128,8 @@ impl Disk {
             views: BTreeMap::new(),
             next_flush: Time::NEVER,
             slowness: Default::default(),
+            fails_syncs: false,
+            has_failed: false,
         }
     }
 
@@ -172,12 +182,20 @@ impl Disk {
     }
 
     pub fn deadline(&self) -> Time {
+        if self.has_failed {
+            return Time::NEVER;
+        }
         let queues = [due(&self.log_queue), due(&self.engine_queue), due(&self.reads)];
         queues.into_iter().fold(self.next_flush, Time::min)
     }
 
     /// Finishes the work that is due.
     pub fn advance(&mut self, now: Time) -> Vec<DiskEvent> {
+        if self.fails_syncs && due(&self.log_queue).min(self.next_flush) <= now {
+            // The writes stay queued, so the crash that follows may keep any prefix of them.
+            self.has_failed = true;
+            return vec![DiskEvent::Failed { detail: "a sync failed".into() }];
+        }
         let mut events = Vec::new();
         while let Some(request) = take_due(&mut self.log_queue, now) {
             events.extend(self.write_log(request));
@@ -217,12 +235,13 @@ impl Disk {
         self.engine_queue.clear();
         self.reads.clear();
         self.views.clear();
+        self.has_failed = false;
         self.next_flush = Time::NEVER;
     }
 
     pub fn recover(&mut self) -> Recovered {
         self.crash();
-        let Contents { log, engines, suspect } = &mut self.contents;
+        let Contents { log, engines, suspect, quarantined, .. } = &mut self.contents;
         engines.retain(|group, _| log.replicas.contains_key(group));
         let replicas = log.replicas.iter().map(|(&group, replica)| RecoveredReplica {
             group,
@@ -231,7 +250,8 @@ impl Disk {
             applied: engines.get(&group).and_then(|engine| engine.readable.applied.clone()),
         });
         let replicas = replicas.collect();
-        Recovered { node: log.node.clone(), replicas, mark: log.mark, suspect: *suspect }
+        let (node, mark, quarantined) = (log.node.clone(), log.mark, quarantined.clone());
+        Recovered { node, replicas, mark, suspect: *suspect, quarantined, ..Recovered::default() }
     }
 
     fn due(&mut self, lane: Lane, typical: Duration, now: Time) -> Time {

@@ -45,10 +45,18 @@ pub struct Roster {
     pub node: NodeId,
     address: String,
     cluster: OnceLock<ClusterId>,
-    /// Each peer's address, and its rank: how many others were known before it.
-    addresses: RwLock<HashMap<NodeId, (String, usize)>>,
+    addresses: RwLock<HashMap<NodeId, PeerAddress>>,
     /// The size of `addresses`, which is wanted for every envelope.
     known: AtomicUsize,
+}
+
+struct PeerAddress {
+    /// Where it is dialled: what it or the map said last.
+    current: String,
+    /// What the map said last.
+    listed: Option<String>,
+    /// How many other peers were known before it.
+    rank: usize,
 }
 
 impl Roster {
@@ -70,19 +78,36 @@ impl Roster {
     }
 
     pub fn address_of(&self, peer: NodeId) -> Option<String> {
-        Some(self.addresses.read().expect("a panic stops the node").get(&peer)?.0.clone())
+        Some(self.addresses.read().expect("a panic stops the node").get(&peer)?.current.clone())
     }
 
     /// Never changes once there is one.
     pub fn rank_of(&self, peer: NodeId) -> Option<usize> {
-        Some(self.addresses.read().expect("a panic stops the node").get(&peer)?.1)
+        Some(self.addresses.read().expect("a panic stops the node").get(&peer)?.rank)
     }
 
+    /// Takes an address from the shard map.
     pub fn learn(&self, peer: NodeId, address: &str) {
+        self.update(peer, |known| {
+            (known.current, known.listed) = (address.into(), Some(address.into()))
+        });
+    }
+
+    /// Goes back to the map's address for a peer that cannot be reached at the one that it announced.
+    /// That may have been a copy of the peer, which has since been found old.
+    pub fn unreachable_at(&self, peer: NodeId, address: &str) {
+        self.update(peer, |known| {
+            if let Some(listed) = known.listed.as_ref().filter(|_| known.current == address) {
+                known.current.clone_from(listed);
+            }
+        });
+    }
+
+    fn update(&self, peer: NodeId, change: impl FnOnce(&mut PeerAddress)) {
         let mut addresses = self.addresses.write().expect("a panic stops the node");
         if peer != self.node && (addresses.len() < MAX_ADDRESSES || addresses.contains_key(&peer)) {
-            let rank = addresses.len();
-            address.clone_into(&mut addresses.entry(peer).or_insert((String::new(), rank)).0);
+            let new = PeerAddress { current: String::new(), listed: None, rank: addresses.len() };
+            change(addresses.entry(peer).or_insert(new));
             self.known.store(addresses.len(), Ordering::Relaxed);
         }
     }
@@ -120,7 +145,7 @@ impl Roster {
             }
             Greeting::Hello(hello) => {
                 self.admit(frame)?;
-                self.learn(hello.from, &hello.address);
+                self.update(hello.from, |known| known.current.clone_from(&hello.address));
                 Ok(hello)
             }
         }

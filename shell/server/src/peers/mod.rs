@@ -9,6 +9,7 @@ mod frame;
 mod handshake;
 mod lanes;
 mod link;
+mod probe;
 #[cfg(test)]
 mod tests;
 
@@ -25,6 +26,7 @@ pub use lanes::Lane;
 use link::Link;
 pub use link::is_expendable;
 use mio::{Registry, Token, event::Event, net::TcpStream};
+pub use probe::node_at;
 use slab::Slab;
 use tallyport_model::{Envelope, HashMap, Instant, NodeId};
 use tallyport_tls::NodeTls;
@@ -303,6 +305,9 @@ impl Peers {
         if link.peer.is_some() && matches!(fault, Fault::Io(_) | Fault::Silent | Fault::Idle) {
             // It worked until now, so another may work at once.
             return tracing::debug!(peer = link.address, "link closed: {fault}");
+        }
+        if let Target::Node(peer) = target {
+            self.roster.unreachable_at(peer, &link.address);
         }
         let before = self.backoffs.get(&target).map_or(Duration::ZERO, |backoff| backoff.pause);
         let pause = (before * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);

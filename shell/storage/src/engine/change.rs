@@ -11,7 +11,7 @@ use super::{
     keys::{self, Family},
     run::{Net, Outcomes, Run},
 };
-use crate::error::Damage;
+use crate::error::DiskError;
 
 /// A hash is deleted as a range only if it is large, but how large is not known here.
 const ROWS_IN_A_RANGE: u64 = 100_000;
@@ -22,7 +22,7 @@ impl Engine {
         group: GroupId,
         net: Net,
         applied: Applied,
-    ) -> Result<(), Damage> {
+    ) -> Result<(), DiskError> {
         if !net.prefixes.is_empty() {
             // These are too rare to be worth staging.
             self.spill(group)?;
@@ -40,7 +40,7 @@ impl Engine {
         group: GroupId,
         rows: &[Row],
         applied: Option<&Applied>,
-    ) -> Result<(), Damage> {
+    ) -> Result<(), DiskError> {
         self.spill(group)?;
         self.write(group, applied, || {
             let rows = rows.iter().map(|row| (&*row.name, Some(&*row.value)));
@@ -48,7 +48,7 @@ impl Engine {
         })
     }
 
-    pub(super) fn clear(&self, group: GroupId, applied: Option<&Applied>) -> Result<(), Damage> {
+    pub(super) fn clear(&self, group: GroupId, applied: Option<&Applied>) -> Result<(), DiskError> {
         self.spill(group)?;
         // A range deletion slows every group's reads for a while, so a new replica is spared it.
         let has_rows = self.applied(group)?.is_some();
@@ -58,7 +58,7 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn spill(&self, group: GroupId) -> Result<(), Damage> {
+    pub(super) fn spill(&self, group: GroupId) -> Result<(), DiskError> {
         self.stages.spill(group, |runs, applied| self.write_runs(group, &[], runs, applied))
     }
 
@@ -68,7 +68,7 @@ impl Engine {
         deleted_first: &[&[u8]],
         runs: &[Arc<Run>],
         applied: &Applied,
-    ) -> Result<(), Damage> {
+    ) -> Result<(), DiskError> {
         self.write(group, Some(applied), || {
             let mut batch =
                 WriteBatch::with_capacity_bytes(runs.iter().map(|run| run.size()).sum());
@@ -129,7 +129,7 @@ impl Engine {
         group: GroupId,
         applied: Option<&Applied>,
         batch: impl Fn() -> (WriteBatch, WriteCounts),
-    ) -> Result<(), Damage> {
+    ) -> Result<(), DiskError> {
         self.patiently(|| {
             let (mut batch, counts) = batch();
             if let Some(applied) = applied {

@@ -9,7 +9,7 @@ use super::{
     keys::{self, ROW_HEADER},
     run::{Outcomes, Run},
 };
-use crate::error::Damage;
+use crate::error::DiskError;
 
 type NameAndValue<'a> = (&'a [u8], &'a [u8]);
 
@@ -52,7 +52,7 @@ impl<'a> Cursor<'a> {
         name.map(|name| self.seek(name)).is_some()
     }
 
-    pub fn next(&mut self) -> Result<Option<NameAndValue<'_>>, Damage> {
+    pub fn next(&mut self) -> Result<Option<NameAndValue<'_>>, DiskError> {
         loop {
             if std::mem::take(&mut self.is_behind) {
                 self.stored.next();
@@ -72,7 +72,7 @@ impl<'a> Cursor<'a> {
             if let Some(value) = staged.value() {
                 return Ok(Some((staged.name, value)));
             }
-            let spent = || Damage("too many deleted rows to step over at once".into());
+            let spent = || DiskError::Failed("too many deleted rows to step over at once".into());
             self.patience = self.patience.checked_sub(1).ok_or_else(spent)?;
         }
     }

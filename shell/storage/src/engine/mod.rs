@@ -16,6 +16,8 @@ mod writer;
 
 use std::{
     collections::BTreeMap,
+    fs,
+    path::Path,
     sync::{Arc, Mutex},
 };
 
@@ -30,8 +32,9 @@ pub(crate) use self::writer::{Job, write};
 use self::{activity::Activity, keys::Family, stage::Stages};
 use crate::{
     Config, OpenError,
-    directory::{Directory, ENGINE},
-    error::Damage,
+    directory::{self, Directory, ENGINE},
+    error::DiskError,
+    recovery::Access,
     space::Space,
 };
 
@@ -51,12 +54,24 @@ impl Engine {
         config: &Config,
         directory: &Directory,
         space: Arc<Space>,
+        access: Access,
     ) -> Result<Engine, OpenError> {
         let cache = options::cache(config);
         let database = options::database(config, directory.is_new());
         let families = Family::ALL.map(|family| options::family(family, config, &cache));
-        let db = DB::open_cf_descriptors(&database, config.dir.join(ENGINE), families)
-            .map_err(OpenError::from_library)?;
+        let path = config.dir.join(ENGINE);
+        let db = match access {
+            Access::ReadOnly => {
+                restore_current(&path)?;
+                DB::open_cf_descriptors_read_only(&database, path, families, false)
+            }
+            Access::ReadWrite => DB::open_cf_descriptors(&database, path, families),
+        };
+        let db = db.map_err(|error| match error.kind() {
+            // The options are always the same, so the manifest has lost its list of families.
+            rocksdb::ErrorKind::InvalidArgument => OpenError::Damaged(format!("engine: {error}")),
+            _ => OpenError::from_library(error),
+        })?;
         let without_io = reading(ReadTier::BlockCache);
         let engine = Engine {
             db,
@@ -67,6 +82,11 @@ impl Engine {
             scan_luck: Default::default(),
             activity: Default::default(),
         };
+        let (newest, synced) = (engine.newest_table()?, directory.witnessed().table);
+        if newest < synced {
+            let detail = format!("the engine ends at table {newest}, but {synced} was synced");
+            return Err(OpenError::Damaged(detail));
+        }
         match engine.owner(directory).map_err(OpenError::from_library)? {
             Some(owner) if owner == codec::encode(&directory.node()) => Ok(engine),
             _ => Err(OpenError::Damaged("the engine is empty or another node's".into())),
@@ -84,8 +104,17 @@ impl Engine {
         self.db.get_cf(ledger, keys::OWNER)
     }
 
+    /// The number of the ledger's newest table. It rises with every flush, and never falls.
+    pub fn newest_table(&self) -> Result<u64, DiskError> {
+        let tables = self.db.live_files()?;
+        let ledger = tables.iter().filter(|it| it.column_family_name == Family::Ledger.name());
+        let numbers =
+            ledger.filter_map(|it| Path::new(&it.name).file_stem()?.to_str()?.parse().ok());
+        Ok(numbers.max().unwrap_or(0))
+    }
+
     /// Each group's state as a crash would leave it.
-    pub fn flushed(&self) -> Result<BTreeMap<GroupId, Applied>, Damage> {
+    pub fn flushed(&self) -> Result<BTreeMap<GroupId, Applied>, DiskError> {
         let (ledger, persisted) = (self.family(Family::Ledger), reading(ReadTier::Persisted));
         // Only a lookup can skip the write buffers, so the iterator just supplies the keys.
         let mut cursor = self.db.raw_iterator_cf(ledger);
@@ -110,7 +139,7 @@ impl Engine {
     }
 
     /// Makes every finished write durable.
-    pub fn flush(&self) -> Result<(), Damage> {
+    pub fn flush(&self) -> Result<(), DiskError> {
         self.stages.groups().into_iter().try_for_each(|group| self.spill(group))?;
         self.patiently(|| self.try_flush())
     }
@@ -152,7 +181,7 @@ impl Engine {
     fn patiently(
         &self,
         mut write: impl FnMut() -> Result<(), rocksdb::Error>,
-    ) -> Result<(), Damage> {
+    ) -> Result<(), DiskError> {
         loop {
             match write() {
                 Err(error)
@@ -161,6 +190,20 @@ impl Engine {
             }
         }
     }
+}
+
+/// `CURRENT` only names the manifest. If it names none that exists, it is pointed at the oldest: a
+/// newer one may be unfinished. The checks that follow show whether that was right.
+fn restore_current(path: &Path) -> Result<(), OpenError> {
+    let manifests = directory::list(path, |name| name.starts_with("MANIFEST-"))?;
+    let lines = manifests.iter().filter_map(|it| Some(format!("{}\n", it.file_name()?.display())));
+    let lines: Vec<_> = lines.map(String::into_bytes).collect();
+    let oldest = lines.first().ok_or(OpenError::Damaged("the engine has no manifest".into()))?;
+    let current = directory::if_found(fs::read(path.join("CURRENT")))?;
+    if !lines.contains(&current.unwrap_or_default()) {
+        directory::write_durably(&path.join("CURRENT"), oldest)?;
+    }
+    Ok(())
 }
 
 fn reading(tier: ReadTier) -> ReadOptions {

@@ -72,6 +72,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     let buffer = config.write_buffer;
     let mut options = Options::default();
     options.set_compression_type(DBCompressionType::None);
+    options.set_disable_auto_compactions(!config.compacts);
     options.set_write_buffer_size(buffer);
     options.set_max_write_buffer_number(2);
     options.set_arena_block_size((buffer / 32).min(1 << 20));

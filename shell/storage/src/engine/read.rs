@@ -19,7 +19,7 @@ use super::{
     reading,
     stage::Runs,
 };
-use crate::error::Damage;
+use crate::error::DiskError;
 
 /// A worker reads no more than this for one query, and leaves longer answers to a reader thread.
 const INLINE_BYTES: usize = 32 << 10;
@@ -41,7 +41,7 @@ impl Harvest {
     }
 
     /// Gathers rows from `start` to the cursor's end. Returns whether it got that far.
-    fn reap(&mut self, cursor: &mut Cursor, start: &[u8]) -> Result<bool, Damage> {
+    fn reap(&mut self, cursor: &mut Cursor, start: &[u8]) -> Result<bool, DiskError> {
         cursor.seek(start);
         while let Some((name, value)) = cursor.next()? {
             if self.allowance == 0 {
@@ -105,7 +105,7 @@ impl Engine {
         }
     }
 
-    pub fn load(&self, group: GroupId, query: &Query) -> Result<Vec<Row>, Damage> {
+    pub fn load(&self, group: GroupId, query: &Query) -> Result<Vec<Row>, DiskError> {
         match query {
             // This one spans the families, which must be read at one moment.
             Query::Prefix(prefix) if prefix.is_empty() => {
@@ -119,7 +119,7 @@ impl Engine {
     }
 
     /// Freezes a group's rows. Nothing staged is part of a view, so it holds on to no memory.
-    pub(super) fn view(&self, group: GroupId) -> Result<Snapshot<'_>, Damage> {
+    pub(super) fn view(&self, group: GroupId) -> Result<Snapshot<'_>, DiskError> {
         self.spill(group)?;
         Ok(self.db.snapshot())
     }
@@ -129,7 +129,7 @@ impl Engine {
         view: &Snapshot,
         group: GroupId,
         query: &Query,
-    ) -> Result<Vec<Row>, Damage> {
+    ) -> Result<Vec<Row>, DiskError> {
         let mut options = ReadOptions::default();
         options.set_snapshot(view);
         self.answer(group, query, None, options)
@@ -141,7 +141,7 @@ impl Engine {
         query: &Query,
         staged: Staged,
         mut options: ReadOptions,
-    ) -> Result<Vec<Row>, Damage> {
+    ) -> Result<Vec<Row>, DiskError> {
         match query {
             Query::Row(name) => self.row(group, name, staged, &options),
             Query::Range(range) => {
@@ -166,7 +166,7 @@ impl Engine {
         group: GroupId,
         after: Option<&[u8]>,
         max_bytes: usize,
-    ) -> Result<(Vec<Row>, bool), Damage> {
+    ) -> Result<(Vec<Row>, bool), DiskError> {
         let start = after.map(|after| [after, &[0]].concat()).unwrap_or_default();
         let mut harvest = Harvest::new(max_bytes.max(1));
         for family in Family::ALL {
@@ -183,7 +183,7 @@ impl Engine {
     }
 
     /// The state that a group was in when it was last spilled.
-    pub(super) fn applied(&self, group: GroupId) -> Result<Option<Applied>, Damage> {
+    pub(super) fn applied(&self, group: GroupId) -> Result<Option<Applied>, DiskError> {
         let stored = self.db.get_pinned_cf(self.family(Family::Ledger), keys::applied(group))?;
         Ok(stored.map(|applied| codec::decode(&applied)).transpose()?)
     }
@@ -194,7 +194,7 @@ impl Engine {
         name: &Blob,
         staged: Staged,
         options: &ReadOptions,
-    ) -> Result<Vec<Row>, Damage> {
+    ) -> Result<Vec<Row>, DiskError> {
         let answer = |value: Option<&[u8]>| {
             value.iter().map(|value| Row { name: name.clone(), value: Blob::new(value) }).collect()
         };
@@ -231,7 +231,7 @@ fn for_whole_prefix(group: GroupId, prefix: &[u8], mut options: ReadOptions) -> 
     options
 }
 
-fn page(cursor: &mut Cursor, range: &Range) -> Result<Vec<Row>, Damage> {
+fn page(cursor: &mut Cursor, range: &Range) -> Result<Vec<Row>, DiskError> {
     cursor.seek(&range.from);
     let (mut rows, mut bytes) = (Vec::<Row>::new(), 0);
     while let Some((name, value)) = cursor.next()? {

@@ -20,7 +20,7 @@ use super::{
     keys::{self, Family},
     options,
 };
-use crate::{Config, config::MIB, error::Damage};
+use crate::{Config, config::MIB, error::DiskError};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const BLOB_FAMILIES: [Family; 2] = [Family::Data, Family::Receipts];
@@ -50,7 +50,7 @@ struct Reclaimer<'a> {
 }
 
 /// Runs until `stop`'s sender is dropped.
-pub(crate) fn run(engine: &Engine, config: &Config, stop: &Receiver<()>) -> Result<(), Damage> {
+pub(crate) fn run(engine: &Engine, config: &Config, stop: &Receiver<()>) -> Result<(), DiskError> {
     let (was_full, unflushed, reclaimed_through, cutoff) = Default::default();
     let mut reclaimer =
         Reclaimer { engine, config, was_full, unflushed, reclaimed_through, cutoff };
@@ -61,7 +61,7 @@ pub(crate) fn run(engine: &Engine, config: &Config, stop: &Receiver<()>) -> Resu
 }
 
 impl Reclaimer<'_> {
-    fn check(&mut self) -> Result<(), Damage> {
+    fn check(&mut self) -> Result<(), DiskError> {
         let (engine, is_full) = (self.engine, self.engine.space.is_full());
         let is_idle = std::mem::replace(&mut self.unflushed, engine.unflushed()) == self.unflushed;
         if is_full || is_idle && engine.size() >= LEAST_ENGINE_BYTES {
@@ -98,7 +98,7 @@ impl Reclaimer<'_> {
     }
 
     /// Compacts the groups that have had deletions, and the `others`.
-    fn reclaim(&mut self, others: Vec<GroupId>) -> Result<(), Damage> {
+    fn reclaim(&mut self, others: Vec<GroupId>) -> Result<(), DiskError> {
         let deletions = std::mem::take(&mut self.engine.activity().deletions);
         self.reclaimed_through = self.oldest_visible();
         self.engine.flush()?;

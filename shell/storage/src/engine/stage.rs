@@ -13,7 +13,7 @@ use std::sync::{
 use tallyport_model::{GroupId, HashMap, disk::Applied};
 
 use super::run::Run;
-use crate::error::Damage;
+use crate::error::DiskError;
 
 /// One group may hold this fraction of the budget, which bounds a merge and a spill.
 const GROUP_DIVISOR: usize = 6;
@@ -93,8 +93,8 @@ impl Stages {
     pub fn spill(
         &self,
         group: GroupId,
-        write: impl FnOnce(&[Arc<Run>], &Applied) -> Result<(), Damage>,
-    ) -> Result<(), Damage> {
+        write: impl FnOnce(&[Arc<Run>], &Applied) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
         let stage = self.of(group);
         let mut staged = stage.applied.lock().expect("not poisoned");
         if let Some(applied) = &*staged {

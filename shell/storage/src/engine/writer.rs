@@ -12,7 +12,7 @@ use tallyport_model::{
 };
 
 use super::run::Net;
-use crate::{Asker, Shared, error::Damage, janitor::Chore, send};
+use crate::{Asker, Shared, error::DiskError, janitor::Chore, send};
 
 /// Answers are held back for at most this many jobs, to share a worker's wake-up.
 const JOBS_PER_BATCH: usize = 16;
@@ -87,7 +87,7 @@ fn copy(shared: &Shared, chunks: &Receiver<Chunk>) {
 }
 
 impl Writer<'_> {
-    fn perform(&mut self, asker: Asker, job: Job) -> Result<(), Damage> {
+    fn perform(&mut self, asker: Asker, job: Job) -> Result<(), DiskError> {
         let (engine, group) = (&self.shared.engine, asker.group);
         match job {
             Job::Checkpoint { .. } if self.broken.contains(&group) => {}
@@ -99,7 +99,7 @@ impl Writer<'_> {
                 }
                 Err(malformed) => {
                     self.broken.insert(group);
-                    self.events.push(Damage::from(malformed).to(group));
+                    self.events.push(DiskError::from(malformed).to(group));
                 }
             },
             Job::OpenSnapshot { snapshot } => {
@@ -139,7 +139,7 @@ impl Writer<'_> {
         }
     }
 
-    fn clear(&mut self, group: GroupId, applied: Option<&Applied>) -> Result<(), Damage> {
+    fn clear(&mut self, group: GroupId, applied: Option<&Applied>) -> Result<(), DiskError> {
         self.broken.remove(&group);
         self.shared.engine.clear(group, applied)
     }

@@ -1,42 +1,62 @@
 //! The files under raft-engine, made to fail in the ways that we want.
 //!
-//! Left alone, it panics when a sync fails and gives up when space runs out. Here a failed sync
-//! condemns the disk, and a write without room waits for some.
+//! Left alone, it panics when a sync fails and gives up when space runs out. Here a write without
+//! room waits for some. A failed sync or read stops the disk, and after that no file is changed, so
+//! that nothing is built on what may be missing and nothing is deleted because of it.
 
 use std::{
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom, Write},
     os::unix::fs::FileExt,
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use crate::{error::Damage, notifier::Notifier, space::Space};
+use crate::{error::DiskError, notifier::Notifier, recovery::Access, space::Space};
 
 /// A sync that must also record a file's growth costs about twice as much, so a file grows ahead
 /// of its contents, by its own length up to this much. An idle node's files thus stay small.
 static ZEROS: [u8; 256 << 10] = [0; _];
 
 #[derive(Clone)]
-pub(super) struct Files {
+pub(crate) struct Files {
     pub space: Arc<Space>,
     pub notifier: Arc<Notifier>,
+    /// With `ReadOnly`, every change seems to succeed and none is made.
+    pub access: Access,
 }
 
-pub(super) struct LogFile {
+pub(crate) struct LogFile {
     file: File,
     files: Files,
+    /// Where the file would end, if it had been cut although it is read-only.
+    cut_at: AtomicU64,
 }
 
 /// A place in a file that others are reading too.
-pub(super) struct Cursor {
+pub(crate) struct Cursor {
     log: Arc<LogFile>,
     offset: u64,
     length: u64,
     /// raft-engine cuts off the zeros at a file's end only if they are within what it allocated.
     allocated: u64,
+}
+
+impl Files {
+    /// Every change to a file goes through here.
+    fn change(&self, make: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.notifier.check().map_err(io::Error::other)?;
+        if self.access == Access::ReadOnly { Ok(()) } else { make() }
+    }
+
+    fn stop(&self, operation: &str, error: &io::Error) {
+        self.notifier.stop(DiskError::Failed(format!("log: a {operation} failed: {error}")));
+    }
 }
 
 impl FileSystem for Files {
@@ -45,22 +65,25 @@ impl FileSystem for Files {
     type Writer = Cursor;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        let create = || File::options().read(true).write(true).create_new(true).open(&path);
-        Ok(LogFile { file: self.space.patiently(create)?, files: self.clone() })
+        let create = || File::create_new(&path).map(drop);
+        self.change(|| self.space.patiently(create))?;
+        let path =
+            if self.access == Access::ReadOnly { "/dev/null".as_ref() } else { path.as_ref() };
+        self.open(path, Permission::ReadWrite)
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        let writable = permission == Permission::ReadWrite;
+        let writable = permission == Permission::ReadWrite && self.access == Access::ReadWrite;
         let file = File::options().read(true).write(writable).open(path)?;
-        Ok(LogFile { file, files: self.clone() })
+        Ok(LogFile { file, files: self.clone(), cut_at: u64::MAX.into() })
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        fs::remove_file(path)
+        self.change(|| fs::remove_file(path))
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
-        fs::rename(from, to)
+        self.change(|| fs::rename(from, to))
     }
 
     fn new_reader(&self, log: Arc<LogFile>) -> io::Result<Cursor> {
@@ -74,17 +97,20 @@ impl FileSystem for Files {
 
 impl Handle for LogFile {
     fn truncate(&self, offset: usize) -> io::Result<()> {
-        self.file.set_len(offset as u64)
+        if self.files.access == Access::ReadOnly {
+            self.cut_at.store(offset as u64, Relaxed);
+        }
+        self.files.change(|| self.file.set_len(offset as u64))
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        Ok(self.file.metadata()?.len() as usize)
+        Ok(self.file.metadata()?.len().min(self.cut_at.load(Relaxed)) as usize)
     }
 
-    /// Never fails, so a writer must ask whether the disk is condemned before it acknowledges.
+    /// Never fails, so a writer must ask whether the disk has stopped before it acknowledges.
     fn sync(&self) -> io::Result<()> {
-        if let Err(error) = self.file.sync_data() {
-            self.files.notifier.condemn(Damage(format!("log: a sync failed: {error}")));
+        if let Err(error) = self.files.change(|| self.file.sync_data()) {
+            self.files.stop("sync", &error);
         }
         Ok(())
     }
@@ -92,13 +118,14 @@ impl Handle for LogFile {
 
 impl LogFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.files.space.patiently(|| self.file.write_all_at(bytes, offset))
+        self.files.change(|| self.files.space.patiently(|| self.file.write_all_at(bytes, offset)))
     }
 }
 
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.log.file.read_at(buffer, self.offset)?;
+        let LogFile { file, files, .. } = &*self.log;
+        let count = file.read_at(buffer, self.offset).inspect_err(|it| files.stop("read", it))?;
         self.offset += count as u64;
         Ok(count)
     }
@@ -150,24 +177,25 @@ mod tests {
     use tallyport_model::disk::{DiskEvent, DiskRequest};
 
     use super::*;
-    use crate::{Config, Disk, OpenError};
+    use crate::{Config, Disk};
 
     #[test]
-    fn after_a_failed_sync_nothing_is_acknowledged_and_the_disk_never_opens_again() {
+    fn after_a_failed_sync_nothing_is_acknowledged_or_changed_until_the_disk_is_opened_again() {
         let dir = tempfile::tempdir().unwrap();
         let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
         let (sender, events) = crossbeam_channel::unbounded();
         let (disk, _) = Disk::open(&config, move |_, batch| sender.send(batch).unwrap()).unwrap();
-        let files =
-            Files { space: disk.shared.space.clone(), notifier: disk.shared.notifier.clone() };
+        let (space, notifier) = (disk.shared.space.clone(), disk.shared.notifier.clone());
+        let files = Files { space, notifier, access: Access::ReadWrite };
 
         // Linux refuses to sync this file.
         files.open("/dev/null", Permission::ReadWrite).unwrap().sync().unwrap();
         disk.submit([DiskRequest::SaveNode { save: 1, record: "".into() }]);
+        assert!(files.delete(dir.path().join("WITNESS")).is_err());
         drop((files, disk));
 
         let events: Vec<_> = events.iter().flatten().collect();
-        assert!(matches!(events[..], [DiskEvent::Damaged { group: None, .. }]), "{events:?}");
-        assert!(matches!(Disk::open(&config, |_, _| {}), Err(OpenError::Damaged(_))));
+        assert!(matches!(events[..], [DiskEvent::Failed { .. }]), "{events:?}");
+        assert_eq!(Disk::open(&config, |_, _| {}).unwrap().1.node, None);
     }
 }

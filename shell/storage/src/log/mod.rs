@@ -17,10 +17,11 @@ use tallyport_model::{
 };
 
 pub(crate) use self::{
+    files::Files,
     recovery::recover,
     writer::{Job, Writer},
 };
-use crate::error::Damage;
+use crate::error::DiskError;
 
 /// raft-engine files everything under a number. Groups use their own, and the node this one.
 const NODE: u64 = 1 << 16;
@@ -75,7 +76,7 @@ impl Log {
         group: GroupId,
         range: RangeInclusive<u64>,
         max_bytes: usize,
-    ) -> Result<Vec<Entry>, Damage> {
+    ) -> Result<Vec<Entry>, DiskError> {
         let _no_purge = self.purging.read().expect("not poisoned");
         let (owner, first) = (group.0.into(), *range.start());
         let mut stored = Vec::new();
@@ -96,7 +97,7 @@ impl Log {
     }
 
     /// Recycles the oldest files. The few entries that quiet groups have there are copied aside.
-    pub fn purge(&self) -> Result<(), Damage> {
+    pub fn purge(&self) -> Result<(), DiskError> {
         let _no_fetch = self.purging.write().expect("not poisoned");
         self.store.purge_expired_files()?;
         Ok(())

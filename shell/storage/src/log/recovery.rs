@@ -6,8 +6,18 @@
 //! - The log must reach the witness's mark, which trails the last sync by moments.
 //! - If any stamp in the newest file has mark *n*, write *n* − 1 was synced, so it must reach that.
 //! - The headers must add up to the last stamp's digest, and their entries must all be there.
+//!
+//! After a failed sync Linux keeps the pages that it could not write, and marks them clean. They read
+//! back well, no later sync writes them, and a power cut would leave a hole where they are. So what
+//! is found at the log's end is written again, and synced, before anything is built on it.
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use raft_engine::ReadableSize;
@@ -16,28 +26,27 @@ use tallyport_model::{GroupId, codec};
 use super::{Header, Log, NODE, RECORD, Stamp, Writer, files::Files, writer::STRIDES};
 use crate::{
     Config, OpenError,
-    directory::{Directory, LOG},
-    error::Damage,
-    notifier::Notifier,
-    space::Space,
+    directory::{self, Directory, LOG},
+    error::DiskError,
+    recovery::Access,
 };
+
+/// The extensions of raft-engine's two sequences of files.
+const QUEUES: [&str; 2] = ["raftlog", "rewrite"];
 
 /// Returns the log, its writer and the node's record.
 pub(crate) fn recover(
     config: &Config,
     directory: &Directory,
-    space: &Arc<Space>,
-    notifier: &Arc<Notifier>,
+    files: Files,
 ) -> Result<(Log, Writer, Option<Bytes>), OpenError> {
     let (path, secret) = (config.dir.join(LOG), directory.secret());
-    let synced = directory.witnessed().max(highest_mark(&path, &secret)?.saturating_sub(1));
-    // Opening destroys the evidence, and a second try must fail like the first.
-    directory.witness(synced)?;
-    directory.sync_witness()?;
-
-    let files = Files { space: space.clone(), notifier: notifier.clone() };
-    let store = raft_engine::Engine::open_with_file_system(settings(config)?, Arc::new(files))
-        .map_err(OpenError::from_library)?;
+    let synced = directory.witnessed().mark.max(highest_mark(&path, &secret)?.saturating_sub(1));
+    let (notifier, access) = (files.notifier.clone(), files.access);
+    let store = raft_engine::Engine::open_with_file_system(settings(config)?, Arc::new(files));
+    // raft-engine takes a read that failed for the log's torn end.
+    notifier.check()?;
+    let store = store.map_err(OpenError::from_library)?;
     let log = Log { store, purging: Default::default() };
 
     let stamp = match log.store.get(NODE, &secret).and_then(|stamp| Stamp::decode(&stamp)) {
@@ -59,14 +68,17 @@ pub(crate) fn recover(
     if writer.digest() != stamp.digest {
         return Err(OpenError::Damaged("the log has lost a record".into()));
     }
-    // A process that was killed may have left its last write unsynced. The mark stays as it is, so
-    // that an old disk cannot restart its way up to the mark that its peers remember.
-    writer.commit(&log, notifier).map_err(OpenError::from_library)?;
-    directory.witness(stamp.mark)?;
+    if access == Access::ReadWrite {
+        rewrite_ends(&path)?;
+        // The mark stays as it is, so that an old disk cannot restart its way up to the mark that
+        // its peers remember.
+        writer.commit(&log, &notifier)?;
+        directory.witness(|witness| witness.mark = stamp.mark)?;
+    }
     Ok((log, writer, node.map(Bytes::from)))
 }
 
-fn recover_group(log: &Log, group: GroupId, writer: &mut Writer) -> Result<(), Damage> {
+fn recover_group(log: &Log, group: GroupId, writer: &mut Writer) -> Result<(), DiskError> {
     let owner = group.0.into();
     let Some(encoded) = log.store.get(owner, RECORD) else { return Ok(()) };
     let header: Header = codec::decode(&encoded)?;
@@ -80,7 +92,9 @@ fn recover_group(log: &Log, group: GroupId, writer: &mut Writer) -> Result<(), D
             (first < *entries.start()).then(|| entries.start() - 1)
         }
         (Some(entries), _) => {
-            return Err(Damage(format!("the log lacks some of group {owner}'s {entries:?}")));
+            return Err(DiskError::Damaged(format!(
+                "the log lacks some of group {owner}'s {entries:?}"
+            )));
         }
     };
     writer.account(owner, Some(&encoded));
@@ -88,12 +102,25 @@ fn recover_group(log: &Log, group: GroupId, writer: &mut Writer) -> Result<(), D
     Ok(())
 }
 
+/// Nothing is written after a sync has failed, so only the newest files can hold pages that the
+/// device lacks.
+fn rewrite_ends(path: &Path) -> io::Result<()> {
+    for queue in QUEUES {
+        let Some(newest) = newest_file(path, queue)? else { continue };
+        let file = File::options().write(true).open(&newest)?;
+        file.write_all_at(&fs::read(&newest)?, 0)?;
+        file.sync_all()?;
+    }
+    directory::sync_directory(path)
+}
+
+fn newest_file(path: &Path, queue: &str) -> io::Result<Option<PathBuf>> {
+    Ok(directory::list(path, |name| name.ends_with(queue))?.pop())
+}
+
 /// The highest mark anywhere in the newest file. A recycled file's leftovers have only lower ones.
 fn highest_mark(path: &Path, secret: &[u8]) -> io::Result<u64> {
-    let files =
-        fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    let is_log = |file: &&std::path::PathBuf| file.extension().is_some_and(|e| e == "raftlog");
-    let Some(newest) = files.iter().filter(is_log).max() else { return Ok(0) };
+    let Some(newest) = newest_file(path, QUEUES[0])? else { return Ok(0) };
     let bytes = fs::read(newest)?;
     let stamps = memchr::memmem::find_iter(&bytes, secret).filter_map(|key| {
         // A value follows its key and one byte of length.

@@ -13,7 +13,9 @@ use tallyport_model::{
 };
 
 use super::{Header, Log, NODE, RECORD, Stamp, Stored, digest};
-use crate::{Asker, Shared, error::Damage, janitor::Chore, notifier::Notifier, queue::Queue, send};
+use crate::{
+    Asker, Shared, error::DiskError, janitor::Chore, notifier::Notifier, queue::Queue, send,
+};
 
 /// A write takes no more turns once it is this fraction of the log's budget, and the rest wait for
 /// the next. The writer and each reader keep a buffer of the size of a write.
@@ -96,7 +98,7 @@ impl Writer {
             }
             shared.notifier.notify(events.drain(..));
             // Only after the answers, which need not wait for it. Failing costs only evidence.
-            let _ = shared.directory.witness(self.stamp.mark);
+            let _ = shared.directory.witness(|witness| witness.mark = self.stamp.mark);
             shared.space.note_written(self.written_this_stride - written_before);
             if self.written_this_stride >= self.budget / STRIDES {
                 send(chores, Chore::Trim(self.end_stride(shared.log.size())));
@@ -110,7 +112,7 @@ impl Writer {
         first: Vec<Job>,
         more: &Queue<Vec<Job>>,
         events: &mut Vec<DiskEvent>,
-    ) -> Result<(), Damage> {
+    ) -> Result<(), DiskError> {
         self.stamp.mark += 1;
         for turn in std::iter::once(first).chain(std::iter::from_fn(|| more.try_pop())) {
             for job in turn {
@@ -124,17 +126,14 @@ impl Writer {
     }
 
     /// Stamps what is staged, writes it and syncs it.
-    pub(super) fn commit(&mut self, log: &Log, notifier: &Notifier) -> Result<(), Damage> {
+    pub(super) fn commit(&mut self, log: &Log, notifier: &Notifier) -> Result<(), DiskError> {
         self.batch.put(NODE, self.secret.into(), self.stamp.encode())?;
         self.written_this_stride += log.store.write(&mut self.batch, true)? as u64;
-        if notifier.is_condemned() {
-            return Err(Damage("log: the disk has failed".into()));
-        }
-        Ok(())
+        notifier.check()
     }
 
     /// Adds a job to the batch, and returns the answer to give once that is synced.
-    fn stage(&mut self, job: Job) -> Result<Option<DiskEvent>, Damage> {
+    fn stage(&mut self, job: Job) -> Result<Option<DiskEvent>, DiskError> {
         let mark = self.stamp.mark;
         Ok(match job {
             Job::Append(asker, append) => {
@@ -155,7 +154,7 @@ impl Writer {
         })
     }
 
-    fn stage_append(&mut self, group: GroupId, append: Append) -> Result<(), Damage> {
+    fn stage_append(&mut self, group: GroupId, append: Append) -> Result<(), DiskError> {
         let owner = group.0.into();
         let header = self.headers.entry(group).or_insert_with(|| {
             let record = append.record.clone().expect("a replica's first write has a record");
@@ -193,7 +192,7 @@ impl Writer {
         self.stage_record(owner, header)
     }
 
-    fn stage_record(&mut self, owner: u64, record: Vec<u8>) -> Result<(), Damage> {
+    fn stage_record(&mut self, owner: u64, record: Vec<u8>) -> Result<(), DiskError> {
         self.account(owner, Some(&record));
         Ok(self.batch.put(owner, RECORD.into(), record)?)
     }

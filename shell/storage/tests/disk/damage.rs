@@ -1,12 +1,17 @@
 //! A disk that has lost anything that it acknowledged says so. One that has not, opens.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
 
 use tallyport_model::{
+    ClusterId,
     disk::*,
     rows::{Change, Query},
 };
-use tallyport_storage::{OpenError, wipe};
+use tallyport_storage::{OpenError, quarantine};
 use tempfile::TempDir;
 
 use crate::rig::*;
@@ -43,11 +48,21 @@ fn refusal(dir: &Path) -> OpenError {
     Rig::try_open(&config(dir)).err().expect("a refusal")
 }
 
+/// Every byte of the log and the engine.
+fn data(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let files = listing(dir).into_iter().map(|(path, _)| path);
+    let data = files.filter(|path| path.parent() != Some(dir) && !path.ends_with("LOCK"));
+    data.map(|path| (path.strip_prefix(dir).unwrap().into(), fs::read(path).unwrap())).collect()
+}
+
+/// Opening must be refused, and must leave the data as it was.
 fn assert_damaged(dir: &Path) {
+    let before = data(dir);
     for _attempt in 0..2 {
         let refusal = refusal(dir);
         assert!(matches!(refusal, OpenError::Damaged(_)), "{refusal}");
     }
+    assert!(data(dir) == before, "opening changed the files");
 }
 
 #[test]
@@ -156,20 +171,129 @@ fn a_half_that_is_missing_foreign_or_old_is_damage() {
     }
 }
 
+/// A closed disk whose one row is in the engine and no longer in the log.
+fn with_a_flushed_row() -> TempDir {
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    rig.append(1, Discard::Nothing, vec![entry(1, 1, 40)]);
+    rig.checkpoint(1, 1, vec![body([Change::Put { row: b"coins", value: b"70" }])]);
+    rig.ask(1, Work::Install { applied: applied(1) });
+    rig.append(1, Discard::Through(1), vec![entry(1, 2, 40)]);
+    drop(rig);
+    dir
+}
+
+#[track_caller]
+fn assert_whole(mut rig: Rig) {
+    assert_eq!(rig.all_rows(1), [row(b"coins", b"70")]);
+    assert_eq!(rig.fetch(1, 2, 2), [entry(1, 2, 40)]);
+}
+
 #[test]
-fn a_wipe_makes_a_new_node_even_if_it_is_cut_short() {
-    let wipes: [fn(&Path); 2] =
-        [|dir| wipe(dir).unwrap(), |dir| fs::remove_file(dir.join("IDENTITY")).unwrap()];
-    for wipe in wipes {
-        let dir = closed_after(1);
+fn any_one_file_may_be_missing_or_cut_short_without_the_loss_of_any_other() {
+    let original = with_a_flushed_row();
+    for (path, length) in listing(original.path()) {
+        let name = path.strip_prefix(original.path()).unwrap();
+        let holds_data =
+            ["raftlog", "sst", "MANIFEST"].map(|it| name.to_str().unwrap().contains(it));
+        for kept in [None, Some(0), Some(length / 4), Some(length / 2), Some(length * 7 / 8)] {
+            let dir = scratch();
+            copy(original.path(), dir.path()).unwrap();
+            let file = dir.path().join(name);
+            match kept {
+                Some(kept) => fs::write(&file, &fs::read(&path).unwrap()[..kept as usize]).unwrap(),
+                None => fs::remove_file(&file).unwrap(),
+            }
+            eprintln!("{name:?} cut to {kept:?} of {length}");
+            if let Ok(rig) = Rig::try_open(&config(dir.path())) {
+                assert_whole(rig);
+                continue;
+            }
+            assert!(holds_data.contains(&true), "{}", refusal(dir.path()));
+            assert_damaged(dir.path());
+            fs::copy(&path, file).unwrap();
+            assert_whole(Rig::open(dir.path()));
+        }
+    }
+}
+
+#[test]
+fn a_manifest_that_has_lost_its_end_costs_no_table() {
+    let original = with_a_flushed_row();
+    let is_manifest = |path: &Path| path.to_str().unwrap().contains("MANIFEST");
+    let (path, length) =
+        listing(original.path()).into_iter().find(|it| is_manifest(&it.0)).unwrap();
+    let whole = fs::read(&path).unwrap();
+    for kept in (0..length as usize).step_by(29) {
+        let dir = scratch();
+        copy(original.path(), dir.path()).unwrap();
+        let manifest = dir.path().join(path.strip_prefix(original.path()).unwrap());
+        fs::write(&manifest, &whole[..kept]).unwrap();
+        // Its last record may be one that lists no table.
+        let rig = Rig::try_open(&config(dir.path())).unwrap_or_else(|_| {
+            assert_damaged(dir.path());
+            fs::write(&manifest, &whole).unwrap();
+            Rig::open(dir.path())
+        });
+        assert_whole(rig);
+    }
+}
+
+#[test]
+fn data_without_any_identity_is_kept() {
+    let dir = with_a_flushed_row();
+    let identity = fs::read(dir.path().join("IDENTITY")).unwrap();
+    for name in ["IDENTITY", "IDENTITY.copy"] {
+        fs::remove_file(dir.path().join(name)).unwrap();
+    }
+    assert_damaged(dir.path());
+    fs::write(dir.path().join("IDENTITY"), identity).unwrap();
+    assert_whole(Rig::open(dir.path()));
+}
+
+#[test]
+fn without_its_witness_a_disk_is_suspect() {
+    let dir = with_a_flushed_row();
+    fs::write(dir.path().join("WITNESS"), "").unwrap();
+    for _start in 0..2 {
+        assert!(Rig::open(dir.path()).recovered.suspect);
+    }
+}
+
+#[test]
+fn files_that_are_set_aside_make_a_new_node_and_stay_whole_even_if_that_is_cut_short() {
+    for cut_short in [false, true] {
+        let (dir, cluster) = (with_a_flushed_row(), ClusterId(7));
         let old = Rig::open(dir.path()).disk.node();
-        fs::write(dir.path().join("DAMAGED"), "a sync failed").unwrap();
-        assert_damaged(dir.path());
-        wipe(dir.path());
+        let set = quarantine::set_aside(dir.path(), cluster).unwrap();
+        if cut_short {
+            for name in ["engine", "IDENTITY"] {
+                fs::rename(set.join(name), dir.path().join(name)).unwrap();
+            }
+            fs::rename(&set, set.with_extension("moving")).unwrap();
+        }
         let rig = Rig::open(dir.path());
         assert_ne!(rig.disk.node(), old);
         assert!(rig.recovered.replicas.is_empty() && !rig.recovered.suspect);
+        assert_eq!(rig.recovered.quarantined, [cluster]);
+
+        assert!(quarantine::delete(dir.path(), ClusterId(8)).unwrap().is_empty());
+        assert_whole(Rig::open(&set));
+        quarantine::delete(dir.path(), cluster).unwrap();
+        assert!(!set.exists());
     }
+}
+
+#[test]
+fn a_change_of_owner_mode_or_place_does_not_make_files_suspect() {
+    let (dir, moved) = (with_a_flushed_row(), scratch());
+    for (path, _) in listing(dir.path()) {
+        let file = fs::metadata(&path).unwrap();
+        std::os::unix::fs::chown(&path, Some(file.uid()), Some(file.gid())).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o770)).unwrap();
+    }
+    fs::rename(dir.path(), moved.path()).unwrap();
+    assert!(!Rig::open(moved.path()).recovered.suspect);
 }
 
 #[test]
@@ -183,11 +307,26 @@ fn copied_files_are_suspect_until_vouched_for() {
     }
     Rig::open(dir.path()).disk.vouch().unwrap();
     assert!(!Rig::open(dir.path()).recovered.suspect);
+}
 
-    // A restore in place, of only the files that changed, with their old times.
-    let witness = fs::File::options().write(true).open(dir.path().join("WITNESS")).unwrap();
-    witness.set_modified(std::time::UNIX_EPOCH).unwrap();
-    assert!(Rig::open(dir.path()).recovered.suspect);
+#[test]
+fn files_that_are_restored_in_place_are_suspect() {
+    for deletes_extra_files in [false, true] {
+        let (dir, backup) = (with_a_flushed_row(), scratch());
+        copy(dir.path(), backup.path()).unwrap();
+        Rig::open(dir.path()).append(1, Discard::Nothing, vec![entry(1, 3, 40)]);
+        for (path, _) in listing(dir.path()) {
+            let is_extra = !backup.path().join(path.strip_prefix(dir.path()).unwrap()).exists();
+            if is_extra && deletes_extra_files {
+                fs::remove_file(path).unwrap();
+            }
+        }
+        // This keeps the inode of every file that is there.
+        copy(backup.path(), dir.path()).unwrap();
+        for _start in 0..2 {
+            assert!(Rig::open(dir.path()).recovered.suspect);
+        }
+    }
 }
 
 #[test]
@@ -195,7 +334,7 @@ fn a_directory_that_is_busy_newer_or_not_ours_is_left_alone() {
     let dir = scratch();
     let rig = Rig::open(dir.path());
     assert!(matches!(refusal(dir.path()), OpenError::Locked));
-    assert!(matches!(wipe(dir.path()), Err(OpenError::Locked)));
+    assert!(matches!(quarantine::set_aside(dir.path(), ClusterId(7)), Err(OpenError::Locked)));
     drop(rig);
 
     let mut identity = b"tallyport\n\x63\0\0\0".to_vec();

@@ -1,0 +1,105 @@
+//! Asks the cluster whether it can do without this node's damaged or old files.
+//!
+//! Faults are correlated, so a node never acts on what it alone has seen. Bad files stay in place
+//! until a roll call shows that every group has a live majority without them. Then they are set
+//! aside, and the node rejoins as a new one. They are deleted once every group has all its replicas
+//! again, because making those copies reads, and so checks, what the others hold.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    ClusterId, Instant, NodeId,
+    disk::{DiskCondition, Recovered},
+    placement::{Message, Redundancy, ShardMap},
+};
+
+use crate::{Effect, Stop, outbox::Outbox};
+
+pub(crate) struct RedundancyCheck {
+    condition: DiskCondition,
+    quarantined: Vec<ClusterId>,
+    join: Vec<String>,
+    /// A member that came looking for whoever had this address before.
+    inviter: Option<NodeId>,
+    every: Duration,
+    next: Instant,
+}
+
+impl RedundancyCheck {
+    pub fn new(
+        disk: &Recovered,
+        join: &[String],
+        every: Duration,
+        now: Instant,
+    ) -> RedundancyCheck {
+        let (condition, quarantined, join) =
+            (disk.condition, disk.quarantined.clone(), join.into());
+        RedundancyCheck { condition, quarantined, join, inviter: None, every, next: now }
+    }
+
+    /// Whether the node runs on a temporary disk, and so must do nothing but ask.
+    pub fn is_unusable(&self) -> bool {
+        matches!(self.condition, DiskCondition::Unusable { .. })
+    }
+
+    pub fn invited_by(&mut self, node: NodeId) {
+        self.inviter = Some(node);
+    }
+
+    pub fn deadline(&self, map: Option<&ShardMap>) -> Option<Instant> {
+        let has_question = |map: &ShardMap| {
+            self.condition == DiskCondition::Damaged || self.quarantined.contains(&map.cluster)
+        };
+        (self.is_unusable() || map.is_some_and(has_question)).then_some(self.next)
+    }
+
+    /// A node that has a map makes the roll call itself.
+    pub fn tick(&mut self, map: Option<&ShardMap>, now: Instant, out: &mut Outbox) {
+        if self.deadline(map).is_none_or(|due| now < due) {
+            return;
+        }
+        self.next = now + self.every;
+        let address = out.me.peer.clone();
+        if let DiskCondition::Unusable { node, cluster } = self.condition {
+            let query = Message::RedundancyQuery { address, node, cluster };
+            self.join.iter().for_each(|peer| out.send_to_address(peer, query.clone()));
+            self.inviter.into_iter().for_each(|inviter| out.send(inviter, query.clone()));
+        } else {
+            let cluster = map.map(|map| map.cluster);
+            out.send(out.me.id, Message::RedundancyQuery { address, node: None, cluster });
+        }
+    }
+
+    /// Returns the reason to stop, if the node's files may now be set aside.
+    pub fn answered(
+        &mut self,
+        cluster: ClusterId,
+        redundancy: Redundancy,
+        is_disk_full: bool,
+        out: &mut Outbox,
+    ) -> Option<Stop> {
+        // A full disk can be given no replicas until the old files have gone.
+        let enough = if is_disk_full { Redundancy::Majority } else { Redundancy::Full };
+        if redundancy >= enough && self.quarantined.contains(&cluster) {
+            self.quarantined.retain(|&other| other != cluster);
+            out.effects.push(Effect::DeleteQuarantined(cluster));
+        }
+        (redundancy >= Redundancy::Majority && self.condition != DiskCondition::Sound)
+            .then_some(Stop::Replaceable(cluster))
+    }
+}
+
+/// Whether the files that a query asks about are this cluster's. Any other cluster's word is
+/// worthless, however healthy it is.
+pub(crate) fn concerns(
+    map: &ShardMap,
+    address: &str,
+    node: Option<NodeId>,
+    cluster: Option<ClusterId>,
+) -> bool {
+    let is_member = || {
+        node.is_some_and(|node| map.members.contains_key(&node))
+            || map.members.values().any(|member| member.profile.peer == address)
+    };
+    cluster.map_or_else(is_member, |cluster| cluster == map.cluster)
+}

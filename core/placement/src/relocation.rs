@@ -1,0 +1,234 @@
+//! What a node does when it starts at another peer address than the one at which it last ran.
+//!
+//! Its files were moved or copied, and it cannot tell which. So it runs under a temporary name,
+//! starts no replica, dials none of the addresses in its map, and asks the nodes in its `--join`.
+//!
+//! - If a member of its cluster answers, the node may take up its name, unless a running node
+//!   turns out to have that name. Then it is a duplicate, and never runs at this address.
+//! - If all the members have a new address, the whole cluster was moved or copied. It takes a new
+//!   cluster ID, so that it and any original refuse each other's connections from then on.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyport_model::{
+    ClusterId, Instant, NodeId, codec,
+    placement::{Message, Role, ShardMap},
+    probe,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Effect, Identity, Stop, Tuning, keeper::Record, outbox::Outbox};
+
+/// Members that greet this node are asked too, up to this many addresses in all.
+const MAX_CONTACTS: usize = 64;
+
+/// Whether a node with this record must establish who it is before it runs at `peer`. If so, its
+/// [`Agent`](crate::Agent) must be given a temporary name, and not the one that belongs to the disk.
+pub fn has_moved(record: Option<&[u8]>, peer: &str) -> bool {
+    record.and_then(|it| codec::decode::<Record>(it).ok()).is_some_and(|it| it.has_moved(peer))
+}
+
+pub(crate) struct Relocation {
+    record: Record,
+    map: Arc<ShardMap>,
+    /// The name that belongs to the disk, and the address at which it last ran.
+    node: NodeId,
+    former_address: String,
+    contacts: BTreeSet<String>,
+    /// The ID that `--new-cluster` asks for, unless the cluster has it already.
+    requested: Option<ClusterId>,
+    every: Duration,
+    next: Instant,
+    /// How long an answer counts, and how long the node listens before it changes its cluster's ID.
+    listen_for: Duration,
+    /// How long a running node is given to claim the name.
+    claim_within: Duration,
+    began: Instant,
+    /// The first and the latest of an unbroken series of answers from members that have not moved.
+    answered: Option<(Instant, Instant)>,
+    /// The members that have moved, each with its new address and when it last said so.
+    moved: BTreeMap<NodeId, (String, Instant)>,
+    /// Set once the outcome is being saved.
+    outcome: Option<Stop>,
+}
+
+impl Relocation {
+    /// Returns `None` unless the node has moved.
+    pub fn new(
+        record: &Record,
+        identity: &Identity,
+        is_copy: bool,
+        tuning: &Tuning,
+        now: Instant,
+    ) -> Option<Relocation> {
+        let (node, former_address) =
+            record.owner.clone().filter(|_| record.has_moved(&identity.peer))?;
+        let map = record.map.clone()?;
+        let requested = identity.new_cluster.as_ref().map(|name| cluster_id(name.as_bytes()));
+        let is_duplicate = record.duplicate_at.as_ref() == Some(&identity.peer);
+        let mut relocation = Relocation {
+            record: record.clone(),
+            requested: requested.filter(|&id| id != map.cluster),
+            map,
+            node,
+            former_address,
+            contacts: identity.join.iter().cloned().collect(),
+            every: tuning.greet_every,
+            next: now,
+            listen_for: tuning.down_after,
+            // The original of a copy may be in the middle of a restart.
+            claim_within: tuning.down_after * if is_copy { 4 } else { 1 },
+            began: now,
+            answered: None,
+            moved: BTreeMap::new(),
+            outcome: None,
+        };
+        relocation.contacts.remove(&identity.peer);
+        if is_duplicate && relocation.requested.is_none() {
+            relocation.outcome = Some(Stop::Duplicate);
+        }
+        Some(relocation)
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.next
+    }
+
+    /// How the node stops, once a save is durable.
+    pub fn outcome(&self) -> Option<Stop> {
+        self.outcome
+    }
+
+    pub fn receive(&mut self, message: Message, now: Instant, out: &mut Outbox) {
+        let ours = self.map.cluster;
+        match message {
+            _ if self.outcome.is_some() => {}
+            Message::Moved { cluster, node, address }
+                if cluster == ours && self.map.members.contains_key(&node) =>
+            {
+                self.moved.insert(node, (address, now));
+            }
+            Message::Hello { profile, holds: Some((cluster, _)) }
+                if cluster == ours && self.contacts.len() < MAX_CONTACTS =>
+            {
+                self.contacts.insert(profile.peer);
+            }
+            Message::Unmoved { cluster } if cluster == ours => {
+                self.answered = Some((self.answered.map_or(now, |(first, _)| first), now));
+            }
+            Message::NameInUse { asker } if asker == out.me.id => {
+                probe::reached("placement: a copy finds its original running");
+                self.record.duplicate_at = Some(out.me.peer.clone());
+                self.conclude(Stop::Duplicate, now);
+            }
+            Message::Renamed { former, cluster, addresses } if former == ours => {
+                self.rename_cluster(cluster, addresses);
+                self.settle(now, out);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant, out: &mut Outbox) {
+        if now < self.next {
+            return;
+        }
+        self.next = now + self.every;
+        self.answered.take_if(|(_, latest)| now - *latest >= self.listen_for);
+        self.moved.retain(|_, (_, heard)| now - *heard < self.listen_for);
+        self.moved.insert(self.node, (out.me.peer.clone(), now));
+        if self.outcome.is_none() {
+            self.decide(now, out);
+        }
+        if self.outcome.is_some() {
+            self.next = Instant(u64::MAX);
+            let record = codec::encode(&self.record).into();
+            return out.effects.push(Effect::Save { save: 1, record });
+        }
+        let (cluster, node, address) = (self.map.cluster, self.node, out.me.peer.clone());
+        // Until `--join` has led to the original cluster, nothing at all is sent to its addresses.
+        let former = self.answered.map(|_| &self.former_address);
+        for contact in self.contacts.iter().chain(former) {
+            out.send_to_address(
+                contact,
+                Message::Moved { cluster, node, address: address.clone() },
+            );
+        }
+    }
+
+    fn decide(&mut self, now: Instant, out: &Outbox) {
+        if let Some((first, latest)) = self.answered {
+            if latest - first >= self.claim_within {
+                self.settle(now, out);
+            }
+        } else if now - self.began >= self.listen_for
+            && let Some(cluster) = self.requested.or_else(|| self.agreed_id())
+        {
+            probe::reached("placement: a cluster that has moved takes a new ID");
+            let moved = self.moved.iter().map(|(&node, (address, _))| (node, address.clone()));
+            self.rename_cluster(cluster, moved.collect());
+            self.settle(now, out);
+        }
+    }
+
+    /// If all the members have moved, an ID on which any node that sees this agrees.
+    fn agreed_id(&self) -> Option<ClusterId> {
+        let members = self.map.members.iter();
+        let present = members.filter(|(_, it)| matches!(it.role, Role::Active | Role::Leaving));
+        let addresses: Option<Vec<_>> = present.map(|(node, _)| self.moved.get(node)).collect();
+        let (first, _) = addresses?.first()?;
+        Some(cluster_id(&codec::encode(&(self.map.cluster, first))))
+    }
+
+    /// The map's own group still has the old addresses. The new ones let its replicas find each
+    /// other, and after that every node's reports bring it up to date.
+    fn rename_cluster(&mut self, cluster: ClusterId, addresses: Vec<(NodeId, String)>) {
+        let mut map = ShardMap { cluster, ..ShardMap::clone(&self.map) };
+        for (node, address) in addresses {
+            map.members.entry(node).and_modify(|it| Arc::make_mut(it).profile.peer = address);
+        }
+        self.record.former_cluster = Some(self.map.cluster);
+        self.record.map = Some(Arc::new(map));
+    }
+
+    fn settle(&mut self, now: Instant, out: &Outbox) {
+        self.record.owner = Some((self.node, out.me.peer.clone()));
+        self.record.duplicate_at = None;
+        self.conclude(Stop::Relocated, now);
+    }
+
+    fn conclude(&mut self, outcome: Stop, now: Instant) {
+        (self.outcome, self.next) = (Some(outcome), now);
+    }
+}
+
+/// What a running member says to a node that has moved, or passes on for it.
+pub(crate) fn answer(record: &Record, from: NodeId, message: Message, out: &mut Outbox) {
+    let Some(map) = &record.map else { return };
+    let me = out.me.id;
+    match message {
+        Message::Moved { cluster, node, .. } if cluster == map.cluster => {
+            out.send(from, Message::Unmoved { cluster });
+            out.send(node, Message::NameQuery { asker: from });
+        }
+        Message::Moved { cluster: former, .. } if Some(former) == record.former_cluster => {
+            let addresses = map.members.iter().map(|(&node, it)| (node, it.profile.peer.clone()));
+            let (cluster, addresses) = (map.cluster, addresses.collect());
+            out.send(from, Message::Renamed { former, cluster, addresses });
+        }
+        Message::NameQuery { asker } => out.send(from, Message::NameInUse { asker }),
+        Message::NameInUse { asker } if asker != me => {
+            out.send(asker, Message::NameInUse { asker })
+        }
+        _ => {}
+    }
+}
+
+/// Zero means no cluster in a frame's header.
+fn cluster_id(seed: &[u8]) -> ClusterId {
+    ClusterId(xxh3_64(seed).max(1))
+}

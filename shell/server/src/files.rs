@@ -1,0 +1,135 @@
+//! What the process has found out about the files in `--dir`, and so how each life opens them.
+//!
+//! None of this is durable. A fault may pass, or an operator may put a file back, so every new
+//! process begins by trying the files as they are.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use tallyport_model::{
+    ClusterId,
+    disk::{DiskCondition, DiskEvent, Recovered},
+};
+use tallyport_storage::{self as storage, Disk, OpenError, quarantine};
+
+use crate::{config::Config, system::once_released};
+
+/// The empty disk on which a node runs while its own is unusable. It never holds any data.
+const TEMPORARY: &str = "waiting-node.tmp";
+/// A disk that goes bad more often than this is itself the fault.
+const MAX_REPLACEMENTS: usize = 3;
+const MAX_REPLACEMENTS_WITHIN: Duration = Duration::from_secs(600);
+
+pub struct DataFiles {
+    dir: PathBuf,
+    workers: u16,
+    condition: DiskCondition,
+    cluster: Option<ClusterId>,
+    replacements: Vec<Instant>,
+}
+
+impl DataFiles {
+    pub fn new(config: &Config) -> DataFiles {
+        let (condition, cluster, replacements) = Default::default();
+        DataFiles {
+            dir: config.dir.clone(),
+            workers: config.threads,
+            condition,
+            cluster,
+            replacements,
+        }
+    }
+
+    /// Opens the node's disk, or a temporary one if that is unusable.
+    pub fn open<D: Fn(usize, Vec<DiskEvent>) + Send + Sync + 'static>(
+        &mut self,
+        memory: usize,
+        deliver: impl Fn() -> D,
+    ) -> Result<(Disk, Recovered)> {
+        let is_unusable = matches!(self.condition, DiskCondition::Unusable { .. });
+        let temporary = self.dir.join(TEMPORARY);
+        let dir = if is_unusable { &temporary } else { &self.dir };
+        let mut config = storage::Config::new(dir, memory, self.workers);
+        config.compacts = self.condition == DiskCondition::Sound;
+        // If this fails, so does the opening that needs it.
+        _ = fs::remove_dir_all(&temporary);
+        let open = || Disk::open(&config, deliver());
+        match once_released(open, |error| matches!(error, OpenError::Locked)) {
+            Err(OpenError::Damaged(reason)) if !is_unusable => {
+                self.found_unusable(&format!("damaged: {reason}"));
+                self.open(memory, deliver)
+            }
+            result => {
+                let context = || format!("cannot use --dir {}", self.dir.display());
+                let (disk, recovered) = result.with_context(context)?;
+                for (_, set) in quarantine::list(&self.dir).with_context(context)? {
+                    tracing::warn!(
+                        "{} holds damaged or old files that were set aside; it is deleted once \
+                         their cluster is healthy without them",
+                        set.display()
+                    );
+                }
+                Ok((disk, Recovered { condition: self.condition, ..recovered }))
+            }
+        }
+    }
+
+    /// Remembers whose files these are, if the life that has just ended knew.
+    pub fn note_cluster(&mut self, cluster: Option<ClusterId>) {
+        self.cluster = cluster.or(self.cluster);
+    }
+
+    pub fn found_damaged(&mut self, reason: &str) {
+        if self.condition != DiskCondition::Sound {
+            return self.found_unusable(&format!("damaged: {reason}"));
+        }
+        self.condition = DiskCondition::Damaged;
+        tracing::error!(
+            "{} is damaged: {reason}. The node serves what is sound, with compaction off, until \
+             the other nodes hold every shard without it",
+            self.dir.display()
+        );
+    }
+
+    pub fn found_unusable(&mut self, what: &str) {
+        let (node, cluster) = (storage::node_of(&self.dir), self.cluster);
+        self.condition = DiskCondition::Unusable { node, cluster };
+        tracing::error!(
+            "{} is {what}. Nothing is served from it. It stays as it is until a node in --join \
+             says that every shard has a majority without it",
+            self.dir.display()
+        );
+    }
+
+    /// Makes room for a new node, now that `cluster` can do without this one.
+    pub fn set_aside(&mut self, cluster: ClusterId) -> Result<()> {
+        let dir = self.dir.display();
+        self.replacements.retain(|at| at.elapsed() < MAX_REPLACEMENTS_WITHIN);
+        ensure!(
+            self.replacements.len() < MAX_REPLACEMENTS,
+            "{dir} keeps going bad; replace its device"
+        );
+        self.replacements.push(Instant::now());
+        let set = quarantine::set_aside(&self.dir, cluster)
+            .with_context(|| format!("cannot set aside the files in {dir}"))?;
+        tracing::warn!("moved the node's files to {}, to rejoin as a new node", set.display());
+        (self.condition, self.cluster) = Default::default();
+        Ok(())
+    }
+}
+
+/// Deletes on a thread of its own, since that may take long. What is left is tried at the next start.
+pub fn delete_quarantined(dir: &Path, cluster: ClusterId) {
+    let dir = dir.to_owned();
+    let delete = move || match quarantine::delete(&dir, cluster) {
+        Ok(sets) => sets.iter().for_each(|set| {
+            tracing::info!("deleted {}, which the cluster no longer needs", set.display());
+        }),
+        Err(error) => tracing::warn!("cannot delete the files that were set aside: {error}"),
+    };
+    _ = std::thread::Builder::new().name("quarantine".into()).spawn(delete);
+}

@@ -1,0 +1,40 @@
+//! Finds out which node, if any, is running at a peer address.
+
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll, Token, net::TcpStream};
+use tallyport_model::NodeId;
+use tallyport_tls::NodeTls;
+
+use super::{Fault, Lane, Roster, Stranger, resolve};
+use crate::socket::Socket;
+
+/// An address that swallows packets delays a node's start by this much.
+const ANSWER_WITHIN: Duration = Duration::from_millis(500);
+/// No node has this name.
+const NOBODY: NodeId = NodeId(0);
+
+/// Greets whoever is at `address`, and blocks until it has answered.
+pub fn node_at(address: &str, tls: Option<&NodeTls>) -> Option<NodeId> {
+    greet(address, tls).ok()
+}
+
+fn greet(address: &str, tls: Option<&NodeTls>) -> Result<NodeId, Fault> {
+    let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1));
+    let tunnel = tls.map(NodeTls::dial_peer).transpose()?;
+    let mut socket = Socket::new(TcpStream::connect(resolve(address)?)?).through(tunnel);
+    socket.register(poll.registry(), Token(0))?;
+
+    let roster = Roster::new(NOBODY, String::new());
+    let (mut greeting, mut peer) = (roster.greet(None, Lane::FOR_STRANGERS), Stranger::new(socket));
+    let deadline = Instant::now() + ANSWER_WITHIN;
+    while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+        poll.poll(&mut events, Some(left))?;
+        events.iter().for_each(|event| peer.socket.note(event));
+        if let Some(hello) = peer.listen(&roster)? {
+            return Ok(hello.from);
+        }
+        greeting.flush(None, |bytes| peer.socket.write(bytes))?;
+    }
+    Err(Fault::Silent)
+}

@@ -1,0 +1,60 @@
+//! Damaged or old files that were set aside to make room for a new node.
+//!
+//! Each set is a whole data directory under `quarantine/`, named for the cluster that it belonged
+//! to. Only that cluster can say that it is no longer needed.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use tallyport_model::ClusterId;
+
+use crate::{
+    OpenError,
+    directory::{self, BALLAST, CONTENTS, create_durably, if_found, random, sync_directory},
+};
+
+const QUARANTINE: &str = "quarantine";
+/// The extension of a set whose files are still being moved in.
+const MOVING: &str = "moving";
+
+/// Moves the node's files out of the way, so that the directory next opens as a new node. Returns
+/// where they are now. If a crash interrupts this, the next opening finishes it.
+pub fn set_aside(dir: &Path, cluster: ClusterId) -> Result<PathBuf, OpenError> {
+    let _lock = directory::lock(dir)?;
+    if_found(fs::remove_file(dir.join(BALLAST)))?;
+    let set = dir.join(QUARANTINE).join(format!("{:016x}-{:08x}", cluster.0, random() as u32));
+    create_durably(&set.with_extension(MOVING))?;
+    finish_moves(dir)?;
+    Ok(set)
+}
+
+pub(crate) fn finish_moves(dir: &Path) -> io::Result<()> {
+    for set in directory::list(&dir.join(QUARANTINE), |name| name.ends_with(MOVING))? {
+        for name in CONTENTS {
+            if_found(fs::rename(dir.join(name), set.join(name)))?;
+        }
+        sync_directory(&set)?;
+        sync_directory(dir)?;
+        fs::rename(&set, set.with_extension(""))?;
+    }
+    // Also if there was nothing to finish, since the last process may have failed at just this step.
+    if_found(sync_directory(&dir.join(QUARANTINE))).map(drop)
+}
+
+/// Every set of files that has been set aside, with its cluster.
+pub fn list(dir: &Path) -> io::Result<Vec<(ClusterId, PathBuf)>> {
+    let with_cluster = |set: PathBuf| {
+        let (cluster, _) = set.file_name()?.to_str()?.split_once('-')?;
+        Some((ClusterId(u64::from_str_radix(cluster, 16).ok()?), set))
+    };
+    let sets = directory::list(&dir.join(QUARANTINE), |name| !name.contains('.'))?;
+    Ok(sets.into_iter().filter_map(with_cluster).collect())
+}
+
+/// Deletes the sets that belonged to `cluster`, and returns where they were.
+pub fn delete(dir: &Path, cluster: ClusterId) -> io::Result<Vec<PathBuf>> {
+    let sets = list(dir)?.into_iter().filter(|(owner, _)| *owner == cluster);
+    sets.map(|(_, set)| fs::remove_dir_all(&set).map(|()| set)).collect()
+}
