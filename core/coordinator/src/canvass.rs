@@ -12,7 +12,7 @@ use tallyport_model::{
     probe,
     protocol::{Attempt, ToCoordinator, ToShard},
     request::Answer,
-    step::Step,
+    step::{Output, Reason, Step},
 };
 
 use crate::{parts::Parts, progress::Progress, routes::Sent, world::World};
@@ -29,7 +29,12 @@ enum Purpose {
     /// The pin takes the name of this round.
     Open,
     Fix(Pin),
-    Read(Pin, Parts),
+    /// Large replies are first only measured, and then asked for with `has_room`.
+    Read {
+        pin: Pin,
+        parts: Parts,
+        has_room: bool,
+    },
     Relay(Order),
 }
 
@@ -41,7 +46,7 @@ impl Canvass {
     pub fn read(pin: Pin, steps: Vec<Step>, shards: u16) -> Canvass {
         let parts = Parts::divide(steps, shards);
         let asked: Vec<_> = parts.parts.iter().map(|part| part.shard).collect();
-        Canvass::new(Purpose::Read(pin, parts), asked.into_iter())
+        Canvass::new(Purpose::Read { pin, parts, has_room: false }, asked.into_iter())
     }
 
     pub fn relay(order: Order, only: Option<GroupId>, shards: u16) -> Canvass {
@@ -80,7 +85,7 @@ impl Canvass {
     pub fn receive(&mut self, shard: GroupId, reply: ToCoordinator) -> Option<Progress> {
         let ToCoordinator::Report { report, .. } = reply else { return None };
         self.awaited.remove(&shard)?;
-        if matches!((&self.purpose, &*report), (Purpose::Read(..), Report::Lost)) {
+        if matches!((&self.purpose, &*report), (Purpose::Read { .. }, Report::Lost)) {
             return Some(Progress::Done(Answer::SnapshotLost));
         }
         self.reports.insert(shard, *report);
@@ -100,11 +105,27 @@ impl Canvass {
             Purpose::Relay(_) => {
                 return Progress::Done(Answer::Reports(reports.map(|(_, it)| it).collect()));
             }
-            Purpose::Read(pin, parts) => {
+            Purpose::Read { pin, parts, has_room } => {
+                let mut bulk = 0;
                 for (shard, report) in reports {
-                    if let (Some(place), Report::Outputs(outputs)) = (parts.find(shard), report) {
-                        parts.parts[place].outputs = Some(outputs);
+                    match (parts.find(shard), report) {
+                        (Some(place), Report::Outputs(outputs)) => {
+                            parts.parts[place].outputs = Some(outputs)
+                        }
+                        (_, Report::Bulky { bytes }) if !*has_room => {
+                            bulk += bytes as usize;
+                            self.awaited.insert(shard, None);
+                        }
+                        _ => {}
                     }
+                }
+                if bulk > world.tuning.max_reply_bytes {
+                    let outputs = vec![Output::Failed(Reason::TooLarge); parts.answered()];
+                    return Progress::Done(Answer::Snapshot { at: pin.at, outputs });
+                }
+                if !self.awaited.is_empty() {
+                    (*has_room, self.call) = (true, None);
+                    return self.poll(false, world, clock);
                 }
                 let outputs = parts.merge().collect::<Option<_>>();
                 let snapshot = outputs.map(|outputs| Answer::Snapshot { at: pin.at, outputs });
@@ -155,9 +176,10 @@ impl Purpose {
         match self {
             Purpose::Open => Order::Open(call),
             Purpose::Fix(pin) => Order::Fix(*pin),
-            Purpose::Read(pin, parts) => {
+            Purpose::Read { pin, parts, has_room } => {
                 let place = parts.find(shard).expect("only its parts' shards are asked");
-                Order::Read(*pin, parts.parts[place].steps.clone())
+                let order = if *has_room { Order::Read } else { Order::ReadIfSmall };
+                order(*pin, parts.parts[place].steps.clone())
             }
             Purpose::Relay(order) => order.clone(),
         }

@@ -39,6 +39,8 @@ pub enum Order {
     Restore(u64, Stage),
     /// Report the retention, having changed it if a new one is given.
     Retain(Option<Retention>),
+    /// As `Read`, but if the reply would be large, report that it is [bulky](Report::Bulky).
+    ReadIfSmall(Pin, Vec<Step>),
 }
 
 /// In the order that they happen.
@@ -83,6 +85,10 @@ pub enum Report {
     Retains {
         seconds: u32,
     },
+    /// The reply to a read needs this much room.
+    Bulky {
+        bytes: u32,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,8 +115,8 @@ pub enum Content {
         value: Blob,
         expires: Option<UnixMillis>,
     },
-    /// A hash or a set. Its fields follow one by one, so it may be of any size.
-    Collection {
+    /// A `Collection` in a backup from before they were weighed.
+    UnweighedCollection {
         size: u64,
         is_set: bool,
         expires: Option<UnixMillis>,
@@ -120,6 +126,14 @@ pub enum Content {
         value: Blob,
     },
     Receipt(Receipt),
+    /// A hash or a set. Its fields follow one by one, so it may be of any size.
+    Collection {
+        size: u64,
+        is_set: bool,
+        expires: Option<UnixMillis>,
+        /// In the names and values of all its fields.
+        bytes: u64,
+    },
 }
 
 impl Entry {
@@ -132,6 +146,6 @@ impl Entry {
     }
 
     pub fn is_key(&self) -> bool {
-        matches!(self.content, Content::Text { .. } | Content::Collection { .. })
+        !matches!(self.content, Content::Field { .. } | Content::Receipt(_))
     }
 }

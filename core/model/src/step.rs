@@ -57,7 +57,7 @@ pub enum Op {
     },
     /// How many fields the hash has.
     Count,
-    /// All of the hash's fields, in byte order.
+    /// All of the hash's fields: in byte order, unless there are more than [`MAX_SORTED_FIELDS`].
     Fields,
     /// 1 if the key or field is new, else 0. Setting a key replaces any value and its expiry.
     Set {

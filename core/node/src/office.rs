@@ -21,6 +21,12 @@ use tallyport_shard::{self as shard, Leader, Understudy};
 
 use crate::{Effect, QuickLoad, Stop, surroundings::Surroundings};
 
+/// A leader's loads are served on the worker's own thread until they have cost this much, counting
+/// each row as so many bytes more than it holds. The rest go to the disk's threads, which ends the
+/// turn for a request that needs a great many.
+const QUICK_LOAD_BYTES: usize = 16 << 20;
+const ROW_COST: usize = 2 << 10;
+
 pub(crate) struct Office {
     group: GroupId,
     replica: ReplicaId,
@@ -197,6 +203,7 @@ impl Office {
 
     /// Posts what the leader has to say, and serves its loads, until it has nothing more.
     pub fn relay(&mut self, around: &mut Surroundings, quick_load: &mut QuickLoad) {
+        let mut allowance = QUICK_LOAD_BYTES;
         loop {
             self.post_messages(around);
             if self.wanted.is_empty() {
@@ -204,7 +211,11 @@ impl Office {
             }
             let mut wanted = std::mem::take(&mut self.wanted);
             for (load, query) in wanted.drain(..) {
-                if let Some(rows) = quick_load(self.group, &query) {
+                if allowance > 0
+                    && let Some(rows) = quick_load(self.group, &query)
+                {
+                    let cost = rows.iter().map(|row| ROW_COST + row.size()).sum::<usize>();
+                    allowance = allowance.saturating_sub(cost.max(ROW_COST));
                     around.post.counters.quick_loads += 1;
                     self.accept(Purpose::Leader(load), rows, around);
                 } else {

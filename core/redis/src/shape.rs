@@ -38,9 +38,9 @@ pub enum Shape {
     Values(usize),
     /// The total of this many counts.
     Total(usize),
-    /// How long a string is.
+    /// How long a string or a field is.
     Length,
-    /// Part of a string, with both ends included. Negative ones count from its end.
+    /// Only in old receipts: part of a string, with both ends included.
     Substring(i64, i64),
     /// The name of a [`Kind`].
     Type,
@@ -78,7 +78,7 @@ pub enum Shape {
         sets: usize,
         limit: u64,
     },
-    /// A page of a hash or set, from its size and then a slice.
+    /// Only in old receipts: a page of a hash or set, from its size and then a slice.
     Slice {
         kind: Kind,
         from: u32,
@@ -96,6 +96,11 @@ pub enum Shape {
         others: u64,
         read: usize,
     },
+    /// A page of a hash or set, from the next cursor and then a slice.
+    Page {
+        kind: Kind,
+        pattern: Blob,
+    },
 }
 
 impl Shape {
@@ -110,7 +115,7 @@ impl Shape {
             | Shape::Shared { sets: count, .. }
             | Shape::Population { read: count, .. } => *count,
             Shape::Keys { names, .. } => names.len(),
-            Shape::Lcs(_) | Shape::Slice { .. } => 2,
+            Shape::Lcs(_) | Shape::Slice { .. } | Shape::Page { .. } => 2,
             _ => 1,
         }
     }
@@ -134,7 +139,7 @@ impl Shape {
             Shape::Total(_) => replies.integer(ones(outputs)),
             Shape::Length => replies.integer(text(&outputs[0]).len() as i64),
             Shape::Substring(first, last) => {
-                replies.bulk(substring(text(&outputs[0]), *first, *last));
+                replies.bulk(step::substring(text(&outputs[0]), *first, *last));
             }
             Shape::Type => {
                 replies.status(KIND_NAMES.get(integer(&outputs[0]) as usize).unwrap_or(&"none"))
@@ -174,18 +179,11 @@ impl Shape {
                 replies.integer((Algebra::Inter.of(outputs).len() as u64).min(*limit) as i64);
             }
             Shape::Slice { kind, from, count, pattern } => {
-                let pattern = match Pattern::new(pattern) {
-                    Ok(pattern) => pattern,
-                    Err(error) => return replies.error(error),
-                };
-                let next = step::slice_end(*from, *count, integer(&outputs[0]) as u64);
-                cursor(next.unwrap_or(0), replies);
-                let fitting = pairs(&outputs[1]).filter(|(name, _)| pattern.matches(name));
-                let width = if *kind == Kind::Set { 1 } else { 2 };
-                list(
-                    fitting.flat_map(|(name, value)| [name, value].into_iter().take(width)),
-                    replies,
-                );
+                let next = end_of_range(*from, *count, integer(&outputs[0]) as u64);
+                page(next, *kind, pattern, &outputs[1], replies);
+            }
+            Shape::Page { kind, pattern } => {
+                page(integer(&outputs[0]) as u32, *kind, pattern, &outputs[1], replies);
             }
             Shape::Keys { names, kind, next } => {
                 next.iter().for_each(|&next| cursor(next, replies));
@@ -229,9 +227,9 @@ impl Shape {
                 let most = MAX_RECEIPT_BYTES >> 10;
                 format!(
                     "ERR reply too large: the limit is {most} KiB for a transaction with an ID, \
-                     and from each shard 8 MiB for any other or 32 MiB for a read, which in all \
-                     may return a sixteenth of --memory; or the request changes over 32 MiB in \
-                     one shard, or searches over a million fields there"
+                     8 MiB for any other, and for a read 32 MiB from each shard and a sixteenth \
+                     of --memory in all; or in one shard the request changes over 32 MiB, needs \
+                     over a quarter of --memory, or searches over a million fields"
                 )
                 .into()
             }
@@ -281,6 +279,18 @@ fn list(items: impl IntoIterator<Item: AsRef<[u8]>>, replies: &mut Replies) {
     items.iter().for_each(|item| replies.bulk(item));
 }
 
+/// The next cursor, and those of a slice's fields that fit the pattern.
+fn page(next: u32, kind: Kind, pattern: &[u8], fields: &Output, replies: &mut Replies) {
+    let pattern = match Pattern::new(pattern) {
+        Ok(pattern) => pattern,
+        Err(error) => return replies.error(error),
+    };
+    cursor(next, replies);
+    let fitting = pairs(fields).filter(|(name, _)| pattern.matches(name));
+    let width = if kind == Kind::Set { 1 } else { 2 };
+    list(fitting.flat_map(|(name, value)| [name, value].into_iter().take(width)), replies);
+}
+
 /// To be followed by the page.
 fn cursor(next: u32, replies: &mut Replies) {
     replies.array(2);
@@ -305,10 +315,8 @@ fn text(output: &Output) -> &[u8] {
     if let Output::Text(text) = output { text } else { &[] }
 }
 
-fn substring(text: &[u8], first: i64, last: i64) -> &[u8] {
-    if last < first && first < 0 {
-        return &[];
-    }
-    let index = |at: i64| if at < 0 { (text.len() as i64 + at).max(0) } else { at } as usize;
-    text.get(index(first)..text.len().min(index(last) + 1)).unwrap_or_default()
+/// Where the scan that a [`Shape::Slice`] belongs to went on: it cut a hash into at most 64 ranges.
+fn end_of_range(from: u32, count: u32, size: u64) -> u32 {
+    let ranges = size.div_ceil(count.max(512).into()).clamp(1, 64);
+    u32::try_from(u64::from(from) + (1u64 << 32).div_ceil(ranges)).unwrap_or(0)
 }

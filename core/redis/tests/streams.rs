@@ -371,6 +371,21 @@ fn fingerprints_and_memos_never_change() {
             other => panic!("{other:?}"),
         })
         .collect();
-    let memo = vec![14, 0, 0, 1, 2, 1, b'e', 3, 4, 5, 1, 6, 1, 7, 8, 0, 2, 9, 10, 11, 12];
+    let memo = vec![14, 0, 0, 1, 2, 1, b'e', 3, 4, 5, 1, 6, 1, 3, 3, 9, 10, 11, 12];
     assert_eq!(labels, [(11857139546451736162, vec![]), (17554353655027369103, memo)]);
+}
+
+/// `STRLEN`, `GETRANGE` and `SSCAN` once had other shapes, and their receipts other outputs.
+#[test]
+fn the_memos_of_earlier_releases_still_give_their_replies() {
+    let memo = Blob::new(&[3, 7, 8, 0, 2, 25, 3, 0, 10, 1, b'*']);
+    let (text, members) = (Output::Text("sword".into()), [(&b"m"[..], &b""[..])]);
+    let slice = Output::Fields(members.into_iter().collect());
+    let outputs = vec![text.clone(), text, Output::Integer(1024), slice];
+    let mut session = Session::new(1);
+    session.receive(b"OUTCOME t\r\n");
+    session.poll().expect("it asks for the outcome");
+    session.respond(Response::Answer(Answer::Final(Outcome::Committed { outputs, memo })));
+    let reply = String::from_utf8_lossy(session.output()).replace("\r\n", " ");
+    assert_eq!(reply, "*2 $9 committed *3 :5 $2 sw *2 $10 2147483648 *1 $1 m ");
 }

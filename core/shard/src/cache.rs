@@ -3,6 +3,7 @@
 //! A key stays until the engine has its last write, so a load never returns anything stale.
 
 mod heir;
+mod reservations;
 
 use std::{collections::VecDeque, ops, time::Duration};
 
@@ -14,17 +15,19 @@ use tallyport_model::{
     probe,
     protocol::Attempt,
     request::Receipt,
-    rows::{Query, Row},
+    rows::{Query, Range, Row},
 };
 
+use self::reservations::Reservations;
 use crate::{
-    Effect,
+    Effect, Tuning,
     calendar::Calendar,
     draft::Draft,
+    fields::{FieldKey, LARGE_BYTES},
     head::{self, Traits, Value},
     history::History,
     key::{Key, Part},
-    layout::{self, Space},
+    layout::{self, KeyRow, Space},
     outbox::Outbox,
 };
 
@@ -34,8 +37,8 @@ pub const SWEEP_STEPS: usize = 8192;
 pub const LOAD_STEPS: usize = 32;
 /// However small the cache, old versions may take this much, or reads could never finish.
 const LEAST_FOR_HISTORY: usize = 4 << 20;
-/// However few its fields, naming those of a larger hash might not fit in a log entry.
-const VAST_BYTES: usize = 8 << 20;
+/// Each field's row repeats the key's name. A hash whose rows would repeat more than this is large.
+const MAX_REPEATED_NAME_BYTES: usize = 8 << 20;
 
 /// Good for as long as the key is pinned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -86,10 +89,13 @@ pub struct Cache {
     pub budget: usize,
     /// See [`Tuning::vast`](crate::Tuning::vast).
     pub vast: u64,
+    /// See [`Tuning::max_request_memory`](crate::Tuning::max_request_memory).
+    pub max_request_memory: usize,
+    reservations: Reservations,
 }
 
 impl Cache {
-    pub fn new(highest_commit: Timestamp, population: u64) -> Cache {
+    fn new(highest_commit: Timestamp, population: u64) -> Cache {
         Cache {
             keys: Slab::new(),
             data: HashMap::default(),
@@ -108,7 +114,15 @@ impl Cache {
             key_bytes: 0,
             budget: 16 << 20,
             vast: u64::MAX,
+            max_request_memory: usize::MAX,
+            reservations: Reservations::default(),
         }
+    }
+
+    /// An empty cache with this tuning's limits.
+    pub fn tuned(tuning: &Tuning) -> Cache {
+        let Tuning { vast, max_request_memory, .. } = *tuning;
+        Cache { vast, max_request_memory, ..Cache::new(Timestamp(0), 0) }
     }
 
     /// The key of this name, which may not be loaded yet. Pin it before anything is evicted.
@@ -130,17 +144,25 @@ impl Cache {
         self.keys.get(id.0 as usize)
     }
 
-    /// Whether the key is a hash that is deleted without loading or naming its fields.
+    /// Whether the key is a hash that is loaded by pages, and deleted without loading or naming its
+    /// fields. That depends on its head alone, so every leader judges alike.
+    #[inline]
     pub fn is_vast(&self, id: KeyId) -> bool {
         let key = &self[id];
-        let Value::Hash { fields } = key.value else { return false };
-        // Each field's row repeats the key's name.
-        fields > self.vast || fields as usize * key.name.len() + key.fields.size() > VAST_BYTES
+        let Value::Hash { fields, bytes } = key.value else { return false };
+        fields > self.vast
+            || bytes > LARGE_BYTES as u64
+            || fields as usize * key.name.len() > MAX_REPEATED_NAME_BYTES
     }
 
-    /// What must be in memory, besides its head, before the key is deleted or replaced.
+    /// What must be in memory, besides its head, before the key is deleted or replaced. A read that
+    /// misses an old string just starts again, so that is loaded only for a pin that is being made.
     pub fn part_to_delete(&self, id: KeyId) -> Part {
-        if self.is_vast(id) { Part::Head } else { Part::AllFields }
+        match self[id].value {
+            Value::Hash { .. } if !self.is_vast(id) => Part::AllFields,
+            Value::LongText { .. } if self.held_since.is_some() => Part::LongText,
+            _ => Part::Head,
+        }
     }
 
     pub fn pin(&mut self, id: KeyId) {
@@ -167,8 +189,16 @@ impl Cache {
         let head = self[id].row();
         let query = match &part {
             Part::Head => Query::Row(Blob::new(&head)),
-            Part::Field(name) => Query::Row(Blob::new(&layout::field(&head, name))),
-            Part::AllFields => Query::Prefix(Blob::new(&layout::field(&head, &[]))),
+            Part::LongText => Query::Row(Blob::new(&layout::contents(&head))),
+            Part::Field(name) => {
+                Query::Row(Blob::new(&layout::field(&head, &FieldKey::of(name.clone()))))
+            }
+            Part::AllFields => Query::Prefix(Blob::new(&layout::contents(&head))),
+            Part::Page { from, rows } => {
+                let (from, prefix) = (layout::field(&head, from), layout::contents(&head));
+                let (from, prefix) = (Blob::new(&from), Blob::new(&prefix));
+                Query::Range(Box::new(Range { from, prefix, limit: *rows, heads: false }))
+            }
         };
         self[id].loads += 1;
         self.sleepers.insert((id, part.clone()), smallvec![sleeper]);
@@ -176,8 +206,23 @@ impl Cache {
         true
     }
 
-    pub fn loaded(&mut self, load: u64, mut rows: Vec<Row>) -> Result<Sleepers, Malformed> {
+    pub fn loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<Sleepers, Malformed> {
+        self.loaded_with(load, rows, |rows, _| rows)
+    }
+
+    /// As [`Cache::loaded`], but `correct` may change the engine's rows. It is also given the name of
+    /// the last row of a page, unless no more follow.
+    pub fn loaded_with(
+        &mut self,
+        load: u64,
+        rows: Vec<Row>,
+        correct: impl FnOnce(Vec<Row>, Option<&Blob>) -> Vec<Row>,
+    ) -> Result<Sleepers, Malformed> {
         let (id, part) = self.loads.remove(load as usize);
+        let is_cut_short =
+            matches!(part, Part::Page { rows: most, .. } if Range::is_full(most, &rows));
+        let last = rows.last().filter(|_| is_cut_short).map(|row| row.name.clone());
+        let mut rows = correct(rows, last.as_ref());
         let vanished = self.vanished;
         self.change(id, |key| {
             key.loads -= 1;
@@ -195,13 +240,17 @@ impl Cache {
                     key.set_head(version, value, traits);
                 }
                 Part::Field(name) => key.load_field(name.clone(), rows.pop().map(|row| row.value)),
+                Part::LongText if key.has(&Part::LongText) => {}
+                Part::LongText => key.value = Value::Text(rows.pop().ok_or(Malformed)?.value),
                 Part::AllFields => {
-                    let prefix = layout::field(&key.row(), &[]);
-                    for row in rows {
-                        let name = row.name.strip_prefix(&*prefix).ok_or(Malformed)?;
-                        key.load_field(Blob::new(name), Some(row.value));
-                    }
+                    load_fields(key, rows)?;
                     key.fields.mark_complete();
+                }
+                Part::Page { from, .. } => {
+                    load_fields(key, rows)?;
+                    let last = last.as_deref().map(field_name).transpose()?.flatten();
+                    let end = last.map_or(FieldKey::at(FieldKey::END), FieldKey::after);
+                    key.fields.mark_known(from.clone(), end);
                 }
             }
             Ok(())
@@ -288,6 +337,7 @@ impl Cache {
                 stored: self.stored,
                 budget: self.budget,
                 vast: self.vast,
+                max_request_memory: self.max_request_memory,
                 ..Cache::new(vanished, population)
             };
         }
@@ -321,14 +371,19 @@ impl Cache {
             self.hand = (self.hand + 1) % self.keys.capacity();
             let Some(key) = self.keys.get_mut(self.hand) else { continue };
             let spared = std::mem::take(&mut key.recently_used);
-            let (id, stored) = (KeyId(self.hand as u32), self.stored);
+            let id = KeyId(self.hand as u32);
             if !spared && self.may_evict(&self[id]) {
                 self.evict(id);
             } else {
-                let stored = self.held_since.map_or(stored, |(_, batch)| stored.min(batch - 1));
-                self.change(id, |key| key.shed_fields(stored));
+                self.shed_fields(id);
             }
         }
+    }
+
+    fn shed_fields(&mut self, id: KeyId) {
+        let stored = self.stored;
+        let stored = self.held_since.map_or(stored, |(_, batch)| stored.min(batch - 1));
+        self.change(id, |key| key.shed_fields(stored));
     }
 
     fn may_evict(&self, key: &Key) -> bool {
@@ -356,6 +411,20 @@ impl Cache {
         self.key_bytes += key.bytes();
         result
     }
+}
+
+/// `None` for the row of a long string that has taken the hash's place since the load began.
+fn field_name(row: &[u8]) -> Result<Option<&[u8]>, Malformed> {
+    Ok(if let (_, KeyRow::Field(name)) = layout::parse_row(row)? { Some(name) } else { None })
+}
+
+fn load_fields(key: &mut Key, rows: Vec<Row>) -> Result<(), Malformed> {
+    for row in rows {
+        if let Some(name) = field_name(&row.name)? {
+            key.load_field(name.into(), Some(row.value));
+        }
+    }
+    Ok(())
 }
 
 impl ops::Index<KeyId> for Cache {

@@ -10,23 +10,31 @@ use tallyport_model::{
 };
 
 use crate::{
-    head::{Traits, Value},
+    fields::{self, Entry, FieldKey},
+    head::{Growth, MAX_HEAD_BYTES, Traits, Value},
     history::Undo,
     key::Key,
+    layout,
+    sample::Pool,
 };
 
 /// The most that one shard returns for one request, so that the reply fits in a message.
 pub const MAX_OUTPUT_BYTES: usize = 32 << 20;
+const UNLOADED_STRING: &str = "a string is loaded before it is read";
 
 pub struct Draft {
     pub value: Value,
     pub traits: Traits,
-    pub fields: BTreeMap<Blob, Option<Blob>>,
+    pub fields: BTreeMap<FieldKey, Option<Blob>>,
     pub written: bool,
     /// Whether the key is a hash too large to delete field by field, and whether it has been
     /// deleted: then none of its fields shows through.
     pub vast: bool,
     pub razed: bool,
+    /// The string while it is being edited in place. It stands for `value` until [`Draft::finish`].
+    pub edited: Option<Vec<u8>>,
+    /// Where random draws come from, if the hash or set is too large to load for them.
+    pub pool: Option<Box<Pool>>,
 }
 
 impl Draft {
@@ -38,6 +46,8 @@ impl Draft {
             written: false,
             vast: false,
             razed: false,
+            edited: None,
+            pool: None,
         }
     }
 
@@ -56,8 +66,8 @@ impl Draft {
             Op::Unchanged { .. } => return Err(Reason::Outdated),
             Op::Watch { .. } => return Err(Reason::Watch),
             Op::Get { field: Some(_) } => text(self.get(key, field)?.map(Blob::new)),
-            Op::Get { .. } => text(self.get(key, None)?.and(self.value.text().cloned())),
-            Op::GetIfText => text(self.value.text().cloned()),
+            Op::Get { .. } => text(self.get(key, None)?.and_then(|_| self.string())),
+            Op::GetIfText => text(self.string()),
             Op::Exists { .. } => flag(self.exists(key, field)?),
             Op::Count => Output::Integer(self.count()? as i64),
             Op::Fields => {
@@ -71,7 +81,8 @@ impl Draft {
             }
             Op::Delete { .. } => {
                 let existed = self.exists(key, field)?;
-                if existed {
+                // Even so, none of a large hash's fields may be looked for afterwards.
+                if existed || self.vast && field.is_none() {
                     self.set(key, field, None);
                 }
                 flag(existed)
@@ -86,19 +97,40 @@ impl Draft {
         })
     }
 
-    /// Roughly what committing this would log. Each field's row repeats the key's name.
+    /// Ends the steps, after which `value` is the whole truth.
+    #[inline]
+    pub fn finish(&mut self) {
+        if let Some(text) = self.edited.take() {
+            self.value = Value::Text(Blob::new(&text));
+        }
+    }
+
+    /// The key's string, if that is what it holds.
+    #[inline]
+    pub fn string(&self) -> Option<Blob> {
+        assert!(!matches!(self.value, Value::LongText { .. }), "{UNLOADED_STRING}");
+        self.edited.as_deref().map(Blob::new).or_else(|| self.value.text().cloned())
+    }
+
+    /// At least what committing this would log. Each row repeats the key's name.
     pub fn logged_bytes(&self, key: &Key) -> usize {
-        let row = |value: Option<&Blob>| 16 + key.name.len() + value.map_or(0, |it| it.len());
-        let fields = self.fields.iter().map(|(name, value)| name.len() + row(value.as_ref()));
-        row(self.value.text()) + fields.sum::<usize>()
+        let row = |value: Option<&Blob>| {
+            layout::row_overhead(&key.name) + value.map_or(0, |value| value.len())
+        };
+        let fields =
+            self.fields.iter().map(|(field, value)| field.name.len() + row(value.as_ref()));
+        let is_long = self.value.is_long_text(key.space) || key.value.is_long_text(key.space);
+        let expiries = [key.traits, self.traits].map(|traits| traits.expires.is_some());
+        let others = [is_long, self.razed].into_iter().chain(expiries).filter(|&it| it).count();
+        row(self.value.text()) + MAX_HEAD_BYTES + others * row(None) + fields.sum::<usize>()
     }
 
     pub fn undo(&mut self, key: &Key, undo: &Undo) {
         match undo {
             Undo::Text { was } => self.value = was.clone().map_or(Value::Missing, Value::Text),
             Undo::Field { name, was, growth } => {
-                self.value = self.value.grown(-i64::from(*growth));
-                self.fields.insert(name.clone(), was.clone());
+                self.value = self.value.grown(growth.reversed());
+                self.fields.insert(FieldKey::of(name.clone()), was.clone());
             }
             Undo::Traits { was } => self.traits = *was,
             Undo::Added { field, amount } => {
@@ -131,10 +163,15 @@ impl Draft {
     ) -> Result<Option<&'a [u8]>, Reason> {
         match (&self.value, field) {
             (Value::Missing, _) => Ok(None),
-            (Value::Text(text), None) => Ok(Some(text)),
+            (Value::Text(text), None) => Ok(Some(self.edited.as_deref().unwrap_or(text))),
+            (Value::LongText { .. }, None) => panic!("{UNLOADED_STRING}"),
             (Value::Hash { .. }, Some(name)) => {
                 let beneath = || key.get(field).filter(|_| !self.razed);
-                Ok(self.fields.get(name).map_or_else(beneath, Option::as_deref))
+                if self.fields.is_empty() {
+                    return Ok(beneath());
+                }
+                let changed = self.fields.get(&FieldKey::of(name.clone()));
+                Ok(changed.map_or_else(beneath, Option::as_deref))
             }
             _ => Err(Reason::WrongType),
         }
@@ -154,24 +191,43 @@ impl Draft {
     pub fn count(&self) -> Result<u64, Reason> {
         match self.value {
             Value::Missing => Ok(0),
-            Value::Hash { fields } => Ok(fields),
-            Value::Text(_) => Err(Reason::WrongType),
+            Value::Hash { fields, .. } => Ok(fields),
+            Value::Text(_) | Value::LongText { .. } => Err(Reason::WrongType),
         }
     }
 
     pub fn pairs(&self, key: &Key) -> Pairs {
-        let beneath = if self.razed { Pairs::default() } else { key.fields.all() };
-        if self.fields.is_empty() {
-            return beneath;
+        if self.fields.is_empty() && !self.razed {
+            return key.fields.all();
         }
-        let mut merged: BTreeMap<_, _> = beneath.iter().collect();
-        for (name, value) in &self.fields {
-            match value {
-                Some(value) => merged.insert(name, value),
-                None => merged.remove(&**name),
-            };
-        }
-        merged.into_iter().collect()
+        fields::pack(self.all_entries(key))
+    }
+
+    pub fn all_entries<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = Entry<'a>> {
+        assert!(self.razed || key.fields.is_complete(), "a hash is loaded before it is read");
+        self.entries_from(key, 0)
+    }
+
+    /// The fields from this place on, in the order of their rows. Past the point to which the key's
+    /// are [known](fields::Fields::known_until), some may be missing.
+    pub fn entries_from<'a>(&'a self, key: &'a Key, place: u64) -> impl Iterator<Item = Entry<'a>> {
+        let beneath = (!self.razed).then(|| key.fields.entries_from(place));
+        let mut beneath = beneath.into_iter().flatten().peekable();
+        let mut changes = self.fields.range(FieldKey::at(place)..).peekable();
+        std::iter::from_fn(move || {
+            loop {
+                let next = beneath.peek().map(|&(place, name, _)| (place, name));
+                let Some((field, value)) = changes.next_if(|(field, _)| {
+                    next.is_none_or(|next| (field.place, &*field.name) <= next)
+                }) else {
+                    return beneath.next();
+                };
+                beneath.next_if(|(_, name, _)| **name == *field.name);
+                if let Some(value) = value {
+                    return Some((field.place, &*field.name, &**value));
+                }
+            }
+        })
     }
 
     /// As [`Draft::set`], but a key starts afresh: it is no set, and does not expire.
@@ -185,16 +241,18 @@ impl Draft {
     pub fn set(&mut self, key: &Key, field: Option<&Blob>, value: Option<Blob>) {
         self.written = true;
         if let Some(name) = field {
-            let existed = matches!(self.get(key, field), Ok(Some(_)));
-            self.value = self.value.grown(i64::from(value.is_some()) - i64::from(existed));
-            self.fields.insert(name.clone(), value);
+            let growth = Growth::of(name, self.get(key, field).ok().flatten(), value.as_deref());
+            self.value = self.value.grown(growth);
+            self.fields.insert(FieldKey::of(name.clone()), value);
         } else {
             if self.vast {
                 (self.razed, self.fields) = (true, BTreeMap::new());
             } else if let Value::Hash { .. } = self.value {
-                self.fields =
-                    key.fields.all().iter().map(|(name, _)| (name.into(), None)).collect();
+                assert!(key.fields.is_complete(), "a hash is loaded before its fields are deleted");
+                let deletion = |(place, name, _)| (FieldKey { place, name: Blob::new(name) }, None);
+                self.fields = key.fields.entries_from(0).map(deletion).collect();
             }
+            self.edited = None;
             self.value = value.map_or(Value::Missing, Value::Text);
         }
         if let Value::Missing = self.value {

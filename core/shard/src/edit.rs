@@ -3,82 +3,81 @@
 use tallyport_model::{
     Blob,
     step::{
-        self, Conditions, Edit, Kind, Lifetime, Look, MAX_VALUE_BYTES, Op, Output, Pairs, Reason,
+        self, Conditions, Edit, Kind, Lifetime, Look, MAX_COPY_BYTES, MAX_COPY_FIELDS,
+        MAX_VALUE_BYTES, Op, Output, Reason,
     },
 };
 
 use crate::{
-    draft::{Draft, MAX_OUTPUT_BYTES},
+    draft::Draft,
+    fields::{self, Entry, FieldKey},
     head::Value,
-    key::{Key, Part},
+    key::Key,
 };
+
+/// A slice ends once it holds this much, however many fields were asked for.
+pub const MAX_SLICE_BYTES: usize = 1 << 20;
+/// As in Redis, a scan returns a small hash or set at once, whatever its `COUNT`.
+const WHOLE_SLICE_FIELDS: usize = 512;
 
 type Result<T = Output> = std::result::Result<T, Reason>;
 
-/// Whether a step may delete its whole key, or put a string in its place.
-pub fn replaces_key(op: &Op) -> bool {
-    match op {
-        Op::Set { field: None, .. } | Op::Delete { field: None } => true,
-        Op::Edit { field: None, edit } => {
-            matches!(**edit, Edit::Store { .. } | Edit::Expire { lifetime: Lifetime::Over(_), .. })
-        }
-        _ => false,
-    }
-}
-
-/// What any other look or edit needs in memory, besides the key's head.
-pub fn part(op: &Op) -> Option<Part> {
-    match op {
-        Op::Look(Look::Kind | Look::Expiry | Look::Cardinality) => None,
-        Op::Look(Look::IsMember(member)) => Some(Part::Field(member.clone())),
-        Op::Edit { field: Some(field), .. } => Some(Part::Field(field.clone())),
-        Op::Edit { edit, .. } => match &**edit {
-            Edit::Insert(member) | Edit::Remove(member) => Some(Part::Field(member.clone())),
-            Edit::Pop { .. } => Some(Part::AllFields),
-            _ => None,
-        },
-        _ => Some(Part::AllFields),
-    }
-}
-
 impl Draft {
-    /// How many fields a step would go through or draw, apart from those that it returns.
+    /// How many fields a step would go through, draw or remove, apart from those that it returns.
     #[inline]
     pub fn effort(&self, op: &Op) -> u64 {
-        let draws = match op {
-            Op::Look(Look::Sample { count: repeating @ ..0, .. }) => repeating.unsigned_abs(),
-            Op::Look(Look::Sample { .. } | Look::Slice { .. } | Look::Weight) => 0,
-            Op::Edit { edit, .. } if matches!(**edit, Edit::Pop { .. }) => 0,
-            _ => return 0,
-        };
-        draws.saturating_add(self.count().unwrap_or(0))
+        let size = self.value.fields() as u64;
+        let candidates = if self.pool.is_some() && !self.razed { 0 } else { size };
+        match op {
+            Op::Look(Look::Sample { count: repeating @ ..0, .. }) => {
+                candidates.saturating_add(repeating.unsigned_abs())
+            }
+            Op::Look(Look::Sample { .. }) => candidates,
+            Op::Look(Look::Slice { count, .. }) => size.min(slice_length(*count, size) as u64),
+            Op::Edit { edit, .. } if matches!(**edit, Edit::Pop { .. }) => candidates,
+            _ => 0,
+        }
     }
 
-    pub fn look(&self, key: &Key, look: &Look) -> Result {
+    pub fn look(&mut self, key: &Key, look: &Look) -> Result {
         Ok(match *look {
             Look::Kind => Output::Integer(self.kind() as i64),
             Look::Expiry if self.value == Value::Missing => Output::Integer(-2),
             Look::Expiry => Output::Integer(self.traits.expires.map_or(-1, |at| at.get())),
-            Look::Contents => self.contents(key),
-            Look::Weight => match self.contents(key) {
-                Output::Nil => Output::Nil,
-                contents => Output::Integer((key.name.len() + contents.size()) as i64),
-            },
+            Look::Contents => self.contents(key)?,
+            Look::Weight if self.value == Value::Missing => Output::Nil,
+            Look::Weight => {
+                Output::Integer((key.name.len() + self.bytes() + 2 * self.value.fields()) as i64)
+            }
+            Look::Length => {
+                self.expect(Kind::Text)?;
+                Output::Integer(self.bytes() as i64)
+            }
+            Look::Substring { first, last } => {
+                Output::Text(step::substring(self.text(key)?, first, last).into())
+            }
             Look::IsMember(ref member) => flag(self.has_member(key, member)?),
             Look::Cardinality => {
                 self.expect(Kind::Set)?;
                 Output::Integer(self.count()? as i64)
             }
-            Look::Members => Output::Fields(self.all(key, Kind::Set)?),
+            Look::Members => {
+                self.expect(Kind::Set)?;
+                Output::Fields(self.pairs(key))
+            }
             Look::Sample { kind, count, seed } => {
-                Output::Fields(sample(&self.all(key, kind)?, count, seed)?)
+                self.expect(kind)?;
+                Output::Fields(self.sample(key, count, seed)?)
             }
             Look::Slice { kind, from, count } => {
-                let all = self.all(key, kind)?;
-                let end = step::slice_end(from, count, all.len() as u64);
-                let is_within = |place| place >= from && end.is_none_or(|end| place < end);
-                let slice = all.iter().filter(|(name, _)| is_within(step::place(name)));
-                Output::Fields(slice.collect())
+                self.expect(kind)?;
+                let end = self.slice_end(key, from, count);
+                let entries = self.entries_from(key, from.into());
+                Output::Fields(fields::pack(entries.take_while(|(place, ..)| *place < end)))
+            }
+            Look::SliceEnd { kind, from, count } => {
+                self.expect(kind)?;
+                Output::Integer((self.slice_end(key, from, count) % FieldKey::END) as i64)
             }
         })
     }
@@ -142,10 +141,8 @@ impl Draft {
                 flag(existed)
             }
             Edit::Pop { count, seed } => {
-                let count = count.try_into().unwrap_or(i64::MAX);
-                let popped = sample(&self.all(key, Kind::Set)?, count, seed)?;
-                popped.iter().for_each(|(member, _)| self.set(key, Some(&member.into()), None));
-                Output::Fields(popped)
+                self.expect(Kind::Set)?;
+                Output::Fields(self.pop(key, count, seed)?)
             }
             Edit::Expire { lifetime, only } => {
                 let allowed = self.value != Value::Missing && self.allows(lifetime, only);
@@ -160,7 +157,7 @@ impl Draft {
     fn kind(&self) -> Kind {
         match self.value {
             Value::Missing => Kind::Missing,
-            Value::Text(_) => Kind::Text,
+            Value::Text(_) | Value::LongText { .. } => Kind::Text,
             Value::Hash { .. } if self.traits.is_set => Kind::Set,
             Value::Hash { .. } => Kind::Hash,
         }
@@ -170,16 +167,30 @@ impl Draft {
         [kind, Kind::Missing].contains(&self.kind()).then_some(()).ok_or(Reason::WrongType)
     }
 
-    fn contents(&self, key: &Key) -> Output {
-        match &self.value {
-            Value::Missing => Output::Nil,
-            Value::Text(text) => Output::Text(text.clone()),
-            Value::Hash { .. } => Output::Fields(self.pairs(key)),
+    fn bytes(&self) -> usize {
+        self.edited.as_ref().map_or(self.value.bytes(), Vec::len)
+    }
+
+    fn contents(&self, key: &Key) -> Result {
+        match self.value {
+            // At an old snapshot it may have been smaller than it is now, and so not be loaded.
+            Value::Hash { .. }
+                if can_copy(&self.value) && (self.razed || key.fields.is_complete()) =>
+            {
+                Ok(Output::Fields(self.pairs(key)))
+            }
+            Value::Hash { .. } => Err(Reason::TooLarge),
+            _ => Ok(self.string().map_or(Output::Nil, Output::Text)),
         }
     }
 
-    fn all(&self, key: &Key, kind: Kind) -> Result<Pairs> {
-        self.expect(kind).map(|()| self.pairs(key))
+    /// The place before which a slice ends. Fields that share a place come together, and a slice
+    /// may end early where the fields in memory do.
+    fn slice_end(&self, key: &Key, from: u32, count: u32) -> u64 {
+        let from = u64::from(from);
+        let known = if self.razed { FieldKey::END } else { key.fields.known_until(from).place };
+        let wanted = slice_length(count, self.value.fields() as u64);
+        end_of_slice(self.entries_from(key, from), wanted).map_or(known, |end| end.min(known))
     }
 
     fn has_member(&self, key: &Key, member: &Blob) -> Result<bool> {
@@ -192,14 +203,20 @@ impl Draft {
         Ok(self.get(key, None)?.unwrap_or_default())
     }
 
+    /// The string is copied once, however many of a request's steps edit it.
     fn overwrite(&mut self, key: &Key, start: usize, part: &[u8]) -> Result<()> {
-        let (mut text, end) = (self.text(key)?.to_vec(), start + part.len());
+        let end = start + part.len();
         if end > MAX_VALUE_BYTES {
             return Err(Reason::TooLong);
         }
+        let mut text = match self.edited.take() {
+            Some(text) => text,
+            None => self.text(key)?.to_vec(),
+        };
         text.resize(text.len().max(end), 0);
         text[start..end].copy_from_slice(part);
-        self.set(key, None, Some(Blob::new(&text)));
+        self.set(key, None, Some(Blob::default()));
+        self.edited = Some(text);
         Ok(())
     }
 
@@ -231,20 +248,25 @@ fn flag(set: bool) -> Output {
     Output::Integer(set.into())
 }
 
-/// `count` different pairs, or with a negative count that many that may repeat.
-fn sample(all: &Pairs, count: i64, seed: u64) -> Result<Pairs> {
-    let (mut random, mut pool) = (fastrand::Rng::with_seed(seed), Vec::from_iter(all.iter()));
-    let (mut chosen, mut size) = (Vec::new(), 0);
-    while (chosen.len() as u64) < count.unsigned_abs() && !pool.is_empty() {
-        let place = random.u64(..pool.len() as u64) as usize;
-        let (name, value) = if count < 0 { pool[place] } else { pool.swap_remove(place) };
-        size += name.len() + value.len() + size_of_val(&(name, value));
-        if size > MAX_OUTPUT_BYTES {
-            return Err(Reason::TooLarge);
+pub fn can_copy(value: &Value) -> bool {
+    value.fields() <= MAX_COPY_FIELDS && value.bytes() <= MAX_COPY_BYTES
+}
+
+/// How many fields a slice of a hash of this size aims to hold.
+pub fn slice_length(count: u32, size: u64) -> usize {
+    if size <= WHOLE_SLICE_FIELDS as u64 { WHOLE_SLICE_FIELDS } else { count.max(1) as usize }
+}
+
+/// The place of the first of these fields that a slice of `wanted` leaves out, if it leaves any.
+pub fn end_of_slice<'a>(entries: impl Iterator<Item = Entry<'a>>, wanted: usize) -> Option<u64> {
+    let (mut bytes, mut last) = (0, None);
+    for (taken, (place, name, value)) in entries.enumerate() {
+        if (taken >= wanted || bytes >= MAX_SLICE_BYTES) && last != Some(place) {
+            return Some(place);
         }
-        chosen.push((name, value));
+        (bytes, last) = (bytes + name.len() + value.len(), Some(place));
     }
-    Ok(chosen.into_iter().collect())
+    None
 }
 
 /// The sum has no more decimals than its terms, so that 0.1 and 0.2 make 0.3 as they do in Redis,

@@ -33,6 +33,8 @@ use crate::{
 pub const INDEX_LOAD: u64 = u64::MAX;
 /// How many keys one look at the index may expire.
 const PAGE: usize = 256;
+/// How many overdue keys a request loads at a time, in order that they be deleted.
+const MAX_OVERDUE_LOADS: usize = 32;
 /// How often a shard that has expiring keys looks at the wall clock.
 const PERIOD: Duration = Duration::from_millis(100);
 
@@ -59,6 +61,9 @@ impl Leader {
             probe::reached("a request meets an overdue key");
             if self.cache.load(id, self.cache.part_to_delete(id), sleeper, &mut self.outbox) {
                 loads += 1;
+                if loads == MAX_OVERDUE_LOADS {
+                    break;
+                }
             } else {
                 self.start_expiry(self.cache[id].name.clone(), clock);
             }

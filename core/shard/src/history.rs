@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use tallyport_model::{Blob, Timestamp};
 
-use crate::head::Traits;
+use crate::head::{Growth, Traits};
 
 pub struct Past {
     pub at: Timestamp,
@@ -24,7 +24,7 @@ pub enum Undo {
     Field {
         name: Blob,
         was: Option<Blob>,
-        growth: i8,
+        growth: Growth,
     },
     /// Subtracted and not restored, so that any subset of shared adds can be undone.
     Added {

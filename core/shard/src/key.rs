@@ -5,8 +5,8 @@ use tallyport_model::{Blob, Slot, Timestamp, integer, probe, rows::Change};
 use crate::{
     claim::Claims,
     draft::Draft,
-    fields::Fields,
-    head::{Traits, Value},
+    fields::{FieldKey, Fields},
+    head::{Growth, Traits, Value},
     history::{Chain, History, Past, Undo},
     layout::{self, RowName, Space},
     outbox::Outbox,
@@ -16,8 +16,16 @@ use crate::{
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Part {
     Head,
+    /// A string that is too long for its head.
+    LongText,
     Field(Blob),
+    /// Only of a hash that is not large.
     AllFields,
+    /// Up to so many fields, in the order of their rows.
+    Page {
+        from: FieldKey,
+        rows: usize,
+    },
 }
 
 pub struct Key {
@@ -83,8 +91,9 @@ impl Key {
     pub fn has(&self, part: &Part) -> bool {
         match part {
             Part::Head => self.loaded,
+            Part::LongText => !matches!(self.value, Value::LongText { .. }),
             Part::Field(name) => self.fields.knows(name),
-            Part::AllFields => self.fields.is_complete(),
+            Part::AllFields | Part::Page { .. } => self.fields.is_complete(),
         }
     }
 
@@ -117,15 +126,13 @@ impl Key {
     /// Whatever is already in memory is at least as new as what the engine returned.
     pub fn load_field(&mut self, name: Blob, value: Option<Blob>) {
         if !self.fields.knows(&name) {
-            self.fields.set(name, value, 0);
+            self.fields.set(FieldKey::of(name), value, 0);
         }
     }
 
     /// Makes room inside a large hash that is too busy ever to leave the cache as a whole.
     pub fn shed_fields(&mut self, stored: u64) {
-        // A complete hash forgets which fields it deleted, and the engine may still have them.
-        let deletions_are_known = !self.fields.is_complete() || self.written_in <= stored;
-        if self.loads == 0 && deletions_are_known {
+        if self.loads == 0 {
             self.fields.shed(stored);
         }
     }
@@ -158,8 +165,12 @@ impl Key {
 
         if draft.razed {
             probe::reached("a vast hash is deleted whole");
-            outbox.log(Change::DeleteAll { prefix: &layout::field(&row, &[]) });
+            outbox.log(Change::DeleteAll { prefix: &layout::contents(&row) });
             self.raze();
+        }
+        if matches!(self.value, Value::LongText { .. }) && draft.value != self.value {
+            // The old string was never loaded, so older snapshots start again.
+            self.known_from = self.version;
         }
         if draft.traits != self.traits {
             self.remember(at, Undo::Traits { was: self.traits }, history);
@@ -170,22 +181,22 @@ impl Key {
         if let (Some(was), None) = (self.value.text(), text) {
             self.remember(at, Undo::Text { was: Some(was.clone()) }, history);
         }
-        for (name, value) in draft.fields {
-            let was = self.fields.get(&name).map(Blob::new);
-            let row = &layout::field(&row, &name);
+        for (field, value) in draft.fields {
+            let (name, row) = (&field.name, &layout::field(&row, &field));
+            let was = self.fields.get(name).map(Blob::new);
             match (&was, &value) {
                 (None, None) => continue,
                 (_, None) => outbox.log(Change::Delete { row }),
                 (None, Some(value)) => outbox.log(Change::Create { row, value }),
                 (_, Some(value)) => outbox.log(Change::Put { row, value }),
             }
-            let growth = i8::from(value.is_some()) - i8::from(was.is_some());
-            let undo = match difference(was.as_ref(), value.as_ref(), shared(Some(&name))) {
+            let growth = Growth::of(name, was.as_deref(), value.as_deref());
+            let undo = match difference(was.as_ref(), value.as_ref(), shared(Some(name))) {
                 Some(amount) => Undo::Added { field: Some(name.clone()), amount },
                 None => Undo::Field { name: name.clone(), was, growth },
             };
             self.remember(at, undo, history);
-            self.fields.set(name, value, self.written_in);
+            self.fields.set(field, value, self.written_in);
         }
         if text.is_some() {
             let undo = match difference(self.value.text(), text, shared(None)) {
@@ -195,14 +206,27 @@ impl Key {
             self.remember(at, undo, history);
         }
 
-        self.value = draft.value;
-        match self.value {
-            Value::Missing => outbox.log(Change::Delete { row: &row }),
-            _ if self.traits == Traits::default() => outbox.put(&row, &(self.version, &self.value)),
-            _ => outbox.put(&row, &(self.version, &self.value, self.traits)),
-        }
+        let was = std::mem::replace(&mut self.value, draft.value);
+        self.log_value(&was, &row, outbox);
         if !matches!(self.value, Value::Hash { .. }) {
             self.fields.mark_complete();
+        }
+    }
+
+    /// Logs the head, and then the row of a long string if that has changed.
+    #[inline]
+    fn log_value(&self, was: &Value, head: &[u8], outbox: &mut Outbox) {
+        match &*self.value.in_head(self.space) {
+            Value::Missing => outbox.log(Change::Delete { row: head }),
+            value if self.traits == Traits::default() => outbox.put(head, &(self.version, value)),
+            value => outbox.put(head, &(self.version, value, self.traits)),
+        }
+        if self.value.is_long_text(self.space) {
+            if let Some(text) = self.value.text().filter(|_| self.value != *was) {
+                outbox.log(Change::Put { row: &layout::contents(head), value: text });
+            }
+        } else if was.is_long_text(self.space) {
+            outbox.log(Change::Delete { row: &layout::contents(head) });
         }
     }
 

@@ -7,9 +7,11 @@
 //! 0 2 number                   a page of the ledger
 //! 0 3                          the retention of outcomes, and its horizon
 //! 0 4                          how far a restore has come
-//! 1 cursor length key          a key's head: its version, its string or its number of fields,
-//!                              and its traits if it has any
-//! 1 cursor length key 0 field  a field of a hash, or a member of a set
+//! 1 cursor length key          a key's head: its version, its string or its size, and its
+//!                              traits if it has any
+//! 1 cursor length key 0        a string that is too long for its head
+//! 1 cursor length key 0 place field
+//!                              a field of a hash, or a member of a set
 //! 2 cursor length id           a receipt
 //! 3 time head                  the key with that head expires then
 //! ```
@@ -25,6 +27,8 @@ use tallyport_model::{
     step::UnixMillis,
     survey::Cursor,
 };
+
+use crate::fields::FieldKey;
 
 pub type RowName = SmallVec<[u8; 96]>;
 
@@ -106,7 +110,7 @@ pub fn can_name_keys_of(message: &ToShard) -> bool {
         ToShard::Read { steps, .. } => (&steps[..], None),
         ToShard::Seal { id, .. } => (&[][..], Some(id)),
         ToShard::Order { order, .. } => match &**order {
-            Order::Read(_, steps) => (&steps[..], None),
+            Order::Read(_, steps) | Order::ReadIfSmall(_, steps) => (&steps[..], None),
             Order::Restore(_, Stage::Fill(entries)) => {
                 return entries.iter().all(|it| can_name(&it.name));
             }
@@ -129,12 +133,24 @@ pub fn parse_head(name: &[u8]) -> Result<(Cursor, &[u8]), Malformed> {
     is_head.then_some((Cursor(u32::from_be_bytes([a, b, c, d])), key)).ok_or(Malformed)
 }
 
-/// The key of a head or of a field, and the field if it is one.
-pub fn parse_row(name: &[u8]) -> Result<(&[u8], Option<&[u8]>), Malformed> {
+/// Which of a key's rows a name stands for.
+pub enum KeyRow<'a> {
+    Head,
+    LongText,
+    Field(&'a [u8]),
+}
+
+/// The key that a row belongs to, and which of its rows that is.
+pub fn parse_row(name: &[u8]) -> Result<(&[u8], KeyRow<'_>), Malformed> {
     let (&[.., high, low], rest) = name.split_first_chunk::<7>().ok_or(Malformed)?;
     let (key, rest) =
         rest.split_at_checked(u16::from_be_bytes([high, low]).into()).ok_or(Malformed)?;
-    Ok((key, rest.get(1..)))
+    match rest {
+        [] => Ok((key, KeyRow::Head)),
+        [0] => Ok((key, KeyRow::LongText)),
+        [0, _, _, _, _, field @ ..] => Ok((key, KeyRow::Field(field))),
+        _ => Err(Malformed),
+    }
 }
 
 /// The very next name.
@@ -163,9 +179,18 @@ pub fn parse_expiry(name: &[u8]) -> Result<(UnixMillis, &[u8]), Malformed> {
     Ok((UnixMillis::from_be_bytes(*at), parse_head(head)?.1))
 }
 
-/// With an empty `field`, this is also what all of the key's fields start with.
-pub fn field(head: &[u8], field: &[u8]) -> RowName {
-    join(&[head, &[0], field])
+/// The row of a long string, and also what the rows of all of a hash's fields start with.
+pub fn contents(head: &[u8]) -> RowName {
+    join(&[head, &[0]])
+}
+
+pub fn field(head: &[u8], field: &FieldKey) -> RowName {
+    join(&[head, &[0], &(field.place as u32).to_be_bytes(), &field.name])
+}
+
+/// At least what a change to one of this key's rows takes in the log, besides field and value.
+pub fn row_overhead(key: &[u8]) -> usize {
+    key.len() + 20
 }
 
 fn join(parts: &[&[u8]]) -> RowName {

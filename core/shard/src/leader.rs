@@ -191,17 +191,27 @@ impl Leader {
             view::FIRST_LOAD.. => self.visit_loaded(load, rows).map(|()| Sleepers::new()),
             _ => self.cache.loaded(load, rows),
         };
-        for sleeper in sleepers? {
-            match sleeper {
-                Sleeper::Job(attempt) => self.job_loaded(attempt, clock),
-                Sleeper::Reader(call) => self.reader_loaded(call, clock),
-                Sleeper::Intent(attempt) => self.intent_loaded(attempt, clock),
-                Sleeper::Nobody => {}
-            }
-        }
+        sleepers?.into_iter().for_each(|sleeper| self.wake(sleeper, clock));
+        self.admit_loads(clock);
         self.wake_waiters(clock);
         self.cache.trim(cache::LOAD_STEPS);
         Ok(())
+    }
+
+    fn wake(&mut self, sleeper: Sleeper, clock: &mut Clock) {
+        match sleeper {
+            Sleeper::Job(attempt) => self.job_loaded(attempt, clock),
+            Sleeper::Reader(call) => self.reader_loaded(call, clock),
+            Sleeper::Intent(attempt) => self.intent_loaded(attempt, clock),
+            Sleeper::Nobody => {}
+        }
+    }
+
+    /// Wakes the requests that were waiting for memory, as far as there now is some.
+    fn admit_loads(&mut self, clock: &mut Clock) {
+        while let Some(sleeper) = self.cache.next_admitted() {
+            self.wake(sleeper, clock);
+        }
     }
 
     pub fn tick(&mut self, clock: &mut Clock) {
@@ -224,6 +234,7 @@ impl Leader {
             self.ledger.sweep(now, &self.tuning, &mut self.outbox);
             self.cache.forget(now, self.tuning.history);
             self.cache.trim(cache::SWEEP_STEPS);
+            self.admit_loads(clock);
             self.wake_waiters(clock);
         }
         if self.batch_due.take_if(|due| *due <= now).is_some() {

@@ -17,7 +17,7 @@
 //! | `pin`, `view` | making a pinned snapshot; reading it, and exporting it |
 //! | `restore`, `retention` | taking in a backup; retiring old outcomes |
 //! | `cache`, `key`, `head`, `fields`, `history` | values in memory, and their recent past |
-//! | `plan`, `draft`, `edit` | what steps do to them |
+//! | `plan`, `draft`, `edit`, `sample` | what steps need in memory, and what they do |
 //! | `batch_limit` | why no log entry is too large to send |
 //! | `outbox`, `layout` | the open log entry, held messages, and the names of rows |
 
@@ -42,6 +42,7 @@ mod plan;
 mod read;
 mod restore;
 mod retention;
+mod sample;
 mod settle;
 mod survey;
 mod understudy;
@@ -129,8 +130,11 @@ pub struct Tuning {
     pub max_batch_bytes: usize,
     /// A larger reply to a read is sent only if the coordinator has made room for it.
     pub bulky: usize,
-    /// A hash or set with more fields than this is deleted by one change that names none of them.
+    /// A hash or set with more fields than this is loaded by pages, and is deleted by one change that
+    /// names none of them. An intent's replay depends on it, so all replicas must have the same.
     pub vast: u64,
+    /// A request that would need more than this in memory at once is refused as too large.
+    pub max_request_memory: usize,
     /// Further writes, or reads, are refused while this many are parked.
     pub max_parked: usize,
     /// The most that may wait for one key.
@@ -164,6 +168,7 @@ impl Default for Tuning {
             max_batch_bytes: 4 << 20,
             bulky: 64 << 10,
             vast: 1024,
+            max_request_memory: 512 << 20,
             max_parked: 16_384,
             max_queue: 2048,
             max_exclusive_queue: 64,

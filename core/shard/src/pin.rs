@@ -115,7 +115,10 @@ impl Leader {
                 self.drop_pin(name);
                 self.outbox.send(caller.told(Report::Done));
             }
-            Order::Read(pin, steps) => self.read_pinned(caller, pin, steps),
+            Order::Read(pin, steps) => self.read_pinned(caller, pin, steps, usize::MAX),
+            Order::ReadIfSmall(pin, steps) => {
+                self.read_pinned(caller, pin, steps, self.tuning.bulky)
+            }
             Order::Survey(pin, scope) => self.survey_pinned(caller, pin, scope),
             Order::Export(pin, bookmark) => self.export(caller, pin, bookmark),
             Order::Restore(backup, stage) => self.restore(caller, backup, stage, clock),
@@ -215,8 +218,14 @@ impl Leader {
                 let exists = key.value != Value::Missing;
                 population = (population + u64::from(existed)).saturating_sub(exists.into());
             }
-            let row = existed.then(|| Blob::new(&codec::encode(&(at, &then.value, then.traits))));
+            let in_head = then.value.in_head(key.space);
+            let row = existed.then(|| Blob::new(&codec::encode(&(at, &*in_head, then.traits))));
             patch.insert(Blob::new(&head), row);
+            // A long string that is not in memory has not changed. Any other may have come or gone.
+            if key.space == Space::Data && !matches!(then.value, Value::LongText { .. }) {
+                let text = then.value.text().filter(|_| then.value.is_long_text(key.space));
+                patch.insert(Blob::new(&layout::contents(&head)), text.cloned());
+            }
             for (field, value) in then.fields {
                 patch.insert(Blob::new(&layout::field(&head, &field)), value);
             }

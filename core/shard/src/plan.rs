@@ -2,23 +2,29 @@
 //!
 //! A plan pins its keys until it is handed back to [`Plan::finish`].
 
-use smallvec::SmallVec;
+mod load;
+mod need;
+
+use std::collections::BTreeMap;
+
+use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
     Blob, Timestamp, codec,
     request::Receipt,
-    step::{Fault, Look, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step},
+    step::{Fault, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step},
 };
 
+pub use self::load::Limits;
 use crate::{
     batch_limit::MAX_CHANGE_BYTES,
-    cache::{Cache, KeyId, Sleeper, Stamp},
+    cache::{Cache, KeyId, Stamp},
     claim::Want,
     draft::{Draft, MAX_OUTPUT_BYTES},
-    edit,
     escrow::Escrow,
-    key::{Key, Part},
+    key::Key,
     layout::Space,
     outbox::Outbox,
+    sample::{Draws, MAX_POPPED, Pool},
 };
 
 /// A request that names more fields of one hash than this claims the whole hash.
@@ -26,6 +32,8 @@ const MAX_FIELD_CLAIMS: usize = 64;
 /// Once a request's steps have taken this much [effort](Draft::effort), any that would take more
 /// fails, since everything else on the thread waits for them.
 const MAX_EFFORT: u64 = 1 << 20;
+/// So many steps fit in a log entry, whatever their keys and values.
+const FEW_STEPS: usize = 16;
 
 pub type Wants = Vec<(KeyId, Want)>;
 type Drafts = SmallVec<[Draft; 4]>;
@@ -37,8 +45,13 @@ pub struct Plan {
     /// For each step, its key's place in `keys`.
     places: SmallVec<[u32; 8]>,
     pub receipt: Option<KeyId>,
-    /// Whether it is waiting for loads, and meanwhile keeps its keys from shedding fields.
-    loading: bool,
+    /// For each key, the first step that is sure to delete or replace it. Later steps on that key
+    /// need nothing of what it holds now.
+    replaced_by: SmallVec<[u32; 4]>,
+    draws: BTreeMap<u32, Draws>,
+    progress: load::Progress,
+    /// Set if [`Plan::load`] found the plan over its limits, to the room that it would need.
+    pub excess: Option<usize>,
 }
 
 /// What a plan's steps would do.
@@ -62,13 +75,21 @@ impl Plan {
             *place = keys.partition_point(|key| key.0 < *place) as u32;
         }
         let receipt = id.map(|id| cache.find(Space::Receipts, id));
-        let plan = Plan { steps, keys, places, receipt, loading: false };
+        let mut replaced_by = smallvec![u32::MAX; keys.len()];
+        for (number, (step, &place)) in steps.iter().zip(&places).enumerate().rev() {
+            if matches!(step.op, Op::Set { field: None, .. } | Op::Delete { field: None }) {
+                replaced_by[place as usize] = number as u32;
+            }
+        }
+        let draws = draws_of(&steps, &places, &replaced_by);
+        let (progress, excess) = Default::default();
+        let plan = Plan { steps, keys, places, receipt, replaced_by, draws, progress, excess };
         plan.keys().for_each(|key| cache.pin(key));
         plan
     }
 
     pub fn finish(mut self, cache: &mut Cache) {
-        self.set_loading(false, cache);
+        self.stop_loading(cache);
         self.keys().for_each(|key| cache.unpin(key));
     }
 
@@ -84,41 +105,6 @@ impl Plan {
     /// The batch that must commit before anything about these keys is revealed.
     pub fn certain_after(&self, cache: &Cache) -> u64 {
         self.keys().map(|key| cache[key].certain_after).max().unwrap_or(0)
-    }
-
-    /// Asks for whatever the steps need that is not in memory. Returns how many times `sleeper`
-    /// will be woken; none means that the plan can run.
-    pub fn load(&mut self, sleeper: Sleeper, cache: &mut Cache, outbox: &mut Outbox) -> usize {
-        let loads = self.ask_for_parts(sleeper, cache, outbox);
-        self.set_loading(loads > 0, cache);
-        loads
-    }
-
-    /// Otherwise a full cache could shed each of two large hashes to make room for the other.
-    fn set_loading(&mut self, loading: bool, cache: &mut Cache) {
-        if std::mem::replace(&mut self.loading, loading) != loading {
-            for &key in &self.keys {
-                cache[key].loads = cache[key].loads.strict_add_signed(if loading { 1 } else { -1 });
-            }
-        }
-    }
-
-    fn ask_for_parts(&self, sleeper: Sleeper, cache: &mut Cache, outbox: &mut Outbox) -> usize {
-        let heads = self.keys().filter(|&key| cache.load(key, Part::Head, sleeper, outbox)).count();
-        if heads > 0 {
-            return heads;
-        }
-        let mut loads = 0;
-        for (step, key) in self.steps_with_keys() {
-            let part = match &step.op {
-                op if edit::replaces_key(op) => Some(cache.part_to_delete(key)),
-                Op::Fields => Some(Part::AllFields),
-                op @ (Op::Look(_) | Op::Edit { .. }) => edit::part(op),
-                op => op.field().cloned().map(Part::Field),
-            };
-            loads += usize::from(part.is_some_and(|part| cache.load(key, part, sleeper, outbox)));
-        }
-        loads
     }
 
     /// The least that must be claimed for the steps to stay true.
@@ -148,29 +134,32 @@ impl Plan {
 
     /// Runs the steps on the newest values, changing nothing.
     pub fn try_out(&self, cache: &Cache) -> Result<Trial, Fault> {
+        let too_large = Fault { reason: Reason::TooLarge, position: 0 };
+        // An intent logs the steps themselves. A few always fit.
+        let is_long = self.steps.len() > FEW_STEPS;
+        if self.excess.is_some() || is_long && codec::encoded_size(&self.steps) > MAX_CHANGE_BYTES {
+            return Err(too_large);
+        }
         let trial = self.run(cache, |_| true)?;
         let drafts = self.keys.iter().zip(&trial.drafts).filter(|(_, draft)| draft.written);
         let changed: usize = drafts.map(|(&key, draft)| draft.logged_bytes(&cache[key])).sum();
-        if changed > MAX_CHANGE_BYTES {
-            return Err(Fault { reason: Reason::TooLarge, position: 0 });
-        }
-        Ok(trial)
+        if changed > MAX_CHANGE_BYTES { Err(too_large) } else { Ok(trial) }
     }
 
-    /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail.
+    /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail, and
+    /// have kept what it changes as it was, so they log no more than the trial allowed for.
     pub fn replay(&self, cache: &Cache) -> Trial {
         self.run(cache, |step| step.op.writes()).expect("an intent's writes stay possible")
     }
 
     fn run(&self, cache: &Cache, chosen: impl Fn(&Step) -> bool) -> Result<Trial, Fault> {
-        let draft = |&key: &KeyId| Draft { vast: cache.is_vast(key), ..Draft::of(&cache[key]) };
-        let mut drafts: Drafts = self.keys.iter().map(draft).collect();
-        let (mut outputs, mut size, mut effort) = (Vec::new(), 0, 0);
+        let mut drafts: Drafts = self.keys.iter().map(|&key| Draft::of(&cache[key])).collect();
+        self.fit_to_keys(&mut drafts, cache);
+        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
         for (step, &place) in self.steps.iter().zip(&self.places).filter(|(step, _)| chosen(step)) {
             let fault = |reason| Fault { reason, position: step.position };
             let key = &cache[self.keys[place as usize]];
-            let output =
-                run_step(&mut drafts[place as usize], key, step, &mut effort).map_err(fault)?;
+            let output = spent.run(&mut drafts[place as usize], key, step).map_err(fault)?;
             if step.answered {
                 size += output.size();
                 if size > MAX_WRITE_REPLY_BYTES {
@@ -179,37 +168,50 @@ impl Plan {
                 outputs.push(output);
             }
         }
+        drafts.iter_mut().for_each(Draft::finish);
         Ok(Trial { drafts, outputs })
+    }
+
+    /// Tells each draft what was not loaded of its key.
+    #[inline]
+    fn fit_to_keys(&self, drafts: &mut Drafts, cache: &Cache) {
+        let in_bulk = self.deletes_in_bulk(cache);
+        for (draft, &key) in drafts.iter_mut().zip(&self.keys) {
+            draft.vast = load::is_deleted_whole(key, in_bulk, cache);
+        }
+        for (&place, draws) in &self.draws {
+            let key = self.keys[place as usize];
+            let size = load::pool_size(key, draws, cache);
+            drafts[place as usize].pool =
+                size.map(|size| Box::new(Pool::of(&cache[key], draws.start, size)));
+        }
     }
 
     /// Runs the steps on the snapshot at `at`, unless that is too long ago.
     pub fn read(&self, at: Timestamp, cache: &Cache) -> Option<Vec<Output>> {
+        let too_large = Output::Failed(Reason::TooLarge);
+        if self.excess.is_some() {
+            return Some(vec![too_large; self.steps.iter().filter(|step| step.answered).count()]);
+        }
+        let rewound = self.keys.iter().map(|&key| cache.rewind(key, at));
+        let mut drafts: Drafts = rewound.collect::<Option<_>>()?;
         // A block may try out its writes in a read, so these too must know what was not loaded.
-        let draft =
-            |&key: &KeyId| Some(Draft { vast: cache.is_vast(key), ..cache.rewind(key, at)? });
-        let mut drafts: Drafts = self.keys.iter().map(draft).collect::<Option<_>>()?;
-        let (mut size, mut effort) = (0, 0);
-        let outputs = self.steps.iter().zip(&self.places).filter_map(|(step, &place)| {
-            if size > MAX_OUTPUT_BYTES {
-                return step.answered.then_some(Output::Failed(Reason::TooLarge));
-            }
+        self.fit_to_keys(&mut drafts, cache);
+        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
+        for (step, &place) in self.steps.iter().zip(&self.places) {
             let key = &cache[self.keys[place as usize]];
-            let output = run_step(&mut drafts[place as usize], key, step, &mut effort);
-            let output = output.unwrap_or_else(Output::Failed);
+            let has_room = size <= MAX_OUTPUT_BYTES;
+            let output = match has_room.then(|| spent.run(&mut drafts[place as usize], key, step)) {
+                Some(Err(Reason::Outdated)) if Draws::seed_of(&step.op).is_some() => return None,
+                Some(output) => output.unwrap_or_else(Output::Failed),
+                None => too_large.clone(),
+            };
             size += output.size();
-            let fits = size <= MAX_OUTPUT_BYTES;
-            step.answered.then_some(if fits { output } else { Output::Failed(Reason::TooLarge) })
-        });
-        Some(outputs.collect())
-    }
-
-    /// Roughly what it would return, if that is nothing but whole hashes and sets.
-    pub fn bulk(&self, cache: &Cache) -> Option<usize> {
-        let sizes = self.steps_with_keys().filter(|(step, _)| step.answered).map(|(step, key)| {
-            matches!(step.op, Op::Fields | Op::Look(Look::Members))
-                .then(|| cache[key].fields.size())
-        });
-        sizes.sum()
+            if step.answered {
+                outputs.push(if size <= MAX_OUTPUT_BYTES { output } else { too_large.clone() });
+            }
+        }
+        Some(outputs)
     }
 
     /// The receipt already stored under this plan's ID.
@@ -253,13 +255,52 @@ impl Plan {
     }
 }
 
-/// `spent` is the effort of the request's steps so far.
-#[inline]
-fn run_step(draft: &mut Draft, key: &Key, step: &Step, spent: &mut u64) -> Result<Output, Reason> {
-    let effort = draft.effort(&step.op);
-    if effort > 0 && *spent > MAX_EFFORT {
-        return Err(Reason::TooLarge);
+/// For each key that the steps draw from, by its place, what they may draw.
+fn draws_of(steps: &[Step], places: &[u32], replaced_by: &[u32]) -> BTreeMap<u32, Draws> {
+    let mut all = BTreeMap::new();
+    for ((step, &place), number) in steps.iter().zip(places).zip(0..) {
+        if let Some(seed) =
+            Draws::seed_of(&step.op).filter(|_| number < replaced_by[place as usize])
+        {
+            all.entry(place).or_insert_with(|| Draws::new(seed));
+        }
     }
-    *spent = spent.saturating_add(effort);
-    draft.run(key, &step.op)
+    if !all.is_empty() {
+        for (step, place) in steps.iter().zip(places) {
+            all.get_mut(place).into_iter().for_each(|draws| draws.include(&step.op));
+        }
+    }
+    all
+}
+
+/// The work that a request's steps have done so far. Everything else on the thread waits for them.
+#[derive(Default)]
+struct Spent {
+    effort: u64,
+    /// The bytes that edits have copied or added to strings.
+    built: usize,
+    popped: u64,
+}
+
+impl Spent {
+    #[inline]
+    fn run(&mut self, draft: &mut Draft, key: &Key, step: &Step) -> Result<Output, Reason> {
+        if !matches!(step.op, Op::Look(_) | Op::Edit { .. }) {
+            return draft.run(key, &step.op);
+        }
+        let effort = draft.effort(&step.op);
+        let is_spent = self.built > MAX_CHANGE_BYTES || self.popped > MAX_POPPED;
+        if is_spent || effort > 0 && self.effort > MAX_EFFORT {
+            return Err(Reason::TooLarge);
+        }
+        self.effort = self.effort.saturating_add(effort);
+        let edited = |draft: &Draft| draft.edited.as_ref().map_or(0, Vec::len);
+        let before = edited(draft);
+        let output = draft.run(key, &step.op)?;
+        self.built += edited(draft).saturating_sub(before);
+        if let (Op::Edit { .. }, Output::Fields(popped)) = (&step.op, &output) {
+            self.popped += popped.len() as u64;
+        }
+        Ok(output)
+    }
 }

@@ -14,7 +14,11 @@ use tallyport_model::{
     step::{Output, Step},
 };
 
-use crate::{Effect, Leader, cache::Sleeper, plan::Plan};
+use crate::{
+    Effect, Leader,
+    cache::Sleeper,
+    plan::{Limits, Plan},
+};
 
 pub struct Asking {
     pub from: Address,
@@ -62,8 +66,10 @@ impl Leader {
 
     /// Takes a read as far as it can go: to its reply, or back among the parked.
     fn serve(&mut self, mut reader: Reader, clock: &mut Clock) {
+        let room = if reader.asking.bulky { usize::MAX } else { self.tuning.bulky };
         reader.loads = reader.plan.load(
             Sleeper::Reader(reader.asking.call),
+            Limits::Read { room },
             &mut self.cache,
             &mut self.outbox,
         );
@@ -105,9 +111,7 @@ impl Leader {
             Pass::Alone | Pass::First => {}
         }
 
-        // A large hash is not gone through only to learn that it is large.
-        let room = if reader.asking.bulky { usize::MAX } else { self.tuning.bulky };
-        if let Some(expected) = reader.plan.bulk(&self.cache).filter(|&it| it > room) {
+        if let Some(expected) = reader.plan.excess.filter(|&it| it > room) {
             return self.ask_for_room(reader, expected);
         }
         let outputs = reader.plan.read(reader.asking.at, &self.cache);

@@ -16,7 +16,9 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
-    head::{Traits, Value},
+    batch_limit::MAX_CHANGE_BYTES,
+    fields::FieldKey,
+    head::{MAX_HEAD_BYTES, Traits, Value},
     layout::{self, Space},
     pin::Caller,
 };
@@ -70,6 +72,7 @@ impl Leader {
             (Stage::Cancel, Some(State::Claimed)) => self.mark_restoration(None),
             (Stage::Cancel, _) | (_, None) => Report::Occupied,
             (Stage::Fill(_), _) if self.disk_is_full => Report::Full,
+            (Stage::Fill(entries), _) if logged_bytes(&entries) > MAX_CHANGE_BYTES => Report::Full,
             (Stage::Fill(_), _) if self.batch_is_full() => return,
             (Stage::Fill(entries), _) => {
                 let at = clock.issue();
@@ -142,23 +145,35 @@ impl Leader {
         };
         let (value, traits) = match entry.content {
             Content::Field { field, value } => {
-                let row = &layout::field(&head, &field);
+                let row = &layout::field(&head, &FieldKey::of(field));
                 return self.outbox.log(Change::Put { row, value: &value });
             }
             Content::Text { value, expires } => (Value::Text(value), traits(false, expires)),
-            Content::Collection { size, is_set, expires } => {
-                (Value::Hash { fields: size }, traits(is_set, expires))
+            Content::Collection { size, is_set, expires, bytes } => {
+                (Value::Hash { fields: size, bytes }, traits(is_set, expires))
+            }
+            Content::UnweighedCollection { size, is_set, expires } => {
+                (Value::Hash { fields: size, bytes: 0 }, traits(is_set, expires))
             }
             Content::Receipt(receipt) => {
                 (Value::Text(Blob::new(&codec::encode(&receipt))), Traits::default())
             }
         };
-        if traits == Traits::default() {
-            return self.outbox.put(&head, &(at, value));
+        match &*value.in_head(space) {
+            value if traits == Traits::default() => self.outbox.put(&head, &(at, value)),
+            value => self.outbox.put(&head, &(at, value, traits)),
         }
-        self.outbox.put(&head, &(at, value, traits));
+        if let Some(text) = value.text().filter(|_| value.is_long_text(space)) {
+            self.outbox.log(Change::Put { row: &layout::contents(&head), value: text });
+        }
         if let Some(expires) = traits.expires {
             self.outbox.log(Change::Put { row: &layout::expiry(expires.get(), &head), value: &[] });
         }
     }
+}
+
+/// At least what these entries would log: each has a head, and perhaps a string and an expiry.
+fn logged_bytes(entries: &[Entry]) -> usize {
+    let rows = |entry: &Entry| 3 * layout::row_overhead(&entry.name) + MAX_HEAD_BYTES;
+    codec::encoded_size(entries) + entries.iter().map(rows).sum::<usize>()
 }

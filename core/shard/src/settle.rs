@@ -23,7 +23,7 @@ use crate::{
     head::Value,
     layout,
     ledger::Record,
-    plan::{Plan, Wants},
+    plan::{Limits, Plan, Wants},
 };
 
 /// An attempt's durable claim on its keys in this shard.
@@ -174,8 +174,12 @@ impl Leader {
             self.intents.insert(attempt, intent);
             return;
         }
-        intent.loads =
-            intent.plan.load(Sleeper::Intent(attempt), &mut self.cache, &mut self.outbox);
+        intent.loads = intent.plan.load(
+            Sleeper::Intent(attempt),
+            Limits::Replay,
+            &mut self.cache,
+            &mut self.outbox,
+        );
         let postponed = intent.loads == 0 && self.batch_is_full();
         if postponed {
             probe::reached("a commit waits for room in the log");

@@ -42,8 +42,7 @@ impl Understudy {
     /// Starts from the answer to [`Leader::ledger_query`](crate::Leader::ledger_query). The engine
     /// must hold every entry that came before those rows, and no later one may go unfollowed.
     pub fn new(rows: Vec<Row>, tuning: Tuning) -> Result<Understudy, Malformed> {
-        let mut cache = Cache::new(Default::default(), 0);
-        cache.vast = tuning.vast;
+        let cache = Cache::tuned(&tuning);
         let (ledger, restoration, others, unread, followed) = Default::default();
         let mut understudy =
             Understudy { tuning, ledger, cache, restoration, rows: others, unread, followed };

@@ -11,7 +11,7 @@ use tallyport_model::{
     order::{Content, Entry, Page, Pin, Report},
     protocol::ToCoordinator,
     rows::{Query, Range, Row},
-    step::Step,
+    step::{Output, Step},
     survey::{Scope, Survey},
 };
 
@@ -19,10 +19,10 @@ use crate::{
     Effect, Leader,
     cache::{Cache, Sleeper},
     head::{self, Value},
-    layout::{self, Space},
+    layout::{self, KeyRow, Space},
     outbox::Outbox,
     pin::{Caller, Frozen},
-    plan::Plan,
+    plan::{Limits, Plan},
 };
 
 /// A visit's loads are numbered from here: its place, and then 32 bits for its own number.
@@ -41,13 +41,15 @@ pub struct Visit {
     asked: BTreeMap<u64, Query>,
     /// The steps to run, with a cache of their own. An export has neither.
     reading: Option<Box<(Plan, Cache)>>,
+    /// How large a reply a read's coordinator is ready for. An export has no such limit.
+    room: Option<usize>,
 }
 
 impl Leader {
-    pub(crate) fn read_pinned(&mut self, caller: Caller, pin: Pin, steps: Vec<Step>) {
-        let mut cache = Cache::new(Timestamp(0), 0);
+    pub(crate) fn read_pinned(&mut self, caller: Caller, pin: Pin, steps: Vec<Step>, room: usize) {
+        let mut cache = Cache::tuned(&self.tuning);
         let reading = Some(Box::new((Plan::new(steps, None, &mut cache), cache)));
-        self.visit(Visit { caller, pin, asked: BTreeMap::new(), reading });
+        self.visit(Visit { caller, pin, asked: BTreeMap::new(), reading, room: Some(room) });
     }
 
     pub(crate) fn export(&mut self, caller: Caller, pin: Pin, bookmark: Blob) {
@@ -56,7 +58,7 @@ impl Leader {
         if prefix <= Space::Receipts.prefix() {
             let range = Range { from, prefix, limit: PAGE_ROWS, heads: false };
             let asked = BTreeMap::from([(0, Query::Range(Box::new(range)))]);
-            self.visit(Visit { caller, pin, asked, reading: None });
+            self.visit(Visit { caller, pin, asked, reading: None, room: None });
         }
     }
 
@@ -82,11 +84,16 @@ impl Leader {
         let Some(&Frozen { view, .. }) = self.pins.frozen(visit.pin) else {
             return self.outbox.send(visit.caller.told(Report::Lost));
         };
-        if let Some((plan, cache)) = visit.reading.as_deref_mut() {
-            let mut wanted = Outbox::default();
-            if plan.load(Sleeper::Reader(visit.caller.call), cache, &mut wanted) == 0 {
-                let outputs = plan.read(Timestamp(u64::MAX), cache).expect("there is no history");
-                return self.outbox.send(visit.caller.told(Report::Outputs(outputs)));
+        if let (Some((plan, cache)), Some(room)) = (visit.reading.as_deref_mut(), visit.room) {
+            let (mut wanted, was_admitted) = (Outbox::default(), plan.reserved() > 0);
+            let limits = Limits::Read { room };
+            if plan.load(Sleeper::Reader(visit.caller.call), limits, cache, &mut wanted) == 0 {
+                return self.outbox.send(visit.caller.told(report_of(plan, cache, room)));
+            }
+            let others = self.visits.iter().filter_map(|(_, other)| other.reading.as_deref());
+            let held = others.map(|(plan, _)| plan.reserved()).sum();
+            if !was_admitted && !self.cache.has_room_to_load(held, plan.reserved()) {
+                return;
             }
             visit.asked.extend(wanted.ready.into_iter().map(|effect| match effect {
                 Effect::Load { load, query } => (load, query),
@@ -112,15 +119,15 @@ impl Leader {
         let (place, own) = (((load - FIRST_LOAD) >> 32) as usize, u64::from(load as u32));
         let query = self.visits[place].asked.remove(&own).expect("a load is answered once");
         let frozen = self.pins.frozen(self.visits[place].pin);
-        if let (Some(frozen), Query::Range(range)) = (frozen, &query) {
+        if let (Some(frozen), Query::Range(range), None) = (frozen, &query, self.visits[place].room)
+        {
             let page = frozen.page(range, rows)?;
             self.outbox.send(self.visits.remove(place).caller.told(Report::Page(page)));
             return Ok(());
         }
-        let rows = frozen.map(|frozen| frozen.correct(&query, rows));
         let visit = &mut self.visits[place];
-        if let (Some(rows), Some((_, cache))) = (rows, visit.reading.as_deref_mut()) {
-            cache.loaded(own, rows)?;
+        if let (Some(frozen), Some((_, cache))) = (frozen, visit.reading.as_deref_mut()) {
+            cache.loaded_with(own, rows, |rows, last| frozen.correct(&query, rows, last))?;
         } else {
             // Its cache will never have these rows, even if a late Fix makes the pin again.
             visit.reading = None;
@@ -136,14 +143,33 @@ impl Leader {
     }
 }
 
+/// The answer to a read that has nothing more to load.
+fn report_of(plan: &Plan, cache: &Cache, room: usize) -> Report {
+    let bulky = |bytes: usize| Report::Bulky { bytes: bytes.try_into().unwrap_or(u32::MAX) };
+    if let Some(bytes) = plan.excess.filter(|&bytes| bytes > room) {
+        return bulky(bytes);
+    }
+    let Some(outputs) = plan.read(Timestamp(u64::MAX), cache) else { return Report::Lost };
+    match outputs.iter().map(Output::size).sum() {
+        bytes if bytes > room => bulky(bytes),
+        _ => Report::Outputs(outputs),
+    }
+}
+
 impl Frozen {
-    /// What a cache's query would have found at the pin.
-    fn correct(&self, query: &Query, rows: Vec<Row>) -> Vec<Row> {
+    /// What a query would have found at the pin: for a range, no further than the `last` row.
+    fn correct(&self, query: &Query, rows: Vec<Row>, last: Option<&Blob>) -> Vec<Row> {
         match query {
             Query::Row(name) => self.overlay(rows, name, |other| other == name),
             Query::Prefix(prefix) => self.overlay(rows, prefix, |name| name.starts_with(prefix)),
-            Query::Range(_) => unreachable!("a cache asks for no range"),
+            Query::Range(range) => self.overlay_range(range, rows, last),
         }
+    }
+
+    fn overlay_range(&self, range: &Range, rows: Vec<Row>, last: Option<&Blob>) -> Vec<Row> {
+        self.overlay(rows, &range.from, |name| {
+            name.starts_with(&range.prefix) && last.is_none_or(|last| name <= last)
+        })
     }
 
     /// `rows` are all that the view has from `from` on, for as long as `within` holds.
@@ -160,44 +186,53 @@ impl Frozen {
     }
 
     fn page(&self, range: &Range, rows: Vec<Row>) -> Result<Page, Malformed> {
-        let mut last =
+        let last =
             rows.last().filter(|_| Range::is_full(range.limit, &rows)).map(|row| row.name.clone());
-        let within = |name: &Blob| {
-            name.starts_with(&range.prefix) && last.as_ref().is_none_or(|it| name <= it)
-        };
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        for row in self.overlay(rows, &range.from, within) {
-            entries.push(entry(&row)?);
-            // The patch may bring back far more than a page.
-            bytes += row.size();
-            if bytes >= Range::MAX_BYTES {
-                last = Some(row.name);
-                break;
-            }
-        }
-        let next = match last {
-            Some(name) => Some(Blob::new(&layout::successor(&name))),
+        let mut next = match &last {
+            Some(name) => Some(Blob::new(&layout::successor(name))),
             None => Some(Space::Receipts.prefix()).filter(|receipts| *receipts != range.prefix),
         };
+        let mut rows = self.overlay_range(range, rows, last.as_ref()).into_iter();
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        while let Some(row) = rows.next() {
+            // The patch may bring back far more than a page, and a page may end between a head and
+            // its long string. The next then begins with this row.
+            let entry = if bytes < Range::MAX_BYTES { entry(&row, &mut rows)? } else { None };
+            let Some(entry) = entry else {
+                next = Some(row.name);
+                break;
+            };
+            bytes += codec::encoded_size(&entry);
+            entries.push(entry);
+        }
         Ok(Page { entries, next, horizon: self.horizon })
     }
 }
 
-fn entry(row: &Row) -> Result<Entry, Malformed> {
-    let (name, field) = layout::parse_row(&row.name)?;
-    let content = if let Some(field) = field {
-        Content::Field { field: field.into(), value: row.value.clone() }
-    } else {
-        let (_, value, traits) = head::decode(&row.value)?;
-        let (is_set, expires) = (traits.is_set, traits.expires.map(Into::into));
-        match value {
-            Value::Text(receipt) if row.name.starts_with(&Space::Receipts.prefix()) => {
-                Content::Receipt(codec::decode(&receipt)?)
+/// The entry that begins with this row, unless it is a long string whose own row does not follow.
+fn entry(row: &Row, rest: &mut impl Iterator<Item = Row>) -> Result<Option<Entry>, Malformed> {
+    let (name, which) = layout::parse_row(&row.name)?;
+    let content = match which {
+        KeyRow::Field(field) => Content::Field { field: field.into(), value: row.value.clone() },
+        KeyRow::LongText => return Err(Malformed),
+        KeyRow::Head => {
+            let (_, value, traits) = head::decode(&row.value)?;
+            let (is_set, expires) = (traits.is_set, traits.expires.map(Into::into));
+            match value {
+                Value::Text(receipt) if row.name.starts_with(&Space::Receipts.prefix()) => {
+                    Content::Receipt(codec::decode(&receipt)?)
+                }
+                Value::Text(value) => Content::Text { value, expires },
+                Value::LongText { .. } => match rest.next() {
+                    Some(text) => Content::Text { value: text.value, expires },
+                    None => return Ok(None),
+                },
+                Value::Hash { fields, bytes } => {
+                    Content::Collection { size: fields, is_set, expires, bytes }
+                }
+                Value::Missing => return Err(Malformed),
             }
-            Value::Text(value) => Content::Text { value, expires },
-            Value::Hash { fields } => Content::Collection { size: fields, is_set, expires },
-            Value::Missing => return Err(Malformed),
         }
     };
-    Ok(Entry { name: name.into(), content })
+    Ok(Some(Entry { name: name.into(), content }))
 }

@@ -16,7 +16,7 @@ use crate::{
     cache::{Cache, KeyId, Sleeper, Stamp},
     claim::Admission,
     ledger::{OwedReceipt, Record},
-    plan::{Plan, Trial, Wants},
+    plan::{Limits, Plan, Trial, Wants},
 };
 
 /// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
@@ -200,7 +200,12 @@ impl Leader {
         if self.is_expired(&job.plan) {
             return self.refuse(job, Refusal::Expired, clock);
         }
-        job.loads = job.plan.load(Sleeper::Job(job.attempt), &mut self.cache, &mut self.outbox);
+        job.loads = job.plan.load(
+            Sleeper::Job(job.attempt),
+            Limits::Write,
+            &mut self.cache,
+            &mut self.outbox,
+        );
         let is_expiry = matches!(job.task, Task::Expire);
         if job.loads == 0 && !is_expiry {
             job.loads = self.clear_overdue(&job.plan, Sleeper::Job(job.attempt), clock);

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 /// Room for the largest request, however little memory there is.
 const LEAST_FOR_CLIENTS: usize = 32 << 20;
+/// A worker writes a reply in one turn, so more memory does not allow a larger one than this.
+const MOST_FOR_A_REPLY: usize = 256 << 20;
 /// What a burst of large requests needs, however little memory there is.
 const LEAST_FOR_BURSTS: usize = 128 << 20;
 /// The caches keep this fraction of their share, whoever else is at fault.
@@ -46,7 +48,12 @@ impl Shares {
 
     /// A buffer grows by doubling, so the client of a larger reply might be closed before it had read it.
     pub fn largest_reply(&self) -> usize {
-        self.clients / 2
+        (self.clients / 2).min(MOST_FOR_A_REPLY)
+    }
+
+    /// The most that one request may need in a shard's cache at once.
+    pub fn largest_request(&self) -> usize {
+        (self.caches / 3 * 2).max(LEAST_FOR_CLIENTS)
     }
 
     /// What the caches may hold next, given what they and the process hold now. They take only half

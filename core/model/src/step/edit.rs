@@ -10,6 +10,13 @@ use crate::Blob;
 /// The longest string, whether it is sent whole or grown by edits.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
 
+/// The largest hash or set that can be copied, since the copy is written by one request.
+pub const MAX_COPY_BYTES: usize = 8 << 20;
+pub const MAX_COPY_FIELDS: usize = 250_000;
+/// A hash or set with no more fields than this is returned in their byte order, and a larger one in
+/// the order of their [`place`], in which it is stored.
+pub const MAX_SORTED_FIELDS: usize = 4096;
+
 /// Wall time, in milliseconds since 1970.
 pub type UnixMillis = i64;
 
@@ -29,7 +36,8 @@ pub enum Look {
     Kind,
     /// When it expires: -1 if never, and -2 if it is missing.
     Expiry,
-    /// The string, the fields or the members, whichever it holds, or nil.
+    /// The string, the fields or the members, whichever it holds, or nil. It fails with `TooLarge`
+    /// beyond [`MAX_COPY_BYTES`] or [`MAX_COPY_FIELDS`].
     Contents,
     /// The bytes of its name and its contents, or nil.
     Weight,
@@ -37,7 +45,7 @@ pub enum Look {
     IsMember(Blob),
     /// How many members the set has.
     Cardinality,
-    /// All of them in byte order, as fields.
+    /// All of them, as fields, in the order of [`Op::Fields`](super::Op::Fields).
     Members,
     /// `count` different fields or members. With a negative count they may repeat.
     Sample {
@@ -45,11 +53,25 @@ pub enum Look {
         count: i64,
         seed: u64,
     },
-    /// The fields or members whose [`place`] is at least `from` and below [`slice_end`].
+    /// About `count` fields or members: those whose [`place`] is at least `from`, and below the
+    /// answer to a `SliceEnd` that comes just before this step.
     Slice {
         kind: Kind,
         from: u32,
         count: u32,
+    },
+    /// Where the slice after that one starts, or 0 if there is none.
+    SliceEnd {
+        kind: Kind,
+        from: u32,
+        count: u32,
+    },
+    /// How long the string is. A missing one counts as empty.
+    Length,
+    /// Part of the string, as [`substring`] cuts it.
+    Substring {
+        first: i64,
+        last: i64,
     },
 }
 
@@ -92,19 +114,35 @@ pub struct Conditions {
     pub later: Option<bool>,
 }
 
-/// Where a scan of its hash or set meets this field or member.
+/// Where a scan of its hash or set meets this field or member. Rows are named by this, so how it is
+/// computed must never change.
+#[inline]
 pub fn place(field: &[u8]) -> u32 {
     xxhash_rust::xxh3::xxh3_64(field) as u32
 }
 
-/// Where the next slice starts, or `None` after the last. Each slice costs a pass over all `size`
-/// fields, so a small hash is one slice and none is more than 64.
-pub fn slice_end(from: u32, count: u32, size: u64) -> Option<u32> {
-    let slices = size.div_ceil(count.max(512).into()).clamp(1, 64);
-    u32::try_from(u64::from(from) + (1u64 << 32).div_ceil(slices)).ok()
+/// Part of a string, with both ends included. Negative ones count from its end.
+pub fn substring(text: &[u8], first: i64, last: i64) -> &[u8] {
+    if last < first && first < 0 {
+        return &[];
+    }
+    let index = |at: i64| if at < 0 { (text.len() as i64 + at).max(0) } else { at } as usize;
+    text.get(index(first)..text.len().min(index(last) + 1)).unwrap_or_default()
 }
 
 /// The number that these bytes spell, which may be infinite.
 pub fn float(text: &[u8]) -> Option<f64> {
     str::from_utf8(text).ok()?.parse().ok().filter(|number: &f64| !number.is_nan())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::substring;
+
+    #[test]
+    fn a_substring_is_cut_as_redis_cuts_it() {
+        for (first, last, part) in [(1, -2, "wor"), (9, 99, ""), (-99, 0, "s"), (-1, -2, "")] {
+            assert_eq!(substring(b"sword", first, last), part.as_bytes());
+        }
+    }
 }

@@ -76,9 +76,9 @@ pub fn slice(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<Shape>
         return Err(SYNTAX.into());
     };
     let (key, from) = (&arguments[0], cursor.unwrap_or(u32::MAX));
-    plan.ask(key, if kind == Kind::Set { Op::Look(Look::Cardinality) } else { Op::Count })?;
+    plan.ask(key, Op::Look(Look::SliceEnd { kind, from, count }))?;
     plan.ask(key, Op::Look(Look::Slice { kind, from, count }))?;
-    Ok(Shape::Slice { kind, from, count, pattern: pattern.into() })
+    Ok(Shape::Page { kind, pattern: pattern.into() })
 }
 
 /// The keys that may exist from `from` on, after the steps so far, and where to go on.

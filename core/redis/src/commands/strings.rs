@@ -1,6 +1,6 @@
 //! Strings and counters.
 
-use tallyport_model::step::{self, Conditions, Edit, Lifetime, Op, Output};
+use tallyport_model::step::{self, Conditions, Edit, Lifetime, Look, Op, Output};
 
 use super::{
     Command, Keys,
@@ -186,13 +186,14 @@ fn getdel(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
 }
 
 fn strlen(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    get(arguments, plan)?;
-    Ok(Shape::Length)
+    plan.ask(&arguments[0], Op::Look(Look::Length))?;
+    Ok(Shape::Value)
 }
 
 fn getrange(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    get(arguments, plan)?;
-    Ok(Shape::Substring(integer(&arguments[1])?, integer(&arguments[2])?))
+    let (first, last) = (integer(&arguments[1])?, integer(&arguments[2])?);
+    plan.ask(&arguments[0], Op::Look(Look::Substring { first, last }))?;
+    Ok(Shape::Value)
 }
 
 fn incrby(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
@@ -232,8 +233,10 @@ fn incrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
 }
 
 fn getbit(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    get(arguments, plan)?;
-    bit_offset(&arguments[1]).map(Shape::Bit)
+    let offset = bit_offset(&arguments[1])?;
+    let byte = i64::from(offset / 8);
+    plan.ask(&arguments[0], Op::Look(Look::Substring { first: byte, last: byte }))?;
+    Ok(Shape::Bit(offset % 8))
 }
 
 fn setbit(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {

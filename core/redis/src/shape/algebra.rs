@@ -1,9 +1,7 @@
 //! Unions, intersections and differences, worked out on the node that was asked.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
-use tallyport_model::step::Output;
+use tallyport_model::step::{self, MAX_SORTED_FIELDS, Output};
 
 use super::pairs;
 
@@ -15,16 +13,27 @@ pub enum Algebra {
 }
 
 impl Algebra {
-    pub fn of(self, sets: &[Output]) -> BTreeSet<&[u8]> {
-        let mut sets = sets.iter().map(|set| pairs(set).map(|(member, _)| member).collect());
-        let mut result: BTreeSet<_> = sets.next().unwrap_or_default();
-        for set in sets {
-            match self {
-                Algebra::Union => result.extend(set),
-                Algebra::Inter => result.retain(|member| set.contains(member)),
-                Algebra::Diff => set.iter().for_each(|member| _ = result.remove(member)),
-            }
+    /// The members of the result: in byte order if they are few, as a shard would return them.
+    pub fn of(self, sets: &[Output]) -> Vec<&[u8]> {
+        if let [only] = sets {
+            return pairs(only).map(|(member, _)| member).collect();
         }
-        result
+        let numbered = sets.iter().zip(0u32..).flat_map(|(set, number)| {
+            pairs(set).map(move |(member, _)| (step::place(member), member, number))
+        });
+        // Large sets arrive in this order already, so that sorting merely merges them.
+        let mut all: Vec<_> = numbered.collect();
+        all.sort();
+        let by_member = all.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
+        let wanted = by_member.filter(|copies| match self {
+            Algebra::Union => true,
+            Algebra::Inter => copies.len() == sets.len(),
+            Algebra::Diff => matches!(copies, [(_, _, 0)]),
+        });
+        let mut members: Vec<_> = wanted.map(|copies| copies[0].1).collect();
+        if members.len() <= MAX_SORTED_FIELDS {
+            members.sort_unstable();
+        }
+        members
     }
 }

@@ -10,9 +10,10 @@ use tallyport_model::{
 
 use super::{Cache, KeyId, Sleeper};
 use crate::{
+    fields::FieldKey,
     head::{self, Traits, Value},
     key::{Key, Part},
-    layout::{self, Space},
+    layout::{self, KeyRow, Space},
     ledger::Marks,
     outbox::Outbox,
 };
@@ -67,13 +68,17 @@ impl Cache {
             self.calendar.add(layout::parse_expiry(row)?.0, batch);
             return Ok(None);
         }
-        let (name, field) = layout::parse_row(row)?;
+        let (name, which) = layout::parse_row(row)?;
         let id = self.find(Space::of(row), &Blob::new(name));
         self[id].written_in = batch;
-        if let Some(field) = field {
-            self.change(id, |key| match change {
-                Change::DeleteAll { .. } => key.raze(),
-                _ => key.fields.set(field.into(), value.map(Blob::new), batch),
+        if !matches!(which, KeyRow::Head) {
+            self.change(id, |key| match (which, change, value) {
+                (_, Change::DeleteAll { .. }, _) => key.raze(),
+                (KeyRow::Field(name), _, value) => {
+                    key.fields.set(FieldKey::of(name.into()), value.map(Blob::new), batch);
+                }
+                (_, _, Some(text)) => key.value = Value::Text(text.into()),
+                (_, _, None) => {}
             });
             return Ok(None);
         }
@@ -81,7 +86,11 @@ impl Cache {
             self.births.push_back((batch, id));
         }
         let missing = (self.vanished, Value::Missing, Traits::default());
-        let (version, head, traits) = value.map_or(Ok(missing), head::decode)?;
+        let (version, mut head, traits) = value.map_or(Ok(missing), head::decode)?;
+        // A long string follows its head if it has changed. If not, the engine may still lack it.
+        if matches!((&head, &self[id].value), (Value::LongText { .. }, Value::Text(_))) {
+            head = self[id].value.clone();
+        }
         self.change(id, |key| key.set_head(version, head, traits));
         // It is let go as a leader's own writes are, which keeps receipts from piling up.
         self.pin(id);

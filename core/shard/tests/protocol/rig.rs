@@ -15,7 +15,7 @@ use tallyport_model::{
     Address, Clock, GroupId, Instant, Message, NodeId, Place, ReplicaId, Timestamp,
     order::Pin,
     protocol::{ToCoordinator, ToShard, Voucher},
-    request::{Answer, Ticket},
+    request::{Answer, Request, Ticket},
 };
 use tallyport_shard::{self as shard, Effect};
 
@@ -191,11 +191,13 @@ impl Rig {
 
     /// Sends a request, and lets everything happen that takes no time.
     pub fn send(&mut self, line: &str) -> Ticket {
-        let (ticket, request) = (
-            Ticket(self.answers.len() as u64),
-            script::operation(line, self.last_pin())
-                .unwrap_or_else(|| script::request(line, self.last_snapshot)),
-        );
+        let request = script::operation(line, self.last_pin());
+        self.submit(request.unwrap_or_else(|| script::request(line, self.last_snapshot)))
+    }
+
+    /// As [`Rig::send`], for a request that no line can spell.
+    pub fn submit(&mut self, request: Request) -> Ticket {
+        let ticket = Ticket(self.answers.len() as u64);
         self.answers.push(None);
         let (coordinator, clock) =
             self.coordinators.iter_mut().flatten().last().expect("one lives");
@@ -205,7 +207,7 @@ impl Rig {
         ticket
     }
 
-    fn last_pin(&self) -> Option<Pin> {
+    pub fn last_pin(&self) -> Option<Pin> {
         self.answers.iter().rev().find_map(|answer| match answer {
             Some(Answer::Pinned(pin)) => Some(*pin),
             _ => None,
@@ -225,6 +227,12 @@ impl Rig {
             self.pass(1);
         }
         self.answer(ticket)
+    }
+
+    /// Waits for the answer, and returns all of it.
+    pub fn wait_for_answer(&mut self, ticket: Ticket) -> Answer {
+        self.wait(ticket);
+        self.answers[ticket.0 as usize].clone().expect("an answer comes in time")
     }
 
     pub fn run(&mut self, line: &str) -> String {

@@ -33,6 +33,8 @@ pub struct Shard {
     stored: usize,
     rounds: u64,
     pub loads: Vec<(u64, Vec<Row>)>,
+    /// The size of all the rows that the leader has been given.
+    pub loaded_bytes: usize,
     views: BTreeMap<u64, BTreeMap<Blob, Blob>>,
 }
 
@@ -56,6 +58,7 @@ impl Shard {
             stored,
             rounds,
             loads,
+            loaded_bytes: 0,
             views,
         }
     }
@@ -78,6 +81,7 @@ impl Shard {
         let loads = if self.stalls.loads { Vec::new() } else { std::mem::take(&mut self.loads) };
         let mut busy = !loads.is_empty();
         for (load, rows) in loads {
+            self.loaded_bytes += rows.iter().map(Row::size).sum::<usize>();
             leader.loaded(load, rows, &mut self.clock).expect("rows decode");
         }
         if leader.deadline().is_some_and(|due| due <= now) {

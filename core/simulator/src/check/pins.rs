@@ -218,8 +218,12 @@ fn place(entry: &Entry) -> (Blob, Option<Blob>) {
 
 /// What a backup must hold for one key.
 fn entries(key: &Blob, value: &Value, expires: Option<UnixMillis>) -> Vec<Entry> {
-    let collection =
-        |is_set, size: usize| Content::Collection { size: size as u64, is_set, expires };
+    let collection = |is_set, size: usize, bytes: usize| Content::Collection {
+        size: size as u64,
+        is_set,
+        expires,
+        bytes: bytes as u64,
+    };
     let field = |(field, value): (&Blob, &Blob)| Content::Field {
         field: field.clone(),
         value: value.clone(),
@@ -229,11 +233,15 @@ fn entries(key: &Blob, value: &Value, expires: Option<UnixMillis>) -> Vec<Entry>
         Value::Expiring(value, at) => return entries(key, value, Some(*at)),
         Value::Text(value) => (Content::Text { value: value.clone(), expires }, Vec::new()),
         Value::Hash(fields) => {
-            (collection(false, fields.len()), fields.iter().map(field).collect())
+            let bytes = fields.iter().map(|(name, value)| name.len() + value.len()).sum();
+            (collection(false, fields.len(), bytes), fields.iter().map(field).collect())
         }
         Value::Set(members) => {
             let fields = members.iter().map(|member| field((member, &Blob::default())));
-            (collection(true, members.len()), fields.collect())
+            (
+                collection(true, members.len(), members.iter().map(|it| it.len()).sum()),
+                fields.collect(),
+            )
         }
     };
     [head].into_iter().chain(fields).map(|content| Entry { name: key.clone(), content }).collect()

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tallyport_client::Client;
 use tallyport_model::{
     Slot,
-    order::{Entry, Order, Report, Stage},
+    order::{Content, Entry, Order, Report, Stage},
 };
 
 use super::{Cluster, describe, format::Manifest, give};
@@ -96,7 +96,9 @@ fn fill(cluster: &Cluster, manifest: &Manifest, dir: &Path, shards: u16) -> Resu
     let home = |entry: &Entry| usize::from(entry.slot().shard(shards).0);
     let task = ("restored", Some(manifest.total(|file| file.bytes)));
     let filled = cluster.in_parallel(task, manifest.files.len(), |client, file, bytes| {
+        let mut weigher = Weigher::default();
         manifest.read_pages(dir, file, |entries, size| {
+            let entries: Vec<_> = entries.into_iter().flat_map(|it| weigher.pass(it)).collect();
             // Entries come in the order of their slots, so each shard's are together.
             for run in entries.chunk_by(|a, b| home(a) == home(b)) {
                 tell(client, home(&run[0]), manifest.id, Stage::Fill(run.to_vec()))?;
@@ -108,10 +110,57 @@ fn fill(cluster: &Cluster, manifest: &Manifest, dir: &Path, shards: u16) -> Resu
     filled.map(drop)
 }
 
+/// Brings an old backup's hashes and sets up to date. Each is held back until its last field has
+/// passed, and then says how many bytes its fields hold.
+#[derive(Default)]
+struct Weigher {
+    held: Option<Entry>,
+    fields_left: u64,
+}
+
+impl Weigher {
+    fn pass(&mut self, mut entry: Entry) -> impl Iterator<Item = Entry> + use<> {
+        match (&entry.content, self.held.as_mut().map(|held| &mut held.content)) {
+            (&Content::UnweighedCollection { size, is_set, expires }, _) => {
+                entry.content = Content::Collection { size, is_set, expires, bytes: 0 };
+                (self.held, self.fields_left) = (Some(entry), size);
+                return None.into_iter().chain(None);
+            }
+            (Content::Field { field, value }, Some(Content::Collection { bytes, .. })) => {
+                *bytes += (field.len() + value.len()) as u64;
+                self.fields_left = self.fields_left.saturating_sub(1);
+            }
+            _ => {}
+        }
+        Some(entry).into_iter().chain(self.held.take_if(|_| self.fields_left == 0))
+    }
+}
+
 fn tell(client: &mut Client, shard: usize, backup: u64, stage: Stage) -> Result<()> {
     match give(client, Some(shard), Order::Restore(backup, stage))?[..] {
         [Report::Done | Report::Restored] => Ok(()),
         [Report::Full] => bail!("shard {shard}'s disks are full; free some space"),
         ref other => bail!("shard {shard} answered {other:?}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hash_of_an_old_backup_is_weighed_as_its_fields_pass() {
+        let entry = |content| Entry { name: "bag".into(), content };
+        let field = |name: &str| entry(Content::Field { field: name.into(), value: "+3".into() });
+        let (size, is_set, expires) = (2, false, Some(7));
+        let old = [
+            entry(Content::UnweighedCollection { size, is_set, expires }),
+            field("axe"),
+            field("sword"),
+        ];
+        let mut weigher = Weigher::default();
+        let new: Vec<_> = old.into_iter().flat_map(|it| weigher.pass(it)).collect();
+        let head = entry(Content::Collection { size, is_set, expires, bytes: 12 });
+        assert_eq!(new, [field("axe"), field("sword"), head]);
     }
 }

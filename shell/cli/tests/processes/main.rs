@@ -9,6 +9,7 @@ mod commands;
 mod crashes;
 mod fleet;
 mod keyspace;
+mod large_values;
 mod operating;
 mod pressure;
 mod rig;

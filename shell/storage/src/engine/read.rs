@@ -235,15 +235,13 @@ fn page(cursor: &mut Cursor, range: &Range) -> Result<Vec<Row>, DiskError> {
     cursor.seek(&range.from);
     let (mut rows, mut bytes) = (Vec::<Row>::new(), 0);
     while let Some((name, value)) = cursor.next()? {
-        if let Some(last) = rows.last().filter(|last| range.heads && name.starts_with(&last.name)) {
-            if cursor.skip(&last.name) {
-                continue;
-            }
-            break;
-        }
-        bytes += name.len() + value.len();
-        rows.push(Row { name: name.into(), value: value.into() });
-        if rows.len() >= range.limit || bytes >= Range::MAX_BYTES {
+        let row = Row { name: name.into(), value: value.into() };
+        bytes += row.size();
+        let is_full = rows.len() + 1 >= range.limit || bytes >= Range::MAX_BYTES;
+        // Even to step onto the row after a head would read it, and it may be a long string.
+        let is_last = is_full || range.heads && !cursor.skip(&row.name);
+        rows.push(row);
+        if is_last {
             break;
         }
     }

@@ -1,0 +1,87 @@
+//! Memory that is set aside for loads before they are asked for.
+//!
+//! What a request has loaded cannot be evicted until it has run. So requests that load much take
+//! turns, first come first served, and together hold about half of the cache at most. One that is
+//! larger than that goes alone.
+
+use std::collections::VecDeque;
+
+use tallyport_model::probe;
+
+use super::{Cache, KeyId, Sleeper};
+
+/// Requests that load no more than this are bounded well enough by their number, and never wait.
+const SMALL_BYTES: usize = 16 << 10;
+/// However small the cache, loads may take this much, and so may one hash before it must be shed.
+const LEAST_ALLOWANCE: usize = 4 << 20;
+
+#[derive(Default)]
+pub struct Reservations {
+    bytes: usize,
+    waiting: VecDeque<Waiter>,
+}
+
+struct Waiter {
+    sleeper: Sleeper,
+    bytes: usize,
+    /// A hash that must shed fields first, which it cannot while any of them is being loaded.
+    overgrown: Option<KeyId>,
+}
+
+impl Cache {
+    /// Whether a request may now load about `bytes` of these keys. If not, `sleeper` is woken when
+    /// it may.
+    pub fn admit(&mut self, bytes: usize, keys: &[KeyId], sleeper: Sleeper) -> bool {
+        let overgrown = keys.iter().copied().find(|&id| self.is_overgrown(id));
+        let waiter = Waiter { sleeper, bytes, overgrown };
+        let is_first = self.reservations.waiting.is_empty() || bytes <= SMALL_BYTES;
+        let is_admitted = is_first && self.may_start(&waiter);
+        if !is_admitted {
+            probe::reached("a request waits for memory");
+            self.reservations.waiting.push_back(waiter);
+        }
+        is_admitted
+    }
+
+    /// Sets memory aside for a request that was admitted or woken. Returns how much.
+    pub fn reserve(&mut self, bytes: usize, keys: &[KeyId]) -> usize {
+        for &id in keys {
+            if self.is_overgrown(id) {
+                self.shed_fields(id);
+            }
+        }
+        let bytes = if bytes > SMALL_BYTES { bytes } else { 0 };
+        self.reservations.bytes += bytes;
+        bytes
+    }
+
+    pub fn release(&mut self, bytes: usize) {
+        self.reservations.bytes -= bytes;
+    }
+
+    /// The request whose turn has come, if one's has.
+    pub fn next_admitted(&mut self) -> Option<Sleeper> {
+        self.reservations.waiting.front().filter(|waiter| self.may_start(waiter))?;
+        self.reservations.waiting.pop_front().map(|waiter| waiter.sleeper)
+    }
+
+    /// Whether loads of `bytes` may begin while others hold `held`.
+    pub fn has_room_to_load(&self, held: usize, bytes: usize) -> bool {
+        bytes <= SMALL_BYTES || held == 0 || held + bytes <= self.allowance()
+    }
+
+    fn may_start(&self, waiter: &Waiter) -> bool {
+        let overgrown = waiter.overgrown.and_then(|id| self.get(id));
+        self.has_room_to_load(self.reservations.bytes, waiter.bytes)
+            && overgrown.is_none_or(|key| key.loads == 0)
+    }
+
+    /// A stream of loads into one hash would otherwise bring all of it into memory.
+    fn is_overgrown(&self, id: KeyId) -> bool {
+        self.bytes() > self.budget && self[id].fields.heap_bytes() > self.allowance()
+    }
+
+    fn allowance(&self) -> usize {
+        (self.budget / 2).max(LEAST_ALLOWANCE)
+    }
+}

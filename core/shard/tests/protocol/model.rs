@@ -1,0 +1,235 @@
+//! Random requests on a large set and a long string, checked against a model while the cache is
+//! emptied, the engine falls behind, loads overlap with writes and leaders change.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+use tallyport_model::{
+    Blob, GroupId,
+    order::{Content, Order, Report},
+    request::{Answer, Request},
+    step::{self, Conditions, Edit, Kind, Lifetime, Look, Op, Output, Step},
+};
+
+use crate::{
+    heir::Heir,
+    large_values::{edit, names, outputs_of, steps},
+    rig::Rig,
+    script,
+};
+
+const SET: &str = "d1";
+const STRING: &str = "d2";
+
+#[derive(Clone, Default)]
+struct Model {
+    set: BTreeSet<Blob>,
+    string: Option<Vec<u8>>,
+    /// The output of the last `SliceEnd`.
+    slice_end: u64,
+}
+
+impl Model {
+    /// Takes a step's output, checks it, and makes the step's change.
+    fn check(&mut self, step: &Step, output: &Output) {
+        let flag = |set: bool| Output::Integer(set.into());
+        match &step.op {
+            Op::Look(look) => self.check_look(look, output),
+            Op::Delete { .. } if step.key == script::key(SET) => self.set.clear(),
+            Op::Delete { .. } => assert_eq!(*output, flag(self.string.take().is_some())),
+            Op::Set { value, .. } => self.string = Some(value.to_vec()),
+            Op::GetIfText => {
+                let text = self.string.as_deref().map(Blob::new);
+                assert!(*output == text.map_or(Output::Nil, Output::Text));
+            }
+            Op::Edit { edit, .. } => match &**edit {
+                Edit::Insert(member) => assert_eq!(*output, flag(self.set.insert(member.clone()))),
+                Edit::Remove(member) => assert_eq!(*output, flag(self.set.remove(member))),
+                Edit::Pop { count, .. } => {
+                    assert_eq!(names(output).len(), self.set.len().min(*count as usize));
+                    assert!(names(output).iter().all(|member| self.set.remove(member)));
+                }
+                Edit::Splice { text, .. } => self.string.get_or_insert_default().extend(&**text),
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn check_look(&mut self, look: &Look, output: &Output) {
+        let distinct = || names(output).into_iter().collect::<BTreeSet<_>>();
+        match *look {
+            Look::Members => assert!(distinct() == self.set),
+            Look::Length => {
+                assert_eq!(
+                    *output,
+                    Output::Integer(self.string.as_ref().map_or(0, Vec::len) as i64)
+                );
+            }
+            Look::Sample { count, .. } => {
+                assert!(distinct().is_subset(&self.set));
+                match count {
+                    0.. => assert_eq!(distinct().len(), self.set.len().min(count as usize)),
+                    _ => assert!(self.set.is_empty() || names(output).len() as i64 == -count),
+                }
+            }
+            Look::SliceEnd { from, .. } => {
+                let &Output::Integer(end) = output else { panic!("got {output:?}") };
+                self.slice_end = if end == 0 { 1 << 32 } else { end as u64 };
+                assert!(self.slice_end > from.into());
+            }
+            Look::Slice { from, .. } => {
+                let range = u64::from(from)..self.slice_end;
+                let within = self.set.iter().filter(|it| range.contains(&step::place(it).into()));
+                assert!(distinct().iter().eq(within));
+            }
+            _ => unreachable!("no such step is drawn"),
+        }
+    }
+}
+
+fn reads(random: &mut Rng) -> Vec<(&'static str, Op)> {
+    let (kind, from, count) = (Kind::Set, random.u32(..), random.u32(1..200));
+    let looks = match random.u8(..12) {
+        0 => vec![Look::Members],
+        1..4 => vec![Look::Sample { kind, count: random.i64(-90..90), seed: random.u64(..) }],
+        4..8 => vec![Look::SliceEnd { kind, from, count }, Look::Slice { kind, from, count }],
+        8 => return vec![(STRING, Op::GetIfText)],
+        _ => return vec![(STRING, Op::Look(Look::Length))],
+    };
+    looks.into_iter().map(|look| (SET, Op::Look(look))).collect()
+}
+
+fn writes(random: &mut Rng) -> Vec<(&'static str, Op)> {
+    let text = Blob::new(&vec![random.u8(..); [10, 3000, 9000][random.usize(..3)]]);
+    let (choice, size) = (random.u8(..60), [1, 20, 400][random.usize(..3)]);
+    let members =
+        (0..size).map(|_| Blob::from(random.i64(0..3000))).collect::<Vec<_>>().into_iter();
+    let (lifetime, only) = (Lifetime::Until(i64::MAX - random.i64(0..9)), Conditions::default());
+    match choice {
+        0 => vec![(SET, Op::Delete { field: None })],
+        1..20 => members.map(|it| (SET, edit(Edit::Insert(it)))).collect(),
+        20..28 => members.map(|it| (SET, edit(Edit::Remove(it)))).collect(),
+        28..40 => vec![(SET, edit(Edit::Pop { count: random.u64(..60), seed: random.u64(..) }))],
+        40..43 => vec![(STRING, Op::Delete { field: None })],
+        43..50 => vec![(STRING, Op::Set { field: None, value: text })],
+        50..54 => vec![(STRING, edit(Edit::Splice { offset: None, text }))],
+        _ => vec![(STRING, edit(Edit::Expire { lifetime, only }))],
+    }
+}
+
+fn run(rig: &mut Rig, request: Request, model: &mut Model) {
+    let (Request::Read(steps) | Request::ReadPinned(_, steps) | Request::Write { steps, .. }) =
+        request.clone()
+    else {
+        unreachable!("only steps are run")
+    };
+    let ticket = rig.submit(request);
+    let outputs = outputs_of(rig.wait_for_answer(ticket));
+    assert_eq!(outputs.len(), steps.len(), "{:?}", outputs[0]);
+    steps.iter().zip(&outputs).for_each(|(step, output)| model.check(step, output));
+}
+
+/// A few commands in one block. Half of the time shard `d` is a participant.
+fn write(rig: &mut Rig, random: &mut Rng, model: &mut Model) {
+    let mut ops = writes(random);
+    for _ in 0..random.u8(..3) {
+        ops.extend(if random.bool() { reads(random) } else { writes(random) });
+    }
+    let anchor =
+        Op::Edit { field: None, edit: Box::new(Edit::SetBit { offset: 400_000, bit: false }) };
+    ops.extend(random.bool().then_some(("a1", anchor)));
+    run(rig, Request::Write { steps: steps(ops), label: None }, model);
+}
+
+/// The engine answers a read's loads, and the answers arrive only after a write that needs none.
+fn overtake_a_read(rig: &mut Rig, random: &mut Rng, model: &mut Model) {
+    rig.shard('d').stalls.loads = true;
+    let read = rig.submit(Request::Read(steps(reads(random))));
+    let slow = std::mem::take(&mut rig.shard('d').loads);
+    rig.shard('d').stalls.loads = false;
+    let write = Request::Write { steps: steps(writes(random)), label: None };
+    let ticket = rig.submit(write.clone());
+    rig.shard('d').loads.extend(slow);
+    let Request::Write { steps, .. } = write else { unreachable!() };
+    let outputs = outputs_of(rig.wait_for_answer(ticket));
+    steps.iter().zip(&outputs).for_each(|(step, output)| model.check(step, output));
+    rig.wait(read);
+}
+
+/// Writes while a pin is being made and afterwards, and then reads and exports the pin.
+fn check_pin(rig: &mut Rig, random: &mut Rng, model: &mut Model) {
+    rig.shard('d').stalls.engine = true;
+    let (pin, mut then) = (rig.send("PIN"), model.clone());
+    let ops = writes(random)
+        .into_iter()
+        .filter(|(key, op)| *key != SET || !matches!(op, Op::Delete { .. }));
+    run(rig, Request::Write { steps: steps(ops), label: None }, model);
+    rig.shard('d').stalls.engine = false;
+    assert_eq!(rig.wait(pin), "pinned");
+    write(rig, random, model);
+    let pin = rig.last_pin().expect("it was just made");
+    for _ in 0..6 {
+        run(rig, Request::ReadPinned(pin, steps(reads(random))), &mut then);
+    }
+    let (mut bookmark, mut found) = (Some(Blob::default()), Model::default());
+    while let Some(from) = bookmark {
+        let export =
+            rig.submit(Request::Order { shard: Some(GroupId(3)), order: Order::Export(pin, from) });
+        let Answer::Reports(mut reports) = rig.wait_for_answer(export) else { panic!("no page") };
+        let Some(Report::Page(page)) = reports.pop() else { panic!("no page") };
+        for entry in page.entries {
+            match entry.content {
+                Content::Text { value, .. } => found.string = Some(value.to_vec()),
+                Content::Field { field, .. } => assert!(found.set.insert(field)),
+                Content::Collection { bytes, .. } => {
+                    assert_eq!(bytes as usize, then.set.iter().map(|it| it.len()).sum());
+                }
+                other => panic!("got {other:?}"),
+            }
+        }
+        bookmark = page.next;
+    }
+    assert!(found.set == then.set && found.string == then.string);
+    rig.run("UNPIN");
+}
+
+#[test]
+fn large_sets_and_long_strings_match_a_model() {
+    for seed in 0..24 {
+        let (mut random, mut model) = (Rng::with_seed(seed), Model::default());
+        let mut rig = Rig::tuned(|tuning| tuning.shard.vast = [1024, 100][seed as usize % 2]);
+        for _ in 0..400 {
+            match random.u8(..40) {
+                0 => {
+                    rig.pass(50);
+                    rig.fail_over('d');
+                }
+                1 => {
+                    rig.shard('d').stalls.engine = false;
+                    rig.pass(50);
+                    let heir = Heir::of(rig.shard('d'));
+                    rig.shard('d').stalls.engine = random.bool();
+                    (0..3).for_each(|_| write(&mut rig, &mut random, &mut model));
+                    rig.pass(50);
+                    rig.hand_over('d', heir);
+                }
+                2 => check_pin(&mut rig, &mut random, &mut model),
+                3 => rig.pass(1100),
+                4..8 => rig.shard('d').stalls.engine = random.bool(),
+                8..12 => {
+                    rig.shard('d').leader.set_memory(if random.bool() { 0 } else { usize::MAX });
+                    rig.pass(25);
+                }
+                12..16 => overtake_a_read(&mut rig, &mut random, &mut model),
+                16..26 => run(&mut rig, Request::Read(steps(reads(&mut random))), &mut model),
+                _ => write(&mut rig, &mut random, &mut model),
+            }
+        }
+        // A shard with a key that expires is never idle.
+        assert_eq!(rig.run(&format!("DEL {STRING}")), "ok");
+        rig.shard('d').stalls.engine = false;
+        rig.pass(50);
+        rig.fail_over('d');
+    }
+}
