@@ -59,6 +59,15 @@ impl Canvass {
         Canvass { purpose, call: None, awaited, reports: BTreeMap::new() }
     }
 
+    /// The steps of a pinned read. Making a pin and an operator's orders have none, and are never
+    /// held back for the sake of clients.
+    pub fn parts(&self) -> Option<&Parts> {
+        match &self.purpose {
+            Purpose::Read(_, parts) => Some(parts),
+            _ => None,
+        }
+    }
+
     pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
         let now = clock.now();
         if self.awaited.is_empty() {

@@ -15,17 +15,16 @@
 //! | `routes` | who leads each shard, and which shards have gone quiet |
 //! | `heat` | which keys are hot, and so make the best anchor |
 //! | `latency` | how long answers took |
-//! | `gate` | lines for hot keys and for large messages |
-//! | `lobby` | how much work is let in at once, and what happens to the rest |
-//! | `throttle` | letting less in while the network is choked |
+//! | `admission` | how much work is started for each shard and hot key, and what happens to the rest |
+//! | `guard_check` | refusing a waiting transaction as soon as one of its guards is false |
 //! | `parts` | dividing steps among shards, and putting their outputs back in order |
 
+mod admission;
 mod canvass;
 mod coordinator;
-mod gate;
+mod guard_check;
 mod heat;
 mod latency;
-mod lobby;
 mod parts;
 mod progress;
 mod read;
@@ -33,7 +32,6 @@ mod routes;
 mod seal;
 mod survey;
 mod task;
-mod throttle;
 mod world;
 mod write;
 
@@ -78,6 +76,8 @@ pub struct Tuning {
     pub unanswered: Duration,
     /// A write goes only to shards that were heard from as recently as this.
     pub fresh: Duration,
+    /// A Decide goes only to an anchor that has shown a majority since this long before the Prepares.
+    pub majority_ttl: Duration,
     /// How long a write keeps trying shards whose queues are full.
     pub busy: Duration,
     /// How long `OUTCOME` lets a transaction that may be under way finish.
@@ -91,36 +91,29 @@ pub struct Tuning {
     /// Keys with at least this percentage of the hottest one's heat are its rivals as the anchor.
     pub rivalry: u32,
     /// How many attempts may be under way for one hot key that each must hold alone.
-    pub key_gate: usize,
+    pub exclusive_key_limit: usize,
     /// A write that is larger than this is bulky.
     pub bulky: usize,
     /// How many bytes of bulky writes may be under way, and how many of bulky replies.
-    pub bulk_gate: usize,
-    /// How long a call waits at a gate.
-    pub gate_patience: Duration,
-    /// A line that is shorter than this turns nobody away, however slowly it has been moving.
-    pub short_line: usize,
-    /// How many transactions may be at work, or their worth in reads. Further requests wait in the lobby.
-    pub window: usize,
-    /// A call that takes longer than this is waiting for something, and is no longer at work.
-    pub spell: Duration,
-    /// How long a request waits in the lobby during overload.
-    pub lobby_wait: Duration,
-    /// How long a longer wait than that is taken for a burst, and not for overload.
-    pub burst: Duration,
-    /// How many requests one sweep refuses before they have waited as long as a burst. A refusal
-    /// costs a third of a commit, so refusing all of the excess would leave little for commits.
-    pub max_shed: usize,
-    /// Further requests are answered `Overloaded`.
+    pub large_bytes_limit: usize,
+    /// How many requests may always be in flight to the shards, divided evenly among them.
+    pub window_floor: usize,
+    /// How long the work in flight to a saturated shard should queue, in it or on the way there.
+    pub target_delay: Duration,
+    /// How long a request waits for admission at most.
+    pub queue_timeout: Duration,
+    /// A queue that has not emptied for this long is overloaded.
+    pub burst_interval: Duration,
+    /// How long a request waits in a queue that is overloaded.
+    pub overload_timeout: Duration,
+    /// With fewer requests than this waiting, there is no overload, however slowly they move.
+    pub short_queue: usize,
+    /// This many requests may be under way, and this many more may queue. Others are `Overloaded`.
     pub max_requests: usize,
     /// So are further large requests, when they would together be larger than this.
     pub max_request_bytes: usize,
     /// A read whose large replies add up to more than this fails, and they are never sent.
     pub max_reply_bytes: usize,
-    /// Further requests for leaderless shards are answered `Unavailable`.
-    pub max_held: usize,
-    /// How many held requests one sweep releases to a new leader.
-    pub ramp: usize,
 }
 
 impl Default for Tuning {
@@ -133,27 +126,25 @@ impl Default for Tuning {
             quiet: ms(100),
             unanswered: ms(250),
             fresh: ms(500),
+            majority_ttl: ms(5),
             busy: ms(1000),
             outcome_grace: ms(100),
             heat: ms(3000),
             renewal: ms(1000),
             sweep: ms(10),
             rivalry: 70,
-            key_gate: 2,
+            exclusive_key_limit: 2,
             bulky: 128 << 10,
-            bulk_gate: 2 << 20,
-            gate_patience: ms(2000),
-            short_line: 64,
-            window: 3072,
-            spell: ms(300),
-            lobby_wait: ms(100),
-            burst: ms(1000),
-            max_shed: 32,
+            large_bytes_limit: 2 << 20,
+            window_floor: 512,
+            target_delay: ms(20),
+            queue_timeout: ms(2000),
+            burst_interval: ms(300),
+            overload_timeout: ms(65),
+            short_queue: 64,
             max_requests: 16_384,
             max_request_bytes: 64 << 20,
             max_reply_bytes: 256 << 20,
-            max_held: 4096,
-            ramp: 256,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    GroupId, Slot,
+    Blob, GroupId, Slot,
     step::{Output, Step},
 };
 
@@ -16,6 +16,8 @@ pub struct Part {
     /// The message of this attempt or round, once it has left.
     pub sent: Option<Sent>,
     pub outputs: Option<Vec<Output>>,
+    /// Whether the shard has said that this message is waiting for a lock.
+    pub is_waiting: bool,
 }
 
 pub struct Parts {
@@ -45,7 +47,15 @@ impl Parts {
     pub fn place(&mut self, slot: Slot, shards: u16) -> usize {
         let shard = slot.shard(shards);
         self.find(shard).unwrap_or_else(|| {
-            self.parts.push(Part { shard, slot, steps: Vec::new(), sent: None, outputs: None });
+            let steps = Vec::new();
+            self.parts.push(Part {
+                shard,
+                slot,
+                steps,
+                sent: None,
+                outputs: None,
+                is_waiting: false,
+            });
             self.parts.len() - 1
         })
     }
@@ -54,13 +64,21 @@ impl Parts {
         self.parts.iter().position(|part| part.shard == shard)
     }
 
+    /// The keys that the steps name. One that several steps in a row name is given once.
+    pub fn keys(&self) -> impl Iterator<Item = &Blob> {
+        let runs = self.parts.iter().flat_map(|part| part.steps.chunk_by(|a, b| a.key == b.key));
+        runs.map(|run| &run[0].key)
+    }
+
     /// How many outputs the whole request has.
     pub fn answered(&self) -> usize {
         self.order.len()
     }
 
     pub fn reset(&mut self) {
-        self.parts.iter_mut().for_each(|part| (part.sent, part.outputs) = (None, None));
+        for part in &mut self.parts {
+            (part.sent, part.outputs, part.is_waiting) = (None, None, false);
+        }
     }
 
     /// Takes the outputs, in the order of the steps, with gaps for a part that has given none.

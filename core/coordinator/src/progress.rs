@@ -2,15 +2,17 @@
 
 use tallyport_model::{GroupId, request::Answer};
 
-use crate::{gate::Gate, seal::Seal};
+use crate::{admission::Resource, seal::Seal};
 
 pub enum Progress {
     /// It waits for replies or for time.
     Waiting,
     /// It waits for this shard to be heard from.
     Held(GroupId),
-    /// It is to be polled again once this gate has admitted this much weight.
-    Gated(Gate, usize),
+    /// It holds its locks, and waits for a sign that this shard still has a majority.
+    Confirming(GroupId),
+    /// It is to be polled again once it has a permit for this much of this resource.
+    NeedsPermit(Resource, usize),
     /// Its outcome is to be settled with the receipt's shard.
     Sealing(Box<Seal>),
     Done(Answer),

@@ -11,10 +11,10 @@ use tallyport_model::{
     step::{Output, Reason, Step},
 };
 
-use crate::{gate::Gate, parts::Parts, progress::Progress, world::World};
+use crate::{admission::Resource, parts::Parts, progress::Progress, world::World};
 
 pub struct Read {
-    parts: Parts,
+    pub parts: Parts,
     /// The name of the pass in flight.
     pub call: Option<Attempt>,
     at: Timestamp,
@@ -72,7 +72,7 @@ impl Read {
             return Progress::Done(Answer::Overloaded);
         }
         if let Some(bytes) = self.bulk.filter(|_| !admitted) {
-            return Progress::Gated(Gate::BulkyReads, bytes);
+            return Progress::NeedsPermit(Resource::LargeReads, bytes);
         }
         let call = *self.call.get_or_insert_with(|| {
             let call = world.name(clock);
@@ -117,6 +117,9 @@ impl Read {
             Err(Refusal::Blocked) => return Some(Progress::Done(Answer::Unavailable)),
             Err(_) => return Some(Progress::Done(Answer::Overloaded)),
         };
+        if self.first_pass {
+            world.routes.note_majority(shard, clock.now());
+        }
         self.at = reading.at;
         self.newest = self.newest.max(reading.newest);
         self.too_old |= reading.outputs.is_none();

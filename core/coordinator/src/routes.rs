@@ -38,6 +38,8 @@ struct Route {
     /// Rises whenever messages sent so far may have gone to the wrong node.
     epoch: u32,
     heard: Instant,
+    /// When it last said something that it could not have said without a majority.
+    had_majority: Option<Instant>,
     wanted: Instant,
     /// Since when it has owed an answer.
     asked: Option<Instant>,
@@ -126,18 +128,8 @@ impl Routes {
     }
 
     /// Any reply shows that its sender led a moment ago. Only a hail's may change the route.
-    /// Returns how long this node had been hailed in vain, if it owed an answer. Not how long it had
-    /// owed one, since some messages get none.
-    pub fn heard(
-        &mut self,
-        shard: GroupId,
-        node: NodeId,
-        hail_answered: bool,
-        now: Instant,
-    ) -> Option<Duration> {
-        let silence = self.silence(shard, now);
+    pub fn heard(&mut self, shard: GroupId, node: NodeId, hail_answered: bool, now: Instant) {
         let route = &mut self.routes[usize::from(shard.0)];
-        let owed = route.asked.is_some() && route.leader.or(route.suspect) == Some(node);
         if hail_answered && route.leader != Some(node) {
             if route.suspect.take() == Some(node) {
                 route.slow_until = now + SLACK_FOR;
@@ -148,7 +140,27 @@ impl Routes {
         if route.leader == Some(node) {
             (route.heard, route.asked, route.hailed) = (now, None, None);
         }
-        owed.then_some(silence)
+    }
+
+    pub fn note_majority(&mut self, shard: GroupId, now: Instant) {
+        self.routes[usize::from(shard.0)].had_majority = Some(now);
+    }
+
+    /// Whether the shard has shown, at `since` or later, that it has a majority. If not, it is pinged.
+    pub fn confirm_majority(
+        &mut self,
+        shard: GroupId,
+        since: Instant,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
+        let route = &mut self.routes[usize::from(shard.0)];
+        let is_confirmed = route.had_majority >= Some(since);
+        route.wanted = now;
+        if !is_confirmed && route.hailed.is_none() {
+            self.hail(shard, now, effects);
+        }
+        is_confirmed
     }
 
     pub fn set_full(&mut self, shard: GroupId, until: Instant) {

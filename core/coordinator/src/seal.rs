@@ -16,7 +16,7 @@ const FENCED: Fault = Fault { reason: Reason::Fenced, position: 0 };
 
 pub struct Seal {
     id: Blob,
-    shard: GroupId,
+    pub shard: GroupId,
     /// The asking request's, if it has a body.
     fingerprint: Option<u64>,
     purpose: Purpose,

@@ -29,10 +29,14 @@ impl Surveying {
         Surveying { scope, pin, call: None, awaited, found: Survey::default() }
     }
 
+    /// The shards that have yet to answer.
+    pub fn shards(&self) -> impl Iterator<Item = GroupId> {
+        self.awaited.iter().map(|(shard, _)| *shard)
+    }
+
     pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
         let now = clock.now();
-        let shards = self.awaited.iter().map(|(shard, _)| *shard);
-        if let Some(shard) = shards.filter(|&shard| !world.reach(shard, now)).min() {
+        if let Some(shard) = self.shards().filter(|&shard| !world.reach(shard, now)).min() {
             return Progress::Held(shard);
         }
         if late {

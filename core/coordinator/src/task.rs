@@ -1,13 +1,20 @@
 //! The kinds of work that a request can be. Each takes replies, is polled, and says where it stands.
 
 use tallyport_model::{
-    Clock, GroupId, Instant,
+    Blob, Clock, GroupId, Instant,
     protocol::{Attempt, ToCoordinator},
     request::{Answer, Request},
 };
 
 use crate::{
-    canvass::Canvass, progress::Progress, read::Read, seal::Seal, survey::Surveying, world::World,
+    admission::{Admission, Limiters},
+    canvass::Canvass,
+    parts::Parts,
+    progress::Progress,
+    read::Read,
+    seal::Seal,
+    survey::Surveying,
+    world::World,
     write::Write,
 };
 
@@ -24,7 +31,9 @@ impl Task {
         let (shards, tuning) = (world.routes.shards(), &world.tuning);
         match request {
             Request::Read(steps) => Task::Read(Read::new(steps, shards, tuning.max_reply_bytes)),
-            Request::MergedRead(steps) => Task::Read(Read::new(steps, shards, tuning.bulk_gate)),
+            Request::MergedRead(steps) => {
+                Task::Read(Read::new(steps, shards, tuning.large_bytes_limit))
+            }
             Request::Write { steps, label } => Task::Write(Write::new(steps, label, shards, now)),
             Request::Abort { label, fault } => Task::Seal(Seal::abort(&label, fault, shards)),
             Request::Outcome { id } => Task::Seal(Seal::outcome(id, shards)),
@@ -53,9 +62,12 @@ impl Task {
         world: &mut World,
         clock: &mut Clock,
     ) -> Option<Progress> {
+        let is_notice =
+            matches!(reply, ToCoordinator::Waiting { .. } | ToCoordinator::Wound { .. });
         match self {
-            Task::Read(read) => read.receive(shard, reply, world, clock),
             Task::Write(write) => write.receive(shard, reply, world, clock),
+            _ if is_notice => None,
+            Task::Read(read) => read.receive(shard, reply, world, clock),
             Task::Seal(seal) => seal.receive(reply, world, clock),
             Task::Survey(survey) => survey.receive(shard, reply, world),
             Task::Canvass(canvass) => canvass.receive(shard, reply),
@@ -89,18 +101,69 @@ impl Task {
         }
     }
 
-    /// Gives up waiting at a gate.
-    pub fn shed(&self, world: &World) -> Progress {
+    /// Gives up waiting in a queue.
+    pub fn shed(&self, error: Answer, world: &World) -> Progress {
         match self {
-            Task::Write(write) => write.shed(world),
-            _ => Progress::Done(Answer::Overloaded),
+            Task::Write(write) => write.shed(error, world),
+            _ => Progress::Done(error),
+        }
+    }
+
+    /// Does what can be done without a permit.
+    pub fn poll_while_queued(&mut self, world: &mut World, clock: &mut Clock) {
+        if let Task::Write(write) = self {
+            write.check_guards(world, clock);
+        }
+    }
+
+    /// Whether [`Task::poll_while_queued`] could end it.
+    pub fn has_conditions(&self) -> bool {
+        matches!(self, Task::Write(write) if write.has_conditions())
+    }
+
+    pub fn is_read(&self) -> bool {
+        !matches!(self, Task::Write(_) | Task::Seal(_))
+    }
+
+    /// The limiters from which it needs permits before it starts.
+    pub fn limiters(&self, admission: &Admission) -> Limiters {
+        match self {
+            Task::Seal(seal) => Limiters::from_slice(&[Admission::shard(seal.shard)]),
+            Task::Survey(survey) => survey.shards().map(Admission::shard).collect(),
+            Task::Read(_) | Task::Write(_) | Task::Canvass(_) => {
+                let parts = self.parts().into_iter().flat_map(|parts| &parts.parts);
+                admission.limiters_for(parts.map(|part| part.shard), self.keys(), self.is_read())
+            }
+        }
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &Blob> {
+        self.parts().into_iter().flat_map(Parts::keys)
+    }
+
+    /// Whether it has sent this shard something, given that the shard has not answered yet.
+    pub fn awaits(&self, shard: GroupId) -> bool {
+        match self {
+            Task::Read(Read { parts, .. }) | Task::Write(Write { parts, .. }) => {
+                parts.find(shard).is_some_and(|place| parts.parts[place].sent.is_some())
+            }
+            Task::Seal(seal) => seal.shard == shard,
+            Task::Survey(_) | Task::Canvass(_) => true,
+        }
+    }
+
+    fn parts(&self) -> Option<&Parts> {
+        match self {
+            Task::Read(Read { parts, .. }) | Task::Write(Write { parts, .. }) => Some(parts),
+            Task::Canvass(canvass) => canvass.parts(),
+            Task::Seal(_) | Task::Survey(_) => None,
         }
     }
 
     pub fn current(&self) -> Option<Attempt> {
         match self {
             Task::Read(read) => read.call,
-            Task::Write(write) => write.attempt(),
+            Task::Write(write) => write.current(),
             Task::Seal(seal) => seal.call,
             Task::Survey(survey) => survey.call,
             Task::Canvass(canvass) => canvass.call,

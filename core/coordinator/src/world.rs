@@ -10,6 +10,7 @@ use tallyport_model::{
 
 use crate::{
     Counters, Effect, Tuning,
+    guard_check::CheckBudget,
     heat::Heat,
     routes::{Routes, Sent},
 };
@@ -18,6 +19,7 @@ pub struct World {
     pub tuning: Tuning,
     pub routes: Routes,
     pub heat: Heat,
+    pub check_budget: CheckBudget,
     pub random: fastrand::Rng,
     pub counters: Counters,
     /// The pins that clients hold, and when each is next renewed. The shards cap their number.
@@ -32,6 +34,7 @@ impl World {
             tuning,
             routes: Routes::default(),
             heat: Heat::default(),
+            check_budget: CheckBudget::default(),
             random: fastrand::Rng::with_seed(incarnation),
             counters: Counters::default(),
             pins: BTreeMap::new(),
@@ -55,6 +58,11 @@ impl World {
         self.routes.reach(shard, self.tuning.fresh, now, &mut self.effects)
     }
 
+    /// Whether the shard has shown, at `since` or later, that it has a majority. If not, it is pinged.
+    pub fn confirm_majority(&mut self, shard: GroupId, since: Instant, now: Instant) -> bool {
+        self.routes.confirm_majority(shard, since, now, &mut self.effects)
+    }
+
     pub fn send(&mut self, shard: GroupId, message: ToShard, now: Instant) -> Option<Sent> {
         let (to, sent) = self.routes.address(shard, now)?;
         self.effects.push(Effect::Send { to, message });
@@ -67,6 +75,11 @@ impl World {
             self.routes.is_overdue(shard, sent, self.tuning.resend, now)
                 || self.routes.went_astray(shard, sent)
         })
+    }
+
+    /// Answers a resent request that joined its first copy. The transaction is counted only once.
+    pub fn answer_copy(&mut self, ticket: Ticket, answer: Answer) {
+        self.effects.push(Effect::Answer { ticket, answer });
     }
 
     pub fn answer(&mut self, ticket: Ticket, answer: Answer) {

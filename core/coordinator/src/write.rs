@@ -3,16 +3,19 @@
 //! Until its Decide is sent, an attempt is the coordinator's to abandon. From then on only the
 //! anchor's status record ends it, and without that the answer is `Unknown`.
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 use tallyport_model::{
     Clock, GroupId, Instant, Slot, Timestamp, probe,
-    protocol::{Attempt, Contender, Decide, Done, Refusal, ToCoordinator, ToShard},
+    protocol::{Attempt, Contender, Decide, Done, Pass, Reading, Refusal, ToCoordinator, ToShard},
     request::{Answer, Label, Outcome, max_reply_bytes},
     step::{Edit, Fault, MAX_VALUE_BYTES, Op, Output, Reason, Step},
 };
 
 use crate::{
-    gate::Gate,
+    admission::Resource,
+    guard_check,
     parts::{Part, Parts},
     progress::Progress,
     seal::{self, Seal},
@@ -23,7 +26,7 @@ use crate::{
 const RECEIPT_WEIGHT: usize = 256;
 
 pub struct Write {
-    parts: Parts,
+    pub parts: Parts,
     label: Option<Label>,
     /// The part that holds the receipt.
     receipt: Option<usize>,
@@ -36,6 +39,11 @@ pub struct Write {
     first_birth: Option<Timestamp>,
     /// Whether an attempt may have committed without our hearing of it.
     doubt: bool,
+    /// Whether an older transaction is waiting for this attempt's locks.
+    is_wounded: bool,
+    /// The name of the last check of its guards between attempts, and when the next is due.
+    guard_check: Option<Attempt>,
+    next_guard_check: Instant,
 }
 
 /// Of a part's steps that cannot share their keys, the one whose key is hottest.
@@ -53,8 +61,20 @@ enum Phase {
     Preparing {
         contender: Contender,
         above: Timestamp,
+        /// When the Prepares were sent, or when the last of them that had to wait was answered.
+        since: Instant,
     },
     Deciding(Box<Decide>),
+}
+
+impl Phase {
+    fn attempt(&self) -> Option<Attempt> {
+        match self {
+            Phase::Resting { .. } => None,
+            Phase::Preparing { contender, .. } => Some(contender.attempt),
+            Phase::Deciding(decide) => Some(decide.contender.attempt),
+        }
+    }
 }
 
 impl Write {
@@ -74,18 +94,18 @@ impl Write {
             submitted: now,
             first_birth: None,
             doubt: false,
+            is_wounded: false,
+            guard_check: None,
+            next_guard_check: now,
         }
     }
 
-    pub fn attempt(&self) -> Option<Attempt> {
-        match &self.phase {
-            Phase::Resting { .. } => None,
-            Phase::Preparing { contender, .. } => Some(contender.attempt),
-            Phase::Deciding(decide) => Some(decide.contender.attempt),
-        }
+    /// The name that the replies to its current messages bear.
+    pub fn current(&self) -> Option<Attempt> {
+        self.phase.attempt().or(self.guard_check)
     }
 
-    /// `admitted` means that it has passed a gate.
+    /// `admitted` means that it has the permit that it last asked for.
     pub fn poll(
         &mut self,
         late: bool,
@@ -101,6 +121,8 @@ impl Write {
             if late || self.participants().any(lost) {
                 probe::reached("a Prepare goes unanswered");
                 self.abandon(world, now);
+            } else if self.participants().any(|part| part.is_waiting) {
+                self.check_guards(world, clock);
             }
         }
         if let Phase::Resting { until } = self.phase {
@@ -121,14 +143,16 @@ impl Write {
             if now >= until {
                 let hot = self.hot_steps(world, now);
                 let anchor = self.choose_anchor(&hot, world);
-                if !admitted && let Some((gate, weight)) = self.gate(anchor, &hot, world) {
-                    return Progress::Gated(gate, weight);
+                if !admitted
+                    && let Some((resource, weight)) = self.permit_needed(anchor, &hot, world)
+                {
+                    return Progress::NeedsPermit(resource, weight);
                 }
                 drop(hot);
                 self.prepare(anchor, world, clock);
             }
         }
-        if let Phase::Preparing { contender, above } = self.phase
+        if let Phase::Preparing { contender, above, since } = self.phase
             && self.participants().all(|part| part.outputs.is_some())
         {
             let anchor = self.parts.parts[self.anchor].shard;
@@ -136,6 +160,13 @@ impl Write {
                 probe::reached("an anchor goes quiet before the Decide");
                 self.abandon(world, now);
                 return Progress::Held(anchor);
+            }
+            // Once the Decide has left, only the anchor can free the participants' keys.
+            let since =
+                earlier(since, world.tuning.majority_ttl).max(earlier(now, world.tuning.quiet));
+            if self.parts.parts.len() > 1 && !world.confirm_majority(anchor, since, now) {
+                probe::reached("a Decide waits for its anchor to show a majority");
+                return Progress::Confirming(anchor);
             }
             self.phase = Phase::Deciding(self.decide(contender, above));
         }
@@ -189,17 +220,22 @@ impl Write {
         hottest.or_else(|| (0..parts.len()).max_by_key(cost)).expect("a write has a part")
     }
 
-    /// Where to wait, holding nothing, before an attempt begins. Attempts that all write a hot
+    /// What to wait for, holding nothing, before an attempt begins. Attempts that all write a hot
     /// key as participants can only go one at a time, so more than a few gain nothing.
-    fn gate(&self, anchor: usize, hot: &[Hot], world: &World) -> Option<(Gate, usize)> {
+    fn permit_needed(
+        &self,
+        anchor: usize,
+        hot: &[Hot],
+        world: &World,
+    ) -> Option<(Resource, usize)> {
         if self.bytes > world.tuning.bulky {
-            return Some((Gate::BulkyWrites, self.bytes));
+            return Some((Resource::LargeWrites, self.bytes));
         }
         let held = hot.iter().filter(|it| it.place != anchor).max_by_key(|it| it.heat)?;
         let (key, field) = (&held.step.key, held.step.op.field());
         let writes = |it: &Step| it.op.writes() && it.key == *key && it.op.field() == field;
         let steps = &self.parts.parts[held.place].steps;
-        steps.iter().any(writes).then(|| (Gate::Key(key.clone(), field.cloned()), 1))
+        steps.iter().any(writes).then(|| (Resource::ExclusiveKey(key.clone(), field.cloned()), 1))
     }
 
     fn prepare(&mut self, anchor: usize, world: &mut World, clock: &mut Clock) {
@@ -219,7 +255,79 @@ impl Write {
                 part.sent = world.send(part.shard, message, now);
             }
         }
-        self.phase = Phase::Preparing { contender, above: attempt.birth };
+        if self.parts.parts.len() > 1 {
+            // Asked for now, the answer will be here by the time that the Prepares are.
+            let since = earlier(now, world.tuning.majority_ttl);
+            world.confirm_majority(self.parts.parts[anchor].shard, since, now);
+        }
+        (self.is_wounded, self.guard_check) = (false, None);
+        self.phase = Phase::Preparing { contender, above: attempt.birth, since: now };
+    }
+
+    pub fn has_conditions(&self) -> bool {
+        self.parts.parts.iter().any(|part| part.steps.iter().any(Step::is_condition))
+    }
+
+    /// Tries the guards on the shards that have not been sent their steps, if it is time to. See
+    /// [`guard_check`].
+    pub fn check_guards(&mut self, world: &mut World, clock: &mut Clock) {
+        let now = clock.now();
+        if now < self.next_guard_check {
+            return;
+        }
+        for part in self.parts.parts.iter().filter(|part| part.sent.is_none()) {
+            if part.steps.iter().any(Step::is_condition)
+                && world.reach(part.shard, now)
+                && world.check_budget.try_spend(now)
+            {
+                self.next_guard_check = now + (now - self.submitted).max(world.tuning.sweep / 8);
+                let name = || *self.guard_check.get_or_insert_with(|| world.name(clock));
+                let call = self.phase.attempt().unwrap_or_else(name);
+                let (at, steps) = (clock.reading(), guard_check::conditions(&part.steps));
+                let (pass, bulky, voucher) = (Pass::Alone, false, None);
+                world.send(
+                    part.shard,
+                    ToShard::Read { call, at, pass, bulky, voucher, steps },
+                    now,
+                );
+            }
+        }
+    }
+
+    fn receive_guard_check(
+        &mut self,
+        place: usize,
+        outputs: &[Output],
+        world: &mut World,
+        now: Instant,
+    ) -> Option<Progress> {
+        let fault = guard_check::first_failure(&self.parts.parts[place].steps, outputs)?;
+        match self.phase {
+            Phase::Resting { .. } => {}
+            Phase::Preparing { .. } => self.abandon(world, now),
+            Phase::Deciding(_) => return None,
+        }
+        probe::reached("a waiting transaction's guard is found to be false");
+        world.check_budget.reward();
+        self.refused(Refusal::Failed(fault), world, now)
+    }
+
+    /// A wounded attempt that is waiting for a lock may be part of a deadlock, so it gives way.
+    fn yield_if_wounded(&mut self, world: &mut World, now: Instant) {
+        if !self.is_wounded || self.parts.parts.iter().all(|part| !part.is_waiting) {
+            return;
+        }
+        probe::reached("a wounded attempt gives way");
+        match &self.phase {
+            Phase::Resting { .. } => {}
+            Phase::Preparing { .. } => self.abandon(world, now),
+            Phase::Deciding(decide) => {
+                let (anchor, attempt) =
+                    (&mut self.parts.parts[self.anchor], decide.contender.attempt);
+                anchor.is_waiting = false;
+                world.send(anchor.shard, ToShard::CancelWait { attempt }, now);
+            }
+        }
     }
 
     /// All of the Decide but its steps, which stay with their part.
@@ -245,10 +353,33 @@ impl Write {
     ) -> Option<Progress> {
         let place = self.parts.find(shard)?;
         let part = &mut self.parts.parts[place];
+        let is_unanswered = part.sent.is_some() && part.outputs.is_none();
         let refusal = match (reply, &mut self.phase) {
-            (ToCoordinator::Prepared { result, .. }, Phase::Preparing { above, .. })
+            (ToCoordinator::Read { result: Ok(Reading { outputs: Some(outputs), .. }), .. }, _) => {
+                return self.receive_guard_check(place, &outputs, world, clock.now());
+            }
+            (ToCoordinator::Waiting { .. }, Phase::Preparing { .. }) if is_unanswered => {
+                part.is_waiting = true;
+                self.yield_if_wounded(world, clock.now());
+                return None;
+            }
+            (ToCoordinator::Waiting { .. }, Phase::Deciding(_)) if place == self.anchor => {
+                part.is_waiting = true;
+                self.yield_if_wounded(world, clock.now());
+                return None;
+            }
+            (ToCoordinator::Wound { .. }, _) => {
+                // A shard wounds only an attempt to which it has granted its locks.
+                (self.is_wounded, part.is_waiting) = (true, false);
+                self.yield_if_wounded(world, clock.now());
+                return None;
+            }
+            (ToCoordinator::Prepared { result, .. }, Phase::Preparing { above, since, .. })
                 if place != self.anchor && part.outputs.is_none() =>
             {
+                if std::mem::take(&mut part.is_waiting) {
+                    *since = clock.now();
+                }
                 match result {
                     Ok(Done { at, outputs }) => {
                         *above = at.max(*above);
@@ -331,7 +462,7 @@ impl Write {
 
     /// Lets go of an attempt that will never commit.
     fn abandon(&mut self, world: &mut World, now: Instant) {
-        let attempt = self.attempt().expect("only an attempt is abandoned");
+        let attempt = self.phase.attempt().expect("only an attempt is abandoned");
         for part in self.participants().filter(|part| part.sent.is_some()) {
             world.send(part.shard, ToShard::Release { attempt }, now);
         }
@@ -347,11 +478,11 @@ impl Write {
         }
     }
 
-    /// Ends a transaction that found no room at a gate. If it has cost nothing yet, nor does this.
-    pub fn shed(&self, world: &World) -> Progress {
+    /// Ends a transaction that has queued for too long. If it has cost nothing yet, nor does this.
+    pub fn shed(&self, error: Answer, world: &World) -> Progress {
         match self.first_birth {
-            Some(_) => self.give_up(Answer::Overloaded, world),
-            None => Progress::Done(Answer::Overloaded),
+            Some(_) => self.give_up(error, world),
+            None => Progress::Done(error),
         }
     }
 
@@ -359,6 +490,10 @@ impl Write {
         seal.doubt = self.doubt;
         Progress::Sealing(Box::new(seal))
     }
+}
+
+fn earlier(instant: Instant, by: Duration) -> Instant {
+    Instant(instant.0.saturating_sub(by.as_nanos() as u64))
 }
 
 /// About how many bytes these steps take in a message, or in the log if they pad a string.

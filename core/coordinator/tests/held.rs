@@ -24,14 +24,16 @@ impl Directory for TwoShards {
 fn a_full_queue_refuses_only_requests_for_a_silent_shard() {
     let (dead, healthy) = ("foo", "bar");
     let mut clock = Clock::new(Instant(0), Timestamp(0));
-    let mut coordinator = Coordinator::new(1, Tuning { max_held: 1, ..Tuning::default() });
+    let tuning = Tuning { window_floor: 1, max_requests: 2, short_queue: 1, ..Tuning::default() };
+    let mut coordinator = Coordinator::new(1, tuning);
     coordinator.set_routes(Arc::new(TwoShards));
     let mut is_refused = |ticket, id: &str| {
         coordinator.submit(Ticket(ticket), Request::Outcome { id: id.into() }, &mut clock);
         clock.advance(clock.now() + Duration::from_millis(500));
         coordinator.effects().any(|effect| matches!(effect, Effect::Answer { .. }))
     };
-    assert!(!is_refused(1, dead));
-    assert!(is_refused(2, dead));
-    assert!(!is_refused(3, healthy));
+    // One is under way, and two fill the queue.
+    assert!((1..=3).all(|ticket| !is_refused(ticket, dead)));
+    assert!(is_refused(4, dead));
+    assert!(!is_refused(5, healthy));
 }

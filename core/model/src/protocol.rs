@@ -87,6 +87,10 @@ pub enum ToShard {
         call: Attempt,
         order: Box<Order>,
     },
+    /// To the anchor: refuse the attempt's `Decide` if it is still waiting for a lock.
+    CancelWait {
+        attempt: Attempt,
+    },
 }
 
 impl ToShard {
@@ -205,6 +209,17 @@ pub enum ToCoordinator {
     Report {
         call: Attempt,
         report: Box<Report>,
+    },
+    /// The request has arrived, and is waiting for another transaction. If several requests are
+    /// waiting for the same key, this names it and says how many.
+    Waiting {
+        call: Attempt,
+        contended: Option<(Blob, u32)>,
+    },
+    /// An older transaction is waiting for a lock that this attempt holds. The attempt may finish,
+    /// but it must not wait for a lock itself, since that could be a deadlock.
+    Wound {
+        attempt: Attempt,
     },
 }
 

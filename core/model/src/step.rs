@@ -31,6 +31,11 @@ impl Step {
             _ => false,
         }
     }
+
+    /// Whether this step does nothing but let its transaction go ahead or fail it.
+    pub fn is_condition(&self) -> bool {
+        matches!(self.op, Op::Guard { .. } | Op::Watch { .. })
+    }
 }
 
 /// An operation with `field: Some(..)` acts on that field of a hash, and otherwise on the key.

@@ -26,7 +26,8 @@ use crate::{
     head,
     layout::{self, Space},
     ledger::{REAPER, Record},
-    plan::{Plan, Trial, Wants},
+    locks::{LockId, LockRequest},
+    plan::{Plan, Trial},
 };
 
 /// The number of the one load that reads the index.
@@ -74,7 +75,8 @@ impl Leader {
     fn start_expiry(&mut self, key: Blob, clock: &mut Clock) {
         let step = Step { key, op: Op::Delete { field: None }, position: 0, answered: false };
         let plan = Plan::new(vec![step], None, &mut self.cache);
-        let oldest_waiter = plan.keys().find_map(|id| self.cache[id].claims.waiters().next());
+        let oldest_waiter =
+            plan.keys().find_map(|id| self.locks.get(&LockId::whole(id))?.oldest_waiter());
         if oldest_waiter.is_some_and(|waiter| waiter.attempt.incarnation == REAPER) {
             return plan.finish(&mut self.cache);
         }
@@ -87,14 +89,14 @@ impl Leader {
         attempt: Attempt,
         plan: Plan,
         trial: Trial,
-        wants: &Wants,
+        requests: &[LockRequest],
         clock: &mut Clock,
     ) {
         if plan.keys().all(|id| self.cache[id].traits.is_overdue(clock)) {
             probe::reached("a key expires");
             let stamp = self.stamp(clock);
             self.ledger.note_commit(stamp.at);
-            plan.commit(trial, wants, stamp, &mut self.cache, &mut self.outbox);
+            plan.commit(trial, requests, stamp, &mut self.cache, &mut self.outbox);
             // Like every commit it leaves a record, so the log says what was deleted, and when.
             let outputs = vec![Output::Text(plan.steps[0].key.clone())];
             let (result, unresolved) = (Ok(Done { at: stamp.at, outputs }), Default::default());

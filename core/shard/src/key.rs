@@ -3,12 +3,12 @@
 use tallyport_model::{Blob, Slot, Timestamp, integer, probe, rows::Change};
 
 use crate::{
-    claim::Claims,
     draft::Draft,
     fields::{FieldKey, Fields},
     head::{Growth, Traits, Value},
     history::{Chain, History, Past, Undo},
     layout::{self, RowName, Space},
+    locks::Heat,
     outbox::Outbox,
 };
 
@@ -45,7 +45,7 @@ pub struct Key {
     pub written_in: u64,
     /// The batch that must commit before this key's state is revealed.
     pub certain_after: u64,
-    pub claims: Claims,
+    pub heat: Heat,
     /// How many requests, intents and versions need this key to stay in memory.
     pub pins: u32,
     /// Its loads in flight, and the plans that need it and are waiting for any load.
@@ -68,7 +68,7 @@ impl Key {
             known_from: Timestamp(0),
             written_in: 0,
             certain_after: 0,
-            claims: Claims::default(),
+            heat: Heat::default(),
             pins: 0,
             loads: 0,
             recently_used: false,

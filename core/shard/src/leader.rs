@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use slab::Slab;
 use tallyport_model::{
-    Address, Blob, Clock, HashMap, Instant,
+    Address, Blob, Clock, HashMap, Instant, Timestamp,
     codec::{self, Malformed},
     protocol::{Attempt, ToCoordinator, ToShard},
     rows::{MAX_ENTRY_BYTES, Query, Row},
@@ -14,10 +14,11 @@ use tallyport_model::{
 
 use crate::{
     Counters, Effect, Report, Tuning, Understudy,
-    cache::{self, Cache, KeyId, Sleeper, Sleepers},
+    cache::{self, Cache, Sleeper, Sleepers},
     expiry,
     layout::{self, LedgerRow},
     ledger::Ledger,
+    locks::LockTable,
     outbox::Outbox,
     pin::{Caller, Pins},
     read::{Asking, Reader},
@@ -46,15 +47,16 @@ pub struct Leader {
     pub(crate) visits: Slab<Visit>,
     pub(crate) restoration: Restoration,
     pub(crate) archivist: Archivist,
-    /// Keys whose waiters should look again.
-    pub(crate) stirred: Vec<KeyId>,
+    pub(crate) locks: LockTable,
+    /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
+    pub(crate) unlogged_intents: VecDeque<(u64, Attempt, Timestamp)>,
     /// Jobs whose grace towards younger holders ends then.
     pub(crate) wounds_due: VecDeque<(Instant, Attempt)>,
-    /// Intents that are to be looked up then, if readers still wait for them.
+    /// Readers whose intents are to be looked up then, if they are still waiting.
     pub(crate) lookups_due: VecDeque<(Instant, Attempt)>,
     /// Committed intents whose writes wait for room in a log entry. Each is here at most once.
     pub(crate) postponed: VecDeque<Attempt>,
-    /// Orders readers and lookups. It starts at random, so no other leader's lookup matches ours.
+    /// Numbers lookups. It starts at random, so no other leader's lookup matches ours.
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
     pub(crate) counters: Counters,
@@ -106,7 +108,8 @@ impl Leader {
             visits: Slab::new(),
             restoration,
             archivist: Archivist::new(now),
-            stirred: Vec::new(),
+            locks: LockTable::default(),
+            unlogged_intents: VecDeque::new(),
             wounds_due: VecDeque::new(),
             lookups_due: VecDeque::new(),
             postponed: VecDeque::new(),
@@ -163,6 +166,7 @@ impl Leader {
             ToShard::Status { attempt, status } => self.learn(attempt, status, clock),
             ToShard::Survey { call, scope } => self.survey(from, call, scope),
             ToShard::Order { call, order } => self.obey(Caller { from, call }, *order, clock),
+            ToShard::CancelWait { attempt } => self.cancel(attempt, clock),
             ToShard::Hail => {
                 let message = ToCoordinator::Leading;
                 self.outbox.send_confirmed(0, Effect::Reply { to: from, message });
@@ -219,8 +223,8 @@ impl Leader {
         while let Some((_, attempt)) = self.wounds_due.pop_front_if(|(due, _)| *due <= now) {
             self.end_grace(attempt, now);
         }
-        while let Some((_, attempt)) = self.lookups_due.pop_front_if(|(due, _)| *due <= now) {
-            self.look_up(attempt, clock);
+        while let Some((_, call)) = self.lookups_due.pop_front_if(|(due, _)| *due <= now) {
+            self.look_up_for_reader(call, clock);
         }
         self.finish_postponed(clock);
         self.look_at_calendar(clock);
@@ -245,6 +249,7 @@ impl Leader {
     /// When [`Leader::tick`] is next needed. An idle shard needs none.
     pub fn deadline(&self) -> Option<Instant> {
         let idle = self.intents.is_empty()
+            && self.locks.is_empty()
             && self.jobs.is_empty()
             && self.readers.is_empty()
             && self.pins.is_empty()
@@ -293,6 +298,7 @@ impl Leader {
     /// Every batch up to this one is on a majority's disks.
     pub fn committed(&mut self, batch: u64) {
         self.outbox.committed(self.inherited + batch);
+        self.publish_logged_intents();
     }
 
     /// Every batch up to this one can be read from the engine.

@@ -10,7 +10,7 @@
 //! | `write` | Prepare, Decide and Seal: from arrival, through the queue, to the log |
 //! | `settle` | how an intent ends: Resolve, Release, Push and Lookup |
 //! | `read` | snapshots, and readers that meet intents |
-//! | `claim`, `escrow` | who conflicts with whom, and which adds may share a counter |
+//! | `locks` | the lock table: who conflicts with whom, and which adds may share a counter |
 //! | `ledger` | status records, resolved attempts, the floor and the ceiling |
 //! | `understudy` | a leader in waiting, which follows the log |
 //! | `expiry`, `calendar`, `survey` | keys whose time has passed; listing and counting keys |
@@ -24,10 +24,8 @@
 mod batch_limit;
 mod cache;
 mod calendar;
-mod claim;
 mod draft;
 mod edit;
-mod escrow;
 mod expiry;
 mod fields;
 mod head;
@@ -36,6 +34,7 @@ mod key;
 mod layout;
 mod leader;
 mod ledger;
+mod locks;
 mod outbox;
 mod pin;
 mod plan;
@@ -102,8 +101,8 @@ pub enum Effect {
 /// None of these bears on safety.
 #[derive(Debug, Clone)]
 pub struct Tuning {
-    /// How long an older waiter lets a younger holder finish by itself. Every deadlock lasts
-    /// this long, and on a hot key so does everybody's wait.
+    /// How long a write waits for a lock before its coordinator is told, and before it wounds the
+    /// younger holders. Every deadlock lasts this long.
     pub wound_grace: Duration,
     /// How long a reader hopes for a Resolve before the status record is looked up.
     pub lookup_delay: Duration,
@@ -170,7 +169,7 @@ impl Default for Tuning {
             vast: 1024,
             max_request_memory: 512 << 20,
             max_parked: 16_384,
-            max_queue: 2048,
+            max_queue: 8192,
             max_exclusive_queue: 64,
             max_sharers: 32_768,
             hot: 30,

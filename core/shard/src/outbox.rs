@@ -62,6 +62,10 @@ impl Outbox {
         self.highest_read = self.highest_read.max(at);
     }
 
+    pub fn highest_read(&self) -> Timestamp {
+        self.highest_read
+    }
+
     pub fn size(&self) -> usize {
         self.changes.size()
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
-    Blob, Timestamp, codec,
+    Blob, HashSet, Timestamp, codec,
     request::Receipt,
     step::{Fault, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step},
 };
@@ -18,24 +18,22 @@ pub use self::load::Limits;
 use crate::{
     batch_limit::MAX_CHANGE_BYTES,
     cache::{Cache, KeyId, Stamp},
-    claim::Want,
     draft::{Draft, MAX_OUTPUT_BYTES},
-    escrow::Escrow,
     key::Key,
     layout::Space,
+    locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
     outbox::Outbox,
     sample::{Draws, MAX_POPPED, Pool},
 };
 
-/// A request that names more fields of one hash than this claims the whole hash.
-const MAX_FIELD_CLAIMS: usize = 64;
+/// A request that names more fields of one hash than this locks the whole hash.
+const MAX_FIELD_LOCKS: usize = 64;
 /// Once a request's steps have taken this much [effort](Draft::effort), any that would take more
 /// fails, since everything else on the thread waits for them.
 const MAX_EFFORT: u64 = 1 << 20;
 /// So many steps fit in a log entry, whatever their keys and values.
 const FEW_STEPS: usize = 16;
 
-pub type Wants = Vec<(KeyId, Want)>;
 type Drafts = SmallVec<[Draft; 4]>;
 
 pub struct Plan {
@@ -107,29 +105,54 @@ impl Plan {
         self.keys().map(|key| cache[key].certain_after).max().unwrap_or(0)
     }
 
-    /// The least that must be claimed for the steps to stay true.
-    pub fn wants(&self) -> Wants {
+    /// The least that must be locked for the steps to stay true, in order of key with the receipt
+    /// last. A hash for which `is_indivisible` holds is locked whole, whichever fields are named.
+    pub fn lock_requests(&self, is_indivisible: impl Fn(KeyId) -> bool) -> Vec<LockRequest> {
         let mut steps: SmallVec<[_; 8]> = self.steps_with_keys().collect();
         steps.sort_by(|(a, a_key), (b, b_key)| (a_key, a.op.field()).cmp(&(b_key, b.op.field())));
         let writes = |steps: &[(&Step, KeyId)]| steps.iter().any(|(step, _)| step.op.writes());
-        let exclusive = |writes| Want { field: None, writes, escrow: None };
+        let whole = |key, mode| LockRequest::new(LockId::whole(key), mode);
 
-        let mut wants = Wants::with_capacity(self.keys.len() + 1);
+        let mut requests = Vec::with_capacity(self.keys.len() + 2);
         for on_key in steps.chunk_by(|(_, a), (_, b)| a == b) {
             let (first, key) = on_key[0];
+            let names_only_fields = first.op.field().is_some();
             let by_field = on_key.chunk_by(|(a, _), (b, _)| a.op.field() == b.op.field());
-            let most = if first.op.field().is_some() { MAX_FIELD_CLAIMS } else { 1 };
-            if by_field.clone().count() > most {
-                wants.push((key, exclusive(writes(on_key))));
+            let most = if names_only_fields { MAX_FIELD_LOCKS } else { 1 };
+            if by_field.clone().count() > most || names_only_fields && is_indivisible(key) {
+                requests.push(whole(key, Mode::unshared(writes(on_key))));
                 continue;
             }
-            wants.extend(by_field.map(|steps| {
+            if names_only_fields {
+                requests.push(whole(key, Mode::on_hash(writes(on_key))));
+            }
+            for steps in by_field {
+                let lock = LockId { key, field: steps[0].0.op.field().cloned() };
                 let escrow = Escrow::of(steps.iter().map(|(step, _)| *step));
-                (key, Want { field: steps[0].0.op.field().cloned(), writes: writes(steps), escrow })
-            }));
+                let mode = if escrow.is_some() { Mode::on_counter } else { Mode::unshared };
+                requests
+                    .push(LockRequest { escrow, ..LockRequest::new(lock, mode(writes(steps))) });
+            }
         }
-        wants.extend(self.receipt.map(|key| (key, exclusive(true))));
-        wants
+        requests.extend(self.receipt.map(|key| whole(key, Mode::Exclusive)));
+        requests
+    }
+
+    /// A guard that fails whatever happens to the intents that this plan is waiting for. Only the
+    /// steps on keys and fields that no intent will write are tried.
+    pub fn certain_failure(&self, cache: &Cache, locks: &LockTable) -> Option<Fault> {
+        if !self.steps.iter().any(Step::is_condition) {
+            return None;
+        }
+        // A step on a whole hash depends on the steps on its fields, and they on it.
+        let on_whole_key = self.steps_with_keys().filter(|(step, _)| step.op.field().is_none());
+        let named_whole: HashSet<KeyId> = on_whole_key.map(|(_, key)| key).collect();
+        let is_settled = |step: &Step, key| {
+            let field = step.op.field().filter(|_| !named_whole.contains(&key));
+            locks.pending_write(key, field).is_none()
+        };
+        let fault = self.excess.is_none().then(|| self.run(cache, is_settled).err())??;
+        matches!(fault.reason, Reason::Guard | Reason::Watch).then_some(fault)
     }
 
     /// Runs the steps on the newest values, changing nothing.
@@ -140,7 +163,7 @@ impl Plan {
         if self.excess.is_some() || is_long && codec::encoded_size(&self.steps) > MAX_CHANGE_BYTES {
             return Err(too_large);
         }
-        let trial = self.run(cache, |_| true)?;
+        let trial = self.run(cache, |_, _| true)?;
         let drafts = self.keys.iter().zip(&trial.drafts).filter(|(_, draft)| draft.written);
         let changed: usize = drafts.map(|(&key, draft)| draft.logged_bytes(&cache[key])).sum();
         if changed > MAX_CHANGE_BYTES { Err(too_large) } else { Ok(trial) }
@@ -149,14 +172,15 @@ impl Plan {
     /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail, and
     /// have kept what it changes as it was, so they log no more than the trial allowed for.
     pub fn replay(&self, cache: &Cache) -> Trial {
-        self.run(cache, |step| step.op.writes()).expect("an intent's writes stay possible")
+        self.run(cache, |step, _| step.op.writes()).expect("an intent's writes stay possible")
     }
 
-    fn run(&self, cache: &Cache, chosen: impl Fn(&Step) -> bool) -> Result<Trial, Fault> {
+    fn run(&self, cache: &Cache, chosen: impl Fn(&Step, KeyId) -> bool) -> Result<Trial, Fault> {
         let mut drafts: Drafts = self.keys.iter().map(|&key| Draft::of(&cache[key])).collect();
         self.fit_to_keys(&mut drafts, cache);
         let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
-        for (step, &place) in self.steps.iter().zip(&self.places).filter(|(step, _)| chosen(step)) {
+        let steps = self.steps.iter().zip(&self.places);
+        for (step, &place) in steps.filter(|&(step, &it)| chosen(step, self.keys[it as usize])) {
             let fault = |reason| Fault { reason, position: step.position };
             let key = &cache[self.keys[place as usize]];
             let output = spent.run(&mut drafts[place as usize], key, step).map_err(fault)?;
@@ -224,17 +248,17 @@ impl Plan {
     pub fn commit(
         &self,
         trial: Trial,
-        wants: &Wants,
+        requests: &[LockRequest],
         stamp: Stamp,
         cache: &mut Cache,
         outbox: &mut Outbox,
     ) {
         for (&key, draft) in self.keys.iter().zip(trial.drafts).filter(|(_, draft)| draft.written) {
-            let on_key = &wants[wants[..wants.len() - usize::from(self.receipt.is_some())]
-                .partition_point(|(other, _)| *other < key)..];
+            let on_data = &requests[..requests.len() - usize::from(self.receipt.is_some())];
+            let on_key = &on_data[on_data.partition_point(|it| it.lock.key < key)..];
             let shared = |field: Option<&Blob>| {
-                let mut on_key = on_key.iter().take_while(|(other, _)| *other == key);
-                on_key.any(|(_, want)| want.escrow.is_some() && want.field.as_ref() == field)
+                let mut on_key = on_key.iter().take_while(|it| it.lock.key == key);
+                on_key.any(|it| it.escrow.is_some() && it.lock.field.as_ref() == field)
             };
             cache.commit(key, draft, stamp, shared, outbox);
         }

@@ -1,7 +1,7 @@
 //! Snapshot reads.
 //!
 //! A read raises the clock to its timestamp, so whatever prepares here afterwards commits later.
-//! The intents that are already here must each be *explained*: resolved, or looked up and found
+//! It waits for each intent that is already here until that is resolved, or is looked up and found
 //! undecided. The reply also names the newest commit on the keys, so that a coordinator whose
 //! clock is behind reads again and misses nothing that was acknowledged.
 //!
@@ -9,7 +9,7 @@
 //! the values at its timestamp, which the logged ceiling lets even a deposed leader vouch for.
 
 use tallyport_model::{
-    Address, Clock, HashSet, Instant, Timestamp, probe,
+    Address, Clock, Instant, Timestamp, probe,
     protocol::{Attempt, Pass, Reading, Refusal, ToCoordinator, Voucher},
     step::{Output, Step},
 };
@@ -17,6 +17,7 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     cache::Sleeper,
+    locks::{LockId, Mode},
     plan::{Limits, Plan},
 };
 
@@ -36,9 +37,12 @@ pub struct Reader {
     /// The round that confirms this leader, or 0 if none is needed.
     round: u64,
     loads: usize,
-    /// Its place among this leader's readers and lookups, once it has met the intents.
-    serial: Option<u64>,
-    unexplained: usize,
+    /// Set once it has met the intents. It waits for those that could commit at or below this. In a
+    /// first pass that is the clock when it met them, which is above all that is known of any.
+    position: Option<Timestamp>,
+    /// The locks that it met, and how many of them still hold it up.
+    locks: Vec<LockId>,
+    blocked_by: usize,
 }
 
 impl Leader {
@@ -47,8 +51,9 @@ impl Leader {
             return;
         }
         let (plan, arrived) = (Plan::new(steps, None, &mut self.cache), clock.now());
+        let (position, locks) = (None, Vec::new());
         let mut reader =
-            Reader { asking, plan, arrived, round: 0, loads: 0, serial: None, unexplained: 0 };
+            Reader { asking, plan, arrived, round: 0, loads: 0, position, locks, blocked_by: 0 };
         if self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked {
             probe::reached("a shard is too busy to read");
             return self.turn_away(reader, Refusal::Busy);
@@ -77,23 +82,24 @@ impl Leader {
             reader.loads =
                 self.clear_overdue(&reader.plan, Sleeper::Reader(reader.asking.call), clock);
         }
-        if reader.loads == 0 && reader.serial.is_none() {
+        if reader.loads == 0 && reader.position.is_none() {
             clock.observe(reader.asking.at);
             if reader.asking.pass == Pass::Alone {
                 reader.asking.at = clock.reading();
             }
-            self.outbox.note_read(reader.asking.at);
-            let mut met = self.intents_met(&reader.plan);
-            if reader.asking.pass == Pass::Second {
-                met.retain(|attempt| self.intents[attempt].commits_above < reader.asking.at);
-            }
-            if met.iter().any(|&attempt| self.is_stuck(attempt, clock.now())) {
+            let position = match reader.asking.pass {
+                Pass::Second => reader.asking.at,
+                Pass::Alone | Pass::First => clock.issue(),
+            };
+            self.outbox.note_read(position);
+            let blocking = self.locks_blocking(&reader.plan, position);
+            if self.has_stuck_writer(&blocking) {
                 probe::reached("a read meets a stuck intent");
                 return self.turn_away(reader, Refusal::Blocked);
             }
-            self.await_news(&mut reader, met, clock.now());
+            self.wait_for_writers(&mut reader, position, blocking, clock.now());
         }
-        if reader.loads + reader.unexplained > 0 {
+        if reader.loads + reader.blocked_by > 0 {
             self.readers.insert(reader.asking.call, reader);
             return;
         }
@@ -103,7 +109,7 @@ impl Leader {
         match reader.asking.pass {
             Pass::Alone if newest > reader.asking.at => {
                 probe::reached("a lone shard makes a read's second pass itself");
-                (reader.asking.pass, reader.asking.at, reader.serial) =
+                (reader.asking.pass, reader.asking.at, reader.position) =
                     (Pass::Second, newest, None);
                 return self.serve(reader, clock);
             }
@@ -133,45 +139,68 @@ impl Leader {
         self.turn_away(reader, Refusal::Bulky { bytes: bytes.try_into().unwrap_or(u32::MAX) });
     }
 
-    /// Every pending write on what the plan reads, whatever its timestamp: it may already have
-    /// been committed and acknowledged. But not one whose `Prepared` is still in the outbox, which
-    /// will see to it that the attempt commits after this read.
-    fn intents_met(&self, plan: &Plan) -> Vec<Attempt> {
-        let held = plan.steps_with_keys().filter(|(_, id)| self.cache[*id].claims.is_held());
-        let mut held: Vec<_> = held.map(|(step, id)| (id, step.op.field())).collect();
-        // A request may name one crowded counter many thousands of times.
-        held.sort_unstable();
-        held.dedup();
-        let mut met = Vec::new();
-        for (id, field) in held {
-            let writers = self.cache[id].claims.holders(field).filter(|it| it.want.writes);
-            met.extend(writers.map(|claim| claim.attempt));
-        }
-        met.sort_unstable();
-        met.dedup();
-        met.retain(|attempt| self.outbox.has_committed(self.intents[attempt].logged_in));
-        met
+    /// The locks on what the plan reads whose holders could commit at or below `position`. An
+    /// intent whose `Prepared` is still in the outbox is not among them, because the outbox will see
+    /// to it that the attempt commits after this read.
+    fn locks_blocking(&self, plan: &Plan, position: Timestamp) -> Vec<LockId> {
+        let steps = plan.steps_with_keys();
+        let written =
+            steps.filter_map(|(step, key)| self.locks.pending_write(key, step.op.field()));
+        let blocks = |id: &LockId| self.locks.get(id).is_some_and(|it| it.blocks_reader(position));
+        let mut blocking: Vec<_> = written.filter(blocks).collect();
+        // A request may name one counter many thousands of times.
+        blocking.sort_unstable();
+        blocking.dedup();
+        blocking
     }
 
-    fn await_news(&mut self, reader: &mut Reader, met: Vec<Attempt>, now: Instant) {
-        self.serial += 1;
-        (reader.serial, reader.unexplained) = (Some(self.serial), met.len());
-        for attempt in met {
-            let intent = self.intents.get_mut(&attempt).expect("a claim goes with its intent");
-            if intent.readers.is_empty() {
-                self.lookups_due.push_back((now + self.tuning.lookup_delay, attempt));
-            }
-            intent.readers.push((self.serial, reader.asking.call));
+    fn has_stuck_writer(&self, locks: &[LockId]) -> bool {
+        locks.iter().filter_map(|id| self.locks.get(id)).any(|it| it.has_stuck_holder(Mode::Read))
+    }
+
+    fn wait_for_writers(
+        &mut self,
+        reader: &mut Reader,
+        position: Timestamp,
+        locks: Vec<LockId>,
+        now: Instant,
+    ) {
+        let call = reader.asking.call;
+        for id in &locks {
+            self.locks.get_mut(id).expect("it is held").add_reader(position, call);
+        }
+        if !locks.is_empty() {
+            self.lookups_due.push_back((now + self.tuning.lookup_delay, call));
+        }
+        reader.position = Some(position);
+        reader.blocked_by = locks.len();
+        reader.locks = locks;
+    }
+
+    /// No Resolve has come in time for this reader, so the anchors are asked.
+    pub(crate) fn look_up_for_reader(&mut self, call: Attempt, clock: &Clock) {
+        let Some(reader) = self.readers.get(&call).filter(|it| it.blocked_by > 0) else { return };
+        let position = reader.position.expect("a reader that is blocked has a position");
+        let contended = reader.locks.iter().find_map(|id| self.contention(id));
+        let message = ToCoordinator::Waiting { call, contended };
+        self.outbox.send(Effect::Reply { to: reader.asking.from, message });
+
+        let mut writers = Vec::new();
+        for id in &reader.locks {
+            let lock = self.locks.get_mut(id).filter(|lock| lock.blocks_reader(position));
+            writers.extend(lock.into_iter().flat_map(|it| it.take_writers_to_look_up(position)));
+        }
+        for attempt in writers {
+            self.look_up(attempt, clock);
         }
     }
 
-    /// One of the intents that a reader met is no longer in its way. The serial number tells it
-    /// from a later copy of the same call.
-    pub(crate) fn explain(&mut self, serial: u64, call: Attempt, clock: &mut Clock) {
-        if let Some(reader) = self.readers.get_mut(&call).filter(|it| it.serial == Some(serial)) {
-            reader.unexplained -= 1;
-            self.resume(call, clock);
-        }
+    /// One of the locks that a reader met is no longer in its way.
+    pub(crate) fn unblock_reader(&mut self, call: Attempt, position: Timestamp, clock: &mut Clock) {
+        let reader = self.readers.get_mut(&call).expect("a reader leaves its locks' queues");
+        assert_eq!(reader.position, Some(position));
+        reader.blocked_by -= 1;
+        self.resume(call, clock);
     }
 
     pub(crate) fn reader_loaded(&mut self, call: Attempt, clock: &mut Clock) {
@@ -182,7 +211,7 @@ impl Leader {
     }
 
     fn resume(&mut self, call: Attempt, clock: &mut Clock) {
-        if self.readers.get(&call).is_some_and(|reader| reader.loads + reader.unexplained == 0) {
+        if self.readers.get(&call).is_some_and(|reader| reader.loads + reader.blocked_by == 0) {
             let reader = self.readers.remove(&call).expect("it was just found");
             self.serve(reader, clock);
         }
@@ -193,14 +222,17 @@ impl Leader {
             return;
         }
         let patience = self.tuning.read_patience;
-        let stuck = self.intents.iter().filter(|(attempt, _)| self.is_stuck(**attempt, now));
-        let doomed: HashSet<u64> =
-            stuck.flat_map(|(_, intent)| &intent.readers).map(|(serial, _)| *serial).collect();
-        let expired = self.readers.extract_if(|_, reader| {
-            reader.arrived + patience <= now || reader.serial.is_some_and(|it| doomed.contains(&it))
-        });
-        for (_, reader) in expired.collect::<Vec<_>>() {
-            let refusal = if reader.unexplained > 0 { Refusal::Blocked } else { Refusal::Busy };
+        let is_hopeless = |reader: &Reader| {
+            reader.arrived + patience <= now
+                || reader.blocked_by > 0 && self.has_stuck_writer(&reader.locks)
+        };
+        let hopeless = self.readers.iter().filter(|(_, reader)| is_hopeless(reader));
+        for call in hopeless.map(|(call, _)| *call).collect::<Vec<_>>() {
+            let reader = self.readers.remove(&call).expect("it was just found");
+            for id in &reader.locks {
+                self.locks.remove_reader(id, reader.position.unwrap_or_default(), call);
+            }
+            let refusal = if reader.blocked_by > 0 { Refusal::Blocked } else { Refusal::Busy };
             self.turn_away(reader, refusal);
         }
     }

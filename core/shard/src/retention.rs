@@ -105,7 +105,7 @@ impl Leader {
     pub(crate) fn is_expired(&mut self, plan: &Plan) -> bool {
         let Some(id) = plan.receipt.filter(|_| self.archivist.horizon() > 0) else { return false };
         let key = &mut self.cache[id];
-        let is_expired = self.archivist.has_retired(&key.name) && !key.claims.is_held();
+        let is_expired = self.archivist.has_retired(&key.name) && !self.locks.is_held(id);
         if is_expired {
             probe::reached("an ID has expired");
             // A successor that lacked this horizon would run the ID after all.

@@ -2,13 +2,13 @@
 //!
 //! Usually the anchor's Resolve arrives within a round trip. Otherwise this shard asks the anchor:
 //! with a *lookup*, which changes nothing, for a reader; with a *push*, which aborts the attempt
-//! unless it has decided, for an older writer or when the coordinator seems dead.
+//! unless it has decided, when the coordinator seems dead.
 
 use std::borrow::Cow;
 
 use serde::{Serialize, Serializer};
 use tallyport_model::{
-    Blob, Clock, Instant, Slot, Timestamp,
+    Address, Blob, Clock, Instant, Slot, Timestamp,
     codec::{self, Malformed},
     probe,
     protocol::{Attempt, Commit, Contender, Lookup, Refusal, Status, ToShard},
@@ -19,11 +19,11 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     cache::{Sleeper, Stamp},
-    claim::Claim,
     head::Value,
     layout,
     ledger::Record,
-    plan::{Limits, Plan, Wants},
+    locks::{HolderStatus, LockHolder, LockId, LockRequest, Owner},
+    plan::{Limits, Plan},
 };
 
 /// An attempt's durable claim on its keys in this shard.
@@ -32,20 +32,19 @@ pub struct Intent {
     /// This shard, as the anchor knows it.
     participant: Slot,
     plan: Plan,
-    pub wants: Wants,
+    pub requests: Vec<LockRequest>,
+    pub holder: LockHolder,
+    /// Whom to tell if it is wounded. An inherited intent has nobody.
+    pub coordinator: Option<Address>,
     pub arrived: Instant,
     /// The batch that its `Prepared` waits for, or 0 if it was inherited.
     pub logged_in: u64,
-    /// The clock that its `Prepared` reports, or zero if it was inherited.
-    pub commits_above: Timestamp,
     /// The latest commit that took the last field from a hash while this held another of its fields.
     pub emptied: Option<Timestamp>,
     /// When its coordinator is presumed dead.
     suspect_at: Instant,
     /// When it was first and last pushed.
     pushed: Option<(Instant, Instant)>,
-    /// The readers that wait for news of it, each with its serial number.
-    pub readers: Vec<(u64, Attempt)>,
     lookup: Option<Asked>,
     /// Its outcome, while it waits for its keys to be loaded or for room in the log.
     commit: Option<Commit>,
@@ -79,18 +78,33 @@ impl Serialize for Steps<'_> {
 impl Leader {
     pub(crate) fn log_intent(
         &mut self,
+        coordinator: Address,
         contender: Contender,
         participant: Slot,
         plan: Plan,
-        wants: Wants,
+        requests: Vec<LockRequest>,
         clock: &Clock,
     ) {
         let id = plan.receipt.map(|id| &self.cache[id].name);
         let row = (contender.first_birth, contender.anchor, participant, Steps(&plan.steps), id);
         self.outbox.create(&layout::intent(contender.attempt), &row);
         let batch = self.outbox.open_batch();
-        self.hold(contender, participant, plan, wants, clock.now(), batch).commits_above =
-            clock.reading();
+        let intent = self.hold(contender, participant, plan, requests, clock.now(), batch);
+        intent.coordinator = Some(coordinator);
+        self.unlogged_intents.push_back((batch, contender.attempt, clock.reading()));
+    }
+
+    /// Once an intent's `Prepared` has left, its attempt may commit at any moment, so from then on
+    /// readers must wait for it. It will commit above the clock that the `Prepared` reported.
+    pub(crate) fn publish_logged_intents(&mut self) {
+        let is_logged = |(batch, ..): &mut (u64, _, _)| self.outbox.has_committed(*batch);
+        while let Some((_, attempt, clock)) = self.unlogged_intents.pop_front_if(is_logged) {
+            if let Some(intent) = self.intents.get_mut(&attempt) {
+                let reported = Some(clock.max(self.outbox.highest_read()));
+                let publish = |holder: &mut LockHolder| holder.commits_above = reported;
+                self.locks.update(&mut intent.holder, &intent.requests, publish);
+            }
+        }
     }
 
     pub(crate) fn recover_intent(
@@ -103,8 +117,8 @@ impl Leader {
         let (first_birth, anchor, participant, steps, id): (_, _, _, Vec<Step>, Option<Blob>) =
             codec::decode(row)?;
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
-        let (contender, wants) = (Contender { attempt, first_birth, anchor }, plan.wants());
-        self.hold(contender, participant, plan, wants, now, 0);
+        let requests = plan.lock_requests(|_| false);
+        self.hold(Contender { attempt, first_birth, anchor }, participant, plan, requests, now, 0);
         Ok(())
     }
 
@@ -113,28 +127,29 @@ impl Leader {
         contender: Contender,
         participant: Slot,
         plan: Plan,
-        wants: Wants,
+        requests: Vec<LockRequest>,
         arrived: Instant,
         logged_in: u64,
     ) -> &mut Intent {
         let (attempt, priority) = (contender.attempt, contender.priority());
-        for (id, want) in &wants {
-            self.cache[*id].claims.hold(Claim { attempt, priority, want: want.clone() });
-        }
+        let commits_above = (logged_in == 0).then_some(Timestamp(0));
+        let owner = Owner { priority, attempt };
+        let holder = LockHolder { owner, status: HolderStatus::Running, commits_above };
+        self.locks.grant(&holder, &requests);
         // An inherited intent has already stood through an election.
         let suspect_at = arrived + self.tuning.suspicion / if logged_in == 0 { 4 } else { 1 };
         let intent = Intent {
             anchor: contender.anchor,
             participant,
             plan,
-            wants,
+            requests,
+            holder,
+            coordinator: None,
             arrived,
             logged_in,
-            commits_above: Timestamp(0),
             emptied: None,
             suspect_at,
             pushed: None,
-            readers: Vec::new(),
             lookup: None,
             commit: None,
             loads: 0,
@@ -199,13 +214,13 @@ impl Leader {
         let (plan, stamp) =
             (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: 0 });
         let trial = plan.replay(&self.cache);
-        plan.commit(trial, &intent.wants, stamp, &mut self.cache, &mut self.outbox);
+        plan.commit(trial, &intent.requests, stamp, &mut self.cache, &mut self.outbox);
         self.note_emptied(plan);
         if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {
             plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);
         }
         self.acknowledge(attempt, intent.anchor, intent.participant, true);
-        self.lift(attempt, intent, clock);
+        self.release_intent(attempt, intent);
     }
 
     /// A new leader supposes that a missing key was deleted as late as it could have been. But an
@@ -222,15 +237,15 @@ impl Leader {
 
     /// A hash can vanish under an intent on one of its fields, and leaves no row to say when.
     pub(crate) fn note_emptied(&mut self, plan: &Plan) {
-        let keys = plan.keys().map(|id| &self.cache[id]);
-        for key in keys.filter(|key| key.value == Value::Missing && key.has_history()) {
-            for claim in key.claims.holders(None) {
-                if let Some(intent) = self.intents.get_mut(&claim.attempt)
+        let keys = plan.keys().map(|id| (id, &self.cache[id]));
+        for (id, key) in keys.filter(|(_, key)| key.value == Value::Missing && key.has_history()) {
+            for attempt in self.locks.get(&LockId::whole(id)).iter().flat_map(|it| it.holders()) {
+                if let Some(intent) = self.intents.get_mut(&attempt)
                     && intent.emptied < Some(key.version)
                 {
                     probe::reached("a hash is emptied under an intent");
                     intent.emptied = Some(key.version);
-                    self.outbox.put(&layout::emptied(claim.attempt), &key.version);
+                    self.outbox.put(&layout::emptied(attempt), &key.version);
                 }
             }
         }
@@ -271,27 +286,18 @@ impl Leader {
             return;
         }
         match self.intents.remove(&attempt) {
-            Some(intent) => self.lift(attempt, intent, clock),
+            Some(intent) => self.release_intent(attempt, intent),
             None => self.ledger.resolve(attempt),
         }
     }
 
-    fn lift(&mut self, attempt: Attempt, intent: Intent, clock: &mut Clock) {
+    fn release_intent(&mut self, attempt: Attempt, intent: Intent) {
         self.outbox.log(Change::Delete { row: &layout::intent(attempt) });
         if intent.emptied.is_some() {
             self.outbox.log(Change::Delete { row: &layout::emptied(attempt) });
         }
         self.ledger.resolve(attempt);
-        for (id, want) in &intent.wants {
-            let claims = &mut self.cache[*id].claims;
-            claims.release(attempt, want.field.as_ref());
-            if claims.has_waiters() {
-                self.stirred.push(*id);
-            }
-        }
-        for (arrival, call) in intent.readers {
-            self.explain(arrival, call, clock);
-        }
+        self.locks.release(&intent.holder, &intent.requests);
         intent.plan.finish(&mut self.cache);
     }
 
@@ -310,26 +316,28 @@ impl Leader {
                 self.abort(attempt, clock);
             }
             Status::Undecided { serial } => {
-                if intent.lookup.take_if(|lookup| lookup.serial == serial).is_none() {
-                    return;
-                }
-                // A reader that came later may have started after the commit was acknowledged.
-                let before = intent.readers.partition_point(|(arrival, _)| *arrival < serial);
-                for (arrival, call) in intent.readers.drain(..before).collect::<Vec<_>>() {
+                // This is no answer for a reader that came after the lookup was sent, which may have
+                // started after the commit was acknowledged. Its position is above the lookup's.
+                if let Some(lookup) = intent.lookup.take_if(|lookup| lookup.serial == serial) {
                     probe::reached("a reader passes an undecided intent");
-                    self.explain(arrival, call, clock);
+                    let raise = |holder: &mut LockHolder| holder.commits_above = Some(lookup.at);
+                    self.locks.update(&mut intent.holder, &intent.requests, raise);
+                    self.look_up(attempt, clock);
                 }
-                self.look_up(attempt, clock);
             }
         }
     }
 
-    /// One lookup at a time serves all of the readers that were waiting when it was first sent.
+    /// Asks the anchor about an intent that holds up readers. One lookup at a time serves all of
+    /// the readers that were waiting when it was first sent.
     pub(crate) fn look_up(&mut self, attempt: Attempt, clock: &Clock) {
         let Some(intent) = self.intents.get_mut(&attempt) else { return };
         let now = clock.now();
         let in_flight = intent.lookup.is_some_and(|lookup| lookup.sent + self.tuning.resend > now);
-        if intent.readers.is_empty() || in_flight {
+        let commits_above = intent.holder.commits_above.unwrap_or_default();
+        let written = intent.requests.iter().filter(|request| request.mode.writes());
+        let mut locks = written.filter_map(|request| self.locks.get(&request.lock));
+        if in_flight || !locks.any(|lock| lock.wants_lookup(commits_above)) {
             return;
         }
         self.serial += 1;
@@ -342,7 +350,6 @@ impl Leader {
             asker: intent.participant,
             at,
             serial,
-
             voucher: None,
         });
         self.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
@@ -360,22 +367,20 @@ impl Leader {
         self.counters.pushes += 1;
     }
 
-    /// Whether the attempt's anchor has ignored pushes for so long that waiting is pointless.
-    pub(crate) fn is_stuck(&self, attempt: Attempt, now: Instant) -> bool {
-        let pushed = self.intents.get(&attempt).and_then(|intent| intent.pushed);
-        pushed.is_some_and(|(first, _)| first + self.tuning.stuck <= now)
-    }
-
     /// Pushes the attempts that have stood too long, whether or not anyone wants their keys.
     pub(crate) fn sweep_intents(&mut self, clock: &Clock) {
         let now = clock.now();
         let (mut overdue, mut awaited) = (Vec::new(), Vec::new());
-        for (&attempt, intent) in &self.intents {
+        for (&attempt, intent) in &mut self.intents {
+            let is_stuck = intent.pushed.is_some_and(|(first, _)| first + self.tuning.stuck <= now);
+            if is_stuck && intent.holder.status != HolderStatus::Stuck {
+                let mark = |holder: &mut LockHolder| holder.status = HolderStatus::Stuck;
+                self.locks.update(&mut intent.holder, &intent.requests, mark);
+            }
             let last_push = intent.pushed.map(|(_, last)| last);
             if last_push.map_or(intent.suspect_at, |last| last + self.tuning.resend) <= now {
-                let blocks =
-                    |(id, _): &_| self.cache.get(*id).is_some_and(|key| key.claims.has_waiters());
-                let harmless = intent.readers.is_empty() && !intent.wants.iter().any(blocks);
+                let mut locks = intent.requests.iter().filter_map(|it| self.locks.get(&it.lock));
+                let harmless = locks.all(|lock| lock.queue_length() == 0);
                 overdue.push((last_push, harmless, attempt));
             }
             if intent.lookup.is_some() {

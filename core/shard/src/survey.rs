@@ -75,8 +75,8 @@ impl Leader {
 
     /// Those that an intent may create or delete. It may have committed and been acknowledged.
     fn keys_in_doubt(&self) -> impl Iterator<Item = KeyId> {
-        let wants = self.intents.values().flat_map(|intent| &intent.wants);
-        let written = wants.filter(|(_, want)| want.writes).map(|(id, _)| *id);
+        let requests = self.intents.values().flat_map(|intent| &intent.requests);
+        let written = requests.filter(|it| it.mode.writes()).map(|it| it.lock.key);
         written.filter(|&id| self.cache[id].space == Space::Data)
     }
 

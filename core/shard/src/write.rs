@@ -13,10 +13,10 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
-    cache::{Cache, KeyId, Sleeper, Stamp},
-    claim::Admission,
+    cache::{Sleeper, Stamp},
     ledger::{OwedReceipt, Record},
-    plan::{Limits, Plan, Trial, Wants},
+    locks::{LockRequest, LockWaiter, Mode, Owner},
+    plan::{Limits, Plan, Trial},
 };
 
 /// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
@@ -28,11 +28,14 @@ pub struct Job {
     priority: Attempt,
     task: Task,
     plan: Plan,
-    wants: Wants,
+    /// The locks that it needs, once its keys are loaded.
+    requests: Vec<LockRequest>,
     arrived: Instant,
     loads: usize,
-    /// Once it is in its keys' queues: a key that it cannot have yet. Only that one wakes it.
-    awaits: Option<KeyId>,
+    /// Whether it is in the queues of all of its locks.
+    is_queued: bool,
+    /// The one of `requests` whose lock will wake it.
+    sleeps_on: Option<usize>,
     /// Whether its grace towards younger holders is over.
     wounds: bool,
 }
@@ -53,17 +56,18 @@ impl Job {
         plan: Plan,
         arrived: Instant,
     ) -> Job {
-        let (wants, loads, awaits, wounds) = (plan.wants(), 0, None, false);
-        Job { from, attempt, priority, task, plan, wants, arrived, loads, awaits, wounds }
-    }
-
-    /// A hash's expiry ends with its last field, so while it has one, writes to different fields
-    /// do not commute.
-    fn widen_claims(&mut self, cache: &Cache) {
-        for (id, want) in &mut self.wants {
-            if want.field.is_some() && cache[*id].traits.expires.is_some() {
-                (want.field, want.escrow) = (None, None);
-            }
+        Job {
+            from,
+            attempt,
+            priority,
+            task,
+            plan,
+            requests: Vec::new(),
+            arrived,
+            loads: 0,
+            is_queued: false,
+            sleeps_on: None,
+            wounds: false,
         }
     }
 
@@ -77,8 +81,9 @@ impl Job {
         self.plan.receipt.is_some() || self.plan.steps.iter().any(|step| step.op.may_add_data())
     }
 
-    fn is_queued(&self) -> bool {
-        self.awaits.is_some()
+    fn waiter(&self) -> LockWaiter {
+        let owner = Owner { priority: self.priority, attempt: self.attempt };
+        LockWaiter { owner, holds: self.holds() }
     }
 }
 
@@ -169,18 +174,16 @@ impl Leader {
     /// Counts each job once, when it first waits or runs. One that fails on arrival does not count,
     /// so a key that has sold out cools, and is then refused as a participant, with nothing logged.
     fn report_heat(&mut self, job: &Job) {
-        if job.is_queued() || matches!(job.task, Task::Seal(_) | Task::Expire) {
+        if job.is_queued || matches!(job.task, Task::Seal(_) | Task::Expire) {
             return;
         }
-        for (id, want) in &job.wants {
-            let key = &mut self.cache[*id];
-            if want.escrow.is_some()
-                || Some(*id) == job.plan.receipt
-                || !(want.writes || key.has_history())
-            {
+        for LockRequest { lock, mode, .. } in &job.requests {
+            let key = &mut self.cache[lock.key];
+            let counts = *mode == Mode::Exclusive || *mode == Mode::Read && key.has_history();
+            if !counts || Some(lock.key) == job.plan.receipt {
                 continue;
             }
-            let (number, heat) = key.claims.warm(job.arrived);
+            let (number, heat) = key.heat.count(job.arrived);
             let anchored = matches!(job.task, Task::Decide(_));
             if heat >= self.tuning.hot && (!anchored || number.is_multiple_of(HOT_REMINDER)) {
                 let message = ToCoordinator::Hot { key: key.name.clone(), heat };
@@ -191,6 +194,7 @@ impl Leader {
 
     /// Takes a job as far as it can go: to its end, or back among the parked.
     fn advance(&mut self, mut job: Job, clock: &mut Clock) {
+        self.stop_sleeping(&mut job);
         if self.is_too_old(&job) {
             return self.refuse(job, Refusal::TooOld, clock);
         }
@@ -214,35 +218,17 @@ impl Leader {
             self.jobs.insert(job.attempt, job);
             return;
         }
-        job.widen_claims(&self.cache);
+        self.choose_locks(&mut job);
         if let Some(refusal) = self.repeat_receipt(&job.plan) {
             return self.refuse(job, refusal, clock);
         }
         if self.disk_is_full && job.may_add_data() {
             return self.refuse(job, Refusal::DiskFull, clock);
         }
-        let (mut awaits, mut uncertain) = (None, Vec::new());
-        for (place, (id, want)) in job.wants.iter().enumerate() {
-            let key = &self.cache[*id];
-            let counter = || key.integer(want.field.as_ref());
-            if !key.claims.is_behind(want, job.priority, job.holds()) {
-                match key.claims.admit(want, counter, &self.tuning) {
-                    Admission::Crowded if job.holds() => {
-                        probe::reached("a counter has too many sharers");
-                        return self.refuse(job, Refusal::Busy, clock);
-                    }
-                    Admission::Granted | Admission::Crowded => continue,
-                    Admission::Fails(fault) => {
-                        return self.refuse(job, Refusal::Failed(fault), clock);
-                    }
-                    Admission::Uncertain => uncertain.push(place),
-                    Admission::Waits => {}
-                }
-            }
-            awaits.get_or_insert(*id);
-        }
-        if let Some(awaits) = awaits {
-            return self.wait(job, awaits, &uncertain, clock);
+        match self.check_locks(&job) {
+            Ok(None) => {}
+            Ok(Some(conflict)) => return self.wait(job, conflict, clock),
+            Err(refusal) => return self.refuse(job, refusal, clock),
         }
         // Any number of parked jobs may wake at once.
         if self.batch_is_full() {
@@ -260,24 +246,24 @@ impl Leader {
         !matches!(job.task, Task::Seal(_) | Task::Expire) && self.ledger.is_forgotten(job.attempt)
     }
 
-    fn run(&mut self, job: Job, trial: Trial, clock: &mut Clock) {
+    fn run(&mut self, mut job: Job, trial: Trial, clock: &mut Clock) {
         self.report_heat(&job);
-        self.leave_queues(&job);
-        let Job { from, attempt, task, plan, wants, .. } = job;
+        self.leave_queues(&mut job);
+        let Job { from, attempt, task, plan, requests, .. } = job;
         let message = match task {
             Task::Prepare(contender, participant) => {
                 self.counters.prepares += 1;
-                self.log_intent(contender, participant, plan, wants, clock);
+                self.log_intent(from, contender, participant, plan, requests, clock);
                 self.count_reply(trial.outputs.iter().map(Output::size).sum());
                 let done = Done { at: clock.reading(), outputs: trial.outputs };
                 ToCoordinator::Prepared { attempt, result: Ok(done) }
             }
             Task::Decide(decide) => {
-                let result = self.commit(*decide, trial, &plan, &wants, clock);
+                let result = self.commit(*decide, trial, &plan, &requests, clock);
                 plan.finish(&mut self.cache);
                 ToCoordinator::Decided { attempt, result }
             }
-            Task::Expire => return self.finish_expiry(attempt, plan, trial, &wants, clock),
+            Task::Expire => return self.finish_expiry(attempt, plan, trial, &requests, clock),
             Task::Seal(Some(receipt)) => {
                 let stamp = self.stamp(clock);
                 plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
@@ -301,7 +287,7 @@ impl Leader {
         mut decide: Decide,
         mut trial: Trial,
         plan: &Plan,
-        wants: &Wants,
+        requests: &[LockRequest],
         clock: &mut Clock,
     ) -> Result<Done, Refusal> {
         let mut own = std::mem::take(&mut trial.outputs).into_iter();
@@ -317,7 +303,7 @@ impl Leader {
         let stamp = self.stamp(clock);
         self.ledger.note_commit(stamp.at);
         self.counters.commits += 1;
-        plan.commit(trial, wants, stamp, &mut self.cache, &mut self.outbox);
+        plan.commit(trial, requests, stamp, &mut self.cache, &mut self.outbox);
         self.note_emptied(plan);
         let receipt = match (decide.label, decide.receipt_at) {
             (Some(label), Some(to)) => {
@@ -347,8 +333,8 @@ impl Leader {
         Stamp { at: clock.issue(), now: clock.now(), certain_after: self.outbox.open_batch() }
     }
 
-    fn refuse(&mut self, job: Job, refusal: Refusal, clock: &mut Clock) {
-        self.leave_queues(&job);
+    fn refuse(&mut self, mut job: Job, refusal: Refusal, clock: &mut Clock) {
+        self.leave_queues(&mut job);
         let refusal = if self.is_too_old(&job) { Refusal::TooOld } else { refusal };
         self.counters.count_refusal(&refusal);
         let (attempt, batch) = (job.attempt, job.plan.certain_after(&self.cache));
@@ -396,7 +382,7 @@ impl Leader {
             return refusal;
         }
         // With the receipt here and unclaimed, a failure can be made final in the same batch.
-        let unclaimed = plan.receipt.is_some_and(|id| !self.cache[id].claims.is_held());
+        let unclaimed = plan.receipt.is_some_and(|id| !self.locks.is_held(id));
         if let (Refusal::Failed(fault), Some(label), true) = (&refusal, &decide.label, unclaimed)
             && fault.reason != Reason::Outdated
         {

@@ -94,11 +94,11 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         coordinator.resend => [millis(100)];
         coordinator.outcome_grace => [millis(0), millis(5)];
         coordinator.heat => [millis(100)];
-        coordinator.ramp => [2];
-        coordinator.key_gate => [1];
+        coordinator.majority_ttl => [millis(0)];
+        coordinator.exclusive_key_limit => [1];
         coordinator.max_request_bytes => [200_000];
         coordinator.bulky => [40];
-        coordinator.bulk_gate => [400];
+        coordinator.large_bytes_limit => [400];
 
         replication.election_ticks => [7..9, 7..14];
         replication.proposals_in_flight => [1, 8];
@@ -131,10 +131,10 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
             shard.max_exclusive_queue => [1];
             shard.max_sharers => [2];
             coordinator.max_requests => [32];
-            coordinator.max_held => [2];
-            coordinator.window => [2, 8];
-            coordinator.burst => [millis(50)];
-            coordinator.short_line => [1];
+            coordinator.target_delay => [millis(1)];
+            coordinator.window_floor => [2, 8];
+            coordinator.burst_interval => [millis(50)];
+            coordinator.short_queue => [1];
             replication.backlog_bytes => [5000];
             all.max_held => [0, 2];
         }

@@ -1,88 +1,185 @@
-//! Jobs that cannot have their keys yet.
+//! Jobs that cannot have their locks yet.
 //!
-//! Waiting is by wound-wait: a job yields to older ones, and after a grace pushes any younger
-//! attempt that holds what it needs. Every lasting wait is therefore for somebody older, and there
-//! can be no deadlock.
+//! Deadlock is avoided by wound-wait. A job yields to older ones, and after a short grace *wounds*
+//! each younger attempt that holds what it needs. Unlike the usual form, a wound does not abort its
+//! victim at once. The victim's coordinator aborts it only if it is, or comes to be, waiting for a
+//! lock itself. Every cycle has such a member, and a holder that is merely on its way to commit is
+//! left to finish. That matters when one write waits for thousands of adds.
 
 use tallyport_model::{
-    Clock, Instant, probe,
-    protocol::{Attempt, Refusal},
+    Blob, Clock, Instant, probe,
+    protocol::{Attempt, Refusal, ToCoordinator},
 };
 
-use super::Job;
+use super::{Job, Task};
 use crate::{
-    Leader,
-    cache::KeyId,
-    claim::{Admission, Claim},
+    Effect, Leader,
+    locks::{HolderStatus, Lock, LockHolder, LockId, LockRequest, LockResult},
 };
+
+/// With this many requests waiting for a key, coordinators are told which key it is.
+const CONTENDED_QUEUE: usize = 4;
+
+/// Why a job must wait, in terms of the places of its lock requests.
+pub(super) struct Conflict {
+    /// The first that cannot be granted.
+    first: usize,
+    /// Those whose guards depend on how pending adds end.
+    uncertain: Vec<usize>,
+}
 
 impl Leader {
-    pub(super) fn wait(
-        &mut self,
-        mut job: Job,
-        awaits: KeyId,
-        uncertain: &[usize],
-        clock: &mut Clock,
-    ) {
-        let (now, holds) = (clock.now(), job.holds());
+    /// Works out which locks the job needs, which depends on its keys as they are now.
+    pub(super) fn choose_locks(&mut self, job: &mut Job) {
+        // A hash's expiry ends with its last field, so while it has one, writes to different fields
+        // do not commute.
+        let requests = job.plan.lock_requests(|key| self.cache[key].traits.expires.is_some());
+        if !job.is_queued {
+            job.requests = requests;
+            return;
+        }
+        let is_same = |a: &LockRequest, b: &LockRequest| a.lock == b.lock && a.mode == b.mode;
+        let mut pairs = requests.iter().zip(&job.requests);
+        if requests.len() != job.requests.len() || !pairs.all(|(a, b)| is_same(a, b)) {
+            probe::reached("a waiting job comes to need other locks");
+            self.locks.dequeue(job.waiter(), &job.requests);
+            self.locks.enqueue(job.waiter(), &requests);
+            job.requests = requests;
+        }
+    }
+
+    /// Whether the job can have all of its locks now, must wait, or is to be refused.
+    pub(super) fn check_locks(&self, job: &Job) -> Result<Option<Conflict>, Refusal> {
+        let (mut first, mut uncertain) = (None, Vec::new());
+        for (place, request) in job.requests.iter().enumerate() {
+            match self.check_lock(job, request) {
+                LockResult::Crowded if job.holds() => {
+                    probe::reached("a counter has too many sharers");
+                    return Err(Refusal::Busy);
+                }
+                LockResult::Granted | LockResult::Crowded => continue,
+                LockResult::Fails(fault) => return Err(Refusal::Failed(fault)),
+                LockResult::Uncertain => uncertain.push(place),
+                LockResult::Waits => {}
+            }
+            first.get_or_insert(place);
+        }
+        let Some(first) = first else { return Ok(None) };
+        if let Some(fault) = job.plan.certain_failure(&self.cache, &self.locks) {
+            probe::reached("a guard fails while other keys are locked");
+            return Err(Refusal::Failed(fault));
+        }
+        Ok(Some(Conflict { first, uncertain }))
+    }
+
+    fn check_lock(&self, job: &Job, request: &LockRequest) -> LockResult {
+        let counter = || self.counter(&request.lock);
+        let check = |lock: &Lock| lock.check(job.waiter(), request, counter, &self.tuning);
+        self.locks.get(&request.lock).map_or(LockResult::Granted, check)
+    }
+
+    fn counter(&self, lock: &LockId) -> Option<i64> {
+        self.cache[lock.key].integer(lock.field.as_ref())
+    }
+
+    /// Parks a job until the first lock that it cannot have changes.
+    pub(super) fn wait(&mut self, mut job: Job, conflict: Conflict, clock: &mut Clock) {
+        let (now, waiter) = (clock.now(), job.waiter());
         self.report_heat(&job);
-        if !job.is_queued() {
-            let has_room = |(id, want): &(KeyId, _)| {
-                self.cache[*id].claims.has_room(want, holds, &self.tuning)
-            };
-            if !job.wants.iter().all(has_room) {
-                probe::reached("a key's queue is full");
-                return self.refuse(job, Refusal::Busy, clock);
+        if !job.is_queued {
+            if let Some(refusal) = self.reason_not_to_wait(&job) {
+                return self.refuse(job, refusal, clock);
             }
-            if self.holders_in_the_way(&job).any(|claim| self.is_stuck(claim.attempt, now)) {
-                probe::reached("a write meets a stuck intent");
-                return self.refuse(job, Refusal::Blocked, clock);
-            }
-            for (id, want) in &job.wants {
-                let claim =
-                    Claim { attempt: job.attempt, priority: job.priority, want: want.clone() };
-                self.cache[*id].claims.enqueue(claim, holds);
-            }
+            self.locks.enqueue(waiter, &job.requests);
+            job.is_queued = true;
             self.counters.conflicts += 1;
             self.wounds_due.push_back((now + self.tuning.wound_grace, job.attempt));
         }
-        job.awaits = Some(awaits);
-        for (id, want) in uncertain.iter().map(|&place| &job.wants[place]) {
+        for place in conflict.uncertain {
             probe::reached("an add waits for others to end");
-            self.cache[*id].claims.bar_the_way(job.attempt, want.field.as_ref());
+            if !job.requests[place].needs_exact_value {
+                self.locks.dequeue(waiter, &job.requests[place..=place]);
+                job.requests[place].needs_exact_value = true;
+                self.locks.enqueue(waiter, &job.requests[place..=place]);
+            }
         }
+        let request = &job.requests[conflict.first];
+        self.locks.get_mut(&request.lock).expect("it is queued there").sleep(waiter, request);
+        job.sleeps_on = Some(conflict.first);
         if job.wounds {
-            self.wound(&job, now);
+            self.wound_younger_holders(&job, now);
         }
         self.jobs.insert(job.attempt, job);
     }
 
-    /// The holders that a job may be waiting for. Those that it could share with do not count,
-    /// unless that counter is what holds it up.
-    fn holders_in_the_way<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = &'a Claim> {
-        job.wants.iter().flat_map(move |(id, want)| {
-            let key = &self.cache[*id];
-            let counter = || key.integer(want.field.as_ref());
-            let admission = key.claims.admit(want, counter, &self.tuning);
-            let waits = !matches!(admission, Admission::Granted | Admission::Crowded);
-            let holders = waits.then(|| key.claims.holders(want.field.as_ref()));
-            holders.into_iter().flatten().filter(move |claim| claim.want.meets(want))
+    fn reason_not_to_wait(&self, job: &Job) -> Option<Refusal> {
+        let mut locks = job.requests.iter().filter_map(|it| Some((self.locks.get(&it.lock)?, it)));
+        if !locks.all(|(lock, request)| lock.has_room(job.waiter(), request, &self.tuning)) {
+            probe::reached("a key's queue is full");
+            return Some(Refusal::Busy);
+        }
+        if self.locks_held_against(job).any(|(lock, it)| lock.has_stuck_holder(it.mode)) {
+            probe::reached("a write meets a stuck intent");
+            return Some(Refusal::Blocked);
+        }
+        None
+    }
+
+    /// The locks whose holders a job is waiting for. A counter that it could share does not count.
+    fn locks_held_against<'a>(
+        &'a self,
+        job: &'a Job,
+    ) -> impl Iterator<Item = (&'a Lock, &'a LockRequest)> {
+        job.requests.iter().filter_map(|request| {
+            let lock = self.locks.get(&request.lock)?;
+            let result = lock.check_holders(request, || self.counter(&request.lock), &self.tuning);
+            (!matches!(result, LockResult::Granted | LockResult::Crowded))
+                .then_some((lock, request))
         })
     }
 
+    /// The job has waited long enough for it to be worth telling others.
     pub(crate) fn end_grace(&mut self, attempt: Attempt, now: Instant) {
-        if let Some(mut job) = self.jobs.remove(&attempt) {
-            job.wounds = true;
-            self.wound(&job, now);
-            self.jobs.insert(attempt, job);
+        let Some(mut job) = self.jobs.remove(&attempt) else { return };
+        job.wounds = true;
+        self.wound_younger_holders(&job, now);
+        if !matches!(job.task, Task::Expire) {
+            let lock = job.sleeps_on.map(|place| &job.requests[place].lock);
+            let contended = lock.and_then(|lock| self.contention(lock));
+            let message = ToCoordinator::Waiting { call: attempt, contended };
+            self.outbox.send(Effect::Reply { to: job.from, message });
+        }
+        self.jobs.insert(attempt, job);
+    }
+
+    /// The lock's key and the length of its queue, if that is long enough to speak of.
+    pub(crate) fn contention(&self, id: &LockId) -> Option<(Blob, u32)> {
+        let waiting = self.locks.get(id)?.queue_length();
+        (waiting >= CONTENDED_QUEUE).then(|| (self.cache[id.key].name.clone(), waiting as u32))
+    }
+
+    fn wound_younger_holders(&mut self, job: &Job, now: Instant) {
+        let locks = self.locks_held_against(job);
+        let victims = locks.flat_map(|(lock, it)| lock.holders_to_wound(it.mode, job.priority));
+        for victim in victims.collect::<Vec<_>>() {
+            self.wound(victim, now);
         }
     }
 
-    fn wound(&mut self, job: &Job, now: Instant) {
-        let younger = self.holders_in_the_way(job).filter(|claim| claim.priority >= job.priority);
-        for victim in younger.map(|claim| claim.attempt).collect::<Vec<_>>() {
-            probe::reached("an older waiter wounds a holder");
-            self.push(victim, now);
+    fn wound(&mut self, attempt: Attempt, now: Instant) {
+        let intent = self.intents.get_mut(&attempt).expect("a lock goes with its intent");
+        if intent.holder.status != HolderStatus::Running {
+            return;
+        }
+        probe::reached("an older waiter wounds a holder");
+        let wound = |holder: &mut LockHolder| holder.status = HolderStatus::Wounded;
+        self.locks.update(&mut intent.holder, &intent.requests, wound);
+        match intent.coordinator {
+            Some(to) => {
+                self.outbox.send(Effect::Reply { to, message: ToCoordinator::Wound { attempt } })
+            }
+            // The log does not say who coordinates an inherited intent.
+            None => self.push(attempt, now),
         }
     }
 
@@ -94,28 +191,45 @@ impl Leader {
         }
     }
 
-    pub(super) fn leave_queues(&mut self, job: &Job) {
-        for (id, _) in job.wants.iter().filter(|_| job.is_queued()) {
-            self.cache[*id].claims.dequeue(job.attempt);
-            self.stirred.push(*id);
+    pub(super) fn stop_sleeping(&mut self, job: &mut Job) {
+        if let Some(request) = job.sleeps_on.take().map(|place| &job.requests[place]) {
+            let lock = self.locks.get_mut(&request.lock).expect("it is queued there");
+            lock.stop_sleeping(job.waiter(), request);
         }
     }
 
-    /// Lets the waiters of every stirred key try again. One that leaves stirs the key anew.
+    pub(super) fn leave_queues(&mut self, job: &mut Job) {
+        if std::mem::take(&mut job.is_queued) {
+            self.locks.dequeue(job.waiter(), &job.requests);
+        }
+    }
+
+    /// Lets whoever waits for a lock that has changed go on, readers first.
     pub(crate) fn wake_waiters(&mut self, clock: &mut Clock) {
-        while !self.stirred.is_empty() {
-            let mut keys = std::mem::take(&mut self.stirred);
-            keys.sort_unstable();
-            keys.dedup();
-            for id in keys {
-                let next = self.cache.get(id).map(|key| key.claims.next_in_line());
-                for attempt in next.into_iter().flatten() {
-                    let is_woken = |job: &Job| job.loads == 0 && job.awaits == Some(id);
-                    if self.jobs.get(&attempt).is_some_and(is_woken) {
-                        let job = self.jobs.remove(&attempt).expect("it was just found");
-                        self.advance(job, clock);
-                    }
-                }
+        while let Some(id) = self.locks.take_lock_to_wake() {
+            for (position, call) in self.locks.take_unblocked_readers(&id) {
+                self.unblock_reader(call, position, clock);
+            }
+            self.wake_sleepers(&id, clock);
+        }
+    }
+
+    /// Takes each class of sleepers in order of priority, as far as the first that must sleep on.
+    fn wake_sleepers(&mut self, id: &LockId, clock: &mut Clock) {
+        let mut done = None;
+        while let Some((class, owner)) = self.locks.get(id).and_then(|it| it.next_sleeper(done)) {
+            let job = &self.jobs[&owner.attempt];
+            let request = &job.requests[job.sleeps_on.expect("it is among the sleepers")];
+            let sleeps_on = match self.check_lock(job, request) {
+                LockResult::Waits => true,
+                LockResult::Uncertain => request.needs_exact_value,
+                LockResult::Granted | LockResult::Crowded | LockResult::Fails(_) => false,
+            };
+            if sleeps_on {
+                done = Some(class);
+            } else {
+                let job = self.jobs.remove(&owner.attempt).expect("it was just found");
+                self.advance(job, clock);
             }
         }
     }
@@ -123,7 +237,7 @@ impl Leader {
     pub(crate) fn sweep_jobs(&mut self, clock: &mut Clock) {
         let (now, patience) = (clock.now(), self.tuning.write_patience);
         let expired =
-            self.jobs.values().filter(|job| job.is_queued() && job.arrived + patience <= now);
+            self.jobs.values().filter(|job| job.is_queued && job.arrived + patience <= now);
         for attempt in expired.map(|job| job.attempt).collect::<Vec<_>>() {
             self.cancel(attempt, clock);
         }

@@ -67,7 +67,7 @@ fn a_younger_writer_waits_and_wounds_nobody() {
     let older = rig.prepare("SET a 1, SET b 1");
     let younger = rig.send("SET b 2");
     rig.pass(200);
-    assert_eq!((rig.sent(Push), &*rig.answer(younger)), (0, WAITING));
+    assert_eq!((rig.sent(Push) + rig.sent(Wound), &*rig.answer(younger)), (0, WAITING));
     assert_eq!([rig.decide(&older), rig.answer(younger)], ["ok", "ok"]);
     assert_eq!(rig.run("GET b"), "2");
 }
@@ -80,10 +80,71 @@ fn of_two_that_each_hold_what_the_other_wants_the_older_goes_first() {
     let younger = rig.send("SET a younger, SET b younger, SET c younger");
     let prepares = rig.intercept(Prepare);
     rig.deliver(&[0, 3, 1, 2].map(|place| prepares[place].clone()));
-    assert_eq!(rig.sent(Push), 0, "a younger holder gets a moment's grace");
+    assert_eq!(rig.sent(Push) + rig.sent(Wound), 0, "a younger holder gets a moment's grace");
     rig.pass(50);
     assert_eq!([rig.answer(older), rig.answer(younger)], ["ok", "ok"]);
     assert_eq!(rig.run("GET a, GET b, GET c"), "younger younger younger");
+}
+
+#[test]
+fn an_older_writer_lets_younger_holders_finish_unless_they_wait() {
+    let mut rig = Rig::new();
+    rig.delay(Decide);
+    let older = rig.send("SET b 0");
+    let decide = rig.intercept(Decide);
+    rig.delay(Prepared);
+    let holders = [(); 20].map(|()| rig.send("ADD a 1, ADD b 1"));
+    rig.deliver(&decide);
+    rig.pass(50);
+    rig.allow(Prepared);
+    assert!(holders.into_iter().chain([older]).all(|ticket| rig.answer(ticket) == "ok"));
+    assert_eq!([Wound, Prepare, Release, Push].map(|kind| rig.sent(kind)), [20, 20, 0, 0]);
+}
+
+#[test]
+fn a_deadlock_through_a_waiting_decide_ends_with_the_younger_giving_way() {
+    let mut rig = Rig::new();
+    rig.delay(Prepare);
+    let older = rig.send("SET a older, SET c older, SET b older");
+    let prepares = rig.intercept(Prepare);
+    // Its anchor is `b`, which has the most to log.
+    let younger = rig.prepare("SET b the-younger-one, SET c younger");
+    rig.deliver(&prepares);
+    rig.decide(&younger);
+    rig.pass(5);
+    assert_eq!([rig.answer(older), rig.answer(younger.ticket)], ["ok", "ok"]);
+    assert_eq!(rig.run("GET b, GET c"), "the-younger-one younger");
+}
+
+#[test]
+fn a_false_guard_is_refused_at_once_whatever_else_is_locked() {
+    // The guard is on the locked key's shard, on the anchor, and on another participant.
+    for guard in ["IF b2 EQ 1", "IF a EQ 1", "IF c EQ 1"] {
+        let mut rig = Rig::new();
+        let holder = rig.prepare("SET a2 1, SET b 1");
+        let loser = rig.send(&format!("ID a7, {guard}, SET a3 2, SET b 2"));
+        rig.pass(2);
+        assert_eq!([rig.answer(loser), rig.decide(&holder)], ["aborted: Guard", "ok"]);
+    }
+}
+
+#[test]
+fn a_guard_on_a_locked_key_waits_for_the_write_that_may_make_it_true() {
+    let mut rig = Rig::new();
+    rig.delay(Resolve);
+    assert_eq!(rig.run("SET a 1, SET b 1"), "ok");
+    let guarded = rig.send("IF b EQ 1, SET b 2");
+    rig.allow(Resolve);
+    assert_eq!(rig.wait(guarded), "ok");
+}
+
+#[test]
+fn a_guard_that_its_own_transaction_makes_true_is_not_tried_early() {
+    let mut rig = Rig::new();
+    let holder = rig.prepare("SET a2 1, SET b 1");
+    let waiter = rig.send("SET a 5, IF a EQ 5, SET b 2");
+    rig.pass(50);
+    assert_eq!([rig.decide(&holder), rig.wait(waiter)], ["ok", "ok"]);
 }
 
 #[test]

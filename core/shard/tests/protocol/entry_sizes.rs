@@ -53,7 +53,12 @@ fn resends_that_wake_together_log_no_receipt_and_are_answered_a_few_at_a_time() 
     rig.pass(50);
     rig.fail_over('d');
     rig.shard('d').stalls.loads = true;
-    let copies: Vec<_> = (0..40).map(|_| rig.send(order)).collect();
+    // Copies that reach one coordinator together would be sent on as one.
+    let send_elsewhere = |_| {
+        rig.use_coordinator_ahead_by(0);
+        rig.send(order)
+    };
+    let copies: Vec<_> = (0..40).map(send_elsewhere).collect();
     rig.shard('d').stalls.loads = false;
     rig.pass(1);
     assert!(copies.iter().filter(|&&copy| rig.answer(copy) == "ok").count() <= 11);

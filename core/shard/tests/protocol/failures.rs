@@ -99,6 +99,19 @@ fn no_decide_goes_to_an_anchor_that_has_gone_quiet() {
 }
 
 #[test]
+fn no_decide_goes_to_an_anchor_that_lost_its_majority_a_moment_ago() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("SET a 10"), "ok");
+    rig.shard('a').cut_off();
+    let decides = rig.sent(Decide);
+    rig.pass(10);
+    let transfer = rig.send(TRANSFER);
+    rig.pass(400);
+    assert_eq!((rig.sent(Decide), rig.report('b').open_intents), (decides, 0));
+    assert_eq!([rig.run("ADD b 1"), rig.wait(transfer)], ["ok", "Unavailable"]);
+}
+
+#[test]
 fn keys_are_let_go_while_a_silent_participant_is_waited_for() {
     let mut rig = Rig::new();
     rig.shard('c').cut_off();

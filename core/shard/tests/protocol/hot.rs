@@ -28,25 +28,46 @@ fn a_line_for_two_hot_keys_holds_nothing_and_is_served_in_order() {
 }
 
 #[test]
-fn a_hopeless_line_turns_newcomers_away_at_once_and_other_keys_do_not_notice() {
-    const BOTH: &str = "ADD b 1, GET b, ADD c 1, GET c";
-    let mut rig = Rig::tuned(|it| it.coordinator.short_line = 4);
+fn a_queue_for_two_hot_keys_that_stands_is_shed_and_other_keys_do_not_notice() {
+    const BOTH: &str = "SET b 1, SET c 1";
+    let mut rig = Rig::new();
     heat_up(&mut rig);
     rig.delay(Decide);
-    let line: Vec<_> = (0..100).map(|_| rig.send(BOTH)).collect();
-    for _ in 0..8 {
+    let mut tickets = Vec::new();
+    for _ in 0..50 {
+        tickets.extend((0..20).map(|_| rig.send(BOTH)));
         let decide = rig.intercept(Decide);
         rig.delay(Decide);
-        rig.pass(50);
+        rig.pass(10);
         rig.deliver(&decide);
     }
-    let (prepares, late) = (rig.sent(Prepare), rig.send(BOTH));
-    assert_eq!((&*rig.answer(late), rig.sent(Prepare)), ("Overloaded", prepares));
+    let count = |rig: &Rig, answer| tickets.iter().filter(|&&it| rig.answer(it) == answer).count();
+    assert!(count(&rig, WAITING) <= 20 * 9, "nobody waits for 100 ms");
+    assert!(count(&rig, "ok") >= 49, "the keys are never idle");
     let bystander = rig.send("GET b2, GET c2");
     assert_eq!(rig.answer(bystander), "nil nil");
+    let prepares = rig.sent(Prepare);
+    assert!(prepares <= 16 + 400 + count(&rig, "ok") + 2, "those that were shed cost nothing");
     rig.allow(Decide);
-    assert!(line.iter().all(|&ticket| rig.wait(ticket) == "ok"));
-    assert_eq!(rig.run("GET b, GET c"), "110 110");
+    tickets.iter().for_each(|&ticket| _ = rig.wait(ticket));
+    assert_eq!(count(&rig, "ok") + count(&rig, "Overloaded"), 1000);
+}
+
+#[test]
+fn the_losers_of_a_race_do_not_wait_their_turn_for_its_other_hot_keys() {
+    const CLAIM: &str = "IF d EQ free, SET d taken, SET b 1, SET c 1";
+    let mut rig = Rig::new();
+    heat_up(&mut rig);
+    (0..800).for_each(|_| assert_eq!(rig.run("SET d free"), "ok"));
+    rig.delay(Decide);
+    let racers: Vec<_> = (0..200).map(|_| rig.send(CLAIM)).collect();
+    let winner = rig.intercept(Decide);
+    rig.delay(Decide);
+    rig.deliver(&winner);
+    rig.pass(5);
+    // Two more had been let through to the shards, and are held up by a Decide on its way.
+    let count = |answer| racers.iter().filter(|&&it| rig.answer(it) == answer).count();
+    assert_eq!([count("ok"), count("aborted: Guard"), count(WAITING)], [1, 197, 2]);
 }
 
 #[test]

@@ -15,10 +15,14 @@ fn a_full_coordinator_refuses_at_once() {
 
 #[test]
 fn only_so_many_requests_wait_for_a_lost_shard_and_they_crowd_out_no_others() {
-    let mut rig = Rig::tuned(|tuning| tuning.coordinator.max_held = 1);
+    let mut rig = Rig::tuned(|tuning| {
+        let it = &mut tuning.coordinator;
+        (it.window_floor, it.max_requests, it.short_queue) = (1, 2, 1);
+    });
     rig.shard('b').cut_off();
     rig.pass(1000);
-    let held = rig.send("SET b 1");
+    // One is under way, and two fill the queue.
+    let [.., held] = [(); 3].map(|()| rig.send("SET b 1"));
     rig.pass(500);
     let (extra, healthy) = (rig.send("SET b 2"), rig.send("SET c 1"));
     assert_eq!([held, extra, healthy].map(|it| rig.answer(it)), [WAITING, "Unavailable", "ok"]);
@@ -68,7 +72,8 @@ fn full_disks_take_deletes_across_shards_but_nothing_that_adds_data() {
 
 #[test]
 fn a_new_leader_pushes_what_it_inherits_a_few_at_a_time() {
-    let mut rig = Rig::tuned(|tuning| tuning.shard.cleanup_budget = 10);
+    let mut rig =
+        Rig::tuned(|it| (it.shard.cleanup_budget, it.coordinator.window_floor) = (10, 1000));
     (0..100).for_each(|_| drop(rig.prepare(TRANSFER)));
     rig.kill_coordinator();
     rig.fail_over('b');

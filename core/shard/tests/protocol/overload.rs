@@ -1,33 +1,49 @@
 //! More work than there is room for: who waits, who is refused, and who never notices.
 
+use std::time::Duration;
+
 use crate::rig::{Kind::*, Rig, TRANSFER, WAITING};
+
+/// Shards here take no time, so a window that followed their rate would never be full.
+fn with_fixed_window(requests: usize) -> Rig {
+    Rig::tuned(|it| {
+        it.coordinator.window_floor = requests;
+        it.coordinator.target_delay = Duration::ZERO;
+        it.coordinator.short_queue = 8;
+    })
+}
+
+/// Lets the commits that are under way be answered after 10 ms, and holds back the next ones.
+fn serve_one_round(rig: &mut Rig) {
+    rig.pass(10);
+    let decided = rig.intercept(Decided);
+    rig.delay(Decided);
+    rig.deliver(&decided);
+}
 
 #[test]
 fn a_burst_is_waited_out() {
-    let mut rig = Rig::tuned(|it| it.coordinator.window = 2);
+    let mut rig = with_fixed_window(2);
     rig.delay(Decided);
     let burst: Vec<_> = (0..100).map(|_| rig.send(TRANSFER)).collect();
     assert_eq!(rig.sent(Prepare), 2);
-    rig.pass(400);
+    rig.pass(280);
     rig.allow(Decided);
     assert!(burst.iter().all(|&ticket| rig.answer(ticket) == "ok"));
 }
 
 #[test]
 fn a_queue_that_stands_is_shed_quickly_and_at_no_cost_to_the_shards() {
-    let mut rig = Rig::tuned(|it| it.coordinator.window = 2);
+    let mut rig = with_fixed_window(2);
     let mut tickets = Vec::new();
     // Three arrive in the time that two are served.
     for _ in 0..300 {
         rig.delay(Decided);
         tickets.extend([(); 3].map(|()| rig.send(TRANSFER)));
-        rig.pass(10);
-        let decided = rig.intercept(Decided);
-        rig.delay(Decided);
-        rig.deliver(&decided);
+        serve_one_round(&mut rig);
     }
     let count = |rig: &Rig, answer| tickets.iter().filter(|&&it| rig.answer(it) == answer).count();
-    assert!(count(&rig, WAITING) <= 3 * 12, "nobody waits much more than 100 ms");
+    assert!(count(&rig, WAITING) <= 3 * 9, "nobody waits for 100 ms");
     assert!(count(&rig, "ok") >= 2 * 299, "the shards are never idle");
     rig.allow(Decided);
     let (served, shed) = (count(&rig, "ok"), count(&rig, "Overloaded"));
@@ -35,22 +51,85 @@ fn a_queue_that_stands_is_shed_quickly_and_at_no_cost_to_the_shards() {
 }
 
 #[test]
-fn even_when_no_refusal_can_be_afforded_nobody_waits_longer_than_a_burst() {
-    let mut rig = Rig::tuned(|it| (it.coordinator.window, it.coordinator.max_shed) = (1, 0));
+fn a_short_queue_is_not_overload_however_slowly_it_moves() {
+    let mut rig = with_fixed_window(1);
+    rig.delay(Decided);
+    let queue = [(); 6].map(|()| rig.send("ADD b 1"));
+    for _ in queue {
+        rig.pass(200);
+        serve_one_round(&mut rig);
+    }
+    assert_eq!(queue.map(|ticket| rig.answer(ticket)), ["ok"; 6]);
+}
+
+#[test]
+fn nobody_queues_for_longer_than_the_timeout() {
+    let mut rig = with_fixed_window(1);
     rig.shard('b').stalls.log = true;
-    let [.., last] = [(); 20].map(|()| rig.send("ADD b 1"));
-    rig.pass(990);
+    let [.., last] = [(); 5].map(|()| rig.send("ADD b 1"));
+    rig.pass(1990);
     assert_eq!(rig.answer(last), WAITING);
     rig.pass(20);
     assert_eq!(rig.answer(last), "Overloaded");
 }
 
 #[test]
-fn calls_that_are_stuck_do_not_keep_others_out() {
-    let mut rig = Rig::tuned(|it| it.coordinator.window = 2);
+fn a_stalled_shard_fills_only_its_own_window() {
+    let mut rig = with_fixed_window(2);
     rig.shard('b').stalls.log = true;
-    let stuck = [rig.send("SET b 1"), rig.send("SET b2 1")];
-    assert_eq!([rig.run("SET c 1"), rig.answer(stuck[0])], ["ok", WAITING]);
+    let stuck: Vec<_> = (0..100).map(|n| rig.send(&format!("SET b{n} 1"))).collect();
+    let other = rig.send("SET c 1");
+    assert_eq!([rig.answer(other), rig.answer(stuck[0])], ["ok", WAITING]);
+    assert_eq!(rig.sent(Decide), 3);
+}
+
+#[test]
+fn transactions_that_a_stalled_participant_holds_up_soon_leave_their_anchors_window() {
+    let mut rig = with_fixed_window(2);
+    rig.shard('b').stalls.log = true;
+    (0..100).for_each(|_| _ = rig.send(TRANSFER));
+    let other = rig.send("SET a2 1");
+    rig.pass(30);
+    assert_eq!((&*rig.answer(other), rig.sent(Prepare)), ("ok", 3));
+}
+
+#[test]
+fn a_flood_for_one_key_does_not_delay_the_other_keys_of_its_shard() {
+    let mut rig = with_fixed_window(2);
+    rig.delay(Decided);
+    (0..100).for_each(|_| _ = rig.send("ADD b 1"));
+    for round in 0..100 {
+        (0..20).for_each(|_| _ = rig.send("ADD b 1"));
+        let bystander = rig.send(&format!("SET b{round} 1"));
+        (0..2).for_each(|_| serve_one_round(&mut rig));
+        // The flood's first requests were queued before their key was known to be popular.
+        assert!(round < 15 || rig.answer(bystander) == "ok", "in round {round}");
+    }
+}
+
+#[test]
+fn requests_that_wait_for_a_key_count_against_that_key_and_not_against_its_shard() {
+    let mut rig = with_fixed_window(4);
+    let holder = rig.prepare("SET a 1, SET b 1");
+    let waiters: Vec<_> = (0..100).map(|_| rig.send("ADD b 1")).collect();
+    rig.pass(5);
+    let bystander = rig.send("SET b2 1");
+    rig.pass(30);
+    assert_eq!(rig.answer(bystander), "ok");
+    assert!(rig.report('b').waiting <= 12, "{} are waiting in the shard", rig.report('b').waiting);
+    assert_eq!(rig.decide(&holder), "ok");
+    assert!(waiters.iter().all(|&ticket| rig.wait(ticket) == "ok"));
+}
+
+#[test]
+fn a_resent_request_joins_its_first_copy_and_sends_nothing() {
+    const TRADE: &str = "ID a7, ADD a -1, ADD b 1";
+    let mut rig = Rig::new();
+    let first = rig.prepare(TRADE);
+    let copies = [(); 3].map(|()| rig.send(TRADE));
+    assert_eq!((rig.sent(Prepare), &*rig.decide(&first)), (1, "ok"));
+    assert_eq!(copies.map(|ticket| rig.answer(ticket)), ["ok"; 3]);
+    assert_eq!(rig.run("GET a, GET b"), "9 11");
 }
 
 #[test]

@@ -280,7 +280,8 @@ fn five_thousand_readers_of_a_dead_coordinators_keys_cost_one_lookup_a_shard() {
     let each = |verb: &str, operand: &str| {
         participants.map(|key| format!("{verb} {key}{operand}")).join(", ")
     };
-    let mut rig = Rig::new();
+    // All of them are let through to the shards at once.
+    let mut rig = Rig::tuned(|tuning| tuning.coordinator.window_floor = 50_000);
     assert_eq!(rig.run(&each("SET", " 1")), "ok");
     rig.prepare(&format!("SET a 2, {}", each("SET", " 2")));
     rig.kill_coordinator();

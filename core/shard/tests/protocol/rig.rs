@@ -43,6 +43,7 @@ pub enum Kind {
     Lookup,
     Status,
     Read,
+    Wound,
     Other,
 }
 
@@ -67,6 +68,7 @@ impl Letter {
             Message::Shard(ToShard::Read { .. }) => Kind::Read,
             Message::Coordinator(ToCoordinator::Prepared { .. }) => Kind::Prepared,
             Message::Coordinator(ToCoordinator::Decided { .. }) => Kind::Decided,
+            Message::Coordinator(ToCoordinator::Wound { .. }) => Kind::Wound,
             _ => Kind::Other,
         }
     }

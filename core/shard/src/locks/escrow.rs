@@ -5,6 +5,8 @@
 //! down to the values from which it could start, so admitting one is a comparison of ranges,
 //! however many are pending.
 
+use std::collections::BTreeMap;
+
 use tallyport_model::step::{Fault, Op, Reason, Step, Test};
 
 const MIN: i128 = i64::MIN as i128;
@@ -23,51 +25,65 @@ pub struct Escrow {
 }
 
 /// What all the attempts that are pending on one counter come to.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Default)]
 pub struct Pool {
     /// The sums of the debits and of the credits.
     falls: i128,
     rises: i128,
-    /// The tightest limits on the counter's range.
-    floor: i128,
-    ceiling: i128,
-    /// How many attempts set each of those.
-    at_floor: u32,
-    at_ceiling: u32,
+    /// The limits that the attempts' guards put on the counter's range.
+    floors: Limits,
+    ceilings: Limits,
+}
+
+/// How many attempts set each limit. The limits of a 64-bit integer bind everybody, and are left out.
+#[derive(Debug, Default)]
+struct Limits(BTreeMap<i128, u32>);
+
+impl Limits {
+    fn add(&mut self, limit: i128) {
+        *self.0.entry(limit).or_default() += 1;
+    }
+
+    fn remove(&mut self, limit: i128) {
+        let count = self.0.get_mut(&limit).expect("only a limit that was added is removed");
+        *count -= 1;
+        if *count == 0 {
+            self.0.remove(&limit);
+        }
+    }
 }
 
 impl Pool {
-    pub fn of<'a>(pending: impl IntoIterator<Item = &'a Escrow>) -> Pool {
-        let (floor, ceiling) = (i128::MIN, i128::MAX);
-        let mut pool = Pool { falls: 0, rises: 0, floor, ceiling, at_floor: 0, at_ceiling: 0 };
-        pending.into_iter().for_each(|escrow| pool.add(escrow));
-        pool
-    }
-
     pub fn add(&mut self, escrow: &Escrow) {
         let (floor, ceiling) = escrow.limits();
         self.falls += escrow.amount.min(0);
         self.rises += escrow.amount.max(0);
-        if floor > self.floor {
-            (self.floor, self.at_floor) = (floor, 0);
+        if floor > MIN {
+            self.floors.add(floor);
         }
-        if ceiling < self.ceiling {
-            (self.ceiling, self.at_ceiling) = (ceiling, 0);
+        if ceiling < MAX {
+            self.ceilings.add(ceiling);
         }
-        self.at_floor += u32::from(floor == self.floor);
-        self.at_ceiling += u32::from(ceiling == self.ceiling);
     }
 
-    /// `rest` is looked at only if this was the last attempt to set one of the limits.
-    pub fn remove<'a>(&mut self, escrow: &Escrow, rest: impl IntoIterator<Item = &'a Escrow>) {
+    pub fn remove(&mut self, escrow: &Escrow) {
         let (floor, ceiling) = escrow.limits();
         self.falls -= escrow.amount.min(0);
         self.rises -= escrow.amount.max(0);
-        self.at_floor -= u32::from(floor == self.floor);
-        self.at_ceiling -= u32::from(ceiling == self.ceiling);
-        if self.at_floor == 0 || self.at_ceiling == 0 {
-            *self = Pool::of(rest);
+        if floor > MIN {
+            self.floors.remove(floor);
         }
+        if ceiling < MAX {
+            self.ceilings.remove(ceiling);
+        }
+    }
+
+    fn floor(&self) -> i128 {
+        self.floors.0.last_key_value().map_or(MIN, |(&floor, _)| floor)
+    }
+
+    fn ceiling(&self) -> i128 {
+        self.ceilings.0.first_key_value().map_or(MAX, |(&ceiling, _)| ceiling)
     }
 }
 
@@ -114,8 +130,8 @@ impl Escrow {
     /// May this attempt join those `pending` on a counter whose settled value is `value`?
     pub fn judge(&self, value: i64, pending: &Pool) -> Verdict {
         let (low, high) = (i128::from(value) + pending.falls, i128::from(value) + pending.rises);
-        let floor = self.limits().0.max(pending.floor);
-        let ceiling = self.limits().1.min(pending.ceiling);
+        let floor = self.limits().0.max(pending.floor());
+        let ceiling = self.limits().1.min(pending.ceiling());
         match (self.too_low, self.too_high) {
             (Some(fault), _) if high < self.least => Verdict::Refused(fault),
             (_, Some(fault)) if low > self.most => Verdict::Refused(fault),
@@ -146,6 +162,12 @@ mod tests {
         Escrow::of(ops.iter().zip(1..).map(step).collect::<Vec<_>>().iter()).unwrap()
     }
 
+    fn pool_of(pending: &[Escrow]) -> Pool {
+        let mut pool = Pool::default();
+        pending.iter().for_each(|escrow| pool.add(escrow));
+        pool
+    }
+
     fn add(amount: i64) -> Op {
         Op::Add { field: None, amount }
     }
@@ -156,25 +178,25 @@ mod tests {
 
     #[test]
     fn the_last_unit_is_neither_oversold_nor_falsely_sold_out() {
-        assert_eq!(take(1).judge(2, &Pool::of(&[take(1)])), Verdict::Granted);
-        assert_eq!(take(1).judge(2, &Pool::of(&[take(1), take(1)])), Verdict::Uncertain);
+        assert_eq!(take(1).judge(2, &pool_of(&[take(1)])), Verdict::Granted);
+        assert_eq!(take(1).judge(2, &pool_of(&[take(1), take(1)])), Verdict::Uncertain);
         let sold_out = Verdict::Refused(Fault { reason: Reason::Guard, position: 1 });
-        assert_eq!(take(3).judge(2, &Pool::of(&[take(1)])), sold_out);
+        assert_eq!(take(3).judge(2, &pool_of(&[take(1)])), sold_out);
     }
 
     #[test]
     fn an_unguarded_add_may_not_break_a_pending_guard() {
-        assert_eq!(escrow(&[add(-1)]).judge(5, &Pool::of(&[take(5)])), Verdict::Uncertain);
-        assert_eq!(escrow(&[add(1)]).judge(5, &Pool::of(&[take(5)])), Verdict::Granted);
+        assert_eq!(escrow(&[add(-1)]).judge(5, &pool_of(&[take(5)])), Verdict::Uncertain);
+        assert_eq!(escrow(&[add(1)]).judge(5, &pool_of(&[take(5)])), Verdict::Granted);
     }
 
     #[test]
     fn a_guard_binds_the_others_only_until_the_last_of_its_kind_leaves() {
         let choosy = escrow(&[Op::Guard { field: None, test: Test::AtLeast(9) }]);
-        let mut pool = Pool::of(&[choosy, choosy, take(1)]);
-        pool.remove(&choosy, &[choosy, take(1)]);
+        let mut pool = pool_of(&[choosy, choosy, take(1)]);
+        pool.remove(&choosy);
         assert_eq!(take(1).judge(10, &pool), Verdict::Uncertain);
-        pool.remove(&choosy, &[take(1)]);
+        pool.remove(&choosy);
         assert_eq!(take(9).judge(10, &pool), Verdict::Granted);
         assert_eq!(take(10).judge(10, &pool), Verdict::Uncertain);
     }
@@ -183,7 +205,7 @@ mod tests {
     fn no_intermediate_sum_may_overflow() {
         let there_and_back = escrow(&[add(10), add(-10)]);
         let pending = [escrow(&[add(5)])];
-        assert_eq!(there_and_back.judge(i64::MAX - 15, &Pool::of(&pending)), Verdict::Granted);
-        assert_eq!(there_and_back.judge(i64::MAX - 14, &Pool::of(&pending)), Verdict::Uncertain);
+        assert_eq!(there_and_back.judge(i64::MAX - 15, &pool_of(&pending)), Verdict::Granted);
+        assert_eq!(there_and_back.judge(i64::MAX - 14, &pool_of(&pending)), Verdict::Uncertain);
     }
 }

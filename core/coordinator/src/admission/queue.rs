@@ -1,0 +1,154 @@
+//! The requests that wait for one limiter: fair queueing, with load shedding in the manner of CoDel.
+//!
+//! Requests that name a popular key form one *flow* for each such key, and all others form one more.
+//! Every other turn goes to those others, and the popular keys take the remaining turns in rotation.
+//! A flood of requests for a few keys therefore cannot delay the rest. Within a flow, the oldest
+//! request goes first.
+//!
+//! A burst is waited out. A queue that has not emptied for `Tuning::burst_interval` is overloaded,
+//! and until it does empty, a request that has waited for `Tuning::overload_timeout` is refused.
+//! The refusal is not made sooner because a refusal costs something too: a client that waits is not
+//! sending its request again.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tallyport_model::{HashMap, Instant};
+
+use crate::Tuning;
+
+/// A hash of the most popular key that a request names, or `None` if none of its keys is popular.
+pub type Flow = Option<u64>;
+
+/// A request that is waiting.
+#[derive(Debug, Clone, Copy)]
+pub struct Queued {
+    /// Its place among the coordinator's calls.
+    pub call: usize,
+    pub weight: usize,
+    pub submitted: Instant,
+}
+
+#[derive(Default)]
+pub struct AdmissionQueue {
+    ordinary: VecDeque<Queued>,
+    /// None of these is empty.
+    popular: HashMap<u64, VecDeque<Queued>>,
+    /// The keys of `popular`, with the one whose turn is next at the front.
+    rotation: VecDeque<u64>,
+    is_popular_turn: bool,
+    len: usize,
+    /// Since when no request has been admitted without waiting.
+    standing_since: Option<Instant>,
+    is_overloaded: bool,
+}
+
+impl AdmissionQueue {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub fn len_of(&self, flow: Flow) -> usize {
+        flow.map_or(Some(&self.ordinary), |key| self.popular.get(&key)).map_or(0, VecDeque::len)
+    }
+
+    pub fn push(&mut self, flow: Flow, request: Queued, now: Instant) {
+        self.standing_since.get_or_insert(now);
+        self.len += 1;
+        let requests = match flow {
+            None => &mut self.ordinary,
+            Some(key) => self.popular.entry(key).or_insert_with(|| {
+                self.rotation.push_back(key);
+                VecDeque::new()
+            }),
+        };
+        match requests.back() {
+            // It has already spent time elsewhere, such as in another queue.
+            Some(last) if last.submitted > request.submitted => {
+                let place = requests.partition_point(|it| it.submitted <= request.submitted);
+                requests.insert(place, request);
+            }
+            _ => requests.push_back(request),
+        }
+    }
+
+    /// The request whose turn it is, if it fits.
+    pub fn pop_if(&mut self, fits: impl FnOnce(&mut Queued) -> bool) -> Option<Queued> {
+        let is_popular_turn = self.is_popular_turn || self.ordinary.is_empty();
+        let request = match self.rotation.front().copied().filter(|_| is_popular_turn) {
+            None => self.ordinary.pop_front_if(fits)?,
+            Some(key) => {
+                let requests = self.popular.get_mut(&key).expect("it is in the rotation");
+                let request = requests.pop_front_if(fits)?;
+                self.rotation.pop_front();
+                if requests.is_empty() {
+                    self.popular.remove(&key);
+                } else {
+                    self.rotation.push_back(key);
+                }
+                request
+            }
+        };
+        self.is_popular_turn = !is_popular_turn;
+        self.len -= 1;
+        Some(request)
+    }
+
+    pub fn remove(&mut self, flow: Flow, call: usize) {
+        let requests = flow.map_or(Some(&mut self.ordinary), |key| self.popular.get_mut(&key));
+        let requests = requests.expect("a request is in its flow");
+        let place = requests.iter().position(|it| it.call == call);
+        requests.remove(place.expect("a request is in its flow"));
+        self.len -= 1;
+        if requests.is_empty() {
+            self.forget_empty_flows();
+        }
+    }
+
+    /// A request has been admitted, and none is left waiting.
+    pub fn note_drained(&mut self) {
+        (self.standing_since, self.is_overloaded) = (None, false);
+    }
+
+    /// How long a request may wait here. `outage` is how long the destination has had no leader, and
+    /// `is_crowded` is whether enough requests are waiting to speak of overload at all.
+    pub fn timeout(
+        &mut self,
+        outage: Option<Duration>,
+        is_crowded: bool,
+        tuning: &Tuning,
+        now: Instant,
+    ) -> Duration {
+        if let Some(outage) = outage {
+            // An election is not overload, and its backlog gets the same chance as a burst.
+            (self.standing_since, self.is_overloaded) = (Some(now), false);
+            return if outage >= tuning.leaderless {
+                3 * tuning.sweep
+            } else {
+                tuning.queue_timeout
+            };
+        }
+        let stands = self.standing_since.is_some_and(|since| now - since >= tuning.burst_interval);
+        self.is_overloaded |= stands && is_crowded;
+        if self.is_overloaded { tuning.overload_timeout } else { tuning.queue_timeout }
+    }
+
+    /// Takes out every request that has waited for `timeout`.
+    pub fn expire(&mut self, timeout: Duration, now: Instant, mut expired: impl FnMut(Queued)) {
+        for requests in self.popular.values_mut().chain([&mut self.ordinary]) {
+            while let Some(request) = requests.pop_front_if(|it| now - it.submitted >= timeout) {
+                self.len -= 1;
+                expired(request);
+            }
+        }
+        self.forget_empty_flows();
+    }
+
+    fn forget_empty_flows(&mut self) {
+        self.popular.retain(|_, requests| !requests.is_empty());
+        self.rotation.retain(|key| self.popular.contains_key(key));
+    }
+}

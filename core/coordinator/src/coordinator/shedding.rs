@@ -1,0 +1,65 @@
+//! Load shedding: refusing the requests that have queued for too long, and saying so in the log.
+
+use std::time::Duration;
+
+use tallyport_model::{Clock, GroupId, Instant, event::Event, probe, request::Answer};
+
+use super::Coordinator;
+use crate::{Effect, admission::LimiterId, routes::Routes};
+
+/// An episode ends when nothing has been shed for this long.
+const EPISODE_GAP: Duration = Duration::from_secs(1);
+
+/// A stretch of time in which requests were being answered `OVERLOADED`.
+pub struct SheddingEpisode {
+    began: Instant,
+    last_refusal: Instant,
+    refused: u64,
+}
+
+impl Coordinator {
+    pub(super) fn shed_expired(&mut self, clock: &mut Clock) {
+        let (now, world) = (clock.now(), &self.world);
+        let outage = |shard| outage(&world.routes, shard, world.tuning.quiet, now);
+        for (limiter, request) in self.admission.sweep(&world.tuning, now, outage) {
+            self.calls[request.call].queued = None;
+            self.shed(request.call, limiter, clock);
+        }
+        if let Some(episode) = self.shedding.take_if(|it| now - it.last_refusal >= EPISODE_GAP) {
+            let SheddingEpisode { began, last_refusal, refused } = episode;
+            let event = Event::SheddingEnded { refused, lasted: last_refusal - began };
+            self.world.effects.push(Effect::Event(event));
+        }
+    }
+
+    /// Refuses a call for which `limiter` has no room.
+    pub(super) fn shed(&mut self, place: usize, limiter: LimiterId, clock: &mut Clock) {
+        let (now, world) = (clock.now(), &self.world);
+        let is_down = |shard| outage(&world.routes, shard, world.tuning.quiet, now).is_some();
+        let error = if self.admission.shard_of(limiter).is_some_and(is_down) {
+            Answer::Unavailable
+        } else {
+            probe::reached("a request is shed");
+            self.note_shed(now - self.calls[place].submitted, now);
+            Answer::Overloaded
+        };
+        let progress = self.calls[place].task.shed(error, &self.world);
+        self.proceed(place, Some(progress), clock);
+    }
+
+    fn note_shed(&mut self, delay: Duration, now: Instant) {
+        let episode = self.shedding.get_or_insert_with(|| {
+            let event = Event::SheddingBegan { queued: self.admission.queued(), delay };
+            self.world.effects.push(Effect::Event(event));
+            SheddingEpisode { began: now, last_refusal: now, refused: 0 }
+        });
+        episode.last_refusal = now;
+        episode.refused += 1;
+    }
+}
+
+/// For how long a shard has been pinged in vain, if it has no leader or one that has gone quiet.
+fn outage(routes: &Routes, shard: GroupId, quiet: Duration, now: Instant) -> Option<Duration> {
+    let silence = routes.silence(shard, now);
+    (routes.leader(shard).is_none() || silence >= quiet).then_some(silence)
+}

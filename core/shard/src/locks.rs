@@ -1,0 +1,224 @@
+//! The lock table: who holds each key or field, who waits for it, and who conflicts with whom.
+//!
+//! It uses multiple-granularity locking. A request for a field of a hash locks that field, and
+//! locks the key in an intention mode, so every lock can be judged by itself from a small matrix of
+//! [modes](Mode). Adds share a counter by [escrow].
+//!
+//! A request yields to every holder and to every *older* waiter, so the oldest never starves. The
+//! exception is a request that will hold nothing, such as an anchor's: it passes those that will,
+//! because it is done in an instant and delays none of them.
+//!
+//! No operation here looks at more than a few holders or waiters, unless it ends the wait of each
+//! one that it looks at. A key with thousands of them therefore costs no more for each request than
+//! a key with ten.
+
+pub mod escrow;
+mod heat;
+mod lock;
+mod mode;
+
+use tallyport_model::{Blob, HashMap, Timestamp, protocol::Attempt, step::Fault};
+
+use self::escrow::Escrow;
+pub use self::{heat::Heat, lock::Lock, mode::Mode};
+use crate::cache::KeyId;
+
+/// What a lock protects: a whole key, or one field of a hash.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LockId {
+    pub key: KeyId,
+    pub field: Option<Blob>,
+}
+
+impl LockId {
+    pub fn whole(key: KeyId) -> LockId {
+        LockId { key, field: None }
+    }
+}
+
+/// One lock that a transaction needs.
+#[derive(Debug, Clone)]
+pub struct LockRequest {
+    pub lock: LockId,
+    pub mode: Mode,
+    /// The amount and the bounds, in the two modes that share a counter.
+    pub escrow: Option<Escrow>,
+    /// Set once its guards have been found to depend on how pending adds end. Younger adds must
+    /// then queue behind it, so that the counter's range can narrow.
+    pub needs_exact_value: bool,
+}
+
+impl LockRequest {
+    pub fn new(lock: LockId, mode: Mode) -> LockRequest {
+        LockRequest { lock, mode, escrow: None, needs_exact_value: false }
+    }
+
+    /// The mode in which it waits, which is what younger requests must yield to.
+    fn queued_mode(&self) -> Mode {
+        if self.needs_exact_value { Mode::unshared(self.mode.writes()) } else { self.mode }
+    }
+}
+
+/// Whether a [`LockRequest`] can be granted.
+#[derive(Debug, PartialEq, Eq)]
+pub enum LockResult {
+    Granted,
+    /// It conflicts with a holder or with an older waiter.
+    Waits,
+    /// It waits because its guards depend on how pending adds end.
+    Uncertain,
+    /// It could share the counter, but too many do already.
+    Crowded,
+    /// A step fails however the pending adds end.
+    Fails(Fault),
+}
+
+/// An attempt that holds or wants locks. Owners sort by priority, oldest first.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Owner {
+    pub priority: Attempt,
+    pub attempt: Attempt,
+}
+
+/// An attempt that has asked for locks and has not been given them yet.
+#[derive(Debug, Clone, Copy)]
+pub struct LockWaiter {
+    pub owner: Owner,
+    /// Whether it will keep its locks after it has run, for two rounds of consensus.
+    pub holds: bool,
+}
+
+/// What the table knows about an intent. Change it only through [`LockTable::update`].
+#[derive(Debug, Clone, Copy)]
+pub struct LockHolder {
+    pub owner: Owner,
+    pub status: HolderStatus,
+    /// The attempt will commit above this timestamp, if at all. It is unset until the intent's
+    /// `Prepared` leaves, and until then the intent is in no reader's way.
+    pub commits_above: Option<Timestamp>,
+}
+
+/// How far others have gone in trying to get an intent out of their way.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum HolderStatus {
+    Running,
+    /// An older request waits for it, and its coordinator has been told.
+    Wounded,
+    /// Its anchor has ignored pushes for so long that waiting for it is pointless.
+    Stuck,
+}
+
+/// Every lock that is held or waited for. The keys are pinned by the plans that asked for them.
+#[derive(Default)]
+pub struct LockTable {
+    locks: HashMap<LockId, Box<Lock>>,
+    /// The locks whose waiters may be able to go on. Each is here at most once.
+    to_wake: Vec<LockId>,
+}
+
+impl LockTable {
+    pub fn get(&self, id: &LockId) -> Option<&Lock> {
+        self.locks.get(id).map(|lock| &**lock)
+    }
+
+    pub fn get_mut(&mut self, id: &LockId) -> Option<&mut Lock> {
+        self.locks.get_mut(id).map(|lock| &mut **lock)
+    }
+
+    /// Whether any intent holds the key or one of its fields.
+    pub fn is_held(&self, key: KeyId) -> bool {
+        self.get(&LockId::whole(key)).is_some_and(Lock::is_held)
+    }
+
+    /// The lock on which a write to this field, or to any part of the key, is pending.
+    pub fn pending_write(&self, key: KeyId, field: Option<&Blob>) -> Option<LockId> {
+        let whole = LockId::whole(key);
+        let lock = self.get(&whole).filter(|lock| lock.has_writer())?;
+        if field.is_none() || !lock.is_held_in(Mode::WriteField) {
+            return Some(whole);
+        }
+        let id = LockId { key, field: field.cloned() };
+        self.get(&id).is_some_and(Lock::has_writer).then_some(id)
+    }
+
+    pub fn grant(&mut self, holder: &LockHolder, requests: &[LockRequest]) {
+        for request in requests {
+            self.locks.entry(request.lock.clone()).or_default().add_holder(holder, request);
+        }
+    }
+
+    pub fn release(&mut self, holder: &LockHolder, requests: &[LockRequest]) {
+        for request in requests {
+            self.change(&request.lock, |lock| lock.remove_holder(holder, request));
+        }
+    }
+
+    /// Changes a holder, and keeps its locks' indexes in step.
+    pub fn update(
+        &mut self,
+        holder: &mut LockHolder,
+        requests: &[LockRequest],
+        change: impl FnOnce(&mut LockHolder),
+    ) {
+        let before = *holder;
+        change(holder);
+        for request in requests {
+            self.change(&request.lock, |lock| lock.update_holder(&before, holder, request));
+        }
+    }
+
+    /// Makes younger requests yield to this one on all of its locks.
+    pub fn enqueue(&mut self, waiter: LockWaiter, requests: &[LockRequest]) {
+        for request in requests {
+            self.locks.entry(request.lock.clone()).or_default().enqueue(waiter, request);
+        }
+    }
+
+    pub fn dequeue(&mut self, waiter: LockWaiter, requests: &[LockRequest]) {
+        for request in requests {
+            self.change(&request.lock, |lock| lock.dequeue(waiter, request));
+        }
+    }
+
+    /// Forgets a reader that has given up. The lock may have let it go already.
+    pub fn remove_reader(&mut self, id: &LockId, position: Timestamp, call: Attempt) {
+        if self.locks.contains_key(id) {
+            self.change(id, |lock| lock.remove_reader(position, call));
+        }
+    }
+
+    /// A lock that has lost a holder or a waiter, or has news of a holder, since it was last taken.
+    pub fn take_lock_to_wake(&mut self) -> Option<LockId> {
+        let id = self.to_wake.pop()?;
+        let lock = self.locks.get_mut(&id).expect("a lock stays until it has been woken");
+        lock.is_to_wake = false;
+        if lock.is_unused() {
+            self.locks.remove(&id);
+        }
+        Some(id)
+    }
+
+    /// The readers of this lock that no pending write holds up any longer, oldest first.
+    pub fn take_unblocked_readers(&mut self, id: &LockId) -> Vec<(Timestamp, Attempt)> {
+        let Some(lock) = self.locks.get_mut(id) else { return Vec::new() };
+        let readers = lock.take_unblocked_readers();
+        if lock.is_unused() {
+            self.locks.remove(id);
+        }
+        readers
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.locks.is_empty()
+    }
+
+    fn change(&mut self, id: &LockId, change: impl FnOnce(&mut Lock)) {
+        let lock = self.locks.get_mut(id).expect("only a lock that is in use is changed");
+        change(lock);
+        if lock.is_unused() {
+            self.locks.remove(id);
+        } else if lock.is_awaited() && !std::mem::replace(&mut lock.is_to_wake, true) {
+            self.to_wake.push(id.clone());
+        }
+    }
+}

@@ -1,0 +1,303 @@
+//! One lock: its holders, the writers that wait for it, and the readers that wait for news of it.
+//!
+//! Each of these is an ordered set, keyed so that every question is answered by the first entry of
+//! a range.
+
+use std::{
+    collections::BTreeSet,
+    ops::Bound::{Excluded, Unbounded},
+};
+
+use tallyport_model::{Timestamp, protocol::Attempt};
+
+use super::{
+    HolderStatus, LockHolder, LockRequest, LockResult, LockWaiter, Mode, Owner,
+    escrow::{Pool, Verdict},
+};
+use crate::Tuning;
+
+const LAST_ATTEMPT: Attempt = Attempt { birth: Timestamp(u64::MAX), incarnation: u64::MAX };
+const LAST_OWNER: Owner = Owner { priority: LAST_ATTEMPT, attempt: LAST_ATTEMPT };
+
+/// Waiters that will hold the lock or will not, in one mode. If the oldest of a class must wait,
+/// so must all of the others. Those that will hold nothing sort first, and so are woken first.
+pub type WaiterClass = (bool, Mode);
+
+/// The state of one key or field that is held or waited for.
+#[derive(Default)]
+pub struct Lock {
+    holders: BTreeSet<(HolderStatus, Mode, Owner)>,
+    /// How many holders there are in each mode.
+    held: [u32; Mode::ALL.len()],
+    /// What the holders that share a counter add up to.
+    pool: Pool,
+    /// The holders that will write, by the timestamp that each will commit above.
+    writers: BTreeSet<(Timestamp, Attempt)>,
+
+    /// The requests that younger ones must yield to.
+    waiters: BTreeSet<(WaiterClass, Owner)>,
+    /// Those of them that are woken by this lock. Each waiter sleeps on only one of its locks.
+    sleepers: BTreeSet<(WaiterClass, Owner)>,
+    /// How many waiters would go on to hold it exclusively.
+    exclusive_waiters: usize,
+
+    /// Each reader waits until no writer could commit at or below its position.
+    readers: BTreeSet<(Timestamp, Attempt)>,
+    /// Every writer that could commit at or below this is being looked up.
+    looked_up_to: Timestamp,
+
+    /// Whether it is on the table's list of locks to wake.
+    pub(super) is_to_wake: bool,
+}
+
+// Holders.
+impl Lock {
+    pub fn is_held(&self) -> bool {
+        !self.holders.is_empty()
+    }
+
+    pub fn is_held_in(&self, mode: Mode) -> bool {
+        self.held[mode as usize] > 0
+    }
+
+    pub fn has_writer(&self) -> bool {
+        self.held_modes().any(Mode::writes)
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = Attempt> {
+        self.holders.iter().map(|(_, _, owner)| owner.attempt)
+    }
+
+    /// Whether a request in this mode would be waiting for an intent whose anchor does not answer.
+    pub fn has_stuck_holder(&self, mode: Mode) -> bool {
+        self.holders_in_the_way(HolderStatus::Stuck, mode, Attempt::default()).next().is_some()
+    }
+
+    /// The holders that an older request in this mode should wound, and that nobody has yet.
+    pub fn holders_to_wound(&self, mode: Mode, priority: Attempt) -> impl Iterator<Item = Attempt> {
+        self.holders_in_the_way(HolderStatus::Running, mode, priority)
+    }
+
+    fn holders_in_the_way(
+        &self,
+        status: HolderStatus,
+        mode: Mode,
+        oldest: Attempt,
+    ) -> impl Iterator<Item = Attempt> {
+        let first = Owner { priority: oldest, attempt: Attempt::default() };
+        let modes = self.held_modes().filter(move |&held| mode.interferes_with(held));
+        let range =
+            move |held| self.holders.range((status, held, first)..=(status, held, LAST_OWNER));
+        modes.flat_map(range).map(|(_, _, owner)| owner.attempt)
+    }
+
+    fn held_modes(&self) -> impl Iterator<Item = Mode> {
+        Mode::ALL.into_iter().filter(|&mode| self.is_held_in(mode))
+    }
+
+    pub(super) fn add_holder(&mut self, holder: &LockHolder, request: &LockRequest) {
+        self.held[request.mode as usize] += 1;
+        if let Some(escrow) = &request.escrow {
+            self.pool.add(escrow);
+        }
+        let is_new = self.holders.insert((holder.status, request.mode, holder.owner));
+        assert!(is_new, "{holder:?} was granted one lock twice");
+        self.writers.extend(as_writer(holder, request));
+    }
+
+    pub(super) fn remove_holder(&mut self, holder: &LockHolder, request: &LockRequest) {
+        let was_held = self.holders.remove(&(holder.status, request.mode, holder.owner));
+        assert!(was_held, "{holder:?} released a lock that it did not hold");
+        self.held[request.mode as usize] -= 1;
+        if let Some(escrow) = &request.escrow {
+            self.pool.remove(escrow);
+        }
+        if let Some(writer) = as_writer(holder, request) {
+            self.writers.remove(&writer);
+        }
+    }
+
+    pub(super) fn update_holder(
+        &mut self,
+        old: &LockHolder,
+        new: &LockHolder,
+        request: &LockRequest,
+    ) {
+        if old.status != new.status {
+            self.holders.remove(&(old.status, request.mode, old.owner));
+            self.holders.insert((new.status, request.mode, new.owner));
+        }
+        if let Some(writer) = as_writer(old, request) {
+            self.writers.remove(&writer);
+        }
+        self.writers.extend(as_writer(new, request));
+    }
+}
+
+fn as_writer(holder: &LockHolder, request: &LockRequest) -> Option<(Timestamp, Attempt)> {
+    Some((holder.commits_above.filter(|_| request.mode.writes())?, holder.owner.attempt))
+}
+
+// Waiting writers.
+impl Lock {
+    /// `counter` gives the locked value if it is an integer. Nothing else can be shared by adds.
+    pub fn check(
+        &self,
+        waiter: LockWaiter,
+        request: &LockRequest,
+        counter: impl FnOnce() -> Option<i64>,
+        tuning: &Tuning,
+    ) -> LockResult {
+        if self.has_older_waiter(waiter, request.mode) {
+            return LockResult::Waits;
+        }
+        self.check_holders(request, counter, tuning)
+    }
+
+    /// As [`Lock::check`], as if nobody else were waiting.
+    pub fn check_holders(
+        &self,
+        request: &LockRequest,
+        counter: impl FnOnce() -> Option<i64>,
+        tuning: &Tuning,
+    ) -> LockResult {
+        if !self.held_modes().any(|held| request.mode.interferes_with(held)) {
+            return LockResult::Granted;
+        }
+        if self.held_modes().any(|held| request.mode.conflicts_with(held)) {
+            return LockResult::Waits;
+        }
+        let escrow = request.escrow.as_ref().expect("only modes on a counter come this far");
+        match counter().map(|value| escrow.judge(value, &self.pool)) {
+            None => LockResult::Waits,
+            Some(Verdict::Granted) if self.holders.len() >= tuning.max_sharers => {
+                LockResult::Crowded
+            }
+            Some(Verdict::Granted) => LockResult::Granted,
+            Some(Verdict::Refused(fault)) => LockResult::Fails(fault),
+            Some(Verdict::Uncertain) => LockResult::Uncertain,
+        }
+    }
+
+    fn has_older_waiter(&self, waiter: LockWaiter, mode: Mode) -> bool {
+        oldest_of_each_class(&self.waiters).any(|((holds, other), owner)| {
+            owner.priority < waiter.owner.priority
+                && (waiter.holds || !holds)
+                && mode.conflicts_with(other)
+        })
+    }
+
+    pub fn oldest_waiter(&self) -> Option<Owner> {
+        oldest_of_each_class(&self.waiters).map(|(_, owner)| owner).min()
+    }
+
+    /// The oldest sleeper of the first class that comes after `done`.
+    pub fn next_sleeper(&self, done: Option<WaiterClass>) -> Option<(WaiterClass, Owner)> {
+        first_after(&self.sleepers, done)
+    }
+
+    /// How many writers and readers are waiting.
+    pub fn queue_length(&self) -> usize {
+        self.waiters.len() + self.readers.len()
+    }
+
+    pub fn has_room(&self, waiter: LockWaiter, request: &LockRequest, tuning: &Tuning) -> bool {
+        let is_exclusive = waiter.holds && request.mode == Mode::Exclusive;
+        self.waiters.len() < tuning.max_queue
+            && !(is_exclusive && self.exclusive_waiters >= tuning.max_exclusive_queue)
+    }
+
+    pub(super) fn enqueue(&mut self, waiter: LockWaiter, request: &LockRequest) {
+        self.waiters.insert(entry(waiter, request));
+        self.exclusive_waiters += usize::from(waiter.holds && request.mode == Mode::Exclusive);
+    }
+
+    pub(super) fn dequeue(&mut self, waiter: LockWaiter, request: &LockRequest) {
+        let was_queued = self.waiters.remove(&entry(waiter, request));
+        assert!(was_queued, "{waiter:?} left a queue that it was not in");
+        self.exclusive_waiters -= usize::from(waiter.holds && request.mode == Mode::Exclusive);
+        self.stop_sleeping(waiter, request);
+    }
+
+    pub fn sleep(&mut self, waiter: LockWaiter, request: &LockRequest) {
+        self.sleepers.insert(entry(waiter, request));
+    }
+
+    pub fn stop_sleeping(&mut self, waiter: LockWaiter, request: &LockRequest) {
+        self.sleepers.remove(&entry(waiter, request));
+    }
+}
+
+fn entry(waiter: LockWaiter, request: &LockRequest) -> (WaiterClass, Owner) {
+    ((waiter.holds, request.queued_mode()), waiter.owner)
+}
+
+fn first_after(
+    queue: &BTreeSet<(WaiterClass, Owner)>,
+    class: Option<WaiterClass>,
+) -> Option<(WaiterClass, Owner)> {
+    match class {
+        None => queue.first().copied(),
+        Some(class) => queue.range((Excluded((class, LAST_OWNER)), Unbounded)).next().copied(),
+    }
+}
+
+fn oldest_of_each_class(
+    queue: &BTreeSet<(WaiterClass, Owner)>,
+) -> impl Iterator<Item = (WaiterClass, Owner)> {
+    std::iter::successors(first_after(queue, None), |&(class, _)| first_after(queue, Some(class)))
+}
+
+// Waiting readers.
+impl Lock {
+    /// Whether a holder could commit a write at or below `position`.
+    pub fn blocks_reader(&self, position: Timestamp) -> bool {
+        self.writers.first().is_some_and(|&(commits_above, _)| commits_above < position)
+    }
+
+    pub fn add_reader(&mut self, position: Timestamp, call: Attempt) {
+        self.readers.insert((position, call));
+    }
+
+    pub(super) fn remove_reader(&mut self, position: Timestamp, call: Attempt) {
+        self.readers.remove(&(position, call));
+        self.forget_lookups_unless_read();
+    }
+
+    pub(super) fn take_unblocked_readers(&mut self) -> Vec<(Timestamp, Attempt)> {
+        let mut unblocked = Vec::new();
+        while self.readers.first().is_some_and(|&(position, _)| !self.blocks_reader(position)) {
+            unblocked.extend(self.readers.pop_first());
+        }
+        self.forget_lookups_unless_read();
+        unblocked
+    }
+
+    /// The writers that hold up a reader at `position`, and that are not being looked up yet.
+    pub fn take_writers_to_look_up(&mut self, position: Timestamp) -> Vec<Attempt> {
+        let from = self.looked_up_to;
+        self.looked_up_to = from.max(position);
+        let range = (from, Attempt::default())..(self.looked_up_to, Attempt::default());
+        self.writers.range(range).map(|&(_, attempt)| attempt).collect()
+    }
+
+    /// Whether a writer that will commit above this timestamp should be being looked up.
+    pub fn wants_lookup(&self, commits_above: Timestamp) -> bool {
+        commits_above < self.looked_up_to
+    }
+
+    fn forget_lookups_unless_read(&mut self) {
+        if self.readers.is_empty() {
+            self.looked_up_to = Timestamp(0);
+        }
+    }
+
+    /// Whether anybody would need waking if it changed.
+    pub fn is_awaited(&self) -> bool {
+        !self.sleepers.is_empty() || !self.readers.is_empty()
+    }
+
+    pub(super) fn is_unused(&self) -> bool {
+        self.holders.is_empty() && self.queue_length() == 0 && !self.is_to_wake
+    }
+}

@@ -1,0 +1,77 @@
+//! The modes in which a lock can be held, and which of them are compatible.
+
+/// How a lock is held or wanted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mode {
+    /// On a hash, by one that reads some of its fields. Textbooks call this intention shared.
+    ReadField,
+    /// On a hash, by one that writes some of its fields: intention exclusive.
+    WriteField,
+    /// The value must not change.
+    Read,
+    /// A counter must stay within bounds.
+    Bound,
+    /// A counter is added to, and perhaps must stay within bounds too.
+    Add,
+    Exclusive,
+}
+
+impl Mode {
+    pub const ALL: [Mode; 6] =
+        [Mode::ReadField, Mode::WriteField, Mode::Read, Mode::Bound, Mode::Add, Mode::Exclusive];
+
+    /// The mode for steps that need the exact value.
+    pub fn unshared(writes: bool) -> Mode {
+        if writes { Mode::Exclusive } else { Mode::Read }
+    }
+
+    /// The mode for steps that only add to a counter or keep it within bounds.
+    pub fn on_counter(writes: bool) -> Mode {
+        if writes { Mode::Add } else { Mode::Bound }
+    }
+
+    /// The mode on a hash for steps that name some of its fields.
+    pub fn on_hash(writes: bool) -> Mode {
+        if writes { Mode::WriteField } else { Mode::ReadField }
+    }
+
+    pub fn writes(self) -> bool {
+        matches!(self, Mode::WriteField | Mode::Add | Mode::Exclusive)
+    }
+
+    /// Whether the two can never be held together.
+    pub fn conflicts_with(self, other: Mode) -> bool {
+        self.interferes_with(other) && !(self.is_on_counter() && other.is_on_counter())
+    }
+
+    /// Whether one of the two changes what the other depends on. Two modes on a counter may do so
+    /// and still be held together, if escrow allows it.
+    pub fn interferes_with(self, other: Mode) -> bool {
+        (self.writes() || other.writes()) && !(self.is_on_hash() && other.is_on_hash())
+    }
+
+    fn is_on_counter(self) -> bool {
+        matches!(self, Mode::Bound | Mode::Add)
+    }
+
+    fn is_on_hash(self) -> bool {
+        matches!(self, Mode::ReadField | Mode::WriteField)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_matrix_of_conflicts() {
+        let row = |mode: Mode| -> String {
+            Mode::ALL
+                .iter()
+                .map(|&other| if mode.conflicts_with(other) { 'x' } else { '.' })
+                .collect()
+        };
+        let expected = ["....xx", "..xxxx", ".x..xx", ".x...x", "xxx..x", "xxxxxx"];
+        assert_eq!(Mode::ALL.map(row), expected);
+    }
+}
