@@ -510,3 +510,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Old versions were kept for a second, whatever they weighed.
 - **Fix.** They also go when they fill half of a shard's cache. The same flood now reaches 161 MB.
 - **Test.** `a_flood_of_overwrites_does_not_fill_memory_with_old_versions`.
+
+## A block failed on steps that were out of date
+
+- **Symptom.** The simulator: a block of `SINTERSTORE`, `SUNIONSTORE`, `MSETNX` and `SMOVE` got `WRONGTYPE`, which no order of the commits could have given it.
+- **Cause.** Such commands read first and then write, and the write checks that nothing which was read has changed. But a shard checks only its own keys. One shard failed a step that had been worked out from a key on another, which had changed. Under an ID that wrong failure would have been final.
+- **Fix.** A failure of such steps stands only once a read has found every consulted key unchanged. Otherwise the block starts again. The same goes for a command that fails while its steps are being worked out.
+- **Test.** `steps_worked_out_from_a_key_that_has_changed_since_do_not_fail_but_are_outdated`.

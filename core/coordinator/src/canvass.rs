@@ -63,7 +63,7 @@ impl Canvass {
     /// held back for the sake of clients.
     pub fn parts(&self) -> Option<&Parts> {
         match &self.purpose {
-            Purpose::Read(_, parts) => Some(parts),
+            Purpose::Read { parts, .. } => Some(parts),
             _ => None,
         }
     }

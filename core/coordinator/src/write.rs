@@ -18,6 +18,7 @@ use crate::{
     guard_check,
     parts::{Part, Parts},
     progress::Progress,
+    read::Read,
     seal::{self, Seal},
     world::World,
 };
@@ -44,6 +45,8 @@ pub struct Write {
     /// The name of the last check of its guards between attempts, and when the next is due.
     guard_check: Option<Attempt>,
     next_guard_check: Instant,
+    /// A failure that is true only if this read finds nothing changed. See [`Write::failed`].
+    unproven_failure: Option<(Fault, Box<Read>)>,
 }
 
 /// Of a part's steps that cannot share their keys, the one whose key is hottest.
@@ -97,12 +100,16 @@ impl Write {
             is_wounded: false,
             guard_check: None,
             next_guard_check: now,
+            unproven_failure: None,
         }
     }
 
     /// The name that the replies to its current messages bear.
     pub fn current(&self) -> Option<Attempt> {
-        self.phase.attempt().or(self.guard_check)
+        match &self.unproven_failure {
+            Some((_, read)) => read.call,
+            None => self.phase.attempt().or(self.guard_check),
+        }
     }
 
     /// `admitted` means that it has the permit that it last asked for.
@@ -114,6 +121,10 @@ impl Write {
         clock: &mut Clock,
     ) -> Progress {
         let now = clock.now();
+        if let Some((_, read)) = &mut self.unproven_failure {
+            let progress = read.poll(late, false, world, clock);
+            return self.judge_failure(progress, world);
+        }
         if let Phase::Preparing { .. } = self.phase {
             // Never wait for a shard that may have no leader while holding keys on the others.
             let lost =
@@ -272,7 +283,7 @@ impl Write {
     /// [`guard_check`].
     pub fn check_guards(&mut self, world: &mut World, clock: &mut Clock) {
         let now = clock.now();
-        if now < self.next_guard_check {
+        if now < self.next_guard_check || self.unproven_failure.is_some() {
             return;
         }
         for part in self.parts.parts.iter().filter(|part| part.sent.is_none()) {
@@ -351,6 +362,10 @@ impl Write {
         world: &mut World,
         clock: &mut Clock,
     ) -> Option<Progress> {
+        if let Some((_, read)) = &mut self.unproven_failure {
+            let progress = read.receive(shard, reply, world, clock)?;
+            return Some(self.judge_failure(progress, world));
+        }
         let place = self.parts.find(shard)?;
         let part = &mut self.parts.parts[place];
         let is_unanswered = part.sent.is_some() && part.outputs.is_none();
@@ -433,31 +448,61 @@ impl Write {
 
     fn refused(&mut self, refusal: Refusal, world: &mut World, now: Instant) -> Option<Progress> {
         let fingerprint = self.label.as_ref().map(|label| label.fingerprint);
-        Some(match (refusal, &self.label) {
-            (Refusal::Settled(receipt), _) => Progress::Done(seal::answer(*receipt, fingerprint)),
-            (Refusal::Failed(Fault { reason: Reason::Outdated, .. }), _) => {
+        Some(match refusal {
+            Refusal::Settled(receipt) => Progress::Done(seal::answer(*receipt, fingerprint)),
+            Refusal::Failed(Fault { reason: Reason::Outdated, .. }) => {
                 self.give_up(Answer::Outdated, world)
             }
-            (Refusal::Failed(fault), None) => {
-                Progress::Done(Answer::Final(Outcome::Aborted(fault)))
-            }
-            (Refusal::Failed(fault), Some(label)) => {
-                self.seal(Seal::abort(label, fault, world.routes.shards()))
-            }
-            (Refusal::Expired, _) => Progress::Done(Answer::Expired),
-            (Refusal::Blocked, _) => self.give_up(Answer::Unavailable, world),
-            (Refusal::DiskFull, _) => self.give_up(Answer::DiskFull, world),
-            (Refusal::Busy, _) if now - self.submitted >= world.tuning.busy => {
+            Refusal::Failed(fault) => return self.failed(fault, world),
+            Refusal::Expired => Progress::Done(Answer::Expired),
+            Refusal::Blocked => self.give_up(Answer::Unavailable, world),
+            Refusal::DiskFull => self.give_up(Answer::DiskFull, world),
+            Refusal::Busy if now - self.submitted >= world.tuning.busy => {
                 self.give_up(Answer::Overloaded, world)
             }
-            (Refusal::Busy, _) => {
+            Refusal::Busy => {
                 // The pause grows with the wait so far, so a full queue is not asked ever harder.
                 let pause = (now - self.submitted).max(world.tuning.sweep);
                 self.phase = Phase::Resting { until: now + pause * world.random.u32(8..24) / 16 };
                 return None;
             }
-            (Refusal::Wounded | Refusal::TooOld | Refusal::Bulky { .. }, _) => return None,
+            Refusal::Wounded | Refusal::TooOld | Refusal::Bulky { .. } => return None,
         })
+    }
+
+    /// A step has failed. If the steps were worked out from an earlier read, that may be only because
+    /// they are out of date, and the shard that failed them knows only about its own keys. So the
+    /// failure stands only if none of the keys that were consulted has changed since.
+    fn failed(&mut self, fault: Fault, world: &World) -> Option<Progress> {
+        let steps = self.parts.parts.iter().flat_map(|part| &part.steps);
+        let consulted = steps.filter(|step| matches!(step.op, Op::Unchanged { .. }));
+        let consulted: Vec<_> = consulted.map(|it| Step { answered: true, ..it.clone() }).collect();
+        if consulted.is_empty() {
+            return Some(self.abort(fault, world));
+        }
+        probe::reached("a failure is checked for being out of date");
+        let read = Read::new(consulted, world.routes.shards(), usize::MAX);
+        self.unproven_failure = Some((fault, Box::new(read)));
+        None
+    }
+
+    fn judge_failure(&mut self, progress: Progress, world: &World) -> Progress {
+        let Progress::Done(answer) = progress else { return progress };
+        let (fault, _) = self.unproven_failure.take().expect("its read has just ended");
+        match answer {
+            Answer::Snapshot { outputs, .. } if outputs.iter().all(|it| *it == Output::Nil) => {
+                self.abort(fault, world)
+            }
+            Answer::Snapshot { .. } => self.give_up(Answer::Outdated, world),
+            error => self.give_up(error, world),
+        }
+    }
+
+    fn abort(&self, fault: Fault, world: &World) -> Progress {
+        match &self.label {
+            Some(label) => self.seal(Seal::abort(label, fault, world.routes.shards())),
+            None => Progress::Done(Answer::Final(Outcome::Aborted(fault))),
+        }
     }
 
     /// Lets go of an attempt that will never commit.

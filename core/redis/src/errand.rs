@@ -10,7 +10,7 @@ use std::time::Duration;
 use tallyport_model::{
     Instant, probe,
     request::{Answer, Request},
-    step::{Fault, Op, Reason},
+    step::{Fault, Op, Output, Reason, Step},
 };
 
 use crate::{
@@ -36,12 +36,21 @@ pub struct Errand {
     copied: usize,
     /// Once the last request has been made, what its answer is for.
     ending: Option<Awaited>,
+    /// A command's number and its error, while it is checked that what led to it still holds.
+    unproven_failure: Option<(usize, Error)>,
 }
 
 impl Errand {
     pub fn start(block: Block, client: &mut Client) -> Result {
-        let errand =
-            Errand { block, begun: None, plan: Plan::default(), done: 0, copied: 0, ending: None };
+        let errand = Errand {
+            block,
+            begun: None,
+            plan: Plan::default(),
+            done: 0,
+            copied: 0,
+            ending: None,
+            unproven_failure: None,
+        };
         client.call(Call::Moment, Awaited::Errand(Box::new(errand)))
     }
 
@@ -57,6 +66,14 @@ impl Errand {
             (Response::Answer(Answer::Outdated), _) => {
                 probe::reached("an errand starts again");
                 return client.call(Call::Moment, Awaited::Errand(self));
+            }
+            (Response::Answer(Answer::Snapshot { outputs, .. }), None)
+                if let Some((number, error)) = self.unproven_failure.take() =>
+            {
+                return match outputs.iter().all(|output| *output == Output::Nil) {
+                    true => self.fail(number, error, client),
+                    false => client.call(Call::Moment, Awaited::Errand(self)),
+                };
             }
             (response, Some(ending)) => return client.resume(ending, response),
             (Response::Answer(answer @ (Answer::Snapshot { .. } | Answer::Survey(_))), None) => {
@@ -85,7 +102,7 @@ impl Errand {
                     self.plan.key_bytes = key_bytes;
                     return match self.inquiry().take_question() {
                         Some(question) => self.ask(question, None, client),
-                        None => self.fail(number, error, client),
+                        None => self.fail_unless_outdated(number, error, client),
                     };
                 }
             }
@@ -111,6 +128,23 @@ impl Errand {
             }
             exec => client.exec(exec),
         }
+    }
+
+    /// A command may have failed only because the earlier commands' steps were worked out from keys
+    /// that have changed since. If so, the block starts again.
+    fn fail_unless_outdated(
+        mut self: Box<Self>,
+        number: usize,
+        error: Error,
+        client: &mut Client,
+    ) -> Result {
+        let consulted = self.plan.steps.iter().filter(|it| matches!(it.op, Op::Unchanged { .. }));
+        let consulted: Vec<_> = consulted.map(|it| Step { answered: true, ..it.clone() }).collect();
+        if consulted.is_empty() {
+            return self.fail(number, error, client);
+        }
+        self.unproven_failure = Some((number, error));
+        self.ask(Request::Read(consulted), None, client)
     }
 
     /// A command has refused to go on. Under an ID, that must be made final.

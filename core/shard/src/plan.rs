@@ -138,10 +138,16 @@ impl Plan {
         requests
     }
 
+    /// Whether its steps were worked out from an earlier read. A failure then means something only
+    /// if they are all tried in order, so that a key that has changed since is noticed first.
+    pub fn may_be_outdated(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.op, Op::Unchanged { .. }))
+    }
+
     /// A guard that fails whatever happens to the intents that this plan is waiting for. Only the
     /// steps on keys and fields that no intent will write are tried.
     pub fn certain_failure(&self, cache: &Cache, locks: &LockTable) -> Option<Fault> {
-        if !self.steps.iter().any(Step::is_condition) {
+        if !self.steps.iter().any(Step::is_condition) || self.may_be_outdated() {
             return None;
         }
         // A step on a whole hash depends on the steps on its fields, and they on it.

@@ -75,7 +75,10 @@ impl Leader {
     fn check_lock(&self, job: &Job, request: &LockRequest) -> LockResult {
         let counter = || self.counter(&request.lock);
         let check = |lock: &Lock| lock.check(job.waiter(), request, counter, &self.tuning);
-        self.locks.get(&request.lock).map_or(LockResult::Granted, check)
+        match self.locks.get(&request.lock).map_or(LockResult::Granted, check) {
+            LockResult::Fails(_) if job.plan.may_be_outdated() => LockResult::Uncertain,
+            result => result,
+        }
     }
 
     fn counter(&self, lock: &LockId) -> Option<i64> {

@@ -39,6 +39,17 @@ fn a_watch_notices_a_key_that_came_and_went_though_nothing_of_it_is_left() {
 }
 
 #[test]
+fn steps_worked_out_from_a_key_that_has_changed_since_do_not_fail_but_are_outdated() {
+    for id in ["", "ID a7, "] {
+        let mut rig = Rig::new();
+        let derived = format!("{id}UNCHANGED a, SET b.field 1");
+        assert_eq!([rig.run("GET a"), rig.run("SET a 11")], ["10", "ok"]);
+        assert_eq!(rig.run(&derived), "Outdated");
+        assert_eq!([rig.run("GET a"), rig.run(&derived)], ["11", "aborted: WrongType"]);
+    }
+}
+
+#[test]
 fn a_deposed_leader_fails_no_guard() {
     let mut rig = Rig::new();
     let deposed = rig.fail_over('b');

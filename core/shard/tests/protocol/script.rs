@@ -72,6 +72,7 @@ pub fn request(line: &str, watched: Timestamp) -> Request {
             ("GET", []) => Op::Get { field },
             ("ALL", []) => Op::Fields,
             ("WATCH", []) => Op::Watch { since: watched },
+            ("UNCHANGED", []) => Op::Unchanged { since: watched },
             ("IF", ["GE", bound]) => Op::Guard { field, test: Test::AtLeast(integer(bound)) },
             ("IF", ["EQ", value]) => Op::Guard { field, test: Test::Equal((*value).into()) },
             ("SET", [value]) => Op::Set { field, value: (*value).into() },
