@@ -1,12 +1,19 @@
 //! Checks that leaders' caches and coordinators' requests stay within the memory that they are given.
 
-use tallyport_model::step::Op;
+use tallyport_model::{
+    request::Request,
+    step::{MAX_VALUE_BYTES, Op},
+};
 
 use crate::{
     cluster::Cluster,
+    dice::millis,
     history::Call,
     machine::{Process, Thread},
     promise::{Verdict, ensure},
+    run::Run,
+    steps::set,
+    trace::say,
 };
 
 /// What a busy leader may hold beyond its budget: 4 MiB of old versions, and the keys that are in
@@ -14,6 +21,33 @@ use crate::{
 const BUSY_LEADER_ALLOWANCE: usize = 12 << 20;
 /// A request with fewer bytes of values than this need not be counted against any budget.
 const LARGE_REQUEST: usize = 64 << 10;
+
+impl Run {
+    /// Overwrites one key with more than a leader may remember, and then sends one machine more large
+    /// requests at once than it may hold.
+    pub fn press_on_budgets(&mut self) -> Verdict {
+        say!(self.cluster, "== drill: large values");
+        let key = "flood:{0}".into();
+        let overwrite = |letter: u8, length| {
+            let steps = vec![set(&key, None, vec![letter; length][..].into())];
+            Request::Write { steps, label: None }
+        };
+        for letter in b'a'..=b't' {
+            self.insist(overwrite(letter, MAX_VALUE_BYTES))?;
+            self.pass(millis(10))?;
+            self.cluster.check_budgets()?;
+        }
+        let machine = self.dice.pick(&self.cluster.running());
+        for letter in b'a'..=b'h' {
+            self.cluster.request(machine, overwrite(letter, 2 * LARGE_REQUEST));
+        }
+        for _ in 0..20 {
+            self.pass(millis(1) / 4)?;
+            self.cluster.check_budgets()?;
+        }
+        Ok(())
+    }
+}
 
 impl Cluster {
     /// This must hold at every moment.
@@ -25,8 +59,8 @@ impl Cluster {
                 let (bytes, most) = (shard.cached_bytes, self.setup.memory + BUSY_LEADER_ALLOWANCE);
                 ensure!(bytes <= most, WithinMemory, "a leader on m{index} caches {bytes} bytes");
             }
-            // Once a worker has looked at a request, it has either refused it or is holding it.
-            if process.threads.iter().all(|thread| thread.inbox.is_empty()) {
+            // Once the turn that takes a request is over, the request is either refused or held.
+            if process.threads.iter().all(|it| it.inbox.is_empty() && it.unsent.is_none()) {
                 self.check_requests(index, process)?;
             }
         }

@@ -125,6 +125,9 @@ impl Run {
         }
         self.race_slow_logs()?;
         self.recover()?;
+        if self.workload.is_large() && self.dice.chance(0.4) {
+            self.press_on_budgets()?;
+        }
         self.conclude()?;
         if self.dice.chance(0.15) {
             self.restore_into_a_new_cluster()?;
