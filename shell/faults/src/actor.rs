@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use redis::{Pipeline, Value};
+use redis::{Arg, Cmd, Pipeline, Value};
 
 use crate::{
     economy::Economy,
@@ -107,27 +107,71 @@ impl Actor {
     }
 
     pub fn attempt<'a>(&mut self, op: &'a mut Op, verb: Verb) -> &'a Try {
-        let commands = match verb {
-            Verb::Send | Verb::Abandon => self.recorder.economy.request(op),
-            Verb::Outcome => self.recorder.economy.outcome(op),
-        };
+        let commands = self.recorder.economy.commands(op, verb);
         let connected = self.connect().is_ok();
         let sent = self.recorder.now();
         let awaited = if verb == Verb::Abandon { 0 } else { commands.len() };
         let answer = match connected.then(|| self.exchange(&commands, awaited)) {
             None => Answer::Unsent,
-            Some(replies) => replies.and_then(|mut it| it.pop()).map_or(Answer::Silence, interpret),
+            Some(replies) => {
+                let last = replies.and_then(|mut it| it.pop());
+                last.map_or(Answer::Silence, |reply| answer_to(verb, reply))
+            }
         };
         op.tries.push(Try { verb, host: self.host, sent, ended: self.recorder.now(), answer });
         &op.tries[op.tries.len() - 1]
     }
 
+    /// Makes one try at each op, all at once, with `ASYNC`. Each must need only one command.
+    pub fn attempt_all(&mut self, ops: &mut [(Op, Verb)]) {
+        let mut commands = redis::pipe();
+        for (number, (op, verb)) in ops.iter().enumerate() {
+            let own = self.recorder.economy.commands(op, *verb);
+            let words = own.cmd_iter().flat_map(Cmd::args_iter).filter_map(|word| match word {
+                Arg::Simple(bytes) => Some(bytes),
+                _ => None,
+            });
+            commands.cmd("ASYNC").arg(number).arg(words.collect::<Vec<_>>());
+        }
+        let unanswered = if self.connect().is_ok() { Answer::Silence } else { Answer::Unsent };
+        let (sent, mut replies) = (self.recorder.now(), self.exchange_timed(&commands));
+        let stray =
+            replies.iter().find(|(_, reply)| number_of(reply).is_none_or(|it| it >= ops.len()));
+        let stray = stray.map(|(_, reply)| Answer::Nonsense(format!("{reply:?}")));
+        let all_came = replies.len() == ops.len();
+        for (number, (op, verb)) in ops.iter_mut().enumerate() {
+            let own = replies.extract_if(.., |(_, reply)| number_of(reply) == Some(number)).next();
+            let (ended, answer) = match own {
+                Some((ended, Value::Array(mut pair))) => (ended, answer_to(*verb, pair.remove(1))),
+                _ if all_came => (sent, Answer::Nonsense("another ASYNC took its reply".into())),
+                _ => (self.recorder.now(), stray.clone().unwrap_or(unanswered.clone())),
+            };
+            op.tries.push(Try { verb: *verb, host: self.host, sent, ended, answer });
+        }
+    }
+
+    /// The replies to commands that are no part of the history, unless the connection fails.
+    pub fn ask(&mut self, commands: &Pipeline) -> Option<Vec<Value>> {
+        self.connect().ok()?;
+        self.exchange(commands, commands.len())
+    }
+
     /// The integers in the replies to commands that are no part of the history, if all succeed.
     pub fn fetch(&mut self, commands: &Pipeline) -> Option<Vec<i64>> {
-        self.connect().ok()?;
         let mut values = Vec::new();
-        flatten(&Value::Array(self.exchange(commands, commands.len())?), &mut values)?;
+        flatten(&Value::Array(self.ask(commands)?), &mut values)?;
         Some(values)
+    }
+
+    /// Each reply that comes before the connection fails, with when it came.
+    fn exchange_timed(&mut self, commands: &Pipeline) -> Vec<(Moment, Value)> {
+        let Some((mut stream, mut parser)) = self.connection.take() else { return Vec::new() };
+        // Even after a failed write, some of the commands may have arrived.
+        _ = stream.get_mut().write_all(&commands.get_packed_pipeline());
+        let replies = (0..commands.len()).map_while(|_| parser.parse_value(&mut stream).ok());
+        let replies: Vec<_> = replies.map(|reply| (self.recorder.now(), reply)).collect();
+        self.connection = (replies.len() == commands.len()).then_some((stream, parser));
+        replies
     }
 
     fn exchange(&mut self, commands: &Pipeline, awaited: usize) -> Option<Vec<Value>> {
@@ -138,6 +182,16 @@ impl Actor {
         self.connection = (awaited == commands.len()).then_some((stream, parser));
         Some(replies)
     }
+}
+
+/// The `n` of an `ASYNC` command's reply, `[n, reply]`.
+fn number_of(reply: &Value) -> Option<usize> {
+    let [Value::Int(number), _] = reply.as_sequence()? else { return None };
+    usize::try_from(*number).ok()
+}
+
+fn answer_to(verb: Verb, reply: Value) -> Answer {
+    if verb == Verb::Peek && reply == Value::Nil { Answer::NoOutcome } else { interpret(reply) }
 }
 
 /// Gives `TXN`'s, `EXEC`'s and `OUTCOME`'s replies one form, so that they can be compared.

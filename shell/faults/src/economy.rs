@@ -7,7 +7,7 @@
 use redis::{Cmd, Pipeline, cmd};
 use tallyport_model::Slot;
 
-use crate::history::{Deed, Form, Op, Transfer};
+use crate::history::{Deed, Form, Op, Transfer, Verb};
 
 /// Keys fall in this many equal ranges of slots, and a guild has an account in each. In a cluster
 /// of as many shards, a lane is a shard.
@@ -76,8 +76,13 @@ impl Economy {
         lanes.into_iter().map(|lane| self.key("mark", lane, op.number)).collect()
     }
 
-    pub fn outcome(&self, op: &Op) -> Pipeline {
-        alone(cmd("OUTCOME").arg(self.id(op)))
+    /// The commands of one try. The last one's reply is the answer.
+    pub fn commands(&self, op: &Op, verb: Verb) -> Pipeline {
+        match verb {
+            Verb::Send | Verb::Abandon => self.request(op),
+            Verb::Outcome => alone(cmd("OUTCOME").arg(self.id(op))),
+            Verb::Peek => alone(cmd("PEEK").arg(self.id(op))),
+        }
     }
 
     /// Watches the accounts, and then reads their stamps.

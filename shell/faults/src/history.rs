@@ -90,6 +90,7 @@ pub enum Verb {
     /// Sends, and hangs up without waiting.
     Abandon,
     Outcome,
+    Peek,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -100,6 +101,8 @@ pub enum Answer {
     /// `UNAVAILABLE` or `OVERLOADED`, with the whole line.
     Refused(String),
     Unknown,
+    /// `PEEK` found nothing.
+    NoOutcome,
     /// There was no connection, so nothing was sent.
     Unsent,
     /// The connection broke or timed out.

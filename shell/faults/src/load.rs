@@ -50,14 +50,10 @@ impl Load {
     /// Every kind of request.
     pub fn mixed(recorder: &Arc<Recorder>, pace: Pace, seed: u64) -> Load {
         let buyers = AtomicU32::new(0);
-        Load::start(recorder, pace, seed, move |actor, dice| match dice.u8(..100) {
+        Load::start(recorder, pace, seed, move |actor, dice| match dice.u8(..102) {
+            100.. => pursue_together(actor, overlapping_deeds(&buyers, dice), dice),
             0..40 => transfer(actor, dice),
-            40..65 => {
-                let item = buyers.fetch_add(1, Relaxed) / BUYERS;
-                // Items take turns: shared adds alone, serial numbers alone, and both at once.
-                let numbered = [false, true, dice.bool()][item as usize % 3];
-                pursue(actor, Deed::Purchase { item, buyer: dice.u32(..LANES), numbered }, dice);
-            }
+            40..65 => pursue(actor, purchase(&buyers, dice), dice),
             65..72 => pursue(actor, Deed::Count { item: buyers.load(Relaxed) / BUYERS }, dice),
             72..80 => pursue(actor, Deed::Look(some_accounts(LANES as usize, dice)), dice),
             _ => pursue(actor, Deed::Look(some_accounts(dice.usize(1..5), dice)), dice),
@@ -111,6 +107,27 @@ fn some_accounts(count: usize, dice: &mut Rng) -> Vec<u32> {
     accounts
 }
 
+fn purchase(buyers: &AtomicU32, dice: &mut Rng) -> Deed {
+    let item = buyers.fetch_add(1, Relaxed) / BUYERS;
+    // Items take turns: shared adds alone, serial numbers alone, and both at once.
+    let numbered = [false, true, dice.bool()][item as usize % 3];
+    Deed::Purchase { item, buyer: dice.u32(..LANES), numbered }
+}
+
+/// Deeds of the kinds that take one command, and so can be sent with `ASYNC`.
+fn overlapping_deeds(buyers: &AtomicU32, dice: &mut Rng) -> Vec<Deed> {
+    let count = dice.usize(2..20);
+    let deed = |_| match dice.u8(..5) {
+        0 => Deed::Count { item: buyers.load(Relaxed) / BUYERS },
+        1 | 2 => purchase(buyers, dice),
+        _ => {
+            let (accounts, amount) = (some_accounts(dice.usize(2..4), dice), dice.i64(1..40));
+            Deed::Transfer(Transfer { accounts, amount, witness: None, form: Form::Txn })
+        }
+    };
+    (0..count).map(deed).collect()
+}
+
 fn transfer(actor: &mut Actor, dice: &mut Rng) {
     let mut accounts = some_accounts(dice.usize(2..5), dice);
     let form = match dice.u8(..4) {
@@ -145,13 +162,44 @@ fn pursue(actor: &mut Actor, deed: Deed, dice: &mut Rng) {
         if verb != Verb::Abandon {
             sleep(BACKOFF);
         }
-        if !op.deed.has_id() || op.tries.len() == MAX_TRIES {
+        if !op.deed.has_id() || tries_besides_peeks(&op) == MAX_TRIES {
             break;
+        }
+        if dice.bool() {
+            actor.attempt(&mut op, Verb::Peek);
         }
         let resend = resendable && verb != Verb::Outcome && dice.u8(..3) > 0;
         verb = if resend { Verb::Send } else { Verb::Outcome };
     }
     actor.recorder.keep(op);
+}
+
+/// Does the same for several deeds at once, on one connection.
+fn pursue_together(actor: &mut Actor, deeds: Vec<Deed>, dice: &mut Rng) {
+    let recorder = actor.recorder.clone();
+    let mut open: Vec<_> = deeds.into_iter().map(|it| (recorder.begin(it), Verb::Send)).collect();
+    loop {
+        actor.attempt_all(&mut open);
+        let is_done = |(op, _): &mut (Op, Verb)| {
+            let is_settled = op.settled().is_some() && dice.u8(..10) > 0;
+            is_settled || !op.deed.has_id() || op.tries.len() == MAX_TRIES
+        };
+        open.extract_if(.., is_done).for_each(|(op, _)| recorder.keep(op));
+        if open.is_empty() {
+            return;
+        }
+        for (op, verb) in &mut open {
+            let may_be_fenced = op.tries.iter().any(|it| it.verb == Verb::Outcome);
+            let verbs = [Verb::Send, Verb::Peek, Verb::Outcome];
+            *verb = verbs[dice.usize(usize::from(may_be_fenced)..verbs.len())];
+        }
+        actor.move_on();
+        sleep(BACKOFF);
+    }
+}
+
+fn tries_besides_peeks(op: &Op) -> usize {
+    op.tries.iter().filter(|it| it.verb != Verb::Peek).count()
 }
 
 /// Once all clients have stopped: asks for every ID's outcome, and reads every mark and balance.
@@ -202,7 +250,8 @@ fn examine(actor: &mut Actor, op: &mut Op) -> Result<()> {
     Ok(())
 }
 
-fn insist<T>(actor: &mut Actor, mut ask: impl FnMut(&mut Actor) -> Option<T>) -> Result<T> {
+/// Asks one host after another until there is an answer.
+pub fn insist<T>(actor: &mut Actor, mut ask: impl FnMut(&mut Actor) -> Option<T>) -> Result<T> {
     let deadline = actor.recorder.now() + AUDIT_PATIENCE;
     while actor.recorder.now() < deadline {
         if let Some(answer) = ask(actor) {

@@ -3,6 +3,7 @@
 //! | module | story |
 //! |---|---|
 //! | `economy`, `actor`, `load`, `crowd` | what clients send, to any list of hosts |
+//! | `large` | a load on large hashes, sets and strings, compared with a model as it runs |
 //! | `history`, `check` | what they saw, and whether the promises allow it |
 //! | `rig`, `stage`, `scenarios` | a cluster on this machine, and what is done to it |
 
@@ -11,6 +12,7 @@ mod check;
 mod crowd;
 mod economy;
 mod history;
+mod large;
 mod load;
 mod rig;
 mod scenarios;
@@ -72,7 +74,7 @@ struct Run {
     binary: Option<PathBuf>,
     #[command(flatten)]
     pace: Pace,
-    /// How many times `mixed` and `partitions` go through their faults
+    /// How many times `mixed`, `partitions` and `large-hashes` go through their faults
     #[arg(long, default_value_t = 1)]
     rounds: u32,
     /// Chooses the faults and the requests. Real processes never repeat a run exactly

@@ -47,6 +47,14 @@ impl Verdict {
         violations.extend((!holds).then(evidence));
     }
 
+    pub fn absorb(&mut self, other: Verdict) {
+        for (promise, (more_checks, more_violations)) in other.0 {
+            let (checks, violations) = self.0.entry(promise).or_default();
+            *checks += more_checks;
+            violations.extend(more_violations);
+        }
+    }
+
     pub fn broken(&self) -> Vec<Promise> {
         self.0
             .iter()
@@ -111,6 +119,11 @@ fn effects(op: &Op, verdict: &mut Verdict) {
     );
     verdict.expect(Promise::WholeReads, op.marks.iter().all(|&mark| mark == op.marks[0]), story);
 
+    for peek in op.tries.iter().filter(|it| it.answer == Answer::NoOutcome) {
+        let was_known = op.settled().is_some_and(|first| first.ended <= peek.sent);
+        verdict.expect(Promise::FreshReads, !was_known, story);
+    }
+
     match settled {
         Some(Answer::Aborted(reason)) => {
             verdict.expect(Promise::OneOutcome, !op.took_effect(), story);
@@ -119,7 +132,7 @@ fn effects(op: &Op, verdict: &mut Verdict) {
         Some(_) => verdict.expect(Promise::Durable, op.marks.iter().all(|&mark| mark > 0), story),
         None => {}
     }
-    let mut sends = op.tries.iter().filter(|it| it.verb != Verb::Outcome);
+    let mut sends = op.tries.iter().filter(|it| matches!(it.verb, Verb::Send | Verb::Abandon));
     if sends.all(|it| matches!(it.answer, Answer::Refused(_) | Answer::Unsent)) {
         verdict.expect(Promise::NoEffect, !op.took_effect(), story);
     }
@@ -131,7 +144,12 @@ fn could_abort(op: &Op, reason: &str) -> bool {
         _ => &Form::Txn,
     };
     match reason {
-        "fenced" => op.settled().is_some_and(|it| it.verb == Verb::Outcome),
+        // Only `OUTCOME` fences an ID, though a later `PEEK` may be the first to tell of it.
+        "fenced" => op.settled().is_some_and(|first| {
+            let mut earlier = op.tries.iter().filter(|it| it.sent <= first.sent);
+            matches!(first.verb, Verb::Outcome | Verb::Peek)
+                && earlier.any(|it| it.verb == Verb::Outcome && it.answer != Answer::Unsent)
+        }),
         "guard" => *form == Form::Txn,
         "watch" => matches!(form, Form::Watched { .. }),
         _ => false,

@@ -42,7 +42,7 @@ fn check_item(item: u32, ops: &[&Op], audit: Moment, verdict: &mut Verdict) {
                 verdict.expect(Promise::ExactStock, fits, story);
             }
             (Answer::Values(values), Deed::Count { .. }) => {
-                let count = values[0];
+                let count = values.first().copied().unwrap_or_default();
                 verdict.expect(Promise::WholeReads, values[..] == [count, count], story);
                 verdict.expect(Promise::FreshReads, count >= least, story);
                 let exact = if op.began() >= audit { count == sold } else { count <= most };

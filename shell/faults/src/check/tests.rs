@@ -148,6 +148,21 @@ fn an_outcome_changes() {
 }
 
 #[test]
+fn a_peek_misses_an_outcome_or_fences_an_id() {
+    let (nothing, fenced) = (Answer::NoOutcome, Answer::Aborted("fenced".into()));
+    let asked = |tries: &[(Verb, &Answer)]| {
+        let story = Story::two_transfers().then(25, purchase(false), Answer::Unknown, &[0]);
+        let later = tries.iter().zip(4..).map(|(it, nth)| attempt(it.0, nth * 10, it.1.clone()));
+        story.but(|op| op.tries.extend(later)).breaks()
+    };
+    assert_eq!(asked(&[(Verb::Peek, &nothing), (Verb::Outcome, &fenced)]), []);
+    assert_eq!(asked(&[(Verb::Outcome, &Answer::Unknown), (Verb::Peek, &fenced)]), []);
+    assert_eq!(asked(&[(Verb::Outcome, &fenced), (Verb::Peek, &nothing)]), [FreshReads]);
+    assert_eq!(asked(&[(Verb::Peek, &fenced)]), [TrueReasons]);
+    assert_eq!(asked(&[(Verb::Peek, &nothing), (Verb::Send, &fenced)]), [TrueReasons]);
+}
+
+#[test]
 fn a_refused_write_lands() {
     let story = Story::two_transfers().then(
         30,

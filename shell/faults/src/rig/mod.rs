@@ -26,16 +26,18 @@ use disk::Volume;
 use network::Network;
 
 pub const MEMORY_MIB: u64 = 512;
+const LITTLE_MEMORY_MIB: u64 = 16;
 const PORTS: std::ops::Range<u16> = 24_500..24_980;
 /// A node's ports are these far apart: for clients, for peers, and for its proxy.
 const MAX_NODES: u16 = 20;
 
-/// What a cluster needs that not every machine has.
+/// What sets a cluster apart. Not every machine can provide all of these.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Extra {
     None,
     Volumes,
     FalseClocks,
+    LittleMemory,
 }
 
 pub struct Cluster {
@@ -95,6 +97,16 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// Takes a backup, and restores it into a new cluster of this many nodes.
+    pub fn restored_copy(&self, nodes: usize) -> Result<Cluster> {
+        let (backup, dir) = (self.dir.join("backup"), self.dir.join("restored"));
+        self.command(self.up()[0], &format!("backup --to {}", backup.display()))?;
+        fs::create_dir(&dir)?;
+        let copy = Cluster::form(&self.binary, &dir, nodes, self.extra)?;
+        copy.command(0, &format!("restore --from {}", backup.display()))?;
+        Ok(copy)
+    }
+
     /// Starts one more node, and returns its number.
     pub fn add(&mut self) -> Result<usize> {
         let node = self.processes.len();
@@ -116,7 +128,8 @@ impl Cluster {
             .map(|it| self.address(it, 2))
             .collect();
         let mut command = Command::new(&self.binary);
-        command.args(["node", "--threads", "2", "--memory", &format!("{MEMORY_MIB}MiB")]);
+        let memory = if self.extra == Extra::LittleMemory { LITTLE_MEMORY_MIB } else { MEMORY_MIB };
+        command.args(["node", "--threads", "2", "--memory", &format!("{memory}MiB")]);
         command.args(["--listen", &self.host(node), "--peer-listen", &self.address(node, 1)]);
         command.args(["--peer-advertise", &self.address(node, 2), "--join", &join.join(",")]);
         // As under `dev`, it dies with its parent, however that ends.

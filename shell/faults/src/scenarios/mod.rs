@@ -4,6 +4,7 @@
 
 mod dead_coordinator;
 mod disks;
+mod large_hashes;
 mod lost_majority;
 mod mixed;
 mod pauses;
@@ -34,6 +35,7 @@ pub const ALL: &[Scenario] = &[
     Scenario { name: "stalled-disk", extra: Extra::Volumes, play: disks::stalled },
     plain("paused-leader", pauses::paused_leader),
     plain("partitions", mixed::partitions),
+    Scenario { name: "large-hashes", extra: Extra::LittleMemory, play: large_hashes::play },
     plain("moves", mixed::moves),
     Scenario { name: "clock-jumps", extra: Extra::FalseClocks, play: pauses::clock_jumps },
 ];
