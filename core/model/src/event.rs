@@ -20,6 +20,9 @@ pub enum Event {
     Elected { group: GroupId, term: u64 },
     /// This node's replica no longer leads.
     SteppedDown { group: GroupId, term: u64 },
+    /// `tallyport recover` has made this node's replica, whose log ended at `last_index`, the only
+    /// voter of its group.
+    Rebuilt { group: GroupId, last_index: u64 },
     /// This node's replica has asked another to take over as leader.
     LeaderTransfer { group: GroupId, to: NodeId, reason: TransferReason },
 
@@ -90,7 +93,9 @@ impl Event {
 
     pub fn kind(&self) -> Kind {
         match self {
-            Event::Elected { .. } | Event::SteppedDown { .. } => Kind::Election,
+            Event::Elected { .. } | Event::SteppedDown { .. } | Event::Rebuilt { .. } => {
+                Kind::Election
+            }
             Event::LeaderTransfer { .. } | Event::PreferredLeaderChanged { .. } => Kind::Transfer,
             Event::ReplicaMoveBegan { .. } | Event::ReplicaMoveEnded { .. } => Kind::Move,
             Event::SheddingBegan { .. } | Event::SheddingEnded { .. } => Kind::Shedding,
@@ -102,7 +107,10 @@ impl Event {
 
     /// Whether it tells of trouble, as opposed to routine work or the end of trouble.
     pub fn is_warning(&self) -> bool {
-        matches!(self, Event::SheddingBegan { .. } | Event::LinkBroken { .. })
+        matches!(
+            self,
+            Event::Rebuilt { .. } | Event::SheddingBegan { .. } | Event::LinkBroken { .. }
+        )
     }
 
     /// One line for a person, with each node called by its `name`.
@@ -114,6 +122,10 @@ impl Event {
             Event::SteppedDown { group, term } => {
                 format!("no longer leads {}, which it led in term {term}", group_name(*group))
             }
+            Event::Rebuilt { group, last_index } => format!(
+                "a recovery rebuilds {} from this node's replica; entries after {last_index} are lost",
+                group_name(*group)
+            ),
             Event::LeaderTransfer { group, to, reason } => {
                 let (group, reason) = (group_name(*group), reason.describe());
                 format!("transferring the leadership of {group} to {}: {reason}", name(*to))

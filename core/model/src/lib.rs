@@ -16,6 +16,7 @@ pub mod placement;
 pub mod probe;
 pub mod protocol;
 mod receipt;
+pub mod recovery;
 pub mod replication;
 pub mod request;
 pub mod rows;

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use admin::{
     AdminAnswer, AdminRequest, Condition, Formed, IntentStatus, MapStatus, NodeStatus, Overview,
-    ShardDetail, ShardStatus, StalledShard, Status,
+    RecoverRequest, ShardDetail, ShardStatus, StalledShard, Status,
 };
 use bytes::Bytes;
 pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ClusterId, GroupId, NodeId, ReplicaId,
     disk::{DiskUsage, Membership},
+    recovery::{Inspection, InspectionResult, RecoveryPlan},
     users::Users,
 };
 
@@ -23,21 +24,41 @@ use crate::{
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Message {
     /// From a node that has no map, or cannot find the planner with the one it has.
-    Hello { profile: Profile, holds: Option<(ClusterId, u64)> },
+    Hello {
+        profile: Profile,
+        holds: Option<(ClusterId, u64)>,
+    },
     /// To the address of a silent member: whoever is there now may know of nobody to greet.
     /// It also ends a rest.
     Invite,
     /// A member passes a stranger's greeting on to the planner.
-    Sponsor { cluster: ClusterId, profile: Profile },
+    Sponsor {
+        cluster: ClusterId,
+        profile: Profile,
+    },
 
     /// `init` asks who is at this address.
-    Canvass { attempt: ClusterId, address: String },
+    Canvass {
+        attempt: ClusterId,
+        address: String,
+    },
     /// The answer, with every peer address that the node knows of.
-    Canvassed { attempt: ClusterId, address: String, node: Candidate, peers: Vec<String> },
+    Canvassed {
+        attempt: ClusterId,
+        address: String,
+        node: Candidate,
+        peers: Vec<String>,
+    },
     /// `init` claims a node, provided that its claim is still the one that the canvass found.
-    Claim { claim: Claim, replacing: Option<ClusterId> },
+    Claim {
+        claim: Claim,
+        replacing: Option<ClusterId>,
+    },
     /// Granted only once durable.
-    Claimed { attempt: ClusterId, granted: bool },
+    Claimed {
+        attempt: ClusterId,
+        granted: bool,
+    },
     /// The first map, which each founder passes on to a few more.
     Founded(Arc<ShardMap>),
 
@@ -45,18 +66,32 @@ pub enum Message {
     Report(Report),
     /// The planner's answer: what has changed since the reported version, usually nothing. The
     /// node need not repeat that report for as long as the `rest`.
-    Changes { cluster: ClusterId, deltas: Vec<Arc<Delta>>, rest: Duration },
+    Changes {
+        cluster: ClusterId,
+        deltas: Vec<Arc<Delta>>,
+        rest: Duration,
+    },
     /// For a node too far behind for deltas.
     Map(Arc<ShardMap>),
     /// The planner remembers this disk further on than this process found it.
-    OldDisk { incarnation: u64 },
+    OldDisk {
+        incarnation: u64,
+    },
     /// Asks the planner to empty a node.
-    Decommission { cluster: ClusterId, node: NodeId },
+    Decommission {
+        cluster: ClusterId,
+        node: NodeId,
+    },
     /// Asks the planner to take this table, if it is the next edition.
-    ProposeUsers { cluster: ClusterId, users: Arc<Users> },
+    ProposeUsers {
+        cluster: ClusterId,
+        users: Arc<Users>,
+    },
 
     /// `status` asks every node for a report.
-    RollCall { call: u64 },
+    RollCall {
+        call: u64,
+    },
     Present {
         call: u64,
         report: Report,
@@ -66,20 +101,62 @@ pub enum Message {
 
     /// Asks how well the groups are held without some damaged or old files. They are those of the
     /// node at the peer `address`; its name and its cluster are given if they are known.
-    RedundancyQuery { address: String, node: Option<NodeId>, cluster: Option<ClusterId> },
+    RedundancyQuery {
+        address: String,
+        node: Option<NodeId>,
+        cluster: Option<ClusterId>,
+    },
     /// The answer, from a roll call that began after the question arrived.
-    RedundancyResponse { cluster: ClusterId, redundancy: Redundancy },
+    RedundancyResponse {
+        cluster: ClusterId,
+        redundancy: Redundancy,
+    },
 
     /// From a temporary name: the files of `node` have been started at this new peer address.
-    Moved { cluster: ClusterId, node: NodeId, address: String },
+    Moved {
+        cluster: ClusterId,
+        node: NodeId,
+        address: String,
+    },
     /// The answer of a running member of that cluster.
-    Unmoved { cluster: ClusterId },
+    Unmoved {
+        cluster: ClusterId,
+    },
     /// The answer of a member whose whole cluster has moved, and now has another ID.
-    Renamed { former: ClusterId, cluster: ClusterId, addresses: Vec<(NodeId, String)> },
+    Renamed {
+        former: ClusterId,
+        cluster: ClusterId,
+        addresses: Vec<(NodeId, String)>,
+    },
     /// To the node that `asker` says it is, in case that node is still running.
-    NameQuery { asker: NodeId },
+    NameQuery {
+        asker: NodeId,
+    },
     /// Its answer, which is passed on to `asker`.
-    NameInUse { asker: NodeId },
+    NameInUse {
+        asker: NodeId,
+    },
+
+    /// From a recovery to a replica, and not to its node's agent.
+    Inspect {
+        run: u64,
+        inspection: Inspection,
+    },
+    Inspected {
+        run: u64,
+        group: GroupId,
+        result: InspectionResult,
+    },
+    /// An operator has accepted this plan. It goes to the planner, or to the node that is to found
+    /// a new group for the map.
+    Recover(Arc<RecoveryPlan>),
+    /// From a member that has just started. Its only purpose is to draw a `DeclaredLost`.
+    Started,
+    /// The answer to any message from a node that a recovery has declared lost.
+    DeclaredLost {
+        cluster: ClusterId,
+        node: NodeId,
+    },
 }
 
 /// How well the worst-off group is held by running nodes whose disks are sound.

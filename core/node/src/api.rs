@@ -127,6 +127,8 @@ pub enum Stop {
     Drained,
     /// The node was decommissioned: exit.
     Removed,
+    /// `tallyport recover` has declared this node lost: exit with an error, and erase nothing.
+    DeclaredLost,
     /// The disk is old, for this reason: leave it as it is, and start again with
     /// [`DiskCondition::Unusable`](tallyport_model::disk::DiskCondition::Unusable).
     OldDisk(String),

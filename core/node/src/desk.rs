@@ -53,6 +53,11 @@ impl Desk {
         self.map = Some(map.clone());
     }
 
+    /// Zero until the node has a map.
+    pub fn shards(&self) -> u16 {
+        self.map.as_ref().map_or(0, |map| map.shards)
+    }
+
     pub fn is_shard(&self, group: GroupId) -> bool {
         self.map.as_ref().is_some_and(|map| group.0 < map.shards)
     }

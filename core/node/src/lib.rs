@@ -17,6 +17,7 @@ mod api;
 mod bulletin;
 mod desk;
 mod event_limiter;
+mod fence;
 mod links;
 mod note;
 mod office;

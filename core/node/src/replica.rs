@@ -1,5 +1,6 @@
 //! One replica: a Raft group, and the [`Office`] that it runs while it leads.
 
+mod recovery;
 mod succession;
 
 use std::{sync::Arc, time::Duration};
@@ -15,7 +16,10 @@ use tallyport_model::{
 use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
 use tallyport_shard as shard;
 
-use self::succession::{Farewell, Rehearsal};
+use self::{
+    recovery::Inspector,
+    succession::{Farewell, Rehearsal},
+};
 use crate::{
     Effect, QuickLoad, ReplicaState, Stop,
     office::Office,
@@ -35,14 +39,26 @@ pub(crate) struct Replica {
     rehearsal: Option<Rehearsal>,
     watchdog: Watchdog,
     stall: Option<StallCause>,
+    inspector: Option<Box<Inspector>>,
 }
 
 impl Replica {
     pub fn new(group: GroupId, raft: Group, assignment: Arc<Assignment>) -> Replica {
         let office = Office::new(group, raft.replica());
         let (held, farewell, rehearsal, watchdog, stall) = Default::default();
-        let mut replica =
-            Replica { group, raft, office, assignment, held, farewell, rehearsal, watchdog, stall };
+        let mut replica = Replica {
+            group,
+            raft,
+            office,
+            assignment,
+            held,
+            farewell,
+            rehearsal,
+            watchdog,
+            stall,
+            inspector: None,
+        };
+        replica.rebuild_if_chosen();
         replica.aim();
         replica
     }
@@ -77,6 +93,7 @@ impl Replica {
         let changed = self.assignment != *assignment;
         if changed {
             self.assignment = assignment.clone();
+            self.rebuild_if_chosen();
             self.aim();
         }
         changed
@@ -141,6 +158,9 @@ impl Replica {
 
     pub fn disk_done(&mut self, replica: ReplicaId, done: Done, around: &mut Surroundings) {
         match done {
+            done if replica == self.id() && self.is_for_inspector(&done) => {
+                self.continue_inspection(done, around);
+            }
             Done::Loaded { load, rows } if replica == self.id() => {
                 self.office.loaded(load, rows, around);
             }
@@ -184,6 +204,7 @@ impl Replica {
         self.relay_raft(around);
         self.court_heir(around);
         self.rehearse(around);
+        self.replay_recovered_commits(around);
         if let Some(leader) = self.office.leader_mut() {
             leader.refuse_writes(self.raft.is_full());
             if leader.deadline().is_some_and(|due| due <= now) {

@@ -170,6 +170,10 @@ impl Steward {
                     let envelope = post.envelope(Place::Agent, agent_of(NodeId(0)), message);
                     post.emit(Effect::SendToAddress(address, envelope));
                 }
+                placement::Effect::SendToReplica { node, group, message } => {
+                    let to = Address { node, place: Place::Group(group) };
+                    post.send(Place::Agent, to, Message::Placement(Box::new(message)));
+                }
                 placement::Effect::Save { save, record } => {
                     post.emit(Effect::Disk(DiskRequest::SaveNode { save, record }));
                 }
@@ -196,6 +200,7 @@ impl From<placement::Stop> for Stop {
     fn from(why: placement::Stop) -> Stop {
         match why {
             placement::Stop::Removed => Stop::Removed,
+            placement::Stop::DeclaredLost => Stop::DeclaredLost,
             placement::Stop::OldDisk => Stop::OldDisk(
                 "the cluster has seen a later state of this disk, or replaced it".into(),
             ),

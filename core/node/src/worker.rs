@@ -6,6 +6,7 @@ use tallyport_model::{
     Envelope, GroupId, Instant, Message, Place, Timestamp,
     codec::Malformed,
     disk::{DiskEvent, Done, Recovered},
+    placement,
     protocol::ToCoordinator,
 };
 
@@ -13,6 +14,7 @@ use crate::{
     Config, Counters, Effect, Input, Note, QuickLoad, Report, Stop,
     bulletin::Bulletins,
     desk::Desk,
+    fence::Fence,
     note::{Directive, Memo},
     post::Post,
     replica::{self, Replica},
@@ -35,6 +37,7 @@ pub struct Worker {
     roster: Roster,
     around: Surroundings,
     bulletins: Bulletins,
+    fence: Fence,
     memory: usize,
     cache_allowance: usize,
 }
@@ -60,6 +63,7 @@ impl Worker {
         Ok(Worker {
             roster: Roster::new(recovered, &post),
             bulletins: Bulletins::new(&tuning, recovered.mark, now),
+            fence: Fence::default(),
             around: Surroundings {
                 post,
                 desk,
@@ -229,6 +233,9 @@ impl Worker {
     /// Anything may arrive from the network, so only the pairings named here get through.
     fn deliver(&mut self, envelope: Envelope) {
         let around = &mut self.around;
+        if self.fence.rejects(envelope.from.node, &envelope.message, &mut around.post) {
+            return;
+        }
         if envelope.relay.is_none() {
             around.post.routes.heard_from(envelope.from.node);
         } else if envelope.to.node != around.post.node {
@@ -277,7 +284,14 @@ impl Worker {
                     replica.hear(from.node, message, around);
                 }
             }
-            (Place::Agent, Place::Agent, Message::Placement(message)) => {
+            (Place::Agent, Place::Group(group), Message::Placement(message)) => {
+                if let placement::Message::Inspect { run, inspection } = *message
+                    && let Some(replica) = self.roster.touch(group)
+                {
+                    replica.inspect(from.node, run, inspection, around);
+                }
+            }
+            (Place::Agent | Place::Group(_), Place::Agent, Message::Placement(message)) => {
                 let now = around.post.now();
                 around.agent().receive(from.node, *message, now);
             }
@@ -324,6 +338,7 @@ impl Worker {
     fn obey(&mut self, directive: Directive) {
         match directive {
             Directive::Adopt(view) => {
+                self.fence.adopt(&view.map);
                 self.around.desk.route_by(&view.map);
                 self.roster.adopt(&view, &mut self.around);
                 let each = self.memory / IN_FLIGHT_DIVISOR / self.roster.iter().count().max(1);

@@ -14,6 +14,7 @@ use tallyport_model::{
         ShardMap, Standing,
     },
     probe,
+    recovery::RecoveryPlan,
     request::Ticket,
     rows::Row,
 };
@@ -26,6 +27,7 @@ use crate::{
     layout,
     outbox::Outbox,
     planner::Planner,
+    recovery::{self, Recoveries},
     redundancy::{self, RedundancyCheck},
     relocation::{self, Relocation},
     reporter::Reporter,
@@ -37,6 +39,10 @@ use crate::{
 const FAN_OUT: usize = 8;
 /// How long a decommissioned node stays, so that an operator who is asking it hears the end.
 const FAREWELL: Duration = Duration::from_millis(1500);
+/// How many members a node tells that it has started, in case it has been declared lost.
+const STARTUP_WITNESSES: usize = 8;
+/// How long a node that has been declared lost may take to write that down before it stops.
+const DECLARED_LOST_TIMEOUT: Duration = Duration::from_millis(200);
 const AWAITING_PLANNER: &str = "waiting for the shard map's group to agree";
 const RELOCATING: &str = "WAITING: this node has a new peer address, and has yet to find its \
     cluster through --join; see its log";
@@ -53,6 +59,7 @@ pub struct Agent {
     roll_calls: RollCalls,
     redundancy: RedundancyCheck,
     relocation: Option<Relocation>,
+    recoveries: Recoveries,
     vitals: Bytes,
     init: Option<Init>,
     /// An `init` that is answered once its map is durable.
@@ -84,13 +91,14 @@ impl Agent {
         let mut out = Outbox::new(Profile { id: node, client, peer, zone, workers });
         let mut reporter = Reporter::new(rng.u64(..), workers, disk.mark, tuning.report_every, now);
         reporter.disk_damaged = disk.condition == DiskCondition::Damaged;
-        Ok(Agent {
+        let mut agent = Agent {
             keeper: Keeper::new(record, tuning.save_within, &mut out),
             redundancy: RedundancyCheck::new(disk, &join, tuning.report_every * 2, now),
             relocation,
             greeter: Greeter::new(join, tuning.greet_every, now),
             reporter,
             roll_calls: RollCalls::new(tuning.roll_call, rng.u64(..), now),
+            recoveries: Recoveries::default(),
             vitals: Bytes::new(),
             init: None,
             founded_for: None,
@@ -100,7 +108,42 @@ impl Agent {
             tuning,
             rng,
             out,
-        })
+        };
+        agent.check_not_lost(now);
+        Ok(agent)
+    }
+
+    /// Lost nodes that return together could elect leaders among themselves, so a node speaks to
+    /// some other members as it starts. Any that knows it to be lost says so long before an election.
+    fn check_not_lost(&mut self, now: Instant) {
+        if self.keeper.record().declared_lost {
+            self.exit_at = Some(now);
+        }
+        let Some(map) = self.keeper.published() else { return };
+        let members = map.members.iter().filter(|(_, member)| !member.role.is_gone());
+        let others = members.map(|(&node, _)| node).filter(|&node| node != self.out.me.id);
+        for node in self.rng.choose_multiple(others, STARTUP_WITNESSES) {
+            self.out.send(node, Message::Started);
+        }
+    }
+
+    fn declared_lost(&mut self, now: Instant) {
+        if !self.keeper.record().declared_lost {
+            probe::reached("placement: a node learns that it was declared lost");
+            self.keeper.declare_lost(now, &mut self.out);
+            self.exit_at = Some(now + DECLARED_LOST_TIMEOUT);
+        }
+    }
+
+    fn recover(&mut self, plan: Arc<RecoveryPlan>, now: Instant) {
+        let held = self.keeper.record().map.as_ref();
+        if let Some(map) = held.and_then(|map| recovery::recovered_map(map, &plan, self.out.me.id))
+        {
+            probe::reached("placement: a recovery founds a new group for the map");
+            self.offered(Arc::new(map), now);
+        } else if let Some(planner) = &mut self.planner {
+            planner.receive(Message::Recover(plan), now, &mut self.out);
+        }
     }
 
     pub fn effects(&mut self) -> Drain<'_, Effect> {
@@ -132,6 +175,16 @@ impl Agent {
             }
             AdminRequest::Decommission { node } => {
                 let answer = self.decommission(&node);
+                self.out.answer(ticket, answer);
+            }
+            AdminRequest::Recover(request) => {
+                let answer = match self.keeper.published() {
+                    Some(map) => self.recoveries.serve(&request, map, now, &mut self.out),
+                    None => AdminAnswer::Refused(
+                        "this node is in no cluster; give --host one of the nodes that survived"
+                            .into(),
+                    ),
+                };
                 self.out.answer(ticket, answer);
             }
             AdminRequest::ProposeUsers(users) => {
@@ -286,7 +339,10 @@ impl Agent {
                 self.exit_at.get_or_insert(now + FAREWELL);
             }
         }
-        if self.exit_at.is_some_and(|at| now >= at) {
+        let is_due = self.exit_at.is_some_and(|at| now >= at);
+        if self.keeper.record().declared_lost && (is_due || self.keeper.is_saved()) {
+            self.stop(Stop::DeclaredLost);
+        } else if is_due {
             self.stop(Stop::Removed);
         }
     }
@@ -310,12 +366,21 @@ impl Agent {
                 let stop = self.redundancy.answered(cluster, redundancy, is_full, &mut self.out);
                 stop.into_iter().for_each(|why| self.stop(why));
             }
+            Message::DeclaredLost { node, .. } if self.redundancy.asks_about(node) => {
+                self.stop(Stop::DeclaredLost);
+            }
             Message::Invite if self.redundancy.is_unusable() => self.redundancy.invited_by(from),
             _ if self.redundancy.is_unusable() => {}
             Message::RedundancyResponse { .. } => {}
             Message::RedundancyQuery { address, node, cluster } => {
                 let map = self.keeper.published();
-                if map.is_some_and(|map| redundancy::concerns(map, &address, node, cluster)) {
+                if let Some((map, node)) =
+                    map.zip(node).filter(|(map, it)| recovery::is_lost(map, *it))
+                {
+                    // Its files may hold commits that the recovery lost, so they are the operator's.
+                    self.out.send(from, Message::DeclaredLost { cluster: map.cluster, node });
+                } else if map.is_some_and(|map| redundancy::concerns(map, &address, node, cluster))
+                {
                     self.roll_calls.request_redundancy(from);
                 }
             }
@@ -330,6 +395,12 @@ impl Agent {
             Message::Invite => {
                 self.greeter.invited_by(from);
                 self.reporter.rouse(from, now);
+                // A planner that is no member may have joined the lost nodes after a recovery.
+                if let Some(map) =
+                    self.keeper.published().filter(|it| !it.members.contains_key(&from))
+                {
+                    self.out.offer_map(from, map, now);
+                }
             }
             Message::Canvass { attempt, address } => self.canvass(from, attempt, address),
             Message::Canvassed { attempt, address, node, peers } => {
@@ -361,8 +432,20 @@ impl Agent {
                 }
             }
             Message::Present { call, report, vitals } => {
+                self.recoveries.present(call, &report);
                 self.roll_calls.present(call, report, vitals, now);
             }
+            Message::Inspected { run, group, result } => {
+                self.recoveries.inspected(run, group, result);
+            }
+            Message::Recover(plan) => self.recover(plan, now),
+            Message::DeclaredLost { cluster, node } => {
+                let held = self.keeper.record().map.as_ref();
+                if node == self.out.me.id && held.is_some_and(|map| map.cluster == cluster) {
+                    self.declared_lost(now);
+                }
+            }
+            Message::Started | Message::Inspect { .. } => {}
             Message::Report(_)
             | Message::Sponsor { .. }
             | Message::Decommission { .. }
@@ -429,7 +512,9 @@ impl Agent {
 
     fn adopt(&mut self, map: Arc<ShardMap>, now: Instant) {
         self.conclude_init(Some(Outcome::Refused(init::ALREADY_FORMED.into())), now);
-        if map.members.contains_key(&self.out.me.id) {
+        if recovery::is_lost(&map, self.out.me.id) || self.keeper.record().declared_lost {
+            self.declared_lost(now);
+        } else if map.members.contains_key(&self.out.me.id) {
             self.keeper.adopt(map, now, &mut self.out);
         } else {
             probe::reached("placement: a forgotten node returns");
@@ -525,7 +610,7 @@ impl Agent {
         };
         let named = map.members.values().filter(|member| member.profile.client == name);
         // An address may have had earlier occupants.
-        let pastness = |role| (role == Role::Left, role != Role::Active);
+        let pastness = |role: Role| (role.is_gone(), role != Role::Active);
         let Some(member) = named.min_by_key(|member| pastness(member.role)) else {
             return AdminAnswer::Refused(format!(
                 "no node is called {name}; see `tallyport status`"
@@ -534,10 +619,10 @@ impl Agent {
         let node = member.profile.id;
         match member.role {
             // A map that is out of date may lack the present occupant.
-            Role::Left if !self.reporter.is_in_touch() => {
+            Role::Left | Role::Lost if !self.reporter.is_in_touch() => {
                 AdminAnswer::Waiting(AWAITING_PLANNER.into())
             }
-            Role::Left => AdminAnswer::Decommissioned,
+            Role::Left | Role::Lost => AdminAnswer::Decommissioned,
             Role::Leaving | Role::Replaced => AdminAnswer::Waiting(format!(
                 "{} replicas left to move",
                 map.replicas_on(node).count()

@@ -38,6 +38,12 @@ pub enum Effect {
         address: String,
         message: Message,
     },
+    /// To that node's replica of this group. The node may be this one.
+    SendToReplica {
+        node: NodeId,
+        group: GroupId,
+        message: Message,
+    },
     /// Replace the node's record, and then call [`Agent::saved`](crate::Agent::saved).
     Save {
         save: u64,
@@ -68,6 +74,8 @@ pub enum Stop {
     Duplicate,
     /// The node was decommissioned and holds nothing: exit.
     Removed,
+    /// A recovery has declared this node lost: exit, and keep the disk as it is.
+    DeclaredLost,
 }
 
 /// The map, and this node's part in it.

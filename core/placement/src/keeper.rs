@@ -3,7 +3,7 @@
 //! A change to this node's own duties is published only once it is durable. So after any crash the
 //! record never asks for a replica that was dropped, which would vote with no memory, and never
 //! disowns one that has run. So is a change to the users, so that no restart brings back one who was
-//! revoked. Other changes are published at once and saved at leisure.
+//! revoked, and so is the loss of a node, so that no restart trusts it again. Other changes are published at once and saved at leisure.
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,6 +26,8 @@ pub(crate) struct Record {
     pub former_cluster: Option<ClusterId>,
     /// A peer address at which these files were found to be a copy of a running node's.
     pub duplicate_at: Option<String>,
+    /// A recovery has declared this node lost, so it must never run a replica of this cluster again.
+    pub declared_lost: bool,
 }
 
 impl Record {
@@ -47,7 +49,7 @@ impl Record {
     }
 
     fn view(&self, node: NodeId) -> Option<View> {
-        let map = self.map.clone()?;
+        let map = self.map.clone().filter(|_| !self.declared_lost)?;
         let duty = |(group, replica)| {
             let founders = &map.groups[&group].founders;
             let founders = if founders.contains(&replica) { founders.clone() } else { Vec::new() };
@@ -113,19 +115,31 @@ impl Keeper {
         self.changed(now, out);
     }
 
+    /// Publishes nothing more, so the replicas are left on the disk as they are.
+    pub fn declare_lost(&mut self, now: Instant, out: &mut Outbox) {
+        self.record.declared_lost = true;
+        self.changed(now, out);
+    }
+
+    /// Whether the record would survive a crash now.
+    pub fn is_saved(&self) -> bool {
+        self.saving.is_none() && self.save_at.is_none()
+    }
+
     fn changed(&mut self, now: Instant, out: &mut Outbox) {
         let due = if self.publish_if_harmless(out) { now + self.save_within } else { now };
         self.save_at = Some(self.save_at.map_or(due, |at| at.min(due)));
         self.tick(now, out);
     }
 
-    /// Publishes the newest map, unless it changes this node's part or the users.
+    /// Publishes the newest map, unless it changes this node's part, the users or the lost nodes.
     fn publish_if_harmless(&mut self, out: &mut Outbox) -> bool {
         let (Some(old), Some(new)) = (&self.published, self.record.view(self.node)) else {
             return false;
         };
         let harmless = old.duties == new.duties
             && old.map.users.edition == new.map.users.edition
+            && count_lost(&old.map) == count_lost(&new.map)
             && !has_left(&new.map, self.node);
         if harmless && new.map.version > old.map.version {
             self.publish(new, out);
@@ -164,6 +178,10 @@ impl Keeper {
     pub fn deadline(&self) -> Option<Instant> {
         self.save_at.filter(|_| self.saving.is_none())
     }
+}
+
+fn count_lost(map: &ShardMap) -> usize {
+    map.members.values().filter(|member| member.role == Role::Lost).count()
 }
 
 pub(crate) fn has_left(map: &ShardMap, node: NodeId) -> bool {

@@ -74,6 +74,7 @@ pub(crate) fn found(
             target,
             leaving: Vec::new(),
             generation: 0,
+            rebuild: None,
         })
     };
 

@@ -15,6 +15,7 @@ mod keeper;
 mod layout;
 mod outbox;
 mod planner;
+mod recovery;
 mod redundancy;
 mod relocation;
 mod reporter;

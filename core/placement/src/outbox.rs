@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tallyport_model::{
-    Instant, NodeId,
+    GroupId, Instant, NodeId,
     placement::{AdminAnswer, Message, Profile, ShardMap},
     request::Ticket,
 };
@@ -43,6 +43,10 @@ impl Outbox {
         } else {
             self.effects.push(Effect::SendToAddress { address: address.to_owned(), message });
         }
+    }
+
+    pub fn send_to_replica(&mut self, node: NodeId, group: GroupId, message: Message) {
+        self.effects.push(Effect::SendToReplica { node, group, message });
     }
 
     pub fn offer_map(&mut self, to: NodeId, map: &Arc<ShardMap>, now: Instant) {

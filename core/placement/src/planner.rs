@@ -25,10 +25,11 @@ use tallyport_model::{
     event::Event,
     placement::{Member, Message, Profile, Report, Role, ShardMap},
     probe,
+    recovery::RecoveryPlan,
     rows::Row,
 };
 
-use crate::{Effect, Tuning, layout, outbox::Outbox};
+use crate::{Effect, Tuning, layout, outbox::Outbox, recovery};
 
 /// Further nodes are not admitted.
 const MAX_MEMBERS: usize = 16_384;
@@ -94,7 +95,41 @@ impl Planner {
             {
                 self.ledger.set_users(users);
             }
+            Message::Recover(plan) => self.recover(&plan, now),
             _ => {}
+        }
+    }
+
+    fn recover(&mut self, plan: &RecoveryPlan, now: Instant) {
+        let edits = recovery::amend(self.ledger.draft(), plan);
+        let Some(edits) = edits.filter(|it| !it.groups.contains_key(&GroupId::MAP)) else { return };
+        probe::reached("placement: the planner takes a recovery's plan");
+        for member in edits.members.into_values().flatten() {
+            self.ledger.set_member(Arc::unwrap_or_clone(member));
+        }
+        for (group, assignment) in edits.groups {
+            self.ledger.edit_group(group, |old| *old = Arc::unwrap_or_clone(assignment));
+        }
+        self.hurry(now);
+    }
+
+    /// Withdraws a recovery's instruction once its group has settled and has resolved the intents
+    /// that it inherited, so that no old copy of a disk can act on the instruction again.
+    fn finish_rebuilds(&mut self, now: Instant) {
+        let is_finished = |group, term| {
+            self.fleet.group(group, now).is_some_and(|state| {
+                let settled_for = state.undisturbed_for(now);
+                state.leading.term >= term
+                    && settled_for >= self.tuning.settle_for
+                    && state.leading.oldest_intent < settled_for / 2
+            })
+        };
+        let groups = self.ledger.draft().groups.iter();
+        let finished = groups.filter(|(group, assignment)| {
+            assignment.rebuild.as_ref().is_some_and(|rebuild| is_finished(**group, rebuild.term))
+        });
+        for group in finished.map(|(&group, _)| group).collect::<Vec<_>>() {
+            self.ledger.edit_group(group, |it| (it.rebuild, it.founders) = (None, Vec::new()));
         }
     }
 
@@ -230,6 +265,7 @@ impl Planner {
         self.watch_over_rests(now, out);
         self.settle_addresses(now);
         self.retire_empty_nodes();
+        self.finish_rebuilds(now);
         self.fleet.weigh();
         self.fleet.learn_from_overflows(self.ledger.draft(), now);
         let mut seating = Seating::new(self.ledger.draft(), &self.fleet, now);
@@ -258,7 +294,7 @@ impl Planner {
     /// There is no calm while a node is missed, until its replicas have been rebuilt.
     fn watch_over_rests(&mut self, now: Instant, out: &mut Outbox) {
         let members = self.ledger.draft().members.iter();
-        let present = members.filter(|(_, it)| it.role != Role::Left).map(|(&node, _)| node);
+        let present = members.filter(|(_, it)| !it.role.is_gone()).map(|(&node, _)| node);
         let missed = self.tuning.report_every * 3..self.tuning.dead_after + self.tuning.calm_after;
         if present.clone().any(|node| missed.contains(&self.fleet.node(node).silence(now))) {
             self.calm.disturb(now);
@@ -282,7 +318,7 @@ impl Planner {
             let Some(&speaker) = speakers.get(member.profile.peer.as_str()) else { continue };
             let is_succeeded =
                 self.fleet.has_fallen_silent(node, now) && self.fleet.has_heard_of(speaker, node);
-            if member.role != Role::Replaced && is_succeeded {
+            if !matches!(member.role, Role::Replaced | Role::Lost) && is_succeeded {
                 probe::reached("placement: a new disk takes over an address");
                 changes.push((node, Role::Replaced));
             } else if member.role == Role::Replaced && speaker == node {

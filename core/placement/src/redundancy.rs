@@ -42,6 +42,11 @@ impl RedundancyCheck {
         matches!(self.condition, DiskCondition::Unusable { .. })
     }
 
+    /// Whether the unusable files are those of this node.
+    pub fn asks_about(&self, asked: NodeId) -> bool {
+        matches!(self.condition, DiskCondition::Unusable { node: Some(node), .. } if node == asked)
+    }
+
     pub fn invited_by(&mut self, node: NodeId) {
         self.inviter = Some(node);
     }

@@ -191,6 +191,8 @@ impl Relocation {
         for (node, address) in addresses {
             map.members.entry(node).and_modify(|it| Arc::make_mut(it).profile.peer = address);
         }
+        // Under another ID, nodes that a recovery declared lost can do its cluster no harm.
+        self.record.declared_lost = false;
         self.record.former_cluster = Some(self.map.cluster);
         self.record.map = Some(Arc::new(map));
     }

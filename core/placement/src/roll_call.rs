@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyport_model::{
     Instant, NodeId,
-    placement::{AdminAnswer, AdminRequest, Message, Report, Role, ShardMap},
+    placement::{AdminAnswer, AdminRequest, Message, Report, ShardMap},
     request::Ticket,
 };
 
@@ -111,7 +111,7 @@ impl RollCalls {
         if !self.waiting.is_empty() && now >= self.next_call_at {
             self.next_call_at = now + CALL_SPACING;
             self.last_call = self.last_call.wrapping_add(1);
-            let members = map.members.iter().filter(|(_, member)| member.role != Role::Left);
+            let members = map.members.iter().filter(|(_, member)| !member.role.is_gone());
             let reports: BTreeMap<_, _> = members.map(|(&node, _)| (node, None)).collect();
             let (askers, silent) = (mem::take(&mut self.waiting), reports.len());
             let call = Call { askers, map: map.clone(), reports, silent, asks: 0, ask_at: now };

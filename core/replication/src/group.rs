@@ -6,7 +6,8 @@ use raft::{Raft, eraftpb::HardState};
 use tallyport_model::{
     GroupId, Instant, ReplicaId,
     disk::{
-        Discard, DiskRequest, Done, Membership, Position, RecoveredReplica, ReplicaRecord, Work,
+        Applied, Discard, DiskRequest, Done, Membership, Position, RecoveredReplica, ReplicaRecord,
+        Work,
     },
     replication::{Body, Health, Message},
 };
@@ -113,6 +114,9 @@ impl Group {
         let replica = record.replica;
         let writer = Writer::new(&record);
         let mut log = Log::new(record.terms, last_index);
+        // A crash can undo the deletion of an earlier replica's rows, and a founder starts with none.
+        let has_stale_rows =
+            !record.founders.is_empty() && applied.as_ref().is_some_and(|it| it.replica != replica);
         let (applied, membership) = match applied {
             Some(applied) if applied.replica == replica => (applied.position, applied.membership),
             None if !record.founders.is_empty() => {
@@ -156,6 +160,11 @@ impl Group {
             tuning,
             rng,
         };
+        if has_stale_rows {
+            let applied =
+                Applied { replica, position: ORIGIN, membership: group.membership.clone() };
+            group.ask_disk(Work::Wipe { applied });
+        }
         if replaced.is_some() {
             tallyport_model::probe::reached("replication: crashed while replacing its log");
             group.write(Discard::Everything);

@@ -15,11 +15,13 @@
 //! | `lead` | proposals, heartbeats, and proving that we still lead |
 //! | `snapshot` | copying rows to a replica that the log cannot help |
 //! | `members` | moving the group to other nodes |
+//! | `force` | making one survivor the only voter, when the majority is gone for good |
 //! | `restart` | finding out whether our own disk is old |
 
 mod api;
 mod apply;
 mod elect;
+mod force;
 mod group;
 mod lead;
 mod log;
@@ -32,5 +34,6 @@ mod wire;
 mod write;
 
 pub use api::{Effect, Identity, Report, Tuning};
+pub use force::LogState;
 pub use group::Group;
 pub use rehearse::Followed;

@@ -25,11 +25,21 @@ const MAX_MEMBERS: usize = 64;
 enum Step {
     AddLearner(ReplicaId),
     RemoveLearner(ReplicaId),
-    EnterJoint { promote: Vec<ReplicaId>, demote: Vec<ReplicaId> },
+    EnterJoint {
+        promote: Vec<ReplicaId>,
+        demote: Vec<ReplicaId>,
+    },
     LeaveJoint,
+    /// Makes this replica the only member. It needs no majority, so only a recovery logs it.
+    Reset(ReplicaId),
 }
 
 impl Step {
+    fn to_entry(&self) -> eraftpb::Entry {
+        let entry_type = eraftpb::EntryType::EntryConfChangeV2;
+        eraftpb::Entry { entry_type, data: codec::encode(self).into(), ..Default::default() }
+    }
+
     fn to_raft(&self) -> ConfChangeV2 {
         let change = |change_type, id: &ReplicaId| eraftpb::ConfChangeSingle {
             change_type,
@@ -47,9 +57,15 @@ impl Step {
                 whole.transition = ConfChangeTransition::Explicit;
             }
             Step::LeaveJoint => {}
+            Step::Reset(_) => unreachable!("a reset is applied as several ordinary steps"),
         }
         whole
     }
+}
+
+/// The entry that makes `survivor` its group's only member.
+pub(crate) fn reset_entry(survivor: ReplicaId) -> eraftpb::Entry {
+    Step::Reset(survivor).to_entry()
 }
 
 /// Whether those who `agree` are a majority of the voters, and of the outgoing ones if any.
@@ -115,9 +131,7 @@ impl Group {
         let is_elected = self.lead.as_ref().is_some_and(|lead| lead.elected);
         let is_free = !self.raft.has_pending_conf() && self.raft.lead_transferee.is_none();
         if let Some(step) = (is_free && is_elected).then(|| self.next_step()).flatten() {
-            let entry_type = eraftpb::EntryType::EntryConfChangeV2;
-            let data = codec::encode(&step).into();
-            let index = self.append(eraftpb::Entry { entry_type, data, ..Default::default() });
+            let index = self.append(step.to_entry());
             self.raft.pending_conf_index = index;
         }
     }
@@ -149,7 +163,24 @@ impl Group {
 
     /// Applies a committed step. Every replica skips alike one that makes no sense.
     pub(crate) fn change_membership(&mut self, body: &[u8]) {
-        let Ok(step) = codec::decode::<Step>(body) else { return };
+        match codec::decode(body) {
+            Ok(Step::Reset(survivor)) => self.reset_membership(survivor),
+            Ok(step) => self.take_step(step),
+            Err(_) => {}
+        }
+    }
+
+    /// raft-rs knows only ordinary steps, but does not mind taking several with no commit between.
+    fn reset_membership(&mut self, survivor: ReplicaId) {
+        let demote = self.membership.voters.iter().copied().filter(|&id| id != survivor).collect();
+        let removed: Vec<_> = others(&self.membership, survivor).collect();
+        self.take_step(Step::LeaveJoint);
+        self.take_step(Step::EnterJoint { promote: vec![survivor], demote });
+        self.take_step(Step::LeaveJoint);
+        removed.into_iter().for_each(|id| self.take_step(Step::RemoveLearner(id)));
+    }
+
+    fn take_step(&mut self, step: Step) {
         if let Some(lead) = &mut self.lead {
             lead.left_joint = Some(self.membership.clone()).filter(|it| !it.outgoing.is_empty());
         }

@@ -15,12 +15,14 @@
 //! | `understudy` | a leader in waiting, which follows the log |
 //! | `expiry`, `calendar`, `survey` | keys whose time has passed; listing and counting keys |
 //! | `pin`, `view` | making a pinned snapshot; reading it, and exporting it |
+//! | `audit` | finding the transactions that a loss-of-quorum recovery affects |
 //! | `restore`, `retention` | taking in a backup; retiring old outcomes |
 //! | `cache`, `key`, `head`, `fields`, `history` | values in memory, and their recent past |
 //! | `plan`, `draft`, `edit`, `sample` | what steps need in memory, and what they do |
 //! | `batch_limit` | why no log entry is too large to send |
 //! | `outbox`, `layout` | the open log entry, held messages, and the names of rows |
 
+mod audit;
 mod batch_limit;
 mod cache;
 mod calendar;
@@ -50,6 +52,7 @@ mod write;
 
 use std::time::Duration;
 
+pub use audit::LogScan;
 pub use expiry::{expiries_in, expiry_of};
 pub use leader::Leader;
 pub use ledger::commits_in;

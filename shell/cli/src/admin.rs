@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
 use tallyport_client::{Client, Error, redis};
-use tallyport_model::placement::{AdminAnswer, Status};
+use tallyport_model::placement::{AdminAnswer, RecoverRequest, Status};
 
 pub const ASK_EVERY: Duration = Duration::from_millis(100);
 /// How long a command that waits goes on trying a node that does not answer.
@@ -47,6 +47,14 @@ impl Admin {
 
     pub fn decommission(&mut self, node: &str) -> Result<AdminAnswer> {
         self.ask(&["DECOMMISSION", node])
+    }
+
+    pub fn recover(&mut self, request: &RecoverRequest) -> Result<AdminAnswer> {
+        let run = request.run.to_string();
+        let mode = if request.accept_data_loss { "accept-data-loss" } else { "report" };
+        let mut words = vec!["RECOVER", &run, mode];
+        words.extend(request.lost.iter().map(String::as_str));
+        self.ask(&words)
     }
 
     fn ask<T: DeserializeOwned>(&mut self, words: &[&str]) -> Result<T> {

@@ -10,7 +10,9 @@ mod init;
 mod node;
 mod options;
 mod progress;
+mod recover;
 mod settings;
+mod shards;
 mod status;
 
 use std::{io::Write, process::ExitCode};
@@ -32,6 +34,8 @@ enum Command {
     Status(status::Args),
     /// Move everything off a node, and remove it from the cluster
     Decommission(decommission::Args),
+    /// List the shards that lost nodes took the majority of, and rebuild them if told to
+    Recover(recover::Args),
     /// Copy one snapshot of the whole cluster, outcomes included, while it goes on serving
     Backup(backup::BackupArgs),
     /// Put a backup into an empty cluster of any size
@@ -68,6 +72,7 @@ fn run(command: Command) -> Result<()> {
         Command::Init(args) => init::run(args),
         Command::Status(args) => status::run(args),
         Command::Decommission(args) => decommission::run(args),
+        Command::Recover(args) => recover::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
         Command::Workload(args) => tallyport_workload::run(*args),

@@ -84,6 +84,7 @@ fn state(node: &NodeStatus) -> &'static str {
     match node.role {
         Role::Replaced => "replaced",
         Role::Left => "left",
+        Role::Lost => "lost",
         _ if !node.up => "DOWN",
         _ if node.disk_damaged || node.damaged_replicas > 0 => "DAMAGED",
         _ if node.disk_full => "FULL",

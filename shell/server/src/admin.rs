@@ -1,6 +1,6 @@
 //! An operator's requests, as the Redis command `TALLYPORT verb ...`. Answers are JSON.
 
-use tallyport_model::placement::{AdminAnswer, AdminRequest};
+use tallyport_model::placement::{AdminAnswer, AdminRequest, RecoverRequest};
 
 const USAGE: &str = "try TALLYPORT STATUS, TALLYPORT INIT nodes [shards] or \
                      TALLYPORT DECOMMISSION host:port";
@@ -17,6 +17,14 @@ pub fn parse(verb: &str, arguments: &[String]) -> Result<AdminRequest, String> {
             AdminRequest::Init { nodes: count(nodes)?, shards: Some(count(shards)?) }
         }
         ("decommission", [node]) => AdminRequest::Decommission { node: node.clone() },
+        ("overview", []) => AdminRequest::Overview,
+        ("recover", [run, mode, lost @ ..]) if mode == "report" || mode == "accept-data-loss" => {
+            AdminRequest::Recover(RecoverRequest {
+                run: run.parse().map_err(|_| "use `tallyport recover`")?,
+                lost: lost.to_vec(),
+                accept_data_loss: mode != "report",
+            })
+        }
         _ => return Err(USAGE.to_owned()),
     })
 }

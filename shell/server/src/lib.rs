@@ -64,6 +64,10 @@ pub fn run(config: &Config) -> Result<()> {
                 tracing::info!("decommissioned; {dir} may be deleted");
                 break;
             }
+            Stop::DeclaredLost => bail!(
+                "`tallyport recover` declared this node lost, so it cannot rejoin; its data in {dir} \
+                 is untouched; to use this machine again, start it on an empty directory"
+            ),
             Stop::Foreign(what) => {
                 bail!("this version cannot read {what} in {dir}; run the version that wrote it")
             }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Role, StallCause};
-use crate::users::Users;
+use crate::{recovery::RecoveryReport, users::Users};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -24,6 +24,18 @@ pub enum AdminRequest {
     },
     /// Offers the next edition of the users. Only a later map can say whether it was taken.
     ProposeUsers(Arc<Users>),
+    /// Takes a recovery one step on. It must be asked again until the answer is not to wait.
+    Recover(RecoverRequest),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoverRequest {
+    /// Random for each run of the command, so that what is accepted is what was reported.
+    pub run: u64,
+    /// The client addresses of the nodes that are gone for good.
+    pub lost: Vec<String>,
+    /// Without this, the run only reports.
+    pub accept_data_loss: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +50,10 @@ pub enum AdminAnswer {
     Waiting(String),
     /// Nothing was done. One line that says why, and what to do instead.
     Refused(String),
+    /// What a recovery would do. Nothing has been changed.
+    RecoveryReport(Box<RecoveryReport>),
+    /// Every node has the recovered map, and every rebuilt group has a leader.
+    Recovered,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

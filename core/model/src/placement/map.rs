@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, GroupId, NodeId, ReplicaId, disk::Membership, users::Users};
+use crate::{
+    ClusterId, GroupId, NodeId, ReplicaId, disk::Membership, recovery::Rebuild, users::Users,
+};
 
 /// What a node says about itself.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +44,16 @@ pub enum Role {
     Leaving,
     /// Decommissioned, and remembered only so that it does not come back.
     Left,
+    /// Declared lost by `tallyport recover`. It is remembered for ever, and nothing that it says is
+    /// heeded, since its replicas may belong to groups that have been rebuilt without them.
+    Lost,
+}
+
+impl Role {
+    /// Whether the node is remembered only so that it can be turned away.
+    pub fn is_gone(self) -> bool {
+        matches!(self, Role::Left | Role::Lost)
+    }
 }
 
 /// Where one group should be. A replica that is in neither list is gone for good.
@@ -51,10 +63,13 @@ pub struct Assignment {
     pub target: Vec<ReplicaId>,
     /// No longer wanted, but kept until the group has committed `target`.
     pub leaving: Vec<ReplicaId>,
-    /// The voters that the group began with, all of generation zero. No other may start it.
+    /// The voters that start the group from nothing, and no other may. They are of generation
+    /// zero, unless a recovery has founded the group again.
     pub founders: Vec<ReplicaId>,
     /// The highest generation given out.
     pub generation: u16,
+    /// Set by a recovery, and cleared once the rebuilt group has settled.
+    pub rebuild: Option<Rebuild>,
 }
 
 impl Assignment {
@@ -91,7 +106,8 @@ impl Assignment {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardMap {
     pub cluster: ClusterId,
-    /// [`ShardMap::FIRST_VERSION`], and one more with each [`Delta`].
+    /// [`ShardMap::FIRST_VERSION`], and one more with each [`Delta`]. It leaps when a recovery
+    /// founds a new group for the map.
     pub version: u64,
     pub shards: u16,
     pub members: BTreeMap<NodeId, Arc<Member>>,
@@ -113,6 +129,19 @@ pub struct Delta {
 impl ShardMap {
     /// The version that `init` writes. Every later one was committed by the map's own group.
     pub const FIRST_VERSION: u64 = 1;
+    /// No group for the map commits this many versions.
+    const VERSIONS_PER_GROUP: u64 = 1 << 40;
+
+    /// The version with which a new group for the map begins. It is above any that the old group
+    /// can reach, so every node prefers the recovered map.
+    pub fn version_after_recovery(&self) -> u64 {
+        self.version.next_multiple_of(Self::VERSIONS_PER_GROUP) + Self::FIRST_VERSION
+    }
+
+    /// Whether `init` or a recovery wrote this version, before the map's group had any rows.
+    pub fn is_founding(&self) -> bool {
+        self.version % Self::VERSIONS_PER_GROUP == Self::FIRST_VERSION
+    }
 
     pub fn profile(&self, node: NodeId) -> Option<&Profile> {
         self.members.get(&node).map(|member| &member.profile)

@@ -65,7 +65,7 @@ impl Ledger {
         let blank = rows.is_empty();
         let mut map = cached.clone();
         if blank {
-            assert_eq!(map.version, ShardMap::FIRST_VERSION, "the map's group has lost its rows");
+            assert!(map.is_founding(), "the map's group has lost its rows");
         } else {
             map.members.clear();
             map.groups.clear();
@@ -85,7 +85,7 @@ impl Ledger {
             return Err(Malformed);
         }
         history.sort_by_key(|delta| delta.version);
-        map.version = history.last().map_or(ShardMap::FIRST_VERSION, |delta| delta.version);
+        map.version = history.last().map_or(cached.version, |delta| delta.version);
         let ledger = Ledger {
             committed: Arc::new(map.clone()),
             draft: map,
@@ -160,6 +160,8 @@ impl Ledger {
             for (&group, assignment) in &self.draft.groups {
                 put(&mut changes, Name::Group(group), assignment);
             }
+            // A map that a recovery wrote may have users already.
+            put(&mut changes, Name::Users, &self.draft.users);
         }
         for (node, mark) in mem::take(&mut self.marks) {
             put(&mut changes, Name::Mark(node), &mark);

@@ -1,0 +1,198 @@
+//! Loss-of-quorum recovery: what `tallyport recover` asks of replicas, what it decides, and what it
+//! tells the operator.
+//!
+//! A recovery rebuilds each group that has lost its majority from one surviving replica, whose log
+//! may lack the group's last entries. The other shards' logs still show which transactions those
+//! entries took part in, so the recovery first *summarises* what each survivor knows, and then has
+//! every shard *audit* its own log against those summaries.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClusterId, GroupId, NodeId, ReplicaId, Timestamp,
+    disk::{Membership, Position},
+    protocol::{Attempt, Commit},
+};
+
+/// A question for one replica, whether or not it leads. Answering changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Inspection {
+    /// Answered by [`InspectionResult::Survivor`].
+    Summarize,
+    /// Answered by [`InspectionResult::Audit`].
+    Audit(Arc<AuditRequest>),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum InspectionResult {
+    Survivor(Survivor),
+    Audit(Audit),
+}
+
+/// What a replica of a group without a leader holds.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Survivor {
+    pub replica: ReplicaId,
+    /// The end of its log.
+    pub last: Position,
+    pub membership: Membership,
+    /// False for a new replica without a log, and for one that doubts its own disk.
+    pub can_vote: bool,
+    /// Missing if the replica has no usable rows. For the shard map's group it is empty.
+    pub transactions: Option<TxnSummary>,
+}
+
+/// What a shard would know of recent transactions if all of one replica's log were committed.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct TxnSummary {
+    /// The shard has refused every attempt that started before this and is not listed here, so the
+    /// entries that were lost hold nothing new about those.
+    pub gc_threshold: Timestamp,
+    pub last_commit: Timestamp,
+    /// The attempts that the shard remembers, and how far each has come there.
+    pub attempts: BTreeMap<Attempt, AttemptState>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttemptState {
+    /// The shard holds an intent, whose transaction record is on `anchor`.
+    Prepared { anchor: GroupId },
+    /// The shard is the anchor, and has a record of the commit.
+    Committed,
+    /// The shard has resolved its intent, or has recorded an abort.
+    Ended,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AuditRequest {
+    /// The shards that would be rebuilt, each with the summary of its survivor if it has one.
+    pub rebuilt: BTreeMap<GroupId, Option<TxnSummary>>,
+}
+
+/// What one shard's log says about the transactions that it shares with the rebuilt shards.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Audit {
+    pub findings: Vec<Finding>,
+    /// How many further findings there was no room for.
+    pub omitted: u64,
+    /// Commits that a rebuilt shard holds an intent for. None of these is ever omitted.
+    pub commits: Vec<(GroupId, Attempt, Commit)>,
+    /// The log no longer holds what happened before this. It is zero if the log is whole.
+    pub covers_from: Timestamp,
+}
+
+/// What one shard knows of one transaction that a recovery affects.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Finding {
+    pub attempt: Attempt,
+    /// Missing if this shard can only describe its own part.
+    pub fate: Option<Fate>,
+    /// The rebuilt shards that the transaction involves.
+    pub rebuilt: Vec<GroupId>,
+    /// The client's ID, if it is stored on this shard.
+    pub id: Option<String>,
+    /// The transaction's writes on this shard, in words.
+    pub writes: Vec<String>,
+    /// Whether those writes have taken effect.
+    pub applied: bool,
+}
+
+/// What a recovery does to a transaction. Where shards differ, the later variant is the truth.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fate {
+    /// No record of its outcome survives, so its open intents are aborted. If it had committed, its
+    /// other shards may have applied their parts.
+    InDoubt,
+    /// It committed, and its open intents survive, so the recovery finishes it.
+    Completed,
+    /// It took effect on some shard, and its part on another is lost.
+    HalfApplied,
+}
+
+/// The change that a recovery makes to the shard map.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryPlan {
+    pub cluster: ClusterId,
+    /// Of the map that the plan was made from.
+    pub version: u64,
+    pub lost: Vec<NodeId>,
+    pub groups: BTreeMap<GroupId, GroupPlan>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupPlan {
+    /// The group's generation when the plan was made, and afterwards.
+    pub generations: (u16, u16),
+    /// Missing for a group that has kept its majority, and needs only the new generation.
+    pub rebuild: Option<Rebuild>,
+}
+
+/// The instruction, in the shard map, that makes one replica the only voter of its group.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rebuild {
+    /// A survivor, or a new and empty replica.
+    pub source: ReplicaId,
+    /// Above every term that the old group has reached or ever will.
+    pub term: u64,
+    /// Outcomes for the source's intents. Their anchors may have dropped the records, having heard
+    /// from the lost replicas that the intents were resolved.
+    pub commits: Vec<(Attempt, Commit)>,
+}
+
+/// What a recovery would do, for the operator. Nodes are named by their client addresses.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryReport {
+    /// The nodes that are, or would be, declared lost.
+    pub lost: Vec<LostNode>,
+    /// The shard map's own group has lost its majority.
+    pub rebuilds_map: bool,
+    pub total_shards: u16,
+    pub shards: Vec<ShardLoss>,
+    /// Oldest first.
+    pub transactions: Vec<AffectedTxn>,
+    /// How many further findings there was no room for.
+    pub omitted: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostNode {
+    pub addr: String,
+    /// As in [`NodeStatus`](crate::placement::NodeStatus).
+    pub id: String,
+}
+
+/// A shard that has lost its majority.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardLoss {
+    pub shard: u16,
+    /// The node that it would be rebuilt from. With none, it would start empty.
+    pub survivor: Option<String>,
+    /// The end of the survivor's log.
+    pub last_entry: u64,
+    /// The survivor's last commit, in milliseconds since 1970 by the cluster's clock.
+    pub last_commit_ms: Option<u64>,
+    /// The shards whose logs no longer reach back to that commit.
+    pub unaudited: Vec<u16>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AffectedTxn {
+    pub fate: Fate,
+    pub id: Option<String>,
+    /// In milliseconds since 1970 by the cluster's clock.
+    pub started_ms: u64,
+    /// The rebuilt shards that it involves.
+    pub rebuilt: Vec<u16>,
+    pub parts: Vec<TxnPart>,
+}
+
+/// A transaction's writes on one shard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TxnPart {
+    pub shard: u16,
+    pub applied: bool,
+    pub writes: Vec<String>,
+}

@@ -1,0 +1,45 @@
+//! Turning away the nodes that `tallyport recover` has declared lost.
+//!
+//! Their replicas may be a majority of a group that has since been rebuilt without them, so nothing
+//! that they send may reach a replica, a coordinator or the planner.
+
+use tallyport_model::{
+    Address, ClusterId, Message, NodeId, Place,
+    placement::{self, Role, ShardMap},
+    probe,
+};
+
+use crate::post::Post;
+
+#[derive(Default)]
+pub(crate) struct Fence {
+    /// Sorted, and in most clusters empty.
+    lost: Vec<NodeId>,
+    cluster: Option<ClusterId>,
+}
+
+impl Fence {
+    pub fn adopt(&mut self, map: &ShardMap) {
+        let lost = map.members.iter().filter(|(_, member)| member.role == Role::Lost);
+        self.lost = lost.map(|(&node, _)| node).collect();
+        self.cluster = Some(map.cluster);
+    }
+
+    /// Whether the message must be dropped. If so, its sender is told why, which stops that node.
+    #[inline]
+    pub fn rejects(&self, node: NodeId, message: &Message, post: &mut Post) -> bool {
+        let Some(cluster) = self.cluster.filter(|_| self.lost.binary_search(&node).is_ok()) else {
+            return false;
+        };
+        probe::reached("a lost node is turned away");
+        // Two halves of a cluster that have declared each other lost must not answer for ever.
+        let is_notice = matches!(message, Message::Placement(message)
+            if matches!(**message, placement::Message::DeclaredLost { .. }));
+        if !is_notice {
+            let notice = Box::new(placement::Message::DeclaredLost { cluster, node });
+            let to = Address { node, place: Place::Agent };
+            post.send(Place::Agent, to, Message::Placement(notice));
+        }
+        true
+    }
+}

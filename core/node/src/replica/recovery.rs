@@ -1,0 +1,207 @@
+//! A replica's part in `tallyport recover`: answering inspections, and carrying out a rebuild.
+//!
+//! An inspection reads only the disk, one page of the log at a time, so it works on a replica that
+//! has no leader and holds up no other work.
+
+use tallyport_model::{
+    Address, GroupId, Message, NodeId, Place,
+    codec::Malformed,
+    disk::{DiskRequest, Done, Entry, EntryKind, Position, Work},
+    placement,
+    protocol::{Status, ToShard},
+    recovery::{Inspection, InspectionResult, Survivor, TxnSummary},
+};
+use tallyport_replication::LogState;
+use tallyport_shard::{Leader, LogScan};
+
+use super::Replica;
+use crate::{Effect, surroundings::Surroundings};
+
+const PAGE_BYTES: usize = 1 << 20;
+const PAGE_ENTRIES: u64 = 4096;
+
+/// An inspection that is waiting for the disk.
+pub(super) struct Inspector {
+    asker: NodeId,
+    run: u64,
+    inspection: Inspection,
+    shards: u16,
+    /// Names this inspection's view, load and fetches. It is random, and so is nobody else's.
+    tag: u64,
+    /// The last entry that the engine's view holds.
+    stored: Option<u64>,
+    scan: Option<LogScan>,
+    /// The entries that remain to be read, once both of the above are known.
+    next: u64,
+    last: Position,
+    is_whole_log: bool,
+}
+
+impl Replica {
+    /// Makes this replica its group's only voter, if the map says so.
+    pub(super) fn rebuild_if_chosen(&mut self) {
+        if let Some(rebuild) = self.assignment.rebuild.as_ref().filter(|it| it.source == self.id())
+        {
+            self.raft.force_sole_voter(rebuild.term);
+        }
+    }
+
+    /// Tells a rebuilt shard's leader of the commits that the recovery found, before it can ask
+    /// their anchors and be told that they have forgotten. A repeated outcome has no effect.
+    pub(super) fn replay_recovered_commits(&mut self, around: &mut Surroundings) {
+        let Some(rebuild) = &self.assignment.rebuild else { return };
+        let Some(leader) = self.office.leader_mut() else { return };
+        let from = Address { node: around.post.node, place: Place::Agent };
+        for (attempt, commit) in rebuild.commits.iter().cloned() {
+            let message = ToShard::Status { attempt, status: Status::Committed(commit) };
+            leader.receive(from, message, &mut around.post.clock);
+        }
+    }
+
+    /// Begins an inspection, unless one is under way. The asker repeats its question.
+    pub fn inspect(
+        &mut self,
+        asker: NodeId,
+        run: u64,
+        inspection: Inspection,
+        around: &mut Surroundings,
+    ) {
+        let Some(log) = self.raft.log_state().filter(|_| self.inspector.is_none()) else { return };
+        if !log.has_rows || self.group == GroupId::MAP {
+            if let Inspection::Summarize = inspection {
+                let survivor = self.survivor(log, log.has_rows.then(TxnSummary::default));
+                self.answer(asker, run, InspectionResult::Survivor(survivor), around);
+            }
+            return;
+        }
+        let tag = around.seeds.u64(..);
+        self.inspector = Some(Box::new(Inspector {
+            asker,
+            run,
+            inspection,
+            shards: around.desk.shards(),
+            tag,
+            stored: None,
+            scan: None,
+            next: 0,
+            last: Position::default(),
+            is_whole_log: false,
+        }));
+        let query = Leader::ledger_query();
+        self.ask_disk(Work::OpenSnapshot { snapshot: tag }, around);
+        self.ask_disk(Work::LoadSnapshot { snapshot: tag, load: tag, query }, around);
+        self.ask_disk(Work::CloseSnapshot { snapshot: tag }, around);
+    }
+
+    pub(super) fn is_for_inspector(&self, done: &Done) -> bool {
+        let Some(inspector) = &self.inspector else { return false };
+        matches!(
+            done,
+            Done::SnapshotOpened { snapshot: tag, .. }
+            | Done::Loaded { load: tag, .. }
+            | Done::Fetched { fetch: tag, .. } if *tag == inspector.tag
+        )
+    }
+
+    /// Takes an inspection one step on. One that cannot go on is dropped, and will be asked again.
+    pub(super) fn continue_inspection(&mut self, done: Done, around: &mut Surroundings) {
+        let Some(mut inspector) = self.inspector.take() else { return };
+        let Some(log) = self.raft.log_state().filter(|log| log.has_rows) else { return };
+        match done {
+            Done::SnapshotOpened { applied, .. } => {
+                // A new group's log starts after index 1, and its engine has never been written.
+                inspector.stored = Some(applied.map_or(1, |applied| applied.position.index));
+            }
+            Done::Loaded { rows, .. } => {
+                inspector.scan = Some(LogScan::new(self.group, inspector.shards, rows));
+            }
+            Done::Fetched { entries, .. } if inspector.read(&entries).is_ok() => {}
+            _ => return,
+        }
+        let (Some(stored), Some(_)) = (inspector.stored, &inspector.scan) else {
+            self.inspector = Some(inspector);
+            return;
+        };
+        if inspector.next == 0 {
+            inspector.choose_entries(self.group, stored, log);
+        }
+        if inspector.next < log.first_index {
+            // The log was trimmed meanwhile. That loses only history, unless the view lacks it too.
+            if log.first_index > inspector.next.max(stored + 1) {
+                return;
+            }
+            (inspector.next, inspector.is_whole_log) = (log.first_index, false);
+        }
+        let (first, last) = (inspector.next, inspector.last.index.min(log.last.index));
+        if first > last {
+            return self.finish_inspection(*inspector, log, around);
+        }
+        let (fetch, last) = (inspector.tag, last.min(first + PAGE_ENTRIES));
+        self.ask_disk(Work::Fetch { fetch, first, last, max_bytes: PAGE_BYTES }, around);
+        self.inspector = Some(inspector);
+    }
+
+    fn finish_inspection(&self, inspector: Inspector, log: LogState, around: &mut Surroundings) {
+        let Inspector { asker, run, inspection, scan, last, is_whole_log, .. } = inspector;
+        let scan = scan.expect("the ledger has been loaded");
+        let result = match inspection {
+            Inspection::Summarize => scan.summarize().map(|summary| {
+                InspectionResult::Survivor(self.survivor(LogState { last, ..log }, Some(summary)))
+            }),
+            Inspection::Audit(request) => {
+                scan.finish(is_whole_log, &request).map(InspectionResult::Audit)
+            }
+        };
+        if let Ok(result) = result {
+            self.answer(asker, run, result, around);
+        }
+    }
+
+    fn survivor(&self, log: LogState, transactions: Option<TxnSummary>) -> Survivor {
+        let membership = self.raft.report().membership;
+        let LogState { last, can_vote, .. } = log;
+        Survivor { replica: self.id(), last, membership, can_vote, transactions }
+    }
+
+    fn answer(&self, asker: NodeId, run: u64, result: InspectionResult, around: &mut Surroundings) {
+        let message = placement::Message::Inspected { run, group: self.group, result };
+        let to = Address { node: asker, place: Place::Agent };
+        around.post.send(Place::Group(self.group), to, Message::Placement(Box::new(message)));
+    }
+
+    fn ask_disk(&self, work: Work, around: &mut Surroundings) {
+        let request = DiskRequest::Replica { group: self.group, replica: self.id(), work };
+        around.post.emit(Effect::Disk(request));
+    }
+}
+
+impl Inspector {
+    /// A summary needs only what the engine lacks, and an audit all the history that there is. A
+    /// rebuild commits its source's whole log, but no other shard's.
+    fn choose_entries(&mut self, group: GroupId, stored: u64, log: LogState) {
+        (self.next, self.last) = (stored + 1, log.last);
+        if let Inspection::Audit(request) = &self.inspection {
+            (self.next, self.is_whole_log) = (log.first_index.min(self.next), log.first_index <= 2);
+            if !request.rebuilt.contains_key(&group) {
+                self.last.index = log.committed;
+            }
+        }
+    }
+
+    fn read(&mut self, entries: &[Entry]) -> Result<(), Malformed> {
+        let scan = self.scan.as_mut().expect("entries are fetched after the ledger");
+        for Entry { position, kind, body } in entries {
+            self.next = position.index + 1;
+            if *kind != EntryKind::Rows {
+                continue;
+            }
+            if let Inspection::Audit(request) = &self.inspection {
+                scan.examine(body, request)?;
+            }
+            if Some(position.index) > self.stored {
+                scan.apply(body)?;
+            }
+        }
+        Ok(())
+    }
+}

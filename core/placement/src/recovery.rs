@@ -1,0 +1,299 @@
+//! Loss-of-quorum recovery, as run by the node that `tallyport recover` asks.
+//!
+//! A run has no timer: it moves on only when the operator's command asks again, so it ends with
+//! that command. It keeps nothing durable, and its one change is a single edit of the shard map.
+//! A run that is interrupted has therefore done nothing, or has left the rest to the nodes.
+//!
+//! 1. **Poll** every member. Those that the operator named must be silent, and all others must answer.
+//! 2. **Summarise** the surviving replicas of each group that has no leader, and choose a source.
+//! 3. **Audit** every shard's log against those summaries, for the transactions that are affected.
+//! 4. Report. Without `--accept-data-loss` the run ends here.
+//! 5. **Apply** the plan, and wait until every node has it and every rebuilt group has a leader.
+
+mod plan;
+mod poll;
+mod report;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+pub(crate) use plan::{amend, recovered_map};
+use poll::Poll;
+use tallyport_model::{
+    GroupId, Instant, NodeId, ReplicaId,
+    placement::{AdminAnswer, Message, RecoverRequest, Report, Role, ShardMap},
+    recovery::{
+        Audit, AuditRequest, Inspection, InspectionResult, Rebuild, RecoveryPlan, RecoveryReport,
+        Survivor,
+    },
+};
+
+use crate::outbox::Outbox;
+
+/// The oldest run is dropped to make room for another.
+const MAX_RUNS: usize = 4;
+/// The least time between two rounds of a run's messages.
+const ROUND_INTERVAL: Duration = Duration::from_millis(200);
+/// An inspection is asked for again after this many rounds, since its question may be large.
+const RESEND_ROUNDS: u32 = 5;
+/// How many shards read their logs at once.
+const CONCURRENT_AUDITS: usize = 16;
+/// A plan that is not in the map after this many rounds has been overtaken.
+const APPLY_ROUNDS: u32 = 150;
+const CHANGED: &str = "the cluster changed while the recovery was being planned; run it again";
+
+#[derive(Default)]
+pub(crate) struct Recoveries {
+    /// The newest last.
+    runs: Vec<Run>,
+}
+
+struct Run {
+    id: u64,
+    round: u32,
+    next_round: Instant,
+    poll: Poll,
+    survivors: BTreeMap<(GroupId, ReplicaId), Survivor>,
+    audits: BTreeMap<GroupId, Audit>,
+    /// The round in which each replica was last sent the present phase's inspection.
+    inspected: BTreeMap<(GroupId, NodeId), u32>,
+    phase: Phase,
+    answer: AdminAnswer,
+}
+
+enum Phase {
+    Summarizing,
+    Auditing(RecoveryPlan, Arc<AuditRequest>),
+    Planned(Arc<RecoveryPlan>, Box<RecoveryReport>),
+    Applying {
+        plan: Arc<RecoveryPlan>,
+        since_round: u32,
+    },
+    /// The plan is in this version of the map, which every node must get.
+    Spreading {
+        version: u64,
+    },
+    Over,
+}
+
+impl Recoveries {
+    /// Takes the request's run one round on, if one is due, and says where it stands.
+    pub fn serve(
+        &mut self,
+        request: &RecoverRequest,
+        map: &Arc<ShardMap>,
+        now: Instant,
+        out: &mut Outbox,
+    ) -> AdminAnswer {
+        if self.run(request.run).is_none() {
+            self.runs.drain(..(self.runs.len() + 1).saturating_sub(MAX_RUNS));
+            self.runs.push(Run::new(request.run, now));
+        }
+        let run = self.run(request.run).expect("it has just been added");
+        if now >= run.next_round && !matches!(run.phase, Phase::Over) {
+            (run.round, run.next_round) = (run.round + 1, now + ROUND_INTERVAL);
+            run.answer = run.advance(request, map, now, out);
+            if matches!(run.answer, AdminAnswer::Refused(_) | AdminAnswer::Recovered) {
+                run.phase = Phase::Over;
+            }
+        }
+        match &run.answer {
+            AdminAnswer::RecoveryReport(_) if request.accept_data_loss => waiting("to begin"),
+            answer => answer.clone(),
+        }
+    }
+
+    /// Takes a node's answer to a roll call, if a run made that call.
+    pub fn present(&mut self, call: u64, report: &Report) {
+        if let Some(run) = self.run(call) {
+            run.poll.hear(report);
+        }
+    }
+
+    pub fn inspected(&mut self, run: u64, group: GroupId, result: InspectionResult) {
+        let Some(run) = self.run(run) else { return };
+        match (result, &run.phase) {
+            (InspectionResult::Survivor(survivor), Phase::Summarizing) => {
+                run.survivors.insert((group, survivor.replica), survivor);
+            }
+            (InspectionResult::Audit(audit), Phase::Auditing(..)) => {
+                run.audits.insert(group, audit);
+            }
+            _ => {}
+        }
+    }
+
+    fn run(&mut self, id: u64) -> Option<&mut Run> {
+        self.runs.iter_mut().find(|run| run.id == id)
+    }
+}
+
+impl Run {
+    fn new(id: u64, now: Instant) -> Run {
+        Run {
+            id,
+            round: 0,
+            next_round: now,
+            poll: Poll::default(),
+            survivors: BTreeMap::new(),
+            audits: BTreeMap::new(),
+            inspected: BTreeMap::new(),
+            phase: Phase::Summarizing,
+            answer: waiting("to begin"),
+        }
+    }
+
+    fn advance(
+        &mut self,
+        request: &RecoverRequest,
+        map: &Arc<ShardMap>,
+        now: Instant,
+        out: &mut Outbox,
+    ) -> AdminAnswer {
+        self.poll.ask(self.id, map, now, out);
+        let lost = match self.poll.lost_nodes(&request.lost, map) {
+            Ok(lost) => lost,
+            Err(answer) => return answer,
+        };
+        match &self.phase {
+            Phase::Summarizing => self.summarize(lost, map, out),
+            Phase::Auditing(_, audit) => self.audit(audit.clone(), map, out),
+            Phase::Planned(plan, _) if request.accept_data_loss => self.accept(plan.clone(), map),
+            Phase::Planned(_, report) => AdminAnswer::RecoveryReport(report.clone()),
+            Phase::Applying { plan, since_round } => {
+                self.apply(plan.clone(), *since_round, map, out)
+            }
+            Phase::Spreading { version } => self.await_result(*version, map),
+            Phase::Over => unreachable!("a run that is over has no rounds"),
+        }
+    }
+
+    fn summarize(&mut self, lost: Vec<NodeId>, map: &ShardMap, out: &mut Outbox) -> AdminAnswer {
+        let groups = self.poll.groups(map);
+        if groups[&GroupId::MAP].leader.is_none() && self.poll.newest_version() > map.version {
+            return waiting("for the newest copy of the shard map");
+        }
+        let mut awaited = Vec::new();
+        for (&group, state) in groups.iter().filter(|(_, state)| state.leader.is_none()) {
+            awaited.extend(state.running.iter().map(|&replica| (group, replica)));
+        }
+        self.survivors.retain(|replica, _| awaited.contains(replica));
+        awaited.retain(|replica| !self.survivors.contains_key(replica));
+        for &(group, replica) in &awaited {
+            self.inspect(group, replica.node(), Inspection::Summarize, out);
+        }
+        if !awaited.is_empty() {
+            return waiting(&format!("for {} surviving replicas to be read", awaited.len()));
+        }
+
+        let plan = plan::choose(map, lost, &groups, &self.survivors, &self.poll.live_nodes());
+        let rebuilt = plan::rebuilds(&plan).filter(|(group, _)| *group != GroupId::MAP);
+        let summaries = rebuilt.map(|(group, rebuild)| {
+            let source = self.survivors.get(&(group, rebuild.source));
+            (group, source.and_then(|source| source.transactions.clone()))
+        });
+        let audit = Arc::new(AuditRequest { rebuilt: summaries.collect() });
+        self.inspected.clear();
+        self.phase = Phase::Auditing(plan, audit.clone());
+        self.audit(audit, map, out)
+    }
+
+    fn audit(&mut self, audit: Arc<AuditRequest>, map: &ShardMap, out: &mut Outbox) -> AdminAnswer {
+        let Phase::Auditing(plan, _) = &mut self.phase else { unreachable!("this is the audit") };
+        let mut awaited = Vec::new();
+        for (&shard, state) in self.poll.groups(map).range(..GroupId::MAP) {
+            let auditor = match audit.rebuilt.get(&shard) {
+                _ if audit.rebuilt.is_empty() || self.audits.contains_key(&shard) => continue,
+                Some(None) => continue,
+                Some(Some(_)) => plan.groups[&shard].rebuild.as_ref().map(|it| it.source),
+                None => state.leader.map(|(leader, _)| leader).or(state.running.first().copied()),
+            };
+            match auditor.filter(|auditor| state.running.contains(auditor)) {
+                Some(auditor) => awaited.push((shard, auditor.node())),
+                None => return AdminAnswer::Refused(CHANGED.into()),
+            }
+        }
+        if awaited.is_empty() {
+            plan::add_commits(plan, &self.audits);
+            let report = Box::new(report::write(map, plan, &self.survivors, &self.audits));
+            self.phase = Phase::Planned(Arc::new(plan.clone()), report.clone());
+            (self.survivors, self.audits) = Default::default();
+            return AdminAnswer::RecoveryReport(report);
+        }
+        for &(shard, node) in awaited.iter().take(CONCURRENT_AUDITS) {
+            self.inspect(shard, node, Inspection::Audit(audit.clone()), out);
+        }
+        waiting(&format!("for the logs of {} shards to be read", awaited.len()))
+    }
+
+    fn inspect(&mut self, group: GroupId, node: NodeId, inspection: Inspection, out: &mut Outbox) {
+        let asked = self.inspected.get(&(group, node));
+        if asked.is_none_or(|asked| self.round >= asked + RESEND_ROUNDS) {
+            self.inspected.insert((group, node), self.round);
+            out.send_to_replica(node, group, Message::Inspect { run: self.id, inspection });
+        }
+    }
+
+    /// The report may be old by now, so the nodes are polled afresh before anything is changed.
+    fn accept(&mut self, plan: Arc<RecoveryPlan>, map: &ShardMap) -> AdminAnswer {
+        self.poll.restart();
+        self.phase = match plan.groups.is_empty() {
+            // An earlier run may have been interrupted after it had changed the map.
+            true => Phase::Spreading { version: map.version },
+            false => Phase::Applying { plan, since_round: self.round },
+        };
+        waiting("for the nodes to answer again")
+    }
+
+    fn apply(
+        &mut self,
+        plan: Arc<RecoveryPlan>,
+        since_round: u32,
+        map: &ShardMap,
+        out: &mut Outbox,
+    ) -> AdminAnswer {
+        if plan::is_applied(&plan, map) {
+            self.phase = Phase::Spreading { version: map.version };
+            return self.await_result(map.version, map);
+        }
+        let groups = self.poll.groups(map);
+        let has_returned = |(group, rebuild): (_, &Rebuild)| {
+            groups[&group].leader.is_some_and(|(_, term)| term < rebuild.term)
+        };
+        if plan::rebuilds(&plan).any(has_returned)
+            || plan.lost.iter().any(|&node| self.poll.has_answered(node))
+            || self.round > since_round + APPLY_ROUNDS
+        {
+            return AdminAnswer::Refused(CHANGED.into());
+        }
+        let deciders = match plan::map_founder(&plan) {
+            Some(founder) => vec![founder],
+            None => map.nodes_of(GroupId::MAP),
+        };
+        deciders.into_iter().for_each(|node| out.send(node, Message::Recover(plan.clone())));
+        waiting("for the shard map to take the change")
+    }
+
+    fn await_result(&self, version: u64, map: &ShardMap) -> AdminAnswer {
+        if self.poll.oldest_version() < version {
+            return waiting("for every node to have the new shard map");
+        }
+        let groups = self.poll.groups(map);
+        let unfinished = map.groups.iter().filter(|(group, assignment)| {
+            let term = groups[group].leader.map(|(_, term)| term);
+            assignment.rebuild.as_ref().is_some_and(|rebuild| term < Some(rebuild.term))
+        });
+        match unfinished.count() {
+            0 => AdminAnswer::Recovered,
+            count => waiting(&format!("for {count} rebuilt groups to elect their leaders")),
+        }
+    }
+}
+
+fn waiting(what: &str) -> AdminAnswer {
+    AdminAnswer::Waiting(format!("waiting {what}"))
+}
+
+/// Whether a recovery has declared this node lost.
+pub(crate) fn is_lost(map: &ShardMap, node: NodeId) -> bool {
+    map.members.get(&node).is_some_and(|member| member.role == Role::Lost)
+}

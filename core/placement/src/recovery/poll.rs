@@ -1,0 +1,171 @@
+//! Which members answer during a recovery, and which replicas they run.
+//!
+//! Every member must either answer or be named as lost. A node that did neither might hold the best
+//! replica of a shard, and would go on trusting the lost nodes if they came back.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tallyport_model::{
+    GroupId, Instant, NodeId, ReplicaId,
+    disk::Membership,
+    placement::{AdminAnswer, Message, Report, Role, ShardMap},
+};
+
+use super::waiting;
+use crate::outbox::Outbox;
+
+/// A node counts as silent once it has ignored this many rounds, which takes two seconds or more.
+const SILENT_ROUNDS: u32 = 10;
+
+#[derive(Default)]
+pub(super) struct Poll {
+    nodes: BTreeMap<NodeId, Polled>,
+}
+
+#[derive(Default)]
+struct Polled {
+    unanswered: u32,
+    has_answered: bool,
+    report: Option<Report>,
+}
+
+/// A group, as the nodes that answer describe it.
+#[derive(Default)]
+pub(super) struct GroupState {
+    /// Of the replicas that the map lists.
+    pub running: Vec<ReplicaId>,
+    /// A leader whose majority is running, and its term.
+    pub leader: Option<(ReplicaId, u64)>,
+    /// The highest generation that any leader counts among the members.
+    pub generation: u16,
+}
+
+impl Poll {
+    /// Asks every member for a report, and evens out any difference between their maps and ours.
+    pub fn ask(&mut self, call: u64, map: &Arc<ShardMap>, now: Instant, out: &mut Outbox) {
+        let is_member = |node: &NodeId| map.members.get(node).is_some_and(|it| !it.role.is_gone());
+        self.nodes.retain(|node, _| is_member(node));
+        for &node in map.members.keys().filter(|node| is_member(node)) {
+            let polled = self.nodes.entry(node).or_default();
+            polled.unanswered += 1;
+            out.send(node, Message::RollCall { call });
+            let version = polled.report.as_ref().map_or(map.version, |report| report.version);
+            if version > map.version {
+                let holds = Some((map.cluster, map.version));
+                out.send(node, Message::Hello { profile: out.me.clone(), holds });
+            } else if version < map.version {
+                out.offer_map(node, map, now);
+            }
+        }
+    }
+
+    pub fn hear(&mut self, report: &Report) {
+        if let Some(polled) = self.nodes.get_mut(&report.profile.id) {
+            *polled = Polled { unanswered: 0, has_answered: true, report: Some(report.clone()) };
+        }
+    }
+
+    /// Forgets the reports so far, and how long the others have been silent.
+    pub fn restart(&mut self) {
+        for polled in self.nodes.values_mut() {
+            (polled.unanswered, polled.report) = (0, None);
+        }
+    }
+
+    /// The members that the operator's addresses stand for, once all the others have answered.
+    ///
+    /// A new node with an empty disk may have taken a lost node's address, so an address stands for
+    /// every member that has it and is silent.
+    pub fn lost_nodes(&self, names: &[String], map: &ShardMap) -> Result<Vec<NodeId>, AdminAnswer> {
+        let mut lost = Vec::new();
+        for name in names {
+            let members = map.members.values().filter(|member| member.role != Role::Left);
+            let members = members.filter(|member| member.profile.client == *name);
+            let named: Vec<_> = members.map(|member| member.profile.id).collect();
+            let refusal = if named.is_empty() {
+                format!("no node is called {name}; see `tallyport status`")
+            } else if named.iter().all(|&node| self.has_answered(node)) {
+                format!("{name} is alive; name only nodes that are gone for good")
+            } else {
+                lost.extend(named.into_iter().filter(|&node| !self.has_answered(node)));
+                continue;
+            };
+            return Err(AdminAnswer::Refused(refusal));
+        }
+
+        let is_silent = |polled: &Polled| polled.unanswered > SILENT_ROUNDS;
+        let unnamed = self.nodes.iter().filter(|(id, it)| is_silent(it) && !lost.contains(id));
+        let unnamed: Vec<_> = unnamed.map(|(id, _)| &*map.members[id].profile.client).collect();
+        if !unnamed.is_empty() {
+            return Err(AdminAnswer::Refused(format!(
+                "no answer from {}; start every node that can be started, and add the others to --lost",
+                unnamed.join(",")
+            )));
+        }
+        if self.nodes.values().any(|polled| polled.report.is_none() && !is_silent(polled)) {
+            return Err(waiting("to see which nodes answer"));
+        }
+        lost.sort();
+        lost.dedup();
+        Ok(lost)
+    }
+
+    pub fn has_answered(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|polled| polled.has_answered)
+    }
+
+    pub fn live_nodes(&self) -> Vec<NodeId> {
+        self.reports().map(|report| report.profile.id).collect()
+    }
+
+    pub fn oldest_version(&self) -> u64 {
+        self.reports().map(|report| report.version).min().unwrap_or(0)
+    }
+
+    pub fn newest_version(&self) -> u64 {
+        self.reports().map(|report| report.version).max().unwrap_or(0)
+    }
+
+    /// Every group of the map.
+    pub fn groups(&self, map: &ShardMap) -> BTreeMap<GroupId, GroupState> {
+        let replicas = || self.reports().flat_map(|report| &report.replicas);
+        let mut running: BTreeMap<GroupId, Vec<ReplicaId>> = BTreeMap::new();
+        replicas().for_each(|it| running.entry(it.group).or_default().push(it.replica));
+
+        let mut groups = BTreeMap::new();
+        for (&group, assignment) in &map.groups {
+            let runs = |it: &ReplicaId| running.get(&group).is_some_and(|all| all.contains(it));
+            let running = assignment.replicas().filter(runs).collect();
+            groups.insert(group, GroupState { running, ..GroupState::default() });
+        }
+        for replica in replicas() {
+            let (Some(leading), Some(state)) = (&replica.leading, groups.get_mut(&replica.group))
+            else {
+                continue;
+            };
+            state.generation = state.generation.max(highest_generation(&leading.membership));
+            let has_majority = is_quorum(&leading.membership, &running[&replica.group]);
+            if has_majority && state.leader.is_none_or(|(_, term)| term < leading.term) {
+                state.leader = Some((replica.replica, leading.term));
+            }
+        }
+        groups
+    }
+
+    fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.nodes.values().filter_map(|polled| polled.report.as_ref())
+    }
+}
+
+/// Whether these replicas are a majority of the voters, and of the outgoing voters if there are any.
+pub(super) fn is_quorum(membership: &Membership, replicas: &[ReplicaId]) -> bool {
+    let is_majority = |voters: &[ReplicaId]| {
+        2 * voters.iter().filter(|voter| replicas.contains(voter)).count() > voters.len()
+    };
+    is_majority(&membership.voters)
+        && (membership.outgoing.is_empty() || is_majority(&membership.outgoing))
+}
+
+pub(super) fn highest_generation(Membership { voters, outgoing, learners }: &Membership) -> u16 {
+    voters.iter().chain(outgoing).chain(learners).map(|it| it.generation()).max().unwrap_or(0)
+}

@@ -1,0 +1,218 @@
+//! `tallyport recover`: reports what the loss of some nodes has cost, and only with
+//! `--accept-data-loss` rebuilds the shards that they took the majority of.
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    io::{self, Write},
+    thread::{self, sleep},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Result, bail, ensure};
+use tallyport_client::Client;
+use tallyport_model::{
+    placement::{AdminAnswer, RecoverRequest},
+    recovery::{AffectedTxn, Fate, LostNode, RecoveryReport, ShardLoss},
+};
+
+use crate::{
+    admin::{ASK_EVERY, Admin, reason_to_wait},
+    options::{Host, address},
+    progress::Progress,
+    shards,
+};
+
+/// A running node answers `status` within this time, even if it can reach no other.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The client addresses of all the nodes that are gone for good
+    #[arg(long, required = true, value_name = "NODE_ADDR,...", value_delimiter = ',')]
+    #[arg(value_parser = address)]
+    lost: Vec<String>,
+    /// Rebuild the shards that are listed, and never let the lost nodes back. This cannot be undone
+    #[arg(long)]
+    accept_data_loss: bool,
+    /// Print the listing for programs
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    host: Host,
+}
+
+pub fn run(Args { lost, accept_data_loss, json, host }: Args) -> Result<()> {
+    let mut admin = Admin::patient(host.client()?);
+    let mut request =
+        RecoverRequest { run: RandomState::new().hash_one(&lost), lost, accept_data_loss: false };
+    let AdminAnswer::RecoveryReport(report) = await_answer(&mut admin, &request, json)? else {
+        bail!("the node gave no listing; use the release that it runs");
+    };
+    ensure_unreachable(&report.lost, &host)?;
+
+    // The listing cannot be had again afterwards, so nothing is changed unless it was written.
+    let out = &mut io::stdout().lock();
+    match json {
+        true => writeln!(out, "{}", serde_json::to_string_pretty(&report)?)?,
+        false => describe(&report, out)?,
+    }
+    out.flush()?;
+
+    let has_work = report.rebuilds_map || !report.shards.is_empty();
+    if accept_data_loss {
+        request.accept_data_loss = true;
+        await_answer(&mut admin, &request, json)?;
+    }
+    let conclusion = match (has_work, accept_data_loss) {
+        (false, _) => {
+            "There is nothing to rebuild, and nothing was changed. If `tallyport status` still \
+             lists a node that is gone, remove it with `tallyport decommission`."
+        }
+        (true, false) => {
+            "Nothing was changed. If any lost node's disk can still be started, start it instead: \
+             that loses nothing.\nOtherwise run this again with --accept-data-loss."
+        }
+        (true, true) => {
+            "Recovered: the listed shards serve again. Keep this listing, which cannot be had \
+             again.\nThey have a single copy until `tallyport status` says HEALTHY with three nodes \
+             or more."
+        }
+    };
+    if !json {
+        writeln!(out, "\n{conclusion}")?;
+    }
+    Ok(())
+}
+
+fn await_answer(admin: &mut Admin, request: &RecoverRequest, quiet: bool) -> Result<AdminAnswer> {
+    let mut progress = Progress::new();
+    loop {
+        match admin.recover(request)? {
+            answer @ (AdminAnswer::RecoveryReport(_) | AdminAnswer::Recovered) => {
+                return Ok(answer);
+            }
+            other if quiet => drop(reason_to_wait(other)?),
+            other => progress.say(reason_to_wait(other)?),
+        }
+        sleep(ASK_EVERY);
+    }
+}
+
+/// A node that its peers cannot reach may only be cut off from them, and still be serving clients.
+fn ensure_unreachable(lost: &[LostNode], host: &Host) -> Result<()> {
+    let credentials = host.credentials.load()?;
+    let is_alive = |node: &LostNode| {
+        let client = Client::new([&node.addr]).with_credentials(credentials.clone());
+        let status = Admin::once(client.with_reply_timeout(PROBE_TIMEOUT)).status();
+        status.is_ok_and(|status| status.nodes.iter().any(|it| it.up && it.id == node.id))
+    };
+    thread::scope(|scope| {
+        let probes: Vec<_> = lost.iter().map(|node| scope.spawn(|| is_alive(node))).collect();
+        for (node, probe) in lost.iter().zip(probes) {
+            ensure!(
+                !probe.join().expect("a probe does not panic"),
+                "{} is alive, though the other nodes cannot reach it; mend the network, or stop it",
+                node.addr
+            );
+        }
+        Ok(())
+    })
+}
+
+fn describe(report: &RecoveryReport, out: &mut impl Write) -> io::Result<()> {
+    let (count, total) = (report.shards.len(), report.total_shards);
+    match count {
+        0 => writeln!(out, "No shard has lost its majority.")?,
+        _ => writeln!(out, "{count} of {total} shards have lost their majority.")?,
+    }
+    if report.rebuilds_map {
+        writeln!(
+            out,
+            "The shard map's group has lost its majority. It restarts from the newest copy on a \
+             surviving node,\nso a change of users made just before the loss may be undone."
+        )?;
+    }
+    for shard in &report.shards {
+        describe_shard(shard, report, out)?;
+    }
+    if count > 0 {
+        describe_transactions(report, out)?;
+    }
+    Ok(())
+}
+
+fn describe_shard(
+    loss: &ShardLoss,
+    report: &RecoveryReport,
+    out: &mut impl Write,
+) -> io::Result<()> {
+    writeln!(out, "\n{}", shards::name(loss.shard, report.total_shards))?;
+    let Some(survivor) = &loss.survivor else {
+        return writeln!(
+            out,
+            "  NO REPLICA SURVIVES, so it restarts EMPTY.\n  \
+             lost: all of its keys and outcomes, and its part of every transaction that touched it"
+        );
+    };
+    writeln!(out, "  rebuilt from {survivor}, whose log ends at entry {}", loss.last_entry)?;
+    match loss.last_commit_ms.map(time) {
+        Some(time) => writeln!(out, "  may lose: writes and outcomes from about {time} on")?,
+        None => writeln!(out, "  may lose: everything, since that replica has seen no commit")?,
+    }
+    let involved = report.transactions.iter().filter(|it| it.rebuilt.contains(&loss.shard));
+    match involved.filter(|it| it.fate != Fate::Completed).count() {
+        0 => writeln!(out, "  no transaction is known to be left half applied")?,
+        count => writeln!(out, "  {count} transactions below are, or may be, left half applied")?,
+    }
+    if !loss.unaudited.is_empty() {
+        let others = shards::list(&loss.unaudited);
+        writeln!(out, "  there may be more: the logs of {others} no longer reach back that far")?;
+    }
+    Ok(())
+}
+
+fn describe_transactions(report: &RecoveryReport, out: &mut impl Write) -> io::Result<()> {
+    let headings = [
+        (Fate::HalfApplied, "HALF APPLIED: these took effect on some shards, and the rest is lost"),
+        (
+            Fate::InDoubt,
+            "IN DOUBT: no outcome survives, so the pending writes are aborted; if one of these had \
+             committed, it is left half applied",
+        ),
+        (Fate::Completed, "COMPLETED: these committed, and the recovery applies what is pending"),
+    ];
+    for (fate, heading) in headings {
+        let listed: Vec<_> = report.transactions.iter().filter(|it| it.fate == fate).collect();
+        if !listed.is_empty() {
+            writeln!(out, "\n{heading} ({})", listed.len())?;
+        }
+        listed.into_iter().try_for_each(|it| describe_transaction(it, out))?;
+    }
+    if report.omitted > 0 {
+        writeln!(
+            out,
+            "\nAbout {} more transactions are affected, and not listed.",
+            report.omitted
+        )?;
+    }
+    writeln!(
+        out,
+        "\nA lost transaction that touched only the shards above leaves no trace, and is not listed."
+    )
+}
+
+fn describe_transaction(transaction: &AffectedTxn, out: &mut impl Write) -> io::Result<()> {
+    let AffectedTxn { id, started_ms, rebuilt, parts, .. } = transaction;
+    let id = id.as_ref().map_or("ID unknown".into(), |id| format!("ID {id}"));
+    writeln!(out, "  {}  {id}, involving rebuilt {}", time(*started_ms), shards::list(rebuilt))?;
+    for part in parts {
+        let state = if part.applied { "applied" } else { "pending" };
+        let writes = if part.writes.is_empty() { "-".into() } else { part.writes.join("; ") };
+        writeln!(out, "      {state} on shard {}: {writes}", part.shard)?;
+    }
+    Ok(())
+}
+
+fn time(milliseconds: u64) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(milliseconds)).to_string()
+}
