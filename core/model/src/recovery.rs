@@ -87,6 +87,10 @@ pub struct Audit {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Finding {
     pub attempt: Attempt,
+    /// When the transaction's first attempt started, if this shard knows.
+    pub first_start: Option<Timestamp>,
+    /// The anchor will have a record of the commit, or the recovery has found one.
+    pub is_committed: bool,
     /// Missing if this shard can only describe its own part.
     pub fate: Option<Fate>,
     /// The rebuilt shards that the transaction involves.
@@ -95,16 +99,26 @@ pub struct Finding {
     pub id: Option<String>,
     /// The transaction's writes on this shard, in words.
     pub writes: Vec<String>,
-    /// Whether those writes have taken effect.
-    pub applied: bool,
+    pub state: PartState,
+}
+
+/// What has become of a transaction's writes on one shard.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PartState {
+    Applied,
+    /// They are still an intent. In a report, this means that the recovery applies them.
+    Pending,
+    /// They are not applied, and never will be.
+    Aborted,
 }
 
 /// What a recovery does to a transaction. Where shards differ, the later variant is the truth.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fate {
-    /// No record of its outcome survives, so its open intents are aborted. If it had committed, its
-    /// other shards may have applied their parts.
+    /// It may be half applied. Usually no record of its outcome survives, so its open intents are
+    /// aborted, though it may have committed.
     InDoubt,
     /// It committed, and its open intents survive, so the recovery finishes it.
     Completed,
@@ -193,6 +207,6 @@ pub struct AffectedTxn {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TxnPart {
     pub shard: u16,
-    pub applied: bool,
+    pub state: PartState,
     pub writes: Vec<String>,
 }

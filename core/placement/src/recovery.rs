@@ -174,7 +174,7 @@ impl Run {
         }
         let mut awaited = Vec::new();
         for (&group, state) in groups.iter().filter(|(_, state)| state.leader.is_none()) {
-            awaited.extend(state.running.iter().map(|&replica| (group, replica)));
+            awaited.extend(state.surviving.iter().map(|&replica| (group, replica)));
         }
         self.survivors.retain(|replica, _| awaited.contains(replica));
         awaited.retain(|replica| !self.survivors.contains_key(replica));
@@ -205,9 +205,9 @@ impl Run {
                 _ if audit.rebuilt.is_empty() || self.audits.contains_key(&shard) => continue,
                 Some(None) => continue,
                 Some(Some(_)) => plan.groups[&shard].rebuild.as_ref().map(|it| it.source),
-                None => state.leader.map(|(leader, _)| leader).or(state.running.first().copied()),
+                None => state.leader.map(|(leader, _)| leader).or(state.surviving.first().copied()),
             };
-            match auditor.filter(|auditor| state.running.contains(auditor)) {
+            match auditor.filter(|it| state.surviving.contains(it) || state.leader.is_some()) {
                 Some(auditor) => awaited.push((shard, auditor.node())),
                 None => return AdminAnswer::Refused(CHANGED.into()),
             }

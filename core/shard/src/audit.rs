@@ -13,10 +13,10 @@
 use std::collections::BTreeMap;
 
 use tallyport_model::{
-    Blob, GroupId, HashSet, Slot, Timestamp,
+    Blob, GroupId, HashMap, HashSet, Slot, Timestamp,
     codec::{self, Malformed},
     protocol::Attempt,
-    recovery::{AttemptState, Audit, AuditRequest, Fate, Finding, TxnSummary},
+    recovery::{AttemptState, Audit, AuditRequest, Fate, Finding, PartState, TxnSummary},
     rows::{Change, Changes, Row},
     step::{Op, Step},
 };
@@ -49,6 +49,7 @@ pub struct LogScan {
 }
 
 struct Intent {
+    first_start: Timestamp,
     anchor: GroupId,
     steps: Vec<Step>,
     id: Option<Blob>,
@@ -59,6 +60,8 @@ struct Written<'a> {
     space: Space,
     key: &'a [u8],
     version: Option<Timestamp>,
+    /// A commit that this shard anchored wrote it, and so no intent did.
+    is_anchored: bool,
 }
 
 impl LogScan {
@@ -120,8 +123,8 @@ impl LogScan {
     /// Looks in the next entry of the log for transactions that involve a rebuilt shard.
     pub fn examine(&mut self, entry: &[u8], request: &AuditRequest) -> Result<(), Malformed> {
         let mut written = Vec::new();
-        // An intent's writes are logged just before its deletion, and so after the previous one.
-        let mut since_last_intent = 0;
+        // Each resolved intent, and how many rows had been written by then.
+        let mut resolved = Vec::new();
         for change in Changes::decode(entry) {
             let (row, value) = match change? {
                 Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),
@@ -139,17 +142,20 @@ impl LogScan {
                 (LedgerRow::Intent(attempt), Some(value)) => {
                     self.logged_intents.insert(attempt, self.decode_intent(value)?);
                 }
-                (LedgerRow::Intent(attempt), None) => {
-                    self.examine_resolved(attempt, &written[since_last_intent..], request);
-                    since_last_intent = written.len();
-                }
+                (LedgerRow::Intent(attempt), None) => resolved.push((attempt, written.len())),
                 (LedgerRow::Page(number), Some(value)) => {
                     self.examined_pages.insert(number);
-                    self.examine_records(value, &written, request)?;
+                    self.examine_records(value, &mut written, request)?;
                 }
                 (LedgerRow::Page(number), None) => drop(self.examined_pages.remove(&number)),
                 _ => {}
             }
+        }
+        // An intent's writes are logged just before its deletion, and so after the previous one.
+        let mut start = 0;
+        for (attempt, end) in resolved {
+            self.examine_resolved(attempt, &written[start..end], request);
+            start = end;
         }
         Ok(())
     }
@@ -170,7 +176,7 @@ impl LogScan {
                     self.examine_open(attempt, &self.decode_intent(&value)?, request);
                 }
                 LedgerRow::Page(number) if !self.examined_pages.contains(&number) => {
-                    self.examine_records(&value, &[], request)?;
+                    self.examine_records(&value, &mut [], request)?;
                 }
                 _ => {}
             }
@@ -194,14 +200,15 @@ impl LogScan {
         };
         let involved = [intent.anchor, self.shard].into_iter();
         let rebuilt = involved.filter(|shard| request.rebuilt.contains_key(shard)).collect();
-        self.report(intent.describe(attempt, fate, rebuilt, false));
+        let finding = intent.describe(attempt, rebuilt, PartState::Pending);
+        self.report(Finding { fate, is_committed: fate == Some(Fate::Completed), ..finding });
     }
 
     /// An intent that this shard has resolved must agree with what its rebuilt anchor will know.
     fn examine_resolved(&mut self, attempt: Attempt, written: &[Written], request: &AuditRequest) {
         let Some(intent) = self.logged_intents.remove(&attempt) else { return };
         let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else { return };
-        let applied = written.iter().any(|written| intent.writes(written));
+        let applied = written.iter().any(|it| !it.is_anchored && intent.writes(it));
         let is_broken = match anchor.attempts.get(&attempt) {
             None => applied && attempt.birth >= anchor.gc_threshold,
             // The survivor has an entry that was never committed, and a later leader disagreed.
@@ -209,8 +216,9 @@ impl LogScan {
             Some(_) => applied,
         };
         if is_broken {
-            let rebuilt = vec![intent.anchor];
-            self.report(intent.describe(attempt, Some(Fate::HalfApplied), rebuilt, applied));
+            let state = if applied { PartState::Applied } else { PartState::Aborted };
+            let finding = intent.describe(attempt, vec![intent.anchor], state);
+            self.report(Finding { fate: Some(Fate::HalfApplied), ..finding });
         }
     }
 
@@ -218,11 +226,21 @@ impl LogScan {
     fn examine_records(
         &mut self,
         page: &[u8],
-        written: &[Written],
+        written: &mut [Written],
         request: &AuditRequest,
     ) -> Result<(), Malformed> {
+        // An add that resolves late repeats its counter's version, so only the first row counts.
+        let mut by_version: HashMap<_, Vec<usize>> = HashMap::default();
+        let mut seen = HashSet::default();
+        for (place, it) in written.iter().enumerate() {
+            if seen.insert((it.space == Space::Data, it.key, it.version)) {
+                by_version.entry(it.version).or_default().push(place);
+            }
+        }
         for (attempt, record) in decode_page(page)? {
             let Some(record @ Record { result: Ok(done), .. }) = &record else { continue };
+            let own_rows = by_version.remove(&Some(done.at)).unwrap_or_default();
+            own_rows.iter().for_each(|&place| written[place].is_anchored = true);
             let (mut fate, mut rebuilt) = (None, Vec::new());
             for &participant in &record.unresolved {
                 let shard = participant.shard(self.shards);
@@ -242,12 +260,13 @@ impl LogScan {
             }
             if fate.is_some() {
                 let own = |space| {
-                    let own = written.iter().filter(|it| it.version == Some(done.at));
+                    let own = own_rows.iter().map(|&place| &written[place]);
                     own.filter(move |it| it.space == space).map(|it| show(it.key))
                 };
                 let id = own(Space::Receipts).next();
                 let writes = abridge(own(Space::Data).map(|key| format!("WRITE {key}")));
-                self.report(Finding { attempt, fate, rebuilt, id, writes, applied: true });
+                let finding = bare_finding(attempt, rebuilt, PartState::Applied);
+                self.report(Finding { is_committed: true, fate, id, writes, ..finding });
             }
         }
         Ok(())
@@ -261,16 +280,8 @@ impl LogScan {
         for (&shard, summary) in &request.rebuilt {
             for (&attempt, state) in summary.iter().flat_map(|summary| &summary.attempts) {
                 if *state == ours && attempt.birth < forgotten_before {
-                    let (fate, rebuilt) = (Some(Fate::InDoubt), vec![shard]);
-                    let writes = Vec::new();
-                    self.report(Finding {
-                        attempt,
-                        fate,
-                        rebuilt,
-                        id: None,
-                        writes,
-                        applied: false,
-                    });
+                    let finding = bare_finding(attempt, vec![shard], PartState::Pending);
+                    self.report(Finding { fate: Some(Fate::InDoubt), ..finding });
                 }
             }
         }
@@ -290,8 +301,8 @@ impl LogScan {
     }
 
     fn decode_intent(&self, row: &[u8]) -> Result<Intent, Malformed> {
-        let (_, anchor, _, steps, id): (Timestamp, Slot, Slot, _, _) = codec::decode(row)?;
-        Ok(Intent { anchor: anchor.shard(self.shards), steps, id })
+        let (first_start, anchor, _, steps, id): (_, Slot, Slot, _, _) = codec::decode(row)?;
+        Ok(Intent { first_start, anchor: anchor.shard(self.shards), steps, id })
     }
 }
 
@@ -309,15 +320,26 @@ impl Intent {
         self.id.is_some() || self.steps.iter().any(is_sure)
     }
 
-    fn describe(
-        &self,
-        attempt: Attempt,
-        fate: Option<Fate>,
-        rebuilt: Vec<GroupId>,
-        applied: bool,
-    ) -> Finding {
-        let writes = abridge(self.steps.iter().filter(|step| step.op.writes()).map(as_clause));
-        Finding { attempt, fate, rebuilt, id: self.id.as_deref().map(show), writes, applied }
+    fn describe(&self, attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Finding {
+        Finding {
+            first_start: Some(self.first_start),
+            id: self.id.as_deref().map(show),
+            writes: abridge(self.steps.iter().filter(|step| step.op.writes()).map(as_clause)),
+            ..bare_finding(attempt, rebuilt, state)
+        }
+    }
+}
+
+fn bare_finding(attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Finding {
+    Finding {
+        attempt,
+        first_start: None,
+        is_committed: false,
+        fate: None,
+        rebuilt,
+        id: None,
+        writes: Vec::new(),
+        state,
     }
 }
 
@@ -327,7 +349,7 @@ impl<'a> Written<'a> {
         let (_, key) =
             layout::parse_head(row).ok().filter(|_| !row.starts_with(layout::EXPIRIES))?;
         let version = value.and_then(|mut value| codec::take(&mut value).ok());
-        Some(Written { space: Space::of(row), key, version })
+        Some(Written { space: Space::of(row), key, version, is_anchored: false })
     }
 }
 

@@ -11,6 +11,7 @@ mod check;
 mod cluster;
 mod cost;
 mod dice;
+mod disaster;
 mod disk;
 mod drills;
 mod faults;
@@ -65,6 +66,13 @@ pub struct Report {
 pub fn simulate(seed: u64, narrator: Option<Narrator>) -> Report {
     let mut run = Run::new(seed, Trace::new(narrator));
     let verdict = catch_panic(|| run.play());
+    report(&run, verdict)
+}
+
+/// Runs one seed in which a majority is lost for good, and `tallyport recover` is run.
+pub fn simulate_disaster(seed: u64, narrator: Option<Narrator>) -> Report {
+    let mut run = Run::new(seed, Trace::new(narrator));
+    let verdict = catch_panic(|| run.lose_a_majority());
     report(&run, verdict)
 }
 

@@ -12,7 +12,7 @@ use anyhow::{Result, bail, ensure};
 use tallyport_client::Client;
 use tallyport_model::{
     placement::{AdminAnswer, RecoverRequest},
-    recovery::{AffectedTxn, Fate, LostNode, RecoveryReport, ShardLoss},
+    recovery::{AffectedTxn, Fate, LostNode, PartState, RecoveryReport, ShardLoss},
 };
 
 use crate::{
@@ -176,8 +176,7 @@ fn describe_transactions(report: &RecoveryReport, out: &mut impl Write) -> io::R
         (Fate::HalfApplied, "HALF APPLIED: these took effect on some shards, and the rest is lost"),
         (
             Fate::InDoubt,
-            "IN DOUBT: no outcome survives, so the pending writes are aborted; if one of these had \
-             committed, it is left half applied",
+            "IN DOUBT: no outcome of these survives; any that had committed is left half applied",
         ),
         (Fate::Completed, "COMPLETED: these committed, and the recovery applies what is pending"),
     ];
@@ -206,7 +205,11 @@ fn describe_transaction(transaction: &AffectedTxn, out: &mut impl Write) -> io::
     let id = id.as_ref().map_or("ID unknown".into(), |id| format!("ID {id}"));
     writeln!(out, "  {}  {id}, involving rebuilt {}", time(*started_ms), shards::list(rebuilt))?;
     for part in parts {
-        let state = if part.applied { "applied" } else { "pending" };
+        let state = match part.state {
+            PartState::Applied => "applied",
+            PartState::Pending => "applied by the recovery",
+            PartState::Aborted => "not applied",
+        };
         let writes = if part.writes.is_empty() { "-".into() } else { part.writes.join("; ") };
         writeln!(out, "      {state} on shard {}: {writes}", part.shard)?;
     }

@@ -31,8 +31,12 @@ pub(super) fn choose(
         let all = (group, ReplicaId(0))..=(group, ReplicaId(u64::MAX));
         survivors.range(all).map(|(_, survivor)| survivor).collect()
     };
-    let has_lost_majority =
-        |group: GroupId| groups[&group].leader.is_none() && !can_elect(&survivors_of(group));
+    let has_lost_majority = |group: GroupId| {
+        let survivors = survivors_of(group);
+        groups[&group].leader.is_none()
+            && !can_elect(&survivors)
+            && !is_being_rebuilt(&map.groups[&group], &survivors)
+    };
     // The choice depends only on who is alive, so that rival runs choose the same founder for the map.
     let mut founders = live.to_vec();
     founders.sort_by_key(|node| (map.members[node].role != Role::Active, *node));
@@ -72,6 +76,14 @@ fn can_elect(survivors: &[&Survivor]) -> bool {
         let is_voter = membership.voters.contains(&candidate.replica)
             || membership.outgoing.contains(&candidate.replica);
         is_voter && is_quorum(membership, &supporters)
+    })
+}
+
+/// Whether an earlier recovery has chosen a source that is about to lead.
+fn is_being_rebuilt(assignment: &Assignment, survivors: &[&Survivor]) -> bool {
+    assignment.rebuild.as_ref().is_some_and(|Rebuild { source, .. }| {
+        assignment.target == [*source]
+            && survivors.iter().any(|it| it.replica == *source && it.transactions.is_some())
     })
 }
 

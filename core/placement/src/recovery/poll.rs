@@ -32,8 +32,9 @@ struct Polled {
 /// A group, as the nodes that answer describe it.
 #[derive(Default)]
 pub(super) struct GroupState {
-    /// Of the replicas that the map lists.
-    pub running: Vec<ReplicaId>,
+    /// The replicas that the map gives to nodes which answer, but for those that their nodes call
+    /// lost. A node that has just started reports no replicas, so not being reported proves nothing.
+    pub surviving: Vec<ReplicaId>,
     /// A leader whose majority is running, and its term.
     pub leader: Option<(ReplicaId, u64)>,
     /// The highest generation that any leader counts among the members.
@@ -134,9 +135,13 @@ impl Poll {
 
         let mut groups = BTreeMap::new();
         for (&group, assignment) in &map.groups {
-            let runs = |it: &ReplicaId| running.get(&group).is_some_and(|all| all.contains(it));
-            let running = assignment.replicas().filter(runs).collect();
-            groups.insert(group, GroupState { running, ..GroupState::default() });
+            let survives = |&replica: &ReplicaId| {
+                let report = self.nodes.get(&replica.node()).and_then(|it| it.report.as_ref());
+                report.is_some_and(|report| !report.lost.contains(&(group, replica)))
+                    && assignment.replica_on(replica.node()) == Some(replica)
+            };
+            let surviving = assignment.replicas().filter(survives).collect();
+            groups.insert(group, GroupState { surviving, ..GroupState::default() });
         }
         for replica in replicas() {
             let (Some(leading), Some(state)) = (&replica.leading, groups.get_mut(&replica.group))

@@ -7,8 +7,8 @@ use tallyport_model::{
     placement::ShardMap,
     protocol::Attempt,
     recovery::{
-        AffectedTxn, Audit, Finding, LostNode, RecoveryPlan, RecoveryReport, ShardLoss, Survivor,
-        TxnPart,
+        AffectedTxn, Audit, Fate, Finding, LostNode, PartState, RecoveryPlan, RecoveryReport,
+        ShardLoss, Survivor, TxnPart,
     },
 };
 
@@ -47,34 +47,53 @@ pub(super) fn write(
     }
 }
 
-/// Joins what different shards found about the same attempt.
+/// Joins what different shards found about the same transaction, in any of its attempts.
 fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
-    let mut by_attempt: BTreeMap<Attempt, Vec<(GroupId, &Finding)>> = BTreeMap::new();
+    let mut attempts: BTreeMap<Attempt, Vec<(GroupId, &Finding)>> = BTreeMap::new();
     for (&shard, audit) in audits {
         for finding in &audit.findings {
-            by_attempt.entry(finding.attempt).or_default().push((shard, finding));
+            attempts.entry(finding.attempt).or_default().push((shard, finding));
         }
     }
-    let merge = |(attempt, found): (Attempt, Vec<(GroupId, &Finding)>)| {
-        let findings = || found.iter().map(|(_, finding)| finding);
-        let mut rebuilt: Vec<_> = findings().flat_map(|it| &it.rebuilt).map(|it| it.0).collect();
-        rebuilt.sort_unstable();
-        rebuilt.dedup();
-        let described = found.iter().filter(|(_, it)| it.applied || !it.writes.is_empty());
-        let parts = described.map(|(shard, it)| TxnPart {
-            shard: shard.0,
-            applied: it.applied,
-            writes: it.writes.clone(),
-        });
-        Some(AffectedTxn {
-            fate: findings().filter_map(|it| it.fate).max()?,
-            id: findings().find_map(|it| it.id.clone()),
-            started_ms: milliseconds(attempt.birth),
-            rebuilt,
-            parts: parts.collect(),
-        })
-    };
-    by_attempt.into_iter().filter_map(merge).collect()
+    let mut transactions: BTreeMap<Attempt, AffectedTxn> = BTreeMap::new();
+    for (attempt, findings) in attempts {
+        let first_start = findings.iter().find_map(|(_, finding)| finding.first_start);
+        let first = Attempt { birth: first_start.unwrap_or(attempt.birth), ..attempt };
+        let Some(mut later) = describe_attempt(first.birth, &findings) else { continue };
+        if let Some(earlier) = transactions.remove(&first) {
+            // A survivor that was a deposed leader can revive an attempt that was retried. The two
+            // attempts may then fill each other's gaps, or may not.
+            let both_took_effect = earlier.fate.min(later.fate) > Fate::InDoubt;
+            later.fate =
+                if both_took_effect { Fate::InDoubt } else { earlier.fate.max(later.fate) };
+            later.id = later.id.or(earlier.id);
+            later.rebuilt.extend(earlier.rebuilt);
+            later.parts.splice(..0, earlier.parts);
+        }
+        later.rebuilt.sort_unstable();
+        later.rebuilt.dedup();
+        transactions.insert(first, later);
+    }
+    transactions.into_values().collect()
+}
+
+/// Missing if no shard has found that the attempt is affected.
+fn describe_attempt(started: Timestamp, found: &[(GroupId, &Finding)]) -> Option<AffectedTxn> {
+    let findings = || found.iter().map(|(_, finding)| finding);
+    let is_committed = findings().any(|finding| finding.is_committed);
+    let described = found.iter().filter(|(_, it)| it.is_committed || !it.writes.is_empty());
+    let parts = described.map(|(shard, finding)| {
+        let is_doomed = finding.state == PartState::Pending && !is_committed;
+        let state = if is_doomed { PartState::Aborted } else { finding.state };
+        TxnPart { shard: shard.0, state, writes: finding.writes.clone() }
+    });
+    Some(AffectedTxn {
+        fate: findings().filter_map(|finding| finding.fate).max()?,
+        id: findings().find_map(|finding| finding.id.clone()),
+        started_ms: milliseconds(started),
+        rebuilt: findings().flat_map(|finding| &finding.rebuilt).map(|shard| shard.0).collect(),
+        parts: parts.collect(),
+    })
 }
 
 fn milliseconds(at: Timestamp) -> u64 {

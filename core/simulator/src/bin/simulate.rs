@@ -17,7 +17,7 @@ use std::{
 };
 
 use clap::Parser;
-use tallyport_simulator::{Narrator, Report, simulate, simulate_overload};
+use tallyport_simulator::{Narrator, Report, simulate, simulate_disaster, simulate_overload};
 
 /// Runs whole Tallyport clusters under faults, each from one seed, and checks every promise.
 #[derive(Parser)]
@@ -48,6 +48,9 @@ struct Kind {
     /// In place of random faults, offer too much and check goodput and recovery.
     #[arg(long)]
     overload: bool,
+    /// In place of random faults, lose a majority for good under load, and recover.
+    #[arg(long, conflicts_with = "overload")]
+    disaster: bool,
     /// How many times slower than real ones the cores of an overload run are.
     #[arg(long, default_value_t = 4, requires = "overload")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -57,6 +60,9 @@ struct Kind {
 impl Kind {
     fn simulate(self, seed: u64, narrator: Option<Narrator>) -> Report {
         SEED.set(seed);
+        if self.disaster {
+            return simulate_disaster(seed, narrator);
+        }
         if !self.overload {
             return simulate(seed, narrator);
         }

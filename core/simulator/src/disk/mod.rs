@@ -157,6 +157,11 @@ impl Disk {
         }
     }
 
+    /// From now on, the disk never asks for the log to be trimmed.
+    pub fn keep_whole_log(&mut self) {
+        self.habits.log_budget = usize::MAX;
+    }
+
     /// The load that a server tries first, without I/O.
     pub fn try_load(&mut self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
         self.dice.chance(self.habits.cached).then(|| self.load(group, query))
