@@ -284,14 +284,19 @@ impl Worker {
                     replica.hear(from.node, message, around);
                 }
             }
-            (Place::Agent, Place::Group(group), Message::Placement(message)) => {
+            (Place::Agent, Place::Group(group), Message::Placement(message))
+                if matches!(*message, placement::Message::Inspect { .. }) =>
+            {
                 if let placement::Message::Inspect { run, inspection } = *message
                     && let Some(replica) = self.roster.touch(group)
                 {
                     replica.inspect(from.node, run, inspection, around);
                 }
             }
-            (Place::Agent | Place::Group(_), Place::Agent, Message::Placement(message)) => {
+            (sender, Place::Agent, Message::Placement(message))
+                if sender == Place::Agent
+                    || matches!(*message, placement::Message::Inspected { .. }) =>
+            {
                 let now = around.post.now();
                 around.agent().receive(from.node, *message, now);
             }

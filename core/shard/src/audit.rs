@@ -38,6 +38,10 @@ pub struct LogScan {
     shards: u16,
     /// The ledger's rows, as of the last entry that was read.
     ledger: BTreeMap<Blob, Blob>,
+    /// The threshold before the first entry that may not be committed, if there is such an entry,
+    /// and the pages and intents that have been deleted since.
+    committed_threshold: Option<Timestamp>,
+    deleted_rows: Vec<(Blob, Blob)>,
     /// The intents that an entry has created and none has yet deleted.
     logged_intents: BTreeMap<Attempt, Intent>,
     findings: BTreeMap<Attempt, Finding>,
@@ -71,6 +75,8 @@ impl LogScan {
             shard,
             shards,
             ledger: ledger.into_iter().map(|row| (row.name, row.value)).collect(),
+            committed_threshold: None,
+            deleted_rows: Vec::new(),
             logged_intents: BTreeMap::new(),
             findings: BTreeMap::new(),
             audit: Audit::default(),
@@ -80,7 +86,10 @@ impl LogScan {
     }
 
     /// Brings the ledger forward by an entry that the engine did not have.
-    pub fn apply(&mut self, entry: &[u8]) -> Result<(), Malformed> {
+    pub fn apply(&mut self, entry: &[u8], is_committed: bool) -> Result<(), Malformed> {
+        if !is_committed && self.committed_threshold.is_none() {
+            self.committed_threshold = Some(self.marks()?.floor);
+        }
         for change in Changes::decode(entry) {
             match change? {
                 Change::Put { row, value } | Change::Create { row, value }
@@ -88,7 +97,10 @@ impl LogScan {
                 {
                     self.ledger.insert(row.into(), value.into());
                 }
-                Change::Delete { row } => drop(self.ledger.remove(row)),
+                Change::Delete { row } => {
+                    let removed = self.ledger.remove_entry(row);
+                    self.deleted_rows.extend(removed.filter(|_| !is_committed));
+                }
                 _ => {}
             }
         }
@@ -96,11 +108,18 @@ impl LogScan {
     }
 
     /// What the ledger says, once every entry has been applied.
+    ///
+    /// A deposed leader may have raised the threshold in entries that the group never committed, and
+    /// the group may then have gone on to accept older attempts. So only a committed threshold counts.
     pub fn summarize(&self) -> Result<TxnSummary, Malformed> {
         let Marks { floor, highest_commit, .. } = self.marks()?;
         let mut attempts = BTreeMap::new();
-        for (name, value) in &self.ledger {
+        let deleted = self.deleted_rows.iter().map(|(name, value)| (name, value));
+        for (name, value) in self.ledger.iter().chain(deleted) {
             match LedgerRow::parse(name)? {
+                LedgerRow::Intent(attempt) if !self.ledger.contains_key(name) => {
+                    attempts.insert(attempt, AttemptState::Ended);
+                }
                 LedgerRow::Intent(attempt) => {
                     let anchor = self.decode_intent(value)?.anchor;
                     attempts.insert(attempt, AttemptState::Prepared { anchor });
@@ -117,7 +136,8 @@ impl LogScan {
                 _ => {}
             }
         }
-        Ok(TxnSummary { gc_threshold: floor, last_commit: highest_commit, attempts })
+        let gc_threshold = self.committed_threshold.unwrap_or(floor);
+        Ok(TxnSummary { gc_threshold, last_commit: highest_commit, attempts })
     }
 
     /// Looks in the next entry of the log for transactions that involve a rebuilt shard.

@@ -115,7 +115,7 @@ impl Replica {
             Done::Loaded { rows, .. } => {
                 inspector.scan = Some(LogScan::new(self.group, inspector.shards, rows));
             }
-            Done::Fetched { entries, .. } if inspector.read(&entries).is_ok() => {}
+            Done::Fetched { entries, .. } if inspector.read(&entries, log.committed).is_ok() => {}
             _ => return,
         }
         let (Some(stored), Some(_)) = (inspector.stored, &inspector.scan) else {
@@ -188,7 +188,7 @@ impl Inspector {
         }
     }
 
-    fn read(&mut self, entries: &[Entry]) -> Result<(), Malformed> {
+    fn read(&mut self, entries: &[Entry], committed: u64) -> Result<(), Malformed> {
         let scan = self.scan.as_mut().expect("entries are fetched after the ledger");
         for Entry { position, kind, body } in entries {
             self.next = position.index + 1;
@@ -199,7 +199,7 @@ impl Inspector {
                 scan.examine(body, request)?;
             }
             if Some(position.index) > self.stored {
-                scan.apply(body)?;
+                scan.apply(body, position.index <= committed)?;
             }
         }
         Ok(())
