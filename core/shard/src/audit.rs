@@ -38,16 +38,17 @@ pub struct LogScan {
     shards: u16,
     /// The ledger's rows, as of the last entry that was read.
     ledger: BTreeMap<Blob, Blob>,
-    /// The threshold before the first entry that may not be committed, if there is such an entry,
+    /// The marks before the first entry that may not be committed, if there is such an entry,
     /// and the pages and intents that have been deleted since.
-    committed_threshold: Option<Timestamp>,
+    committed_marks: Option<Marks>,
     deleted_rows: Vec<(Blob, Blob)>,
     /// The intents that an entry has created and none has yet deleted.
     logged_intents: BTreeMap<Attempt, Intent>,
     findings: BTreeMap<Attempt, Finding>,
     audit: Audit,
-    /// The highest commit when the first entry that was read was logged.
-    first_seen: Option<Timestamp>,
+    /// The log shows the whole of every transaction that committed after this. It is missing until
+    /// the log next says what the highest commit is.
+    covers_from: Option<Timestamp>,
     /// The records that have been examined, of those that the ledger still holds.
     examined_pages: HashSet<u64>,
 }
@@ -75,20 +76,20 @@ impl LogScan {
             shard,
             shards,
             ledger: ledger.into_iter().map(|row| (row.name, row.value)).collect(),
-            committed_threshold: None,
+            committed_marks: None,
             deleted_rows: Vec::new(),
             logged_intents: BTreeMap::new(),
             findings: BTreeMap::new(),
             audit: Audit::default(),
-            first_seen: None,
+            covers_from: None,
             examined_pages: HashSet::default(),
         }
     }
 
     /// Brings the ledger forward by an entry that the engine did not have.
     pub fn apply(&mut self, entry: &[u8], is_committed: bool) -> Result<(), Malformed> {
-        if !is_committed && self.committed_threshold.is_none() {
-            self.committed_threshold = Some(self.marks()?.floor);
+        if !is_committed && self.committed_marks.is_none() {
+            self.committed_marks = Some(self.marks()?);
         }
         for change in Changes::decode(entry) {
             match change? {
@@ -112,7 +113,7 @@ impl LogScan {
     /// A deposed leader may have raised the threshold in entries that the group never committed, and
     /// the group may then have gone on to accept older attempts. So only a committed threshold counts.
     pub fn summarize(&self) -> Result<TxnSummary, Malformed> {
-        let Marks { floor, highest_commit, .. } = self.marks()?;
+        let Marks { floor, highest_commit, .. } = self.committed_marks.unwrap_or(self.marks()?);
         let mut attempts = BTreeMap::new();
         let deleted = self.deleted_rows.iter().map(|(name, value)| (name, value));
         for (name, value) in self.ledger.iter().chain(deleted) {
@@ -136,8 +137,7 @@ impl LogScan {
                 _ => {}
             }
         }
-        let gc_threshold = self.committed_threshold.unwrap_or(floor);
-        Ok(TxnSummary { gc_threshold, last_commit: highest_commit, attempts })
+        Ok(TxnSummary { gc_threshold: floor, last_commit: highest_commit, attempts })
     }
 
     /// Looks in the next entry of the log for transactions that involve a rebuilt shard.
@@ -156,13 +156,19 @@ impl LogScan {
                 continue;
             }
             match (LedgerRow::parse(row)?, value) {
-                (LedgerRow::Marks, Some(value)) if self.first_seen.is_none() => {
-                    self.first_seen = Some(codec::decode::<Marks>(value)?.highest_commit);
+                (LedgerRow::Marks, Some(value)) if self.covers_from.is_none() => {
+                    self.covers_from = Some(codec::decode::<Marks>(value)?.highest_commit);
                 }
                 (LedgerRow::Intent(attempt), Some(value)) => {
                     self.logged_intents.insert(attempt, self.decode_intent(value)?);
                 }
-                (LedgerRow::Intent(attempt), None) => resolved.push((attempt, written.len())),
+                (LedgerRow::Intent(attempt), None) => {
+                    if !self.logged_intents.contains_key(&attempt) {
+                        // It was logged before the log now begins, so nothing is known of it.
+                        self.covers_from = None;
+                    }
+                    resolved.push((attempt, written.len()));
+                }
                 (LedgerRow::Page(number), Some(value)) => {
                     self.examined_pages.insert(number);
                     self.examine_records(value, &mut written, request)?;
@@ -188,7 +194,7 @@ impl LogScan {
     ) -> Result<Audit, Malformed> {
         let marks = self.marks()?;
         if !is_whole_log {
-            self.audit.covers_from = self.first_seen.unwrap_or(marks.highest_commit);
+            self.audit.covers_from = self.covers_from.unwrap_or(marks.highest_commit);
         }
         for (name, value) in std::mem::take(&mut self.ledger) {
             match LedgerRow::parse(&name)? {
