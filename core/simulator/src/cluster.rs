@@ -351,6 +351,9 @@ impl Cluster {
         match &envelope.relay {
             None => _ = process.callers.insert(envelope.from.node),
             Some(path) => {
+                // A real node learns the address of whichever node has connected to it.
+                let last_relay = path.relays[..usize::from(path.forwarded)].last();
+                process.callers.insert(last_relay.copied().unwrap_or(envelope.from.node));
                 say!(self, "    from {:?} to {:?} by {path:?}", envelope.from, envelope.to)
             }
         }
