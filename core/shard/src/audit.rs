@@ -65,7 +65,7 @@ struct Written<'a> {
     space: Space,
     key: &'a [u8],
     version: Option<Timestamp>,
-    /// A commit that this shard anchored wrote it, and so no intent did.
+    /// It has the timestamp of a commit that this shard anchored.
     is_anchored: bool,
 }
 
@@ -234,11 +234,13 @@ impl LogScan {
     fn examine_resolved(&mut self, attempt: Attempt, written: &[Written], request: &AuditRequest) {
         let Some(intent) = self.logged_intents.remove(&attempt) else { return };
         let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else { return };
-        let applied = written.iter().any(|it| !it.is_anchored && intent.writes(it));
+        let rows = || written.iter().filter(|row| intent.writes(row));
+        // A commit that this shard anchored may have written a counter or a hash that they shared.
+        let applied = rows().any(|row| !row.is_anchored || !intent.shares(row));
         let is_broken = match anchor.attempts.get(&attempt) {
             None => applied && attempt.birth >= anchor.gc_threshold,
             // The survivor has an entry that was never committed, and a later leader disagreed.
-            Some(AttemptState::Committed) => !applied && intent.always_writes(),
+            Some(AttemptState::Committed) => rows().next().is_none() && intent.always_writes(),
             Some(_) => applied,
         };
         if is_broken {
@@ -338,6 +340,12 @@ impl Intent {
             Space::Data => self.steps.iter().any(|it| it.op.writes() && *it.key == *written.key),
             Space::Receipts => self.id.as_deref() == Some(written.key),
         }
+    }
+
+    /// Whether another transaction could write this key while the intent was held.
+    fn shares(&self, written: &Written) -> bool {
+        let mut steps = self.steps.iter().filter(|step| *step.key == *written.key);
+        written.space == Space::Data && steps.all(|it| it.commutes() || it.op.field().is_some())
     }
 
     /// Whether committing it is sure to leave a row in the log, as deleting a missing key does not.

@@ -176,7 +176,7 @@ fn describe_transactions(report: &RecoveryReport, out: &mut impl Write) -> io::R
         (Fate::HalfApplied, "HALF APPLIED: these took effect on some shards, and the rest is lost"),
         (
             Fate::InDoubt,
-            "IN DOUBT: no outcome of these survives; any that had committed is left half applied",
+            "IN DOUBT: these may be left half applied, and no shard can say; check their keys",
         ),
         (Fate::Completed, "COMPLETED: these committed, and the recovery applies what is pending"),
     ];

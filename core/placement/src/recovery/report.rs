@@ -56,8 +56,15 @@ fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
         }
     }
     let mut transactions: BTreeMap<Attempt, AffectedTxn> = BTreeMap::new();
+    let all = attempts.values().flatten();
+    let aborted: Vec<_> = all.filter(|(_, it)| it.state == PartState::Aborted).copied().collect();
     for (attempt, findings) in attempts {
-        let first_start = findings.iter().find_map(|(_, finding)| finding.first_start);
+        let retried = || {
+            let mut earlier =
+                aborted.iter().filter(|old| findings.iter().any(|it| is_retry(it, old)));
+            earlier.next_back()?.1.first_start
+        };
+        let first_start = findings.iter().find_map(|(_, it)| it.first_start).or_else(retried);
         let first = Attempt { birth: first_start.unwrap_or(attempt.birth), ..attempt };
         let Some(mut later) = describe_attempt(first.birth, &findings) else { continue };
         if let Some(earlier) = transactions.remove(&first) {
@@ -75,6 +82,18 @@ fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
         transactions.insert(first, later);
     }
     transactions.into_values().collect()
+}
+
+/// A transaction record does not say which attempt came first. But a retry comes from the same
+/// coordinator, and writes the same keys.
+fn is_retry((shard, new): &(GroupId, &Finding), (old_shard, old): &(GroupId, &Finding)) -> bool {
+    let key = |write: &String| write.split(' ').nth(1).map(str::to_owned);
+    let shares_key = new.writes.iter().any(|it| old.writes.iter().any(|old| key(old) == key(it)));
+    let shares_id = new.id.is_some() && new.id == old.id;
+    shard == old_shard
+        && new.attempt.incarnation == old.attempt.incarnation
+        && new.attempt > old.attempt
+        && (shares_key || shares_id)
 }
 
 /// Missing if no shard has found that the attempt is affected.
