@@ -142,6 +142,8 @@ pub enum Stop {
     Failed(String),
     /// The node has established who it is at its new address: start again under the disk's name.
     Relocated,
+    /// The same, in a new cluster that begins with these files: vouch for them first.
+    Separated,
     /// The files are a copy of a running node's: exit with an error.
     Duplicate,
     /// These bytes are intact but make no sense, so another version wrote them: exit with an error,

@@ -206,6 +206,7 @@ impl From<placement::Stop> for Stop {
             ),
             placement::Stop::Replaceable(cluster) => Stop::Replaceable(cluster),
             placement::Stop::Relocated => Stop::Relocated,
+            placement::Stop::Separated => Stop::Separated,
             placement::Stop::Duplicate => Stop::Duplicate,
         }
     }

@@ -70,6 +70,9 @@ pub enum Stop {
     Replaceable(ClusterId),
     /// The node has moved, and may now run under its own name at its new address.
     Relocated,
+    /// The same, as a node of the cluster that `--new-cluster` names. That cluster begins with these
+    /// files, however old they are, so they are no longer suspect.
+    Separated,
     /// The files are a copy of those of a node that is running.
     Duplicate,
     /// The node was decommissioned and holds nothing: exit.

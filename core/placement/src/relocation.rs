@@ -200,7 +200,8 @@ impl Relocation {
     fn settle(&mut self, now: Instant, out: &Outbox) {
         self.record.owner = Some((self.node, out.me.peer.clone()));
         self.record.duplicate_at = None;
-        self.conclude(Stop::Relocated, now);
+        let is_separated = self.record.map.as_ref().map(|map| map.cluster) == self.requested;
+        self.conclude(if is_separated { Stop::Separated } else { Stop::Relocated }, now);
     }
 
     fn conclude(&mut self, outcome: Stop, now: Instant) {

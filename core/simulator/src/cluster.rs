@@ -486,7 +486,8 @@ impl Cluster {
         let gives_up = matches!(stop, Stop::OldDisk(_) | Stop::Damaged(_) | Stop::Replaceable(_));
         ensure!(!gives_up || is_spoiled, Durable, "m{index}, with a good disk: {stop:?}");
         // No fault makes bytes that are intact and senseless, or moves a node to another address.
-        let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Relocated | Stop::Duplicate);
+        let is_impossible =
+            matches!(stop, Stop::Foreign(_) | Stop::Relocated | Stop::Separated | Stop::Duplicate);
         ensure!(!is_impossible, Recovers, "m{index} exits: {stop:?}");
         self.crash(index);
         let machine = &mut self.machines[index];

@@ -18,6 +18,9 @@ pub const MAX_THREADS: i64 = 256;
 pub const STARTED_BY_DEV: &str = "TALLYPORT_STARTED_BY_DEV";
 /// Beyond this, more threads make batches thinner faster than they add capacity.
 const MOST_THREADS_BY_DEFAULT: usize = 16;
+/// raft-engine warns that it is truncating its log after every kill, and also when it has only been
+/// asked to check the files. The node reports any real loss itself.
+const DEFAULT_LOG_FILTER: &str = "warn,tallyport=info,raft_engine=error";
 
 #[derive(clap::Args)]
 #[command(after_help = "The same command line serves for a first start, a restart, an empty or \
@@ -135,7 +138,7 @@ pub fn run(args: Args) -> Result<()> {
 fn start_logging(format: LogFormat) {
     let filter = EnvFilter::try_from_env("TALLYPORT_LOG");
     let logger = tracing_subscriber::fmt()
-        .with_env_filter(filter.unwrap_or_else(|_| "warn,tallyport=info".into()))
+        .with_env_filter(filter.unwrap_or_else(|_| DEFAULT_LOG_FILTER.into()))
         .with_writer(std::io::stderr)
         .with_target(false)
         .log_internal_errors(false);

@@ -80,7 +80,7 @@ pub fn run(config: &Config) -> Result<()> {
                  here; empty it to add a node, or leave the original cluster out of --join and \
                  give --new-cluster to start a separate one"
             ),
-            Stop::Relocated => {}
+            Stop::Relocated | Stop::Separated => {}
             Stop::OldDisk(reason) => files.found_unusable(&format!("old: {reason}")),
             Stop::Damaged(reason) => files.found_damaged(&reason),
             Stop::Replaceable(cluster) => files.set_aside(cluster)?,

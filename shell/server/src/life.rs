@@ -145,9 +145,12 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
             Some(Notice::Interrupt) => return Ending::Interrupted,
             Some(Notice::Stop(stop @ (Stop::Drained | Stop::Removed))) => break stop,
             Some(Notice::Stop(stop)) => {
-                if matches!(stop, Stop::OldDisk(_))
-                    && let Err(error) = shared.disk.mark_suspect()
-                {
+                let recorded = match stop {
+                    Stop::OldDisk(_) => shared.disk.mark_suspect(),
+                    Stop::Separated => shared.disk.vouch(),
+                    _ => Ok(()),
+                };
+                if let Err(error) = recorded {
                     return Ending::Stopped(Stop::Failed(error.to_string()));
                 }
                 // The next start will find the same fault, and deal with it.

@@ -3,13 +3,16 @@
 //! Each test has a cluster of its own. None asserts a speed: waits are long, and end as soon as they can.
 
 mod backups;
+mod bad_disks;
 mod bad_input;
 mod client;
 mod commands;
+mod copies;
 mod crashes;
 mod fleet;
 mod keyspace;
 mod large_values;
+mod nodes;
 mod operating;
 mod pressure;
 mod rig;

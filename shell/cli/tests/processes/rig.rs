@@ -310,15 +310,15 @@ impl Drop for Process {
 
 /// A block of ports that no other test is using, in this process or another. They are below the
 /// range that outgoing connections draw from, so none is taken while its node is down.
-struct Ports {
-    first: u16,
+pub struct Ports {
+    pub first: u16,
     _claim: File,
 }
 
 impl Ports {
     const BLOCK: u16 = 10;
 
-    fn reserve() -> Ports {
+    pub fn reserve() -> Ports {
         let claim = |first: u16| {
             let file =
                 File::create(std::env::temp_dir().join(format!("tallyport-test-{first}.lock")))

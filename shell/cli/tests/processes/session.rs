@@ -61,6 +61,14 @@ impl Session {
         replies.fold(String::new(), |_, reply| reply)
     }
 
+    /// Sends one command, once. Returns `None` if the connection fails instead of answering.
+    pub fn try_send(&mut self, command: &str) -> Option<String> {
+        let mut packed = redis::Cmd::new();
+        packed.arg(command.split_whitespace().collect::<Vec<_>>());
+        self.0.send_packed_command(&packed.get_packed_command()).ok()?;
+        Some(render(&self.0.recv_response().ok()?))
+    }
+
     /// Like `send`, but does as the server asks if it is starved of CPU: tries again where that is safe.
     pub fn ask(&mut self, commands: &str) -> String {
         let has_id =
