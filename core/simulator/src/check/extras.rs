@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyport_model::{
     Blob,
-    step::{Edit, Kind, Lifetime, Look, Op, Output, Reason, UnixMillis},
+    step::{Edit, Kind, Lifetime, Look, MAX_VALUE_BYTES, Op, Output, Reason, UnixMillis},
 };
 
 use super::sequential::Value;
@@ -49,6 +49,11 @@ impl Value {
             }
             (Look::Cardinality, _) => Output::Integer(self.members()?.len() as i64),
             (Look::IsMember(member), _) => Output::Integer(self.members()?.contains(member).into()),
+            (Look::Length, _) => Output::Integer(self.bytes()?.len() as i64),
+            (&Look::Substring { first, last }, _) => {
+                let within = self.bytes()?.into_iter().take(last as usize + 1).skip(first as usize);
+                Output::Text(Blob::new(&Vec::from_iter(within)))
+            }
             _ => panic!("the workload never asks for {look:?}"),
         })
     }
@@ -69,13 +74,36 @@ impl Value {
                 }
                 (done, *lifetime)
             }
-            Edit::Splice { offset: None, text } => {
-                let longer = match self.apply_plain(&Op::Get { field })? {
-                    Output::Text(old) => [&*old, text].concat(),
-                    _ => text.to_vec(),
+            Edit::Splice { offset, text } => {
+                let mut bytes = self.bytes()?;
+                let start = offset.map_or(bytes.len(), |offset| offset as usize);
+                bytes.resize(bytes.len().max(start + text.len()), 0);
+                bytes[start..start + text.len()].copy_from_slice(text);
+                if bytes.len() > MAX_VALUE_BYTES {
+                    return Err(Reason::TooLong);
+                }
+                *self = Value::Text(Blob::new(&bytes));
+                return Ok(Output::Integer(bytes.len() as i64));
+            }
+            Edit::SetBit { offset, bit } => {
+                let (mut bytes, place) = (self.bytes()?, *offset as usize / 8);
+                bytes.resize(bytes.len().max(place + 1), 0);
+                let shift = 7 - offset % 8;
+                let was = bytes[place] >> shift & 1;
+                bytes[place] ^= (was ^ u8::from(*bit)) << shift;
+                *self = Value::Text(Blob::new(&bytes));
+                return Ok(Output::Integer(was.into()));
+            }
+            // The workload adds only quarters, so every sum is exact.
+            Edit::AddFloat { amount } => {
+                let old = match self.apply_plain(&Op::Get { field: field.clone() })? {
+                    Output::Text(text) => String::from_utf8_lossy(&text).parse(),
+                    _ => Ok(0.0),
                 };
-                *self = Value::Text(Blob::new(&longer));
-                return Ok(Output::Integer(longer.len() as i64));
+                let sum: f64 = old.map_err(|_| Reason::NotFloat)? + f64::from_bits(*amount);
+                let value = Blob::from(sum.to_string().as_str());
+                self.apply_plain(&Op::Set { field, value: value.clone() })?;
+                return Ok(Output::Text(value));
             }
             Edit::Insert(member) | Edit::Remove(member) => {
                 let mut members = match self {
@@ -112,6 +140,14 @@ impl Value {
             _ => {}
         }
         Ok(Output::Integer(done.into()))
+    }
+
+    fn bytes(&self) -> Result<Vec<u8>, Reason> {
+        match self {
+            Value::Missing => Ok(Vec::new()),
+            Value::Text(text) => Ok(text.to_vec()),
+            _ => Err(Reason::WrongType),
+        }
     }
 
     fn members(&self) -> Result<BTreeSet<Blob>, Reason> {

@@ -7,6 +7,7 @@
 mod commands;
 mod extras;
 mod pins;
+mod samples;
 mod sequential;
 mod strict;
 #[cfg(test)]
@@ -120,6 +121,9 @@ impl<'a> Replay<'a> {
                 let value = timeline.latest().clone();
                 Version { at, call: number, sent: call.sent, known, writes: Vec::new(), value }
             });
+            let is_set_bit =
+                matches!(&step.op, Op::Edit { edit, .. } if matches!(**edit, Edit::SetBit { .. }));
+            let before_set_bit = is_set_bit.then(|| version.value.clone());
             let output = version.value.apply(&step.op).map_err(|reason| {
                 Promise::Serializable.broken(format!(
                     "call {number} committed at {at:?} as {attempt:?}, where {step:?} fails with \
@@ -131,7 +135,10 @@ impl<'a> Replay<'a> {
                 Op::Edit { edit, .. } => !matches!(**edit, Edit::Splice { .. }),
                 op => matches!(op, Op::Delete { .. }),
             };
-            let idle = may_idle && output == Output::Integer(0);
+            let idle = match before_set_bit {
+                Some(before) => before == version.value,
+                None => may_idle && output == Output::Integer(0),
+            };
             let mut access = Access::Read;
             if step.op.writes() && !idle {
                 version.writes.push(step.op.clone());
@@ -204,7 +211,9 @@ impl<'a> Replay<'a> {
         let (mut values, mut expected) = (HashMap::default(), Vec::new());
         for Step { key, op, answered, .. } in steps {
             let value = values.entry(key).or_insert_with(|| self.keys[key].value_at(at).clone());
-            expected.extend(answered.then_some(value.apply(op).unwrap_or_else(Output::Failed)));
+            let output = outputs.get(expected.len()).unwrap_or(&Output::Nil);
+            let right = value.expected(op, output, expected.last().unwrap_or(&Output::Nil));
+            expected.extend(answered.then_some(right.unwrap_or_else(Output::Failed)));
         }
         ensure!(expected.len() == outputs.len(), WholeReads, "call {number} read {outputs:?}");
         let answered = steps.iter().filter(|step| step.answered);

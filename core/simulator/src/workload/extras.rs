@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use tallyport_model::{
     Blob, Slot, Timestamp,
     request::Request,
-    step::{Conditions, Edit, Lifetime, Look, Op, Output, Step},
+    step::{Conditions, Edit, Kind, Lifetime, Look, Op, Output, Step},
     survey::{Cursor, Scope},
 };
 
@@ -21,7 +21,17 @@ static NAMESAKES: LazyLock<Vec<Blob>> = LazyLock::new(|| {
 
 impl Workload {
     pub(super) fn extra(&mut self) -> Request {
-        match self.dice.below(14) {
+        match self.dice.below(17) {
+            14 => {
+                let (key, length) = (self.owned("banner"), self.dice.pick(&[3, 40]));
+                let steps = vec![self.edit_in_place(&key, length), self.look_inside(&key, length)];
+                self.write(steps)
+            }
+            15 => self.add_float(),
+            16 => {
+                let key = self.fleeting_key();
+                Request::Read(self.sample_or_slice(&key))
+            }
             12 | 13 => self.swap_fields(),
             0 => Request::Survey(Scope::Count),
             1 => self.listing(Cursor(0)),
@@ -56,6 +66,55 @@ impl Workload {
         };
         let elsewhere = set(&self.owned("flag"), None, self.fresh_value());
         self.write(vec![answered(&purse, op), elsewhere])
+    }
+
+    /// `SETBIT` or `SETRANGE`, somewhere in the first `length` bytes.
+    pub(super) fn edit_in_place(&mut self, key: &Blob, length: usize) -> Step {
+        let bit = self.dice.below(8 * length) as u32;
+        let edits = [
+            Edit::SetBit { offset: bit, bit: self.dice.chance(0.5) },
+            Edit::Splice { offset: Some(bit / 8), text: self.fresh_value() },
+        ];
+        answered(key, whole(self.dice.pick(&edits)))
+    }
+
+    /// `STRLEN` or `GETRANGE`.
+    pub(super) fn look_inside(&mut self, key: &Blob, length: usize) -> Step {
+        let first = self.dice.below(length) as i64;
+        let looks =
+            [Look::Length, Look::Substring { first, last: first + self.dice.between(0, 50) }];
+        answered(key, Op::Look(self.dice.pick(&looks)))
+    }
+
+    /// `SRANDMEMBER`, `SSCAN` or their relatives for hashes, sometimes after a write in a block.
+    pub(super) fn sample_or_slice(&mut self, key: &Blob) -> Vec<Step> {
+        let is_set = key.starts_with(b"guild") || key.starts_with(b"roster");
+        let kind = if is_set { Kind::Set } else { Kind::Hash };
+        let from = self.dice.bits() as u32;
+        let (from, count) = (self.dice.pick(&[0, from]), self.dice.pick(&[1, 10, 600]));
+        let looks = match self.dice.chance(0.5) {
+            true => vec![Look::SliceEnd { kind, from, count }, Look::Slice { kind, from, count }],
+            false => {
+                let count = i64::from(count) * self.dice.pick(&[1, -1]);
+                vec![Look::Sample { kind, count, seed: self.dice.bits() }]
+            }
+        };
+        let rehearsed = self.dice.chance(0.3).then(|| step(key, self.edit(key).op));
+        rehearsed
+            .into_iter()
+            .chain(looks.into_iter().map(|it| answered(key, Op::Look(it))))
+            .collect()
+    }
+
+    fn add_float(&mut self) -> Request {
+        let (key, field) = match self.dice.chance(0.5) {
+            true => (self.owned("meter"), None),
+            false => (self.owned("meters"), self.item()),
+        };
+        let amount = (self.dice.between(-9, 9) as f64 / 4.0).to_bits();
+        let add = answered(&key, Op::Edit { field, edit: Box::new(Edit::AddFloat { amount }) });
+        let elsewhere = set(&self.owned("flag"), None, self.fresh_value());
+        self.write(vec![add, elsewhere])
     }
 
     pub(super) fn listing(&mut self, from: Cursor) -> Request {

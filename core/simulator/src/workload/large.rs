@@ -37,7 +37,17 @@ impl Workload {
     }
 
     pub(super) fn large_read(&mut self) -> Request {
-        Request::Read((0..=self.dice.below(3)).map(|_| self.large_look()).collect())
+        Request::Read(match self.dice.below(8) {
+            0 => {
+                let key = self.large_key_of("scroll");
+                vec![self.look_inside(&key, self.longest_value)]
+            }
+            1 | 2 => {
+                let key = self.collection();
+                self.sample_or_slice(&key)
+            }
+            _ => (0..=self.dice.below(3)).map(|_| self.large_look()).collect(),
+        })
     }
 
     pub(super) fn large_key(&mut self) -> Blob {
@@ -77,6 +87,9 @@ impl Workload {
 
     fn change_large_value(&mut self) -> Vec<Step> {
         let key = self.large_key_of("scroll");
+        if self.dice.chance(0.3) {
+            return vec![self.edit_in_place(&key, self.longest_value)];
+        }
         let longest = self.dice.pick(&[3000, 3000, 70_000, 70_000, 300_000, self.longest_value]);
         let value = self.long_value(longest.min(self.longest_value));
         vec![self.dice.pick(&[set(&key, None, value), step(&key, Op::Delete { field: None })])]
