@@ -4,7 +4,11 @@
 
 use std::time::Duration;
 
-use tallyport_model::{GroupId, disk::DiskEvent, placement::AdminRequest};
+use tallyport_model::{
+    GroupId,
+    disk::{DiskCondition, DiskEvent},
+    placement::AdminRequest,
+};
 use tallyport_node::Input;
 
 use crate::{
@@ -213,6 +217,8 @@ impl Run {
             Repair::Damage(machine) => {
                 say!(self.cluster, "== m{machine}'s disk is sound again");
                 self.cluster.crash(machine);
+                // The process may have been between finding the damage and opening its files again.
+                self.cluster.machines[machine].condition = DiskCondition::Sound;
                 self.cluster.machines[machine].disk.contents.unreadable = false;
                 self.cluster.start(machine);
             }
