@@ -96,6 +96,8 @@ pub struct Tuning {
     pub appends_in_flight: usize,
     /// The same for appends that are read back from the disk.
     pub catch_up_in_flight: usize,
+    /// With this many bytes of large appends unanswered, a follower is sent no more.
+    pub bytes_in_flight: usize,
     /// The size at which an append or a snapshot's chunk is cut.
     pub message_bytes: usize,
 
@@ -140,6 +142,7 @@ impl Default for Tuning {
             confirm_patience: Duration::from_millis(10),
             appends_in_flight: 64,
             catch_up_in_flight: 4,
+            bytes_in_flight: 4 << 20,
             message_bytes: 256 << 10,
             tail_bytes: 2 << 20,
             backlog_bytes: 16 << 20,

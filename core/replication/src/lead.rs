@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use raft::{Progress, ProgressState, StateRole, eraftpb};
+use raft::{Progress, StateRole, eraftpb};
 use tallyport_model::{
     Instant, ReplicaId,
     disk::Membership,
@@ -16,7 +16,7 @@ use tallyport_model::{
     replication::{Body, Health, Message},
 };
 
-use crate::{Effect, Group, members, snapshot::Outgoing};
+use crate::{Effect, Group, flow::LargeAppends, members, snapshot::Outgoing};
 
 /// A follower that has let this many heartbeats go by no longer counts as answering.
 const MISSED_BEATS: u32 = 3;
@@ -31,6 +31,7 @@ pub(crate) struct Leadership {
     /// Those that last confirmed a round come first.
     pub peers: Vec<Peer>,
     committed_at_beat: u64,
+    last_index_at_beat: u64,
     /// The joint membership that has just been left, until a majority has saved that it has.
     pub left_joint: Option<Membership>,
 
@@ -60,8 +61,7 @@ pub(crate) struct Peer {
     /// When its log or its snapshot last grew, and how long its log was then.
     pub progressed_at: Instant,
     matched: u64,
-    pub sent_since_beat: bool,
-    replied_since_beat: bool,
+    pub large_appends: LargeAppends,
     round: u64,
     pub snapshot: Option<Outgoing>,
 }
@@ -114,6 +114,7 @@ impl Group {
                     elected: false,
                     peers: Vec::new(),
                     committed_at_beat: first_index,
+                    last_index_at_beat: first_index,
                     left_joint: None,
                     proposals: 0,
                     unstored: VecDeque::new(),
@@ -136,6 +137,8 @@ impl Group {
         let gone: Vec<_> = lead.peers.extract_if(.., |peer| !members.contains(&peer.id)).collect();
         for id in members {
             if lead.peer(id).is_none() {
+                // raft-rs keeps a window that an earlier leadership had narrowed.
+                self.raft.adjust_max_inflight_msgs(id.0, self.tuning.appends_in_flight);
                 lead.peers.push(Peer {
                     id,
                     health: Health::Busy,
@@ -145,8 +148,7 @@ impl Group {
                     unfit_at: self.age,
                     progressed_at: self.age,
                     matched: 0,
-                    sent_since_beat: false,
-                    replied_since_beat: false,
+                    large_appends: LargeAppends::default(),
                     round: 0,
                     snapshot: None,
                 });
@@ -281,15 +283,19 @@ impl Group {
 
     /// Notes that a follower hears us and that we hear it.
     pub(crate) fn note_answer(&mut self, message: &Message) {
-        let is_reply = matches!(message.body, Body::Accepted { .. } | Body::Rejected { .. });
-        let is_answer = is_reply
-            || matches!(message.body, Body::Alive | Body::Confirmed { .. } | Body::Pull { .. });
+        let is_answer = matches!(
+            message.body,
+            Body::Accepted { .. }
+                | Body::Rejected { .. }
+                | Body::Alive
+                | Body::Confirmed { .. }
+                | Body::Pull { .. }
+        );
         let (age, term) = (self.age, self.raft.term);
         if let Some(peer) =
             self.peer_mut(message.from).filter(|_| is_answer && message.term == term)
         {
             (peer.health, peer.heard_at, peer.answers) = (message.health, age, true);
-            peer.replied_since_beat |= is_reply;
         }
     }
 
@@ -312,20 +318,13 @@ impl Group {
     fn beat(&mut self) {
         let Some(lead) = &mut self.lead else { return };
         let patience = self.tuning.tick * self.tuning.heartbeat_ticks as u32 * MISSED_BEATS;
-        let (committed, tail_start) =
-            (self.raft.raft_log.committed, self.raft.store().tail_start());
+        let committed = self.raft.raft_log.committed;
         let mut quiet = Vec::new();
         for peer in &mut lead.peers {
-            let Some(progress) = self.raft.mut_prs().get_mut(peer.id.0) else { continue };
+            let Some(progress) = self.raft.prs().get(peer.id.0) else { continue };
             let matched = progress.matched;
             if matched > peer.matched {
                 (peer.matched, peer.progressed_at) = (matched, self.age);
-            }
-            // raft-rs finds lost appends by sending more, which it cannot do from the disk.
-            let is_stuck =
-                progress.next_idx < tail_start && self.age - peer.progressed_at > patience;
-            if is_stuck && progress.state == ProgressState::Replicate {
-                progress.become_probe();
             }
             peer.answers &= self.age - peer.heard_at <= patience;
             peer.caught_up =
@@ -333,12 +332,13 @@ impl Group {
             if !peer.caught_up || peer.health != Health::Fit {
                 peer.unfit_at = self.age;
             }
-            if !(peer.sent_since_beat && peer.replied_since_beat) {
+            // On a slow link, only accepting a new entry proves that it has heard from us lately.
+            if matched <= lead.last_index_at_beat {
                 quiet.push((peer.id, matched.min(committed)));
             }
-            (peer.sent_since_beat, peer.replied_since_beat) = (false, false);
         }
         lead.committed_at_beat = committed.max(lead.first_index);
+        lead.last_index_at_beat = self.raft.raft_log.last_index();
         for (id, commit) in quiet {
             self.send(id, Body::Heartbeat { commit: self.position(commit) });
         }

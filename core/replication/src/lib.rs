@@ -22,6 +22,7 @@ mod api;
 mod apply;
 mod elect;
 mod force;
+mod flow;
 mod group;
 mod lead;
 mod log;

@@ -7,7 +7,7 @@
 //! Meanwhile the follower keeps its old log, so it can still vote. It takes no new entries: it
 //! cannot lead, so its log must never become the best that a majority has.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use tallyport_model::{
     Blob, Instant, ReplicaId,
@@ -51,6 +51,9 @@ pub(crate) struct Incoming {
     chunks: u64,
     ingested: u64,
     pulled_at: Option<Instant>,
+    /// How long to wait for a chunk before asking again. It grows with the time that chunks take,
+    /// so that a slow link is not filled with copies of one.
+    pull_timeout: Duration,
     installing: bool,
 }
 
@@ -220,6 +223,7 @@ impl Group {
             chunks,
             ingested,
             pulled_at: None,
+            pull_timeout: Duration::ZERO,
             installing: false,
         });
         self.pull();
@@ -228,11 +232,14 @@ impl Group {
     /// Asks for the next chunk, if there is room for it and it has not lately been asked for.
     pub(crate) fn pull(&mut self) {
         let Some(incoming) = &mut self.incoming else { return };
-        let patience = self.tuning.tick * self.tuning.election_ticks.start as u32;
+        let least = self.tuning.tick * self.tuning.election_ticks.start as u32;
+        let patience = incoming.pull_timeout.min(self.tuning.catch_up_patience / 2).max(least);
         let has_room = incoming.chunks < incoming.ingested + MAX_INGESTING && !self.disk_full;
         let is_due = incoming.pulled_at.is_none_or(|at| self.age - at >= patience);
         if has_room && is_due && !incoming.installing {
-            incoming.pulled_at = Some(self.age);
+            if incoming.pulled_at.replace(self.age).is_some() {
+                incoming.pull_timeout = patience * 2;
+            }
             let (source, index) = (incoming.source, incoming.applied.position.index);
             let after = incoming.after.clone();
             self.send(source, Body::Pull { index, after });
@@ -250,9 +257,8 @@ impl Group {
         let Some(incoming) = &mut self.incoming else { return };
         let is_next = (source, index, &after)
             == (incoming.source, incoming.applied.position.index, &incoming.after);
-        if !is_next || incoming.pulled_at.take().is_none() {
-            return;
-        }
+        let Some(pulled_at) = incoming.pulled_at.take_if(|_| is_next) else { return };
+        incoming.pull_timeout = (incoming.pull_timeout * 3 / 4).max((self.age - pulled_at) * 2);
         incoming.after = rows.last().map(|row| row.name.clone()).or(after);
         incoming.chunks += 1;
         let chunk = incoming.chunks;

@@ -83,7 +83,7 @@ impl Group {
             }
             Body::Accepted { index } => self.step_reply(from, term, index, None),
             Body::Rejected { index, hint } => self.step_reply(from, term, index, Some(hint)),
-            Body::Alive => self.step(addressed(Type::MsgHeartbeatResponse, from, term)),
+            Body::Alive => self.heartbeat_answered(from, term),
 
             Body::Canvass { trial, invited, last, commit } if self.may_support(last) => {
                 let kind = if trial { Type::MsgRequestPreVote } else { Type::MsgRequestVote };
@@ -180,7 +180,16 @@ impl Group {
         if let Some(hint) = hint {
             (reply.reject, reply.log_term, reply.reject_hint) = (true, hint.term, hint.index);
         }
+        let is_current = self.lead.is_some() && term == self.raft.term;
+        if is_current && hint.is_none() {
+            self.release_appends(from, index);
+        }
         self.step(reply);
+        match (is_current, hint) {
+            (true, None) => self.end_empty_probe(from, index),
+            (true, Some(_)) => self.release_appends_if_probing(from),
+            (false, _) => {}
+        }
         // After a late rejection raft-rs 0.7 can probe below what it knows to match, for ever.
         if self.raft.state == StateRole::Leader
             && let Some(progress) = self.raft.mut_prs().get_mut(from.0)

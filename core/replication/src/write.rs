@@ -72,7 +72,7 @@ impl Group {
     pub(crate) fn flush(&mut self) {
         self.write(Discard::Nothing);
         let mut messages = mem::take(&mut self.raft.msgs);
-        for (to, term, body) in messages.drain(..).filter_map(wire::from_raft) {
+        for (to, term, mut body) in messages.drain(..).filter_map(wire::from_raft) {
             let awaited = match body {
                 Body::Append { .. } | Body::TakeOver => self.writer.ballot_write,
                 Body::Alive
@@ -80,8 +80,8 @@ impl Group {
                 | Body::Vote { trial: true, .. } => 0,
                 _ => self.writer.writes,
             };
-            if let (Body::Append { .. }, Some(peer)) = (&body, self.peer_mut(to)) {
-                peer.sent_since_beat = true;
+            if let Body::Append { entries, .. } = &mut body {
+                self.control_append(to, entries);
             }
             let message = self.message(to, term, body);
             if self.writer.is_durable(awaited) {

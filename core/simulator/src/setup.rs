@@ -105,6 +105,7 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         replication.rounds_in_flight => [1, 8];
         replication.appends_in_flight => [1, 4];
         replication.catch_up_in_flight => [1];
+        replication.bytes_in_flight => [300, 6000];
         replication.message_bytes => [100, 2000];
         replication.tail_bytes => [0, 1000];
         replication.checkpoint_interval => [millis(10), millis(50)];

@@ -387,7 +387,7 @@ impl Mail {
     fn is_worth_queueing_behind(&self, unread: usize) -> bool {
         match self {
             Mail::Input(Input::Envelope(envelope)) | Mail::Outgoing(_, envelope) => {
-                unread < FULL_MAILBOX && !peers::is_expendable(&envelope.message)
+                unread < FULL_MAILBOX && !envelope.message.is_expendable()
             }
             _ => true,
         }

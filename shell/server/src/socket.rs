@@ -44,6 +44,16 @@ impl Socket {
         Ok(is_over(self))
     }
 
+    /// Has the kernel take no more while it holds this many bytes that it has not yet sent. Bytes
+    /// in flight do not count, so this does not slow a long link. Only Linux can do it.
+    pub fn limit_unsent(&self, bytes: u32) {
+        #[cfg(target_os = "linux")]
+        // Without the limit the link still works, and only its queue is longer.
+        let _ = socket2::SockRef::from(&self.stream).set_tcp_notsent_lowat(bytes);
+        #[cfg(not(target_os = "linux"))]
+        let _ = bytes;
+    }
+
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
     }

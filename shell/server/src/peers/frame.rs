@@ -1,30 +1,44 @@
 //! Frames: how bytes between two nodes are delimited and checked.
 //!
 //! ```text
-//! "TP" | format: u16 | length: u32 | cluster: u64 | checksum: u64 | payload
+//! "TP" | format: u16 | length: u24 | kind: u8 | cluster: u64 | checksum: u64 | payload
 //! ```
+//!
+//! A frame holds any number of whole messages, or one fragment of a large message.
 //!
 //! Nothing is decoded before its checksum has passed, and memory is spent only on bytes that have
 //! really arrived, whatever length a header claims.
 
 use serde::Serialize;
-use tallyport_model::{ClusterId, codec};
+use tallyport_model::{ClusterId, codec, transport::QueueLimits};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Fault;
 
 const MAGIC: [u8; 2] = *b"TP";
 /// Rises whenever older nodes could misread what newer ones send.
-pub const FORMAT: u16 = 4;
+pub const FORMAT: u16 = 5;
 const HEADER: usize = 24;
-/// The largest payload. A message that does not fit is dropped by its sender.
-pub const MAX_PAYLOAD: usize = 64 << 20;
+/// The largest payload: a frame that is nearly full, and one more message that is not large.
+pub const MAX_PAYLOAD: usize = FULL + QueueLimits::SERVER.large_message;
+/// The size of the pieces into which a large message is cut.
+pub const FRAGMENT: usize = 128 << 10;
 /// A frame that has grown this large takes no more messages.
 const FULL: usize = 256 << 10;
 /// What an emptied buffer may keep, so that a burst does not cost memory for ever.
 const SPARE: usize = 2 * FULL;
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// Whole messages, perhaps none.
+    Messages,
+    /// The next piece of a large message. Frames of whole messages may come between its pieces.
+    Fragment,
+    LastFragment,
+}
+
 pub struct Frame<'a> {
+    pub kind: Kind,
     /// Missing until the sender has joined one.
     pub cluster: Option<ClusterId>,
     pub payload: &'a [u8],
@@ -34,22 +48,27 @@ pub struct Frame<'a> {
 pub fn take<'a>(bytes: &mut &'a [u8], max_payload: usize) -> Result<Option<Frame<'a>>, Fault> {
     let Some((header, rest)) = bytes.split_first_chunk::<HEADER>() else { return Ok(None) };
     let word = |at: usize| u64::from_le_bytes(header[at..at + 8].try_into().expect("8 bytes"));
-    let (format, length) = ((word(0) >> 16) as u16, (word(0) >> 32) as usize);
+    let (format, length) = ((word(0) >> 16) as u16, (word(0) >> 32) as usize & 0xff_ffff);
     if header[..2] != MAGIC {
         return Err(Fault::Garbage);
     }
     if format != FORMAT {
         return Err(Fault::Format(format));
     }
-    if length > max_payload {
+    let kinds = [Kind::Messages, Kind::Fragment, Kind::LastFragment];
+    let Some(&kind) = kinds.get(usize::from(header[7])).filter(|_| length <= max_payload) else {
         return Err(Fault::Garbage);
-    }
+    };
     let Some((payload, rest)) = rest.split_at_checked(length) else { return Ok(None) };
-    if xxh3_64_with_seed(payload, word(8)) != word(16) {
+    if checksum(payload, kind, word(8)) != word(16) {
         return Err(Fault::Checksum);
     }
     *bytes = rest;
-    Ok(Some(Frame { cluster: (word(8) != 0).then(|| ClusterId(word(8))), payload }))
+    Ok(Some(Frame { kind, cluster: (word(8) != 0).then(|| ClusterId(word(8))), payload }))
+}
+
+fn checksum(payload: &[u8], kind: Kind, cluster: u64) -> u64 {
+    xxh3_64_with_seed(payload, cluster ^ kind as u64)
 }
 
 /// Bytes that have arrived, and do not yet make a whole frame.
@@ -107,33 +126,70 @@ pub struct Outbound {
 }
 
 impl Outbound {
-    /// Adds a message to the open frame. `()` adds nothing, but does make a frame.
+    /// Adds a small message to the open frame.
     pub fn push(&mut self, message: &impl Serialize, cluster: Option<ClusterId>) {
-        let start = *self.open.get_or_insert_with(|| {
-            self.bytes.extend_from_slice(&[0; HEADER]);
-            self.bytes.len() - HEADER
-        });
+        self.encode(message);
+        self.seal_if_full(cluster);
+    }
+
+    /// Adds a message to the open frame, and returns its length. `()` adds nothing, but does make a
+    /// frame. If the message is large, the caller must [take it back](Outbound::take_back).
+    pub fn encode(&mut self, message: &impl Serialize) -> usize {
+        self.open_frame();
         let before = self.bytes.len();
         codec::encode_into(message, &mut self.bytes);
-        let length = self.bytes.len() - start - HEADER;
-        if length > MAX_PAYLOAD {
-            tracing::warn!(length, "dropped a message that is too large to send");
-            self.bytes.truncate(before);
-        } else if length >= FULL {
+        self.bytes.len() - before
+    }
+
+    /// Removes the message that was just encoded.
+    pub fn take_back(&mut self, length: usize) -> Vec<u8> {
+        let start = self.bytes.len() - length;
+        if length <= start {
+            return self.bytes.split_off(start);
+        }
+        // The buffer has grown to hold this message, so the message keeps the buffer.
+        let earlier = self.bytes.drain(..start).collect();
+        let mut message = std::mem::replace(&mut self.bytes, earlier);
+        message.shrink_to_fit();
+        message
+    }
+
+    /// Adds a frame that holds the next piece of a large message.
+    pub fn push_fragment(&mut self, piece: &[u8], is_last: bool, cluster: Option<ClusterId>) {
+        self.seal(cluster);
+        self.open_frame();
+        self.bytes.extend_from_slice(piece);
+        self.seal_as(if is_last { Kind::LastFragment } else { Kind::Fragment }, cluster);
+    }
+
+    fn open_frame(&mut self) {
+        if self.open.is_none() {
+            self.open = Some(self.bytes.len());
+            self.bytes.extend_from_slice(&[0; HEADER]);
+        }
+    }
+
+    pub fn seal_if_full(&mut self, cluster: Option<ClusterId>) {
+        if self.open.is_some_and(|start| self.bytes.len() - start - HEADER >= FULL) {
             self.seal(cluster);
         }
     }
 
     /// Closes the open frame, if there is one.
     pub fn seal(&mut self, cluster: Option<ClusterId>) {
+        self.seal_as(Kind::Messages, cluster);
+    }
+
+    fn seal_as(&mut self, kind: Kind, cluster: Option<ClusterId>) {
         let Some(start) = self.open.take() else { return };
         let (header, payload) = self.bytes[start..].split_at_mut(HEADER);
         let cluster = cluster.map_or(0, |cluster| cluster.0);
         header[..2].copy_from_slice(&MAGIC);
         header[2..4].copy_from_slice(&FORMAT.to_le_bytes());
         header[4..8].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+        header[7] = kind as u8;
         header[8..16].copy_from_slice(&cluster.to_le_bytes());
-        header[16..].copy_from_slice(&xxh3_64_with_seed(payload, cluster).to_le_bytes());
+        header[16..].copy_from_slice(&checksum(payload, kind, cluster).to_le_bytes());
     }
 
     pub fn trim(&mut self) {
@@ -144,20 +200,21 @@ impl Outbound {
         self.bytes.len() - self.written
     }
 
-    /// Seals, and offers all that waits to `write`, which says how much it took.
+    /// Seals, and offers all that waits to `write`, which says how much it took. Returns that.
     pub fn flush(
         &mut self,
         cluster: Option<ClusterId>,
         write: impl FnOnce(&[u8]) -> std::io::Result<usize>,
-    ) -> std::io::Result<()> {
+    ) -> std::io::Result<usize> {
         self.seal(cluster);
-        self.written += write(&self.bytes[self.written..])?;
+        let taken = write(&self.bytes[self.written..])?;
+        self.written += taken;
         if self.written >= self.backlog() {
             self.bytes.drain(..self.written);
             self.bytes.shrink_to(SPARE);
             self.written = 0;
         }
-        Ok(())
+        Ok(taken)
     }
 }
 

@@ -5,23 +5,17 @@
 
 use std::time::Duration;
 
-use tallyport_model::{
-    Envelope, Instant, Message, NodeId, codec,
-    protocol::{ToCoordinator, ToShard},
-};
+use tallyport_model::{Envelope, Instant, Message, NodeId, codec};
 
 use super::{
     Fault, Lane, Roster, Target,
-    frame::{Inbound, MAX_PAYLOAD, Outbound},
+    frame::{Inbound, Kind, MAX_PAYLOAD},
     handshake::Guest,
     lanes::Spacing,
+    send_queue::SendQueue,
 };
 use crate::socket::Socket;
 
-/// With this much unsent, what is expendable is dropped, so that Raft and settling traffic still get through.
-const BUSY_BACKLOG: usize = 8 << 20;
-/// With this much unsent, everything is dropped.
-const FULL_BACKLOG: usize = 64 << 20;
 /// How long to wait for a message that would show the peer that we heard it.
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_millis(250);
 const DEAD_AFTER: Duration = Duration::from_millis(1750);
@@ -42,7 +36,9 @@ pub struct Link {
     pub listed_to_read: bool,
     pub listed_to_flush: bool,
     inbound: Inbound,
-    outbound: Outbound,
+    /// The fragments so far of the large message that is arriving.
+    fragments: Vec<u8>,
+    outbound: SendQueue,
     spacing: Spacing,
     /// Whether there is a Raft message among what is unsent.
     carries_raft: bool,
@@ -63,7 +59,8 @@ impl Link {
     ) -> Link {
         Link {
             socket: None,
-            outbound: roster.greet(target.node(), lane),
+            outbound: SendQueue::new(roster.greet(target.node(), lane)),
+            fragments: Vec::new(),
             dialled: Some(target),
             peer: None,
             address,
@@ -82,7 +79,8 @@ impl Link {
     pub fn accept(Guest { socket, hello, inbound }: Guest, roster: &Roster, now: Instant) -> Link {
         Link {
             socket: Some(socket),
-            outbound: roster.greet(Some(hello.from), hello.lane),
+            outbound: SendQueue::new(roster.greet(Some(hello.from), hello.lane)),
+            fragments: Vec::new(),
             dialled: None,
             peer: Some(hello.from),
             address: hello.address,
@@ -99,13 +97,10 @@ impl Link {
     }
 
     pub fn send(&mut self, envelope: &Envelope, roster: &Roster, now: Instant) {
-        let cap = if is_expendable(&envelope.message) { BUSY_BACKLOG } else { FULL_BACKLOG };
-        if self.outbound.backlog() < cap {
-            self.outbound.push(envelope, roster.cluster());
-            self.waiting_since.get_or_insert(now);
-            self.owing_since = None;
-            self.carries_raft |= matches!(envelope.message, Message::Replication(_));
-        }
+        self.outbound.push(envelope, roster.cluster());
+        self.waiting_since.get_or_insert(now);
+        self.owing_since = None;
+        self.carries_raft |= matches!(envelope.message, Message::Replication(_));
     }
 
     /// When what is unsent should be written.
@@ -118,14 +113,15 @@ impl Link {
         self.spacing.admit(self.lane.gap(roster.peers(), self.carries_raft), now)
     }
 
-    pub fn flush(&mut self, roster: &Roster) -> Result<(), Fault> {
+    /// Writes what it can, and says whether it could write more at once.
+    pub fn flush(&mut self, roster: &Roster) -> Result<bool, Fault> {
         self.carries_raft = false;
-        let Some(socket) = &mut self.socket else { return Ok(()) };
+        let Some(socket) = &mut self.socket else { return Ok(false) };
         Ok(self.outbound.flush(roster.cluster(), |bytes| socket.write(bytes))?)
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.outbound.backlog() > 0
+        !self.outbound.is_empty()
     }
 
     /// Reads once, and says whether there is more to read.
@@ -145,6 +141,15 @@ impl Link {
                 return Ok(());
             }
             roster.admit(&frame)?;
+            if frame.kind != Kind::Messages {
+                self.fragments.extend_from_slice(frame.payload);
+                if frame.kind == Kind::LastFragment {
+                    let encoded = std::mem::take(&mut self.fragments);
+                    deliver(codec::decode(&encoded).map_err(|_| Fault::Garbage)?);
+                }
+                delivered = true;
+                return Ok(());
+            }
             while !frame.payload.is_empty() {
                 deliver(codec::take(&mut frame.payload).map_err(|_| Fault::Garbage)?);
                 delivered = true;
@@ -161,9 +166,9 @@ impl Link {
     }
 
     /// Queues an empty frame if one is due.
-    pub fn acknowledge(&mut self, roster: &Roster, now: Instant) {
+    pub fn acknowledge(&mut self, now: Instant) {
         if self.owing_since.take_if(|since| now - *since >= ACKNOWLEDGE_AFTER).is_some() {
-            self.outbound.push(&(), roster.cluster());
+            self.outbound.push_empty();
         }
     }
 
@@ -181,18 +186,5 @@ impl Link {
             None if now - self.last_heard >= IDLE_AFTER => Err(Fault::Idle),
             _ => Ok(()),
         }
-    }
-}
-
-/// Whether dropping this leaves nothing half done: its coordinator just tries again.
-pub fn is_expendable(message: &Message) -> bool {
-    match message {
-        Message::Shard(ToShard::Prepare { .. } | ToShard::Read { .. } | ToShard::Survey { .. }) => {
-            true
-        }
-        // A slow link makes its reads be sent again, and each copy of a reply may be megabytes.
-        Message::Coordinator(ToCoordinator::Read { .. }) => true,
-        Message::Shard(ToShard::Decide(decide)) => decide.participants.is_empty(),
-        _ => false,
     }
 }

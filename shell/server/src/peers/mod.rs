@@ -10,6 +10,7 @@ mod handshake;
 mod lanes;
 mod link;
 mod probe;
+mod send_queue;
 #[cfg(test)]
 mod tests;
 
@@ -24,7 +25,6 @@ pub use copies::{Copies, CopyBudget};
 pub use handshake::{Guest, Roster, Stranger};
 pub use lanes::Lane;
 use link::Link;
-pub use link::is_expendable;
 use mio::{Registry, Token, event::Event, net::TcpStream};
 pub use probe::node_at;
 use slab::Slab;
@@ -41,6 +41,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
 /// A peer that nobody has dialled for this long starts with a clean record.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
+
+/// The most unsent bytes that the kernel may hold for a link, since nothing can overtake them.
+const KERNEL_UNSENT: u32 = 256 << 10;
 
 /// Why a link closed.
 #[derive(Debug, thiserror::Error)]
@@ -210,8 +213,10 @@ impl Peers {
             let key = self.to_flush.swap_remove(position);
             let Some(link) = self.links.get_mut(key) else { continue };
             link.listed_to_flush = false;
-            if let Err(fault) = link.flush(&self.roster) {
-                self.close(key, fault, now);
+            match link.flush(&self.roster) {
+                Ok(false) => {}
+                Ok(true) => self.list_to_flush(key),
+                Err(fault) => self.close(key, fault, now),
             }
         }
     }
@@ -272,6 +277,7 @@ impl Peers {
 
     fn register(&mut self, key: usize, now: Instant) {
         let socket = self.links[key].socket.as_mut().expect("the link has just got its socket");
+        socket.limit_unsent(KERNEL_UNSENT);
         if let Err(error) = socket.register(&self.registry, Token(FIRST_TOKEN + key)) {
             self.close(key, error.into(), now);
         }
@@ -323,7 +329,7 @@ impl Peers {
         for key in 0..self.links.capacity() {
             let Some(link) = self.links.get_mut(key) else { continue };
             link.trim_if_quiet(now);
-            link.acknowledge(&self.roster, now);
+            link.acknowledge(now);
             match link.verdict(now) {
                 Err(fault) => self.close(key, fault, now),
                 Ok(()) if link.has_backlog() => self.list_to_flush(key),
