@@ -75,6 +75,8 @@ pub enum Input {
     Admin(Ticket, AdminRequest),
     /// For the worker that owns `to.place`. One that makes no sense there is dropped.
     Envelope(Envelope),
+    /// The driver could not connect to this peer, so the link to it should be tested.
+    Unreachable(NodeId),
     Disk(DiskEvent),
     /// For every worker, whenever it has changed noticeably.
     DiskUsage(Arc<DiskUsage>),

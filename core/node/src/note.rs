@@ -30,7 +30,7 @@ pub(crate) enum News {
     Bulletin(Bulletin),
     /// This replica is damaged and has been stopped.
     Lost(GroupId, ReplicaId),
-    /// This peer has left the worker's messages unanswered.
+    /// This peer has left the worker's messages unanswered, or could not be dialled.
     Silent(NodeId),
 }
 

@@ -15,7 +15,7 @@ use crate::{
     bulletin::Bulletins,
     desk::Desk,
     fence::Fence,
-    note::{Directive, Memo},
+    note::{Directive, Memo, News},
     post::Post,
     replica::{self, Replica},
     roster::Roster,
@@ -209,6 +209,7 @@ impl Worker {
             }
             Input::Admin(ticket, request) => around.agent().admin(ticket, request, now),
             Input::Envelope(envelope) => self.deliver(envelope),
+            Input::Unreachable(peer) => around.post.tell_steward(News::Silent(peer)),
             Input::Disk(event) => self.disk_event(event),
             Input::DiskUsage(usage) => {
                 self.roster.set_disk_usage(usage.clone());

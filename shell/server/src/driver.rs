@@ -219,6 +219,10 @@ impl Driver {
                 Mail::CacheAllowance(bytes) => self.worker.allow_cache(bytes),
                 Mail::Peer(guest) => self.post.peers.accept(*guest, now),
                 Mail::Resolved(resolved) => self.post.peers.resolved(*resolved, now),
+                Mail::DialFailed(peer) => {
+                    self.post.peers.close_ping_link(peer, now);
+                    self.worker.handle(now, Input::Unreachable(peer));
+                }
                 Mail::WindDown => self.winding_down = true,
                 Mail::Exit => self.exiting = true,
             }
@@ -366,6 +370,11 @@ impl Post {
             self.peers.send(Target::Node(envelope.next_hop()), lane, &envelope, now);
         }
         self.peers.flush(now);
+        while let Some(peer) = self.peers.take_failed_dial() {
+            let rank = self.node.roster.rank_of(peer).unwrap_or(0);
+            let owner = Lane::PING.owner(rank, self.node.config.threads);
+            self.node.mailbox(owner).post(Mail::DialFailed(peer));
+        }
     }
 
     fn flush_siblings(&mut self) {

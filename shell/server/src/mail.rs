@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tallyport_model::{ClusterId, Envelope, event::Event, request::Ticket};
+use tallyport_model::{ClusterId, Envelope, NodeId, event::Event, request::Ticket};
 use tallyport_node::{Input, Stop};
 use tallyport_redis::Response;
 
@@ -26,6 +26,8 @@ pub enum Mail {
     CacheAllowance(usize),
     Peer(Box<Guest>),
     Resolved(Box<Resolved>),
+    /// For the worker that holds the ping lane to this peer, which some worker could not dial.
+    DialFailed(NodeId),
     /// Take no more calls, and tell the door once the last is answered.
     WindDown,
     Exit,

@@ -5,11 +5,14 @@
 //! an envelope takes the lane of its shard. In a cluster of three there is a lane for each worker,
 //! so a shard's traffic goes from owner to owner. In a larger one there are only enough to give
 //! every worker a link, and a busy link is written the less often the more links there are.
+//!
+//! Each lane for data has a twin for heartbeats and votes, which no backlog of data can delay. While
+//! entries flow, a leader sends no heartbeats, so the twin adds no packets to a busy node's work.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Envelope, Instant, Place};
+use tallyport_model::{Envelope, Instant, Message, Place};
 
 /// Up to this many peers, every worker has links of its own and writes to them on every turn.
 const FEW_PEERS: usize = 2;
@@ -26,14 +29,31 @@ const BURST: u32 = 3;
 pub struct Lane {
     number: u16,
     of: u16,
+    class: Class,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Class {
+    Data,
+    Control,
+    Ping,
 }
 
 impl Lane {
     /// For a link to whoever is at an address. No envelope for a known node takes it.
-    pub const FOR_STRANGERS: Lane = Lane { number: 0, of: 0 };
+    pub const FOR_STRANGERS: Lane = Lane { number: 0, of: 0, class: Class::Data };
+
+    /// For the link monitor's pings and pongs. Each node sends these only on a connection that it
+    /// dialled itself, so a firewall that stops one node from dialling counts as a broken link.
+    pub const PING: Lane = Lane { number: 0, of: 1, class: Class::Ping };
 
     /// The lane for `envelope` on a node that has `workers` threads and knows `peers` others.
     pub fn of(envelope: &Envelope, workers: u16, peers: usize) -> Lane {
+        let class = match &envelope.message {
+            Message::Link(_) => return Lane::PING,
+            message if message.is_control() => Class::Control,
+            _ => Class::Data,
+        };
         let place = match (envelope.from.place, envelope.to.place) {
             (shard @ Place::Group(_), Place::Coordinator(_)) => shard,
             (_, place) => place,
@@ -42,7 +62,7 @@ impl Lane {
             true => workers,
             false => (usize::from(workers) / peers).max(1) as u16,
         };
-        Lane { number: place.worker(workers) % of, of }
+        Lane { number: place.worker(workers) % of, of, class }
     }
 
     /// The worker that holds this end of the lane to the peer of this rank. Links are dealt out
@@ -84,9 +104,7 @@ impl Spacing {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{
-        Address, GroupId, HashSet, Message, NodeId, Timestamp, protocol::ToShard,
-    };
+    use tallyport_model::{Address, GroupId, HashSet, NodeId, Timestamp, protocol::ToShard};
 
     use super::*;
 

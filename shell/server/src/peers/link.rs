@@ -179,6 +179,13 @@ impl Link {
         }
     }
 
+    /// The node that this link dialled, if no greeting has come for `patience`. A ping's dial does
+    /// not count, or a dead node would be pinged for ever.
+    pub fn unanswered_dial(&self, patience: Duration, now: Instant) -> Option<NodeId> {
+        let is_unanswered = self.peer.is_none() && now - self.last_heard >= patience;
+        self.dialled.as_ref()?.node().filter(|_| is_unanswered && self.lane != Lane::PING)
+    }
+
     /// Fails if the link should close.
     pub fn verdict(&self, now: Instant) -> Result<(), Fault> {
         match self.waiting_since {

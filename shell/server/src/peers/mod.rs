@@ -108,6 +108,8 @@ pub struct Peers {
     backoffs: HashMap<Target, Backoff>,
     /// Names being looked up, by one thread each.
     resolving: Vec<String>,
+    /// Nodes to which a dial has failed or is slow, since [`Peers::take_failed_dial`] was last asked.
+    failed_dials: Vec<NodeId>,
     to_read: Vec<usize>,
     to_flush: Vec<usize>,
     next_check: Instant,
@@ -129,6 +131,7 @@ impl Peers {
             routes: HashMap::default(),
             backoffs: HashMap::default(),
             resolving: Vec::new(),
+            failed_dials: Vec::new(),
             to_read: Vec::new(),
             to_flush: Vec::new(),
             next_check: Instant(0),
@@ -159,6 +162,21 @@ impl Peers {
                 Ok(found) => self.connect(key, *found, now),
                 Err(error) => self.close(key, io::Error::other(error.to_string()).into(), now),
             }
+        }
+    }
+
+    /// A node that could not be dialled. It may still be heard on links that it dialled itself, so
+    /// the core would not notice that some lanes carry nothing.
+    pub fn take_failed_dial(&mut self) -> Option<NodeId> {
+        self.failed_dials.pop()
+    }
+
+    /// Makes the next ping to `peer` dial afresh, since an old connection can outlive a firewall's
+    /// refusal of new ones.
+    pub fn close_ping_link(&mut self, peer: NodeId, now: Instant) {
+        let route = self.routes.get(&(Target::Node(peer), Lane::PING));
+        if let Some(&key) = route.filter(|&&key| self.links[key].peer.is_some()) {
+            self.close(key, Fault::Idle, now);
         }
     }
 
@@ -295,13 +313,14 @@ impl Peers {
         // connection lets TCP's acknowledgements ride on replies.
         let route = (target, link.lane);
         let ours = self.routes.get(&route).is_some_and(|&key| self.links[key].dialled.is_some());
-        if link.dialled.is_none() && (!ours || peer < self.roster.node) {
+        if link.dialled.is_none() && link.lane != Lane::PING && (!ours || peer < self.roster.node) {
             self.routes.insert(route, key);
         }
     }
 
     fn close(&mut self, key: usize, fault: Fault, now: Instant) {
         let link = self.links.remove(key);
+        self.failed_dials.extend(link.unanswered_dial(Duration::ZERO, now));
         let Some(target) = link.dialled.or(link.peer.map(Target::Node)) else { return };
         let route = (target.clone(), link.lane);
         if self.routes.get(&route) != Some(&key) {
@@ -328,6 +347,7 @@ impl Peers {
         self.backoffs.retain(|_, backoff| now - backoff.until < FORGET_AFTER);
         for key in 0..self.links.capacity() {
             let Some(link) = self.links.get_mut(key) else { continue };
+            self.failed_dials.extend(link.unanswered_dial(CHECK_EVERY, now));
             link.trim_if_quiet(now);
             link.acknowledge(now);
             match link.verdict(now) {
