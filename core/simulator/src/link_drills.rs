@@ -44,7 +44,7 @@ impl Run {
         self.pass(SERVE_WITHIN)?;
         for machine in self.cluster.running() {
             self.expect_true_status(machine, &cuts)?;
-            self.expect_service(machine)?;
+            self.expect_service(machine, &self.cluster.running())?;
         }
         self.mend_links()
     }
@@ -71,16 +71,16 @@ impl Run {
         cuts
     }
 
-    /// Writes a key on every shard in one transaction, and reads them back through another node,
+    /// Writes a key on every shard in one transaction, and reads them back through one of `readers` too,
     /// which needs the intents to be resolved. Neither gets a second try.
-    fn expect_service(&mut self, machine: usize) -> Verdict {
+    pub fn expect_service(&mut self, machine: usize, readers: &[usize]) -> Verdict {
         let shards = (0..self.cluster.setup.shards).map(GroupId);
         let keys: Vec<_> = shards.map(|shard| self.unused_key(shard)).collect();
         let steps = keys.iter().map(|key| set(key, None, "x".into())).collect();
         let answer = self.call(machine, Request::Write { steps, label: None })?;
         let committed = matches!(answer, Some(Answer::Final(Outcome::Committed { .. })));
         ensure!(committed, MajorityServes, "a write through m{machine} gets {answer:?}");
-        for reader in [machine, self.dice.pick(&self.cluster.running())] {
+        for reader in [machine, self.dice.pick(readers)] {
             let steps = keys.iter().map(|key| answered(key, Op::Get { field: None })).collect();
             let answer = self.call(reader, Request::Read(steps))?;
             let served = matches!(answer, Some(Answer::Snapshot { .. }));
@@ -105,19 +105,19 @@ impl Run {
         Ok(())
     }
 
-    fn mend_links(&mut self) -> Verdict {
+    pub fn mend_links(&mut self) -> Verdict {
         say!(self.cluster, "== links mend");
         self.cluster.network.cuts.clear();
         self.pass(DIRECT_WITHIN)?;
         let before = self.relayed();
         let machine = self.dice.pick(&self.cluster.running());
         self.expect_true_status(machine, &Cuts::new())?;
-        self.expect_service(machine)?;
+        self.expect_service(machine, &self.cluster.running())?;
         ensure!(self.relayed() == before, Recovers, "messages are relayed around a good link");
         Ok(())
     }
 
-    fn status_through(&mut self, machine: usize) -> Result<Box<Status>, Violation> {
+    pub fn status_through(&mut self, machine: usize) -> Result<Box<Status>, Violation> {
         match self.ask(machine, AdminRequest::Status)? {
             Some(AdminAnswer::Status(status)) => Ok(status),
             other => Err(Promise::Answered.broken(format!("status gets {other:?}"))),

@@ -113,6 +113,8 @@ pub struct Network {
     pub max_message: usize,
     /// All the bytes that links have accepted.
     pub bytes_carried: u64,
+    /// All the pings and pongs that were sent or forwarded, whether or not they arrived.
+    pub link_messages: u64,
     queues: Vec<Vec<LinkQueue>>,
     /// When the last orderly message on each link arrives.
     busy_until: Vec<Vec<Time>>,
@@ -130,6 +132,7 @@ impl Network {
             capacity: Capacity::FAST,
             max_message: Capacity::FAST.limits.full_backlog,
             bytes_carried: 0,
+            link_messages: 0,
             queues: vec![vec![LinkQueue::default(); machines]; machines],
             busy_until: vec![vec![Time::default(); machines]; machines],
             quiet_from: Time::default(),
@@ -144,6 +147,7 @@ impl Network {
         encoded: &[u8],
         now: Time,
     ) -> [Option<Time>; 2] {
+        self.link_messages += u64::from(matches!(envelope.message, Message::Link(_)));
         if self.cuts.contains(&(from, to)) {
             return [None; 2];
         }

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A shard that has a majority commits again within this, whatever just happened.
-const SERVE_WITHIN: Duration = Duration::from_secs(10);
+pub const SERVE_WITHIN: Duration = Duration::from_secs(10);
 /// Far longer than any repair should take, even on a busy machine.
 const PATIENCE: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_millis(20);

@@ -2,6 +2,7 @@
 
 mod chaos;
 mod disk;
+mod flow;
 mod full_disks;
 mod heirs;
 mod rig;

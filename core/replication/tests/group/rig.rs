@@ -47,6 +47,9 @@ pub struct Rig {
     pub heirs_are_ready: bool,
     pub committed: BTreeSet<Blob>,
     pub messages_sent: u64,
+    pub entry_bytes_sent: usize,
+    /// How much longer appends take than other messages, as they do on a slow link.
+    pub append_delay_ms: u64,
     pub votes_granted: u64,
     pub rng: fastrand::Rng,
     now: Instant,
@@ -75,6 +78,8 @@ impl Rig {
             heirs_are_ready: true,
             committed: BTreeSet::new(),
             messages_sent: 0,
+            entry_bytes_sent: 0,
+            append_delay_ms: 0,
             votes_granted: 0,
             rng: fastrand::Rng::with_seed(seed),
             now: Instant(0),
@@ -290,6 +295,11 @@ impl Rig {
 
     fn send(&mut self, link: (usize, usize), message: Message) {
         self.messages_sent += 1;
+        let mut delay_ms = 1;
+        if let Body::Append { entries, .. } = &message.body {
+            self.entry_bytes_sent += entries.iter().map(|entry| entry.body.len()).sum::<usize>();
+            delay_ms += self.append_delay_ms;
+        }
         self.votes_granted +=
             u64::from(matches!(message.body, Body::Vote { trial: false, granted: true, .. }));
         if self.cuts.contains(&link) || self.rng.u8(..100) < self.mischief {
@@ -299,6 +309,6 @@ impl Rig {
             let late = self.now + Duration::from_millis(self.rng.u64(..3000));
             self.network.push((late, message.clone()));
         }
-        self.network.push((self.now + Duration::from_millis(1), message));
+        self.network.push((self.now + Duration::from_millis(delay_ms), message));
     }
 }

@@ -1,5 +1,6 @@
 //! Scripted faults on a whole simulated cluster, for behaviour that random storms do not check.
 
+mod links;
 mod stalls;
 
 use tallyport_model::placement::{AdminAnswer, AdminRequest, Status};

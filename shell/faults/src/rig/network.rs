@@ -20,6 +20,8 @@ pub struct Network {
     proxies: RwLock<Vec<String>>,
     /// Nothing passes from the first node of a pair to the second.
     cuts: RwLock<HashSet<(usize, usize)>>,
+    /// New connections from the first node of a pair to the second are closed at once.
+    refusals: RwLock<HashSet<(usize, usize)>>,
     delay: RwLock<Duration>,
     closed: AtomicBool,
 }
@@ -52,6 +54,11 @@ impl Network {
         self.cut(those, these);
     }
 
+    /// Refuses the connections that `from` opens to `to`, and not those that `to` opens.
+    pub fn refuse(&self, from: usize, to: usize) {
+        self.refusals.write().unwrap().insert((from, to));
+    }
+
     /// Holds everything for between once and twice this long.
     pub fn slow(&self, delay: Duration) {
         *self.delay.write().unwrap() = delay;
@@ -59,6 +66,7 @@ impl Network {
 
     pub fn heal(&self) {
         self.cuts.write().unwrap().clear();
+        self.refusals.write().unwrap().clear();
         self.slow(Duration::ZERO);
     }
 
@@ -71,6 +79,9 @@ impl Network {
 
     fn connect(&self, caller: &TcpStream, to: usize, target: &str) -> io::Result<()> {
         let from = self.identify(caller)?;
+        if self.refusals.read().unwrap().contains(&(from, to)) {
+            return Ok(());
+        }
         let callee = TcpStream::connect(target)?;
         caller.set_nodelay(true)?;
         callee.set_nodelay(true)?;

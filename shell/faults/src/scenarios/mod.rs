@@ -5,6 +5,7 @@
 mod dead_coordinator;
 mod disks;
 mod large_hashes;
+mod links;
 mod lost_majority;
 mod mixed;
 mod pauses;
@@ -36,6 +37,7 @@ pub const ALL: &[Scenario] = &[
     plain("paused-leader", pauses::paused_leader),
     plain("partitions", mixed::partitions),
     Scenario { name: "large-hashes", extra: Extra::LittleMemory, play: large_hashes::play },
+    plain("broken-links", links::play),
     plain("moves", mixed::moves),
     Scenario { name: "clock-jumps", extra: Extra::FalseClocks, play: pauses::clock_jumps },
 ];

@@ -4,7 +4,9 @@ use std::net::TcpListener;
 
 use mio::{Events, Poll};
 use tallyport_model::{
-    Address, ClusterId, Message, Place, ReplicaId, Timestamp,
+    Address, ClusterId, GroupId, Message, Place, ReplicaId, Timestamp,
+    disk::{Entry, EntryKind, Position},
+    link,
     protocol::ToShard,
     replication::{self, Body, Health},
 };
@@ -49,6 +51,24 @@ impl End {
     fn send(&mut self, to: u64, number: u64) {
         let envelope = self.envelope(to, number);
         self.peers.send(Target::Node(NodeId(to)), Lane::of(&envelope, 1, 1), &envelope, self.now);
+    }
+
+    fn post(&mut self, envelope: &Envelope) {
+        self.peers.send(
+            Target::Node(envelope.to.node),
+            Lane::of(envelope, 1, 1),
+            envelope,
+            self.now,
+        );
+    }
+
+    /// A Raft message of this group for node 2.
+    fn raft(&self, group: u16, number: u64, body: Body) -> Envelope {
+        let [from, to] = [self.roster.node, NodeId(2)].map(|node| ReplicaId::new(node, 0));
+        let message = replication::Message { from, to, term: 1, health: Health::Fit, body };
+        let place = Place::Group(GroupId(group));
+        let [from, to] = [from, to].map(|replica| Address { node: replica.node(), place });
+        Envelope::new(from, to, Timestamp(number), Message::Replication(message))
     }
 
     fn greet(&mut self, address: String) {
@@ -196,4 +216,68 @@ fn all_of_a_nodes_copies_share_one_rate_and_nothing_else_waits() {
         workers.iter_mut().map(|copies| std::iter::from_fn(|| copies.take_due(now)).count()).sum()
     };
     assert_eq!([1, 2, 60].map(|seconds| due_by(end.now + second * seconds)), [10, 10, 0]);
+}
+
+fn append(bytes: usize) -> Body {
+    let (previous, body) = (Position::default(), vec![7; bytes].into());
+    let entries = vec![Entry { position: previous, kind: EntryKind::Rows, body }];
+    Body::Append { previous, entries, commit: 0 }
+}
+
+#[test]
+fn small_messages_overtake_a_large_one_but_its_groups_appends_do_not() {
+    let (mut a, mut b) = linked();
+    a.post(&a.raft(0, 1, append(20 << 20)));
+    a.turn();
+    a.post(&a.raft(0, 2, append(10)));
+    a.post(&a.raft(1, 3, append(10)));
+    a.send(2, 4);
+    run_until(&mut a, &mut b, |_, b| b.received.len() == 5);
+    assert_eq!(b.received, [0, 3, 4, 1, 2]);
+}
+
+#[test]
+fn a_message_of_any_size_arrives_and_a_resend_of_it_is_not_queued() {
+    let (mut a, mut b) = linked();
+    a.post(&a.raft(0, 1, append(1 << 20)));
+    a.post(&a.raft(0, 2, append(1 << 20)));
+    a.post(&a.raft(0, 3, append(70 << 20)));
+    // The queue of large messages is now full, and that of small ones is not.
+    a.post(&a.raft(1, 4, append(1 << 20)));
+    a.send(2, 5);
+    run_until(&mut a, &mut b, |_, b| b.received.contains(&3));
+    assert_eq!(b.received, [0, 5, 1, 3]);
+    assert!(!a.peers.links[0].has_backlog());
+}
+
+#[test]
+fn a_heartbeat_overtakes_data_that_has_already_been_written() {
+    let (mut a, mut b) = linked();
+    (1..=1000).for_each(|number| a.post(&a.raft(0, number, append(5000))));
+    a.turn();
+    a.post(&a.raft(0, 9999, Body::Heartbeat { commit: Position::default() }));
+    run_until(&mut a, &mut b, |_, b| b.received.contains(&9999));
+    assert!(!b.received.contains(&1000));
+}
+
+#[test]
+fn a_node_that_cannot_dial_answers_no_ping_and_says_so() {
+    let (mut a, mut b) = (End::new(1, 7), End::new(2, 7));
+    let ping = |end: &End, to| Envelope {
+        message: Message::Link(link::Message::Pong { sent: 0 }),
+        ..end.envelope(to, 1)
+    };
+    a.roster.learn(NodeId(2), &b.address());
+    a.post(&ping(&a, 2));
+    run_until(&mut a, &mut b, |_, b| b.received == [1]);
+
+    // From now on nothing listens at the address that `b` has for `a`.
+    b.roster.learn(NodeId(1), "127.0.0.1:1");
+    b.post(&ping(&b, 1));
+    run_until(&mut a, &mut b, |_, b| !b.peers.backoffs.is_empty());
+    assert_eq!(b.peers.take_failed_dial(), None);
+    b.now = b.now + LONGEST_BACKOFF;
+    b.send(1, 2);
+    run_until(&mut a, &mut b, |_, b| b.peers.failed_dials == [NodeId(1)]);
+    assert!(a.received.is_empty());
 }
