@@ -23,7 +23,7 @@ pub(crate) use routes::PeerRoutes;
 /// which is before any follower would call an election.
 #[derive(Debug, Clone)]
 pub struct LinkTuning {
-    /// How long a peer may owe a message before it is pinged. Longer than a Raft heartbeat.
+    /// How long a peer may owe a message before it is pinged.
     pub silence_timeout: Duration,
     /// The time between rounds of pings, until every candidate relay could have been tried.
     pub search_interval: Duration,

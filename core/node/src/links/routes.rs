@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     Envelope, HashMap, Instant, Message, NodeId, link::RelayPath, placement, protocol::ToShard,
+    replication::Body,
 };
 
 pub(crate) struct PeerRoutes {
@@ -75,6 +76,10 @@ fn expects_reply(message: &Message) -> bool {
         Message::Shard(message) => !matches!(
             message,
             ToShard::Release { .. } | ToShard::Resolved { .. } | ToShard::Status { .. }
+        ),
+        Message::Replication(message) => !matches!(
+            message.body,
+            Body::Accepted { .. } | Body::Rejected { .. } | Body::Alive | Body::Confirmed { .. }
         ),
         Message::Placement(message) => {
             !matches!(**message, Changes { .. } | Present { .. } | Map(_) | Invite)

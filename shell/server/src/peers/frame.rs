@@ -19,8 +19,9 @@ const MAGIC: [u8; 2] = *b"TP";
 /// Rises whenever older nodes could misread what newer ones send.
 pub const FORMAT: u16 = 5;
 const HEADER: usize = 24;
-/// The largest payload: a frame that is nearly full, and one more message that is not large.
-pub const MAX_PAYLOAD: usize = FULL + QueueLimits::SERVER.large_message;
+/// The largest payload. A frame that is nearly full has room for any message that is not large.
+pub const MAX_PAYLOAD: usize = 1 << 20;
+const _: () = assert!(FULL + QueueLimits::SERVER.large_message <= MAX_PAYLOAD);
 /// The size of the pieces into which a large message is cut.
 pub const FRAGMENT: usize = 128 << 10;
 /// A frame that has grown this large takes no more messages.
