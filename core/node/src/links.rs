@@ -43,7 +43,7 @@ impl Default for LinkTuning {
     fn default() -> LinkTuning {
         let ms = Duration::from_millis;
         LinkTuning {
-            silence_timeout: ms(200),
+            silence_timeout: ms(150),
             search_interval: ms(100),
             retry_interval: ms(500),
             search_ttl: ms(2000),

@@ -21,8 +21,8 @@
 mod api;
 mod apply;
 mod elect;
-mod force;
 mod flow;
+mod force;
 mod group;
 mod lead;
 mod log;

@@ -67,6 +67,15 @@ struct Search {
     rounds: usize,
     /// How many candidates have been considered, which says whose turn is next.
     considered: usize,
+    /// A path that has answered. The next round adopts it, unless the direct link answers first.
+    found: Option<Vec<NodeId>>,
+}
+
+impl Search {
+    /// Whether every candidate could have been tried by now, so that the peer is probably dead.
+    fn is_exhausted(&self) -> bool {
+        self.rounds > MAX_CANDIDATES / FAN_OUT
+    }
 }
 
 struct Relayed {
@@ -123,8 +132,10 @@ impl LinkMonitor {
                 if !way_back.is_empty() {
                     // The peer's direct pings fail, perhaps because our replies are lost.
                     self.suspect(from, now);
-                    if adopted {
-                        self.adopt(from, &way_back, now, now);
+                    let state = self.suspects.get(&from).map(|suspect| &suspect.state);
+                    if adopted && matches!(state, Some(State::Searching(_))) {
+                        let suspect = self.adopt(from, way_back.clone(), now);
+                        self.suspects.insert(from, suspect);
                     }
                 }
                 let message = Message::Pong { sent };
@@ -142,6 +153,15 @@ impl LinkMonitor {
         for peer in due.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             let suspect = self.suspects.remove(&peer).expect("it is due");
             let next = match suspect.state {
+                State::Searching(Search { found: Some(relays), .. }) => {
+                    let message = Message::Ping { sent: now.0, adopted: true };
+                    self.effects.push(LinkEffect::Send {
+                        to: peer,
+                        relays: relays.clone(),
+                        message,
+                    });
+                    Some(self.adopt(peer, relays, now))
+                }
                 State::Searching(search) => self.search_round(peer, search, now),
                 State::Relayed(relayed) => Some(self.relayed_round(peer, relayed, now)),
             };
@@ -176,8 +196,7 @@ impl LinkMonitor {
         }
         search.rounds += 1;
         let LinkTuning { search_interval, retry_interval, .. } = self.tuning;
-        let is_thorough = search.rounds > MAX_CANDIDATES / FAN_OUT;
-        let interval = if is_thorough { retry_interval } else { search_interval };
+        let interval = if search.is_exhausted() { retry_interval } else { search_interval };
         Some(Suspect { next_round: now + interval, state: State::Searching(search) })
     }
 
@@ -215,33 +234,34 @@ impl LinkMonitor {
     }
 
     fn relayed_pong(&mut self, peer: NodeId, relays: Vec<NodeId>, sent: Instant, now: Instant) {
-        match self.suspects.get_mut(&peer).map(|suspect| &mut suspect.state) {
-            Some(State::Relayed(relayed)) if relayed.relays == relays => {
+        let Some(suspect) = self.suspects.get_mut(&peer) else { return };
+        match &mut suspect.state {
+            State::Relayed(relayed) if relayed.relays == relays => {
                 relayed.heard = now;
                 relayed.answered = relayed.answered.max(sent);
             }
             // A pong to an earlier ping says nothing against the direct link, which may have mended.
-            Some(State::Searching(search)) if sent > search.began => {
-                self.adopt(peer, &relays, sent, now);
-                let message = Message::Ping { sent: now.0, adopted: true };
-                self.effects.push(LinkEffect::Send { to: peer, relays, message });
+            State::Searching(search) if search.found.is_none() && sent > search.began => {
+                // The peer may only just have come back, so the direct link gets one more chance.
+                // A peer that was long silent may first have to be dialled again.
+                let LinkTuning { search_interval, retry_interval, .. } = self.tuning;
+                let grace =
+                    if search.is_exhausted() { retry_interval } else { search_interval / 2 };
+                search.found = Some(relays);
+                suspect.next_round = now + grace;
+                self.ping(peer, Vec::new(), now);
             }
             _ => {}
         }
     }
 
-    /// Ends the search for `peer`, if there is one, with this path.
-    fn adopt(&mut self, peer: NodeId, relays: &[NodeId], answered: Instant, now: Instant) {
-        let Some(suspect @ Suspect { state: State::Searching(_), .. }) =
-            self.suspects.get_mut(&peer)
-        else {
-            return;
-        };
+    /// Has every worker send to `peer` through `relays`, and returns the peer's new state.
+    fn adopt(&mut self, peer: NodeId, relays: Vec<NodeId>, now: Instant) -> Suspect {
         probe::reached("links: a relay is adopted");
-        let relayed = Relayed { relays: relays.to_vec(), heard: now, answered, direct_run: None };
-        *suspect = Suspect { next_round: now, state: State::Relayed(relayed) };
-        self.effects.push(LinkEffect::Reroute { peer, relays: relays.to_vec() });
+        self.effects.push(LinkEffect::Reroute { peer, relays: relays.clone() });
         self.effects.push(LinkEffect::Event(Event::LinkBroken { peer, relay: relays[0] }));
+        let relayed = Relayed { relays, heard: now, answered: now, direct_run: None };
+        Suspect { next_round: now, state: State::Relayed(relayed) }
     }
 
     fn ping(&mut self, to: NodeId, relays: Vec<NodeId>, now: Instant) {
@@ -281,7 +301,7 @@ impl LinkMonitor {
 
 impl State {
     fn search(now: Instant) -> State {
-        State::Searching(Search { began: now, wanted: now, rounds: 0, considered: 0 })
+        State::Searching(Search { began: now, wanted: now, rounds: 0, considered: 0, found: None })
     }
 }
 

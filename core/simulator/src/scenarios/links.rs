@@ -255,3 +255,16 @@ fn an_empty_node_copies_its_shards_over_a_slow_link() {
     let bytes = (run.cluster.network.bytes_carried - bytes) as usize;
     assert!((8 * MEGABYTE..11 * MEGABYTE).contains(&bytes), "{bytes} bytes");
 }
+
+/// Changing paths reorders messages, so a race between a direct and a relayed ping must not do it.
+#[test]
+fn a_node_that_comes_back_is_not_relayed_to() {
+    let mut run = settled(3);
+    for outage in (1..40).map(|step| millis(step * 70)) {
+        separate(&mut run, &[0], &[1, 2]);
+        run.pass(outage).unwrap();
+        run.cluster.network.cuts.clear();
+        run.pass(seconds(2)).unwrap();
+    }
+    assert!(!tallyport_model::probe::take().contains_key("links: a relay is adopted"));
+}

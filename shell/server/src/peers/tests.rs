@@ -22,6 +22,8 @@ struct End {
     strangers: Vec<Stranger>,
     refusals: Vec<Fault>,
     received: Vec<u64>,
+    /// The most that one turn reads from a link.
+    read_size: usize,
     now: Instant,
 }
 
@@ -34,7 +36,7 @@ impl End {
         roster.join(ClusterId(cluster));
         let peers = Peers::new(roster.clone(), poll.registry().try_clone().unwrap(), None, drop);
         let (strangers, refusals, received, now) = Default::default();
-        End { poll, listener, roster, peers, strangers, refusals, received, now }
+        End { poll, listener, roster, peers, strangers, refusals, received, read_size: 4096, now }
     }
 
     fn address(&self) -> String {
@@ -106,7 +108,8 @@ impl End {
                 }
             }
         }
-        self.peers.read(&mut [0; 4096], self.now, |envelope| self.received.push(envelope.clock.0));
+        let scratch = &mut vec![0; self.read_size];
+        self.peers.read(scratch, self.now, |envelope| self.received.push(envelope.clock.0));
         self.peers.flush(self.now);
     }
 }
@@ -227,6 +230,7 @@ fn append(bytes: usize) -> Body {
 #[test]
 fn small_messages_overtake_a_large_one_but_its_groups_appends_do_not() {
     let (mut a, mut b) = linked();
+    b.read_size = 1 << 20;
     a.post(&a.raft(0, 1, append(20 << 20)));
     a.turn();
     a.post(&a.raft(0, 2, append(10)));
@@ -239,6 +243,7 @@ fn small_messages_overtake_a_large_one_but_its_groups_appends_do_not() {
 #[test]
 fn a_message_of_any_size_arrives_and_a_resend_of_it_is_not_queued() {
     let (mut a, mut b) = linked();
+    b.read_size = 1 << 20;
     a.post(&a.raft(0, 1, append(1 << 20)));
     a.post(&a.raft(0, 2, append(1 << 20)));
     a.post(&a.raft(0, 3, append(70 << 20)));
