@@ -258,11 +258,22 @@ pub struct Recovered {
 pub enum DiskCondition {
     #[default]
     Sound,
-    /// Some rows are damaged. The node serves meanwhile, since the others are not.
+    /// Some of the files are damaged or old. The replicas that this does not affect go on running,
+    /// since they may be the last copies of their shards.
     Damaged,
-    /// The files are old, or too damaged to open. The node runs on a temporary, empty disk, only to
+    /// Nothing in the files can be used. The node runs on a temporary, empty disk, only to
     /// ask the cluster. The fields say whose files they are, as far as that is known.
     Unusable { node: Option<NodeId>, cluster: Option<ClusterId> },
+}
+
+impl DiskCondition {
+    /// The condition in which to start again after a fault that this one could not contain.
+    pub fn worse(self, node: Option<NodeId>, cluster: Option<ClusterId>) -> DiskCondition {
+        match self {
+            DiskCondition::Sound => DiskCondition::Damaged,
+            _ => DiskCondition::Unusable { node, cluster },
+        }
+    }
 }
 
 impl Recovered {

@@ -215,7 +215,7 @@ pub struct Report {
     pub disk_full: bool,
     /// `None` if the disk has not said, in which case anything is taken to fit.
     pub disk_usage: Option<Arc<DiskUsage>>,
-    /// Its disk has damaged rows, and will be replaced as soon as the groups can do without it.
+    /// Its disk is partly damaged or old, and will be replaced as soon as the groups can do without it.
     pub disk_damaged: bool,
     pub replicas: Vec<ReplicaReport>,
     /// Replicas that the map gives this node, but which it has stopped because they are damaged.

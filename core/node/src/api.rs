@@ -131,11 +131,10 @@ pub enum Stop {
     Removed,
     /// `tallyport recover` has declared this node lost: exit with an error, and erase nothing.
     DeclaredLost,
-    /// The disk is old, for this reason: leave it as it is, and start again with
-    /// [`DiskCondition::Unusable`](tallyport_model::disk::DiskCondition::Unusable).
+    /// The disk is old, for this reason: make its files suspect, and start again in a
+    /// [`worse`](tallyport_model::disk::DiskCondition::worse) condition.
     OldDisk(String),
-    /// The disk has met this damage and takes no more writes: start again with the next worse
-    /// [`DiskCondition`](tallyport_model::disk::DiskCondition).
+    /// The disk has met this damage and takes no more writes: start again in a worse condition.
     Damaged(String),
     /// This cluster has a live majority of every group without the damaged or old files: put them
     /// in quarantine, and start as a new node.

@@ -81,7 +81,7 @@ impl Bulletins {
         let bulletin = Bulletin {
             replicas: roster.iter().map(report).collect(),
             mark: self.mark,
-            cleared: was_cleared || self.has_view && roster.iter().all(Replica::is_cleared),
+            cleared: was_cleared || self.has_view && roster.is_cleared(),
             drained,
         };
         self.stirred = self.sent.as_ref() != Some(&bulletin);

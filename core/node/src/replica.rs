@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
     Address, GroupId, Instant, Message, NodeId, Place, ReplicaId,
-    disk::{DiskUsage, Done},
+    disk::{DiskCondition, DiskEvent, DiskUsage, Done},
     placement::{Assignment, Leading, StallCause},
     probe,
     protocol::{ToCoordinator, ToShard, Voucher},
@@ -21,7 +21,7 @@ use self::{
     succession::{Farewell, Rehearsal},
 };
 use crate::{
-    Effect, QuickLoad, ReplicaState, Stop,
+    Effect, Input, QuickLoad, ReplicaState, Stop,
     office::Office,
     post::Post,
     surroundings::Surroundings,
@@ -281,7 +281,13 @@ impl Replica {
                 }
                 RaftEffect::OldDisk => {
                     let reason = format!("{:?} has lost writes that it had synced", self.group);
-                    around.post.emit(Effect::Stop(Stop::OldDisk(reason)));
+                    if around.disk_condition == DiskCondition::Sound {
+                        around.post.emit(Effect::Stop(Stop::OldDisk(reason)));
+                    } else {
+                        // The disk is already waiting to be replaced, so only this replica stops.
+                        let damage = DiskEvent::Damaged { group: Some(self.group), detail: reason };
+                        around.post.tell_self(Input::Disk(damage));
+                    }
                 }
             }
         }

@@ -194,6 +194,12 @@ impl Roster {
         self.running.values_mut().for_each(|seat| seat.replica.check_progress(timeout, now));
     }
 
+    /// Whether every replica knows that the disk is not old. One that was stopped may not have found
+    /// out, and will run again after a restart.
+    pub fn is_cleared(&self) -> bool {
+        self.damaged.is_empty() && self.iter().all(Replica::is_cleared)
+    }
+
     pub fn is_disk_full(&self) -> bool {
         self.disk_full
     }

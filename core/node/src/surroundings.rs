@@ -1,6 +1,6 @@
 //! The rest of the worker, as a replica sees it.
 
-use tallyport_model::Instant;
+use tallyport_model::{Instant, disk::DiskCondition};
 use tallyport_placement::Agent;
 
 use crate::{Tuning, desk::Desk, post::Post, steward::Steward};
@@ -9,6 +9,7 @@ pub(crate) struct Surroundings {
     pub post: Post,
     pub desk: Desk,
     pub tuning: Tuning,
+    pub disk_condition: DiskCondition,
     pub seeds: fastrand::Rng,
     /// A leadership began or ended during this turn.
     pub offices_changed: bool,

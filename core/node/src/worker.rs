@@ -68,6 +68,7 @@ impl Worker {
                 post,
                 desk,
                 tuning,
+                disk_condition: recovered.condition,
                 seeds,
                 offices_changed: false,
                 next_helping: now,

@@ -47,7 +47,7 @@ pub enum Effect {
     /// For the node's log.
     Event(Event),
     /// This disk has forgotten something that it promised. The replica stays silent from now on;
-    /// the node must wipe its disk and come back as a new node.
+    /// the node must come back as a new node, once the cluster can do without this disk.
     OldDisk,
 }
 

@@ -480,9 +480,8 @@ impl Cluster {
         say!(self, "m{index} exits: {stop:?}");
         let machine = &mut self.machines[index];
         let cluster = machine.process.as_ref().and_then(|it| Some(it.map.as_ref()?.cluster));
-        let unusable = DiskCondition::Unusable { node: Some(machine.files().0), cluster };
-        let (was_sound, is_spoiled) =
-            (machine.condition == DiskCondition::Sound, machine.disk_spoiled);
+        let worse = machine.condition.worse(Some(machine.files().0), cluster);
+        let is_spoiled = machine.disk_spoiled;
         let gives_up = matches!(stop, Stop::OldDisk(_) | Stop::Damaged(_) | Stop::Replaceable(_));
         ensure!(!gives_up || is_spoiled, Durable, "m{index}, with a good disk: {stop:?}");
         // No fault makes bytes that are intact and senseless, or moves a node to another address.
@@ -492,11 +491,8 @@ impl Cluster {
         self.crash(index);
         let machine = &mut self.machines[index];
         match stop {
-            Stop::OldDisk(_) => {
-                (machine.disk.contents.suspect, machine.condition) = (true, unusable)
-            }
-            Stop::Damaged(_) if was_sound => machine.condition = DiskCondition::Damaged,
-            Stop::Damaged(_) => machine.condition = unusable,
+            Stop::OldDisk(_) => (machine.disk.contents.suspect, machine.condition) = (true, worse),
+            Stop::Damaged(_) => machine.condition = worse,
             // Nothing is ever taken out of quarantine here, so a node that goes too soon loses data.
             Stop::Replaceable(cluster) => {
                 self.erase(index);

@@ -11,6 +11,7 @@ mod node;
 mod options;
 mod progress;
 mod recover;
+mod salvage;
 mod settings;
 mod shards;
 mod status;
@@ -36,6 +37,8 @@ enum Command {
     Decommission(decommission::Args),
     /// List the shards that lost nodes took the majority of, and rebuild them if told to
     Recover(recover::Args),
+    /// Make a stopped node whose log is damaged start again, with all that can still be read
+    Salvage(salvage::Args),
     /// Copy one snapshot of the whole cluster, outcomes included, while it goes on serving
     Backup(backup::BackupArgs),
     /// Put a backup into an empty cluster of any size
@@ -73,6 +76,7 @@ fn run(command: Command) -> Result<()> {
         Command::Status(args) => status::run(args),
         Command::Decommission(args) => decommission::run(args),
         Command::Recover(args) => recover::run(args),
+        Command::Salvage(args) => salvage::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
         Command::Workload(args) => tallyport_workload::run(*args),

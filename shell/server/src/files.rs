@@ -23,6 +23,8 @@ const TEMPORARY: &str = "waiting-node.tmp";
 /// A disk that goes bad more often than this is itself the fault.
 const MAX_REPLACEMENTS: usize = 3;
 const MAX_REPLACEMENTS_WITHIN: Duration = Duration::from_secs(600);
+/// For the engine's cache, which a salvage hardly uses.
+const SALVAGE_MEMORY: usize = 64 << 20;
 
 pub struct DataFiles {
     dir: PathBuf,
@@ -54,13 +56,13 @@ impl DataFiles {
         let temporary = self.dir.join(TEMPORARY);
         let dir = if is_unusable { &temporary } else { &self.dir };
         let mut config = storage::Config::new(dir, memory, self.workers);
-        config.compacts = self.condition == DiskCondition::Sound;
+        config.is_damaged = self.condition == DiskCondition::Damaged;
         // If this fails, so does the opening that needs it.
         _ = fs::remove_dir_all(&temporary);
         let open = || Disk::open(&config, deliver());
         match once_released(open, |error| matches!(error, OpenError::Locked)) {
             Err(OpenError::Damaged(reason)) if !is_unusable => {
-                self.found_unusable(&format!("damaged: {reason}"));
+                self.worsen("damaged", &reason);
                 self.open(memory, deliver)
             }
             result => {
@@ -83,26 +85,22 @@ impl DataFiles {
         self.cluster = cluster.or(self.cluster);
     }
 
-    pub fn found_damaged(&mut self, reason: &str) {
-        if self.condition != DiskCondition::Sound {
-            return self.found_unusable(&format!("damaged: {reason}"));
+    /// Records that the files have been found `damaged` or `old`.
+    pub fn worsen(&mut self, how: &str, reason: &str) {
+        self.condition = self.condition.worse(storage::node_of(&self.dir), self.cluster);
+        let dir = self.dir.display();
+        if self.condition == DiskCondition::Damaged {
+            tracing::error!(
+                "{dir} is {how}: {reason}. The node goes on with whatever is still sound, until \
+                 the other nodes hold every shard without it"
+            );
+        } else {
+            tracing::error!(
+                "{dir} is {how}: {reason}. Nothing can be served from it. It stays as it is until \
+                 a node in --join says that every shard has a majority without it. If it is the \
+                 last copy of a shard, see `tallyport salvage`"
+            );
         }
-        self.condition = DiskCondition::Damaged;
-        tracing::error!(
-            "{} is damaged: {reason}. The node serves what is sound, with compaction off, until \
-             the other nodes hold every shard without it",
-            self.dir.display()
-        );
-    }
-
-    pub fn found_unusable(&mut self, what: &str) {
-        let (node, cluster) = (storage::node_of(&self.dir), self.cluster);
-        self.condition = DiskCondition::Unusable { node, cluster };
-        tracing::error!(
-            "{} is {what}. Nothing is served from it. It stays as it is until a node in --join \
-             says that every shard has a majority without it",
-            self.dir.display()
-        );
     }
 
     /// Makes room for a new node, now that `cluster` can do without this one.
@@ -120,6 +118,11 @@ impl DataFiles {
         (self.condition, self.cluster) = Default::default();
         Ok(())
     }
+}
+
+/// Rebuilds the damaged log of a node that is not running, from all that can still be read.
+pub fn salvage(dir: &Path) -> Result<storage::Salvaged> {
+    Ok(storage::salvage(&storage::Config::new(dir, SALVAGE_MEMORY, 1))?)
 }
 
 /// Deletes on a thread of its own, since that may take long. What is left is tried at the next start.

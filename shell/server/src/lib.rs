@@ -41,6 +41,7 @@ use tallyport_redis::Hasher;
 
 pub use crate::{
     config::{Config, FIRST_ADMIN, Security},
+    files::salvage,
     system::once_released,
     users::new_password,
 };
@@ -81,8 +82,8 @@ pub fn run(config: &Config) -> Result<()> {
                  give --new-cluster to start a separate one"
             ),
             Stop::Relocated | Stop::Separated => {}
-            Stop::OldDisk(reason) => files.found_unusable(&format!("old: {reason}")),
-            Stop::Damaged(reason) => files.found_damaged(&reason),
+            Stop::OldDisk(reason) => files.worsen("old", &reason),
+            Stop::Damaged(reason) => files.worsen("damaged", &reason),
             Stop::Replaceable(cluster) => files.set_aside(cluster)?,
         }
     }

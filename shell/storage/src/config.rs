@@ -26,9 +26,9 @@ pub struct Config {
     /// The disk counts as full below this much free space. By default it is what a flush and a
     /// compaction need, or a tenth of a small file system.
     pub reserve: Option<u64>,
-    /// Whether the engine merges its tables. One that has met a damaged table while merging takes
-    /// no more writes, but with this off it can go on serving all the rows that are sound.
-    pub compacts: bool,
+    /// Whether the engine is known to have damaged tables. It then opens in spite of them, and merges
+    /// no tables, since a merge that met the damage would stop all writes. Reads still check theirs.
+    pub is_damaged: bool,
 }
 
 impl Config {
@@ -41,7 +41,7 @@ impl Config {
             log_budget: (memory as u64).clamp(64 * MIB, 1024 * MIB),
             write_buffer: (memory / 6).clamp(1 << 20, 256 << 20),
             reserve: None,
-            compacts: true,
+            is_damaged: false,
         }
     }
 

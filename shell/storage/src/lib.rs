@@ -25,6 +25,7 @@ pub mod quarantine;
 mod queue;
 mod reader;
 mod recovery;
+mod salvage;
 mod seal;
 mod shredder;
 mod space;
@@ -42,7 +43,12 @@ use tallyport_model::{
     rows::{Query, Row},
 };
 
-pub use crate::{config::Config, directory::node_of, error::OpenError};
+pub use crate::{
+    config::Config,
+    directory::node_of,
+    error::OpenError,
+    salvage::{Salvaged, salvage},
+};
 use crate::{
     directory::Directory, engine::Engine, error::DiskError, log::Log, notifier::Notifier,
     queue::Inlet, space::Space,
@@ -142,7 +148,7 @@ impl Disk {
         threads.spawn("log", move |shared| log_writer.run(shared, &log_queue, &log_chores))?;
         threads.spawn("engine", move |shared| engine::write(shared, &engine_queue, &chores))?;
         threads.spawn("janitor", move |shared| janitor::run(shared, &chore_queue))?;
-        if config.compacts {
+        if !config.is_damaged {
             let stop = stop.clone();
             threads.spawn("reclaimer", move |shared| {
                 let result = engine::reclaim::run(&shared.engine, &shared.config, &stop);

@@ -1,5 +1,6 @@
 //! Stories of whole clusters, told to real agents over a pretend network and a pretend Raft.
 
+mod bad_files;
 mod forming;
 mod full_disks;
 mod groups;

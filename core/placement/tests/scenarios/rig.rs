@@ -14,7 +14,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tallyport_model::{
     Blob, ClusterId, GroupId, HashMap, Instant, NodeId, ReplicaId, codec,
-    disk::Recovered,
+    disk::{DiskCondition, Recovered},
     event::Event,
     placement::{AdminAnswer, AdminRequest, Message, ReplicaReport, ShardMap, Status},
     request::Ticket,
@@ -37,6 +37,8 @@ pub struct Disk {
     pub id: NodeId,
     record: Option<Bytes>,
     mark: u64,
+    pub condition: DiskCondition,
+    pub quarantined: Vec<ClusterId>,
 }
 
 pub struct Node {
@@ -162,15 +164,21 @@ impl Rig {
     }
 
     pub fn empty_disk(&mut self) -> Disk {
-        Disk { id: NodeId::from_random(self.rng.u64(..)), record: None, mark: 0 }
+        let (record, mark, condition, quarantined) = Default::default();
+        Disk { id: NodeId::from_random(self.rng.u64(..)), record, mark, condition, quarantined }
     }
 
     pub fn start(&mut self, index: usize) {
         let Node { identity, workers, disk, agent, .. } = &mut self.nodes[index];
         assert!(agent.is_none());
         self.by_id.insert(disk.id, index);
-        let found =
-            Recovered { node: disk.record.clone(), mark: disk.mark, ..Recovered::default() };
+        let found = Recovered {
+            node: disk.record.clone(),
+            mark: disk.mark,
+            condition: disk.condition,
+            quarantined: disk.quarantined.clone(),
+            ..Recovered::default()
+        };
         let (seed, tuning) = (self.rng.u64(..), self.tuning.clone());
         *agent = Some(
             Agent::new(disk.id, *workers, identity.clone(), &found, seed, tuning, self.now)
@@ -228,7 +236,9 @@ impl Rig {
                 Effect::Answer { ticket, answer } => {
                     assert!(self.answers.insert(ticket, answer).is_none())
                 }
-                Effect::DeleteQuarantined(_) => unreachable!("nothing is in quarantine"),
+                Effect::DeleteQuarantined(cluster) => {
+                    self.nodes[index].disk.quarantined.retain(|&other| other != cluster);
+                }
                 Effect::Stop(why) => {
                     self.nodes[index].stops.push(why);
                     return if why == Stop::OldDisk { self.wipe(index) } else { self.kill(index) };

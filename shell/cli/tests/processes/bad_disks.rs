@@ -10,7 +10,7 @@ use rustix::process::Signal;
 
 use crate::{
     nodes::{Nodes, files, keys},
-    rig::eventually,
+    rig::{eventually, tallyport},
     session::Session,
 };
 
@@ -153,6 +153,32 @@ fn damaged_files_stay_until_a_majority_is_there_and_are_kept_until_all_is_rebuil
 }
 
 #[test]
+fn a_last_copy_with_a_damaged_log_is_kept_and_can_be_salvaged_and_recovered() {
+    let mut nodes = Nodes::form(3, GOLD);
+    nodes.stop(&ALL, Signal::KILL);
+    [1, 2].iter().for_each(|&node| fs::remove_dir_all(nodes.dir(node)).unwrap());
+    flip_in_log(&nodes.dir(0), FIRST_WRITE + 200);
+    nodes.start(&ALL);
+    nodes.await_log(0, WAITS);
+
+    nodes.stop(&[0], Signal::TERM);
+    let salvage = tallyport("salvage --dir").arg(nodes.dir(0)).output().unwrap();
+    assert!(salvage.status.success(), "{salvage:?}");
+    nodes.start(&[0]);
+    recover(&nodes, 0, [1, 2]);
+    nodes.expect(0, GOLD);
+    nodes.write(0, "silver");
+}
+
+fn recover(nodes: &Nodes, via: usize, lost: [usize; 2]) {
+    nodes.await_status(via, "a node to start", |status| !status["cluster"].is_null());
+    let (via, lost) = (nodes.host(via), lost.map(|node| nodes.host(node)).join(","));
+    let recover = format!("recover --host {via} --lost {lost} --accept-data-loss");
+    let output = tallyport(&recover).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
 fn another_clusters_health_sets_nothing_aside() {
     let (mut nodes, other) = (Nodes::form(1, GOLD), Nodes::form(1, "other"));
     nodes.stop(&[0], Signal::INT);
@@ -208,6 +234,23 @@ fn a_row_that_is_damaged_on_every_node_stops_only_its_shard_and_no_replica_is_dr
     nodes.start(&ALL);
     nodes.expect(0, GOLD);
     Session::open(&nodes.host(0)).expect("GET relic", &sword);
+}
+
+#[test]
+fn the_sound_shards_of_a_last_copy_that_lacks_a_file_of_rows_can_be_recovered() {
+    let mut nodes = Nodes::form(3, GOLD);
+    Session::open(&nodes.host(0)).expect(&format!("SET relic {}", "sword".repeat(400)), "OK");
+    nodes.write(0, GOLD);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    nodes.stop(&ALL, Signal::INT);
+    for blobs in files(&nodes.dir(0).join("engine"), "blob") {
+        fs::write(blobs, "").unwrap();
+    }
+    nodes.start(&[0]);
+    recover(&nodes, 0, [1, 2]);
+    nodes.expect(0, GOLD);
+    assert_eq!(nodes.try_get(0, &["relic".into()]), None);
+    assert!(keys().any(|key| nodes.try_get(0, &[key]).is_some()));
 }
 
 #[test]

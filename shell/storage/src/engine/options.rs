@@ -29,6 +29,7 @@ pub fn database(config: &Config, new: bool) -> Options {
     start_compaction_threads(compactions);
     let mut options = Options::default();
     options.create_if_missing(new);
+    options.set_paranoid_checks(!config.is_damaged);
     options.create_missing_column_families(new);
     // Without a write-ahead log, only this keeps the families at one checkpoint.
     options.set_atomic_flush(true);
@@ -72,7 +73,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     let buffer = config.write_buffer;
     let mut options = Options::default();
     options.set_compression_type(DBCompressionType::None);
-    options.set_disable_auto_compactions(!config.compacts);
+    options.set_disable_auto_compactions(config.is_damaged);
     options.set_write_buffer_size(buffer);
     options.set_max_write_buffer_number(2);
     options.set_arena_block_size((buffer / 32).min(1 << 20));

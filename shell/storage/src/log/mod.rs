@@ -5,6 +5,7 @@
 
 mod files;
 mod recovery;
+mod scan;
 mod writer;
 
 use std::{ops::RangeInclusive, sync::RwLock};
@@ -18,7 +19,8 @@ use tallyport_model::{
 
 pub(crate) use self::{
     files::Files,
-    recovery::recover,
+    recovery::{create, recover},
+    scan::{Remains, scan},
     writer::{Job, Writer},
 };
 use crate::error::DiskError;

@@ -21,11 +21,14 @@ use std::{
 
 use bytes::Bytes;
 use raft_engine::ReadableSize;
-use tallyport_model::{GroupId, codec};
+use tallyport_model::{
+    GroupId, codec,
+    disk::{Append, Discard, Entry, ReplicaRecord},
+};
 
-use super::{Header, Log, NODE, RECORD, Stamp, Writer, files::Files, writer::STRIDES};
+use super::{Header, Job, Log, NODE, RECORD, Stamp, Writer, files::Files, writer::STRIDES};
 use crate::{
-    Config, OpenError,
+    Asker, Config, OpenError,
     directory::{self, Directory, LOG},
     error::DiskError,
     recovery::Access,
@@ -33,6 +36,9 @@ use crate::{
 
 /// The extensions of raft-engine's two sequences of files.
 const QUEUES: [&str; 2] = ["raftlog", "rewrite"];
+
+/// Keeps each write of a new log below raft-engine's limit, however large its entries are.
+const ENTRIES_PER_WRITE: usize = 32;
 
 /// Returns the log, its writer and the node's record.
 pub(crate) fn recover(
@@ -43,7 +49,8 @@ pub(crate) fn recover(
     let (path, secret) = (config.dir.join(LOG), directory.secret());
     let synced = directory.witnessed().mark.max(highest_mark(&path, &secret)?.saturating_sub(1));
     let (notifier, access) = (files.notifier.clone(), files.access);
-    let store = raft_engine::Engine::open_with_file_system(settings(config)?, Arc::new(files));
+    let store =
+        raft_engine::Engine::open_with_file_system(settings(config, &path)?, Arc::new(files));
     // raft-engine takes a read that failed for the log's torn end.
     notifier.check()?;
     let store = store.map_err(OpenError::from_library)?;
@@ -76,6 +83,36 @@ pub(crate) fn recover(
         directory.witness(|witness| witness.mark = stamp.mark)?;
     }
     Ok((log, writer, node.map(Bytes::from)))
+}
+
+/// Writes a new log at `path` that holds just these records and entries.
+pub(crate) fn create(
+    config: &Config,
+    path: &Path,
+    files: Files,
+    (secret, mark): ([u8; 16], u64),
+    node: Bytes,
+    replicas: impl Iterator<Item = (GroupId, ReplicaRecord, Vec<Entry>)>,
+) -> Result<(), OpenError> {
+    let notifier = files.notifier.clone();
+    let store =
+        raft_engine::Engine::open_with_file_system(settings(config, path)?, Arc::new(files));
+    let log = Log { store: store.map_err(OpenError::from_library)?, purging: Default::default() };
+    let mut writer = Writer::new(secret, mark, config.log_budget);
+    let mut write = |job| writer.stage(job).and_then(|_| writer.commit(&log, &notifier));
+    write(Job::SaveNode { save: 0, record: node })?;
+    for (group, record, entries) in replicas {
+        let asker = Asker { group, replica: record.replica };
+        let append =
+            |record, entries| Append { write: 0, discard: Discard::Nothing, record, entries };
+        write(Job::Append(asker, append(Some(record), Vec::new())))?;
+        for page in entries.chunks(ENTRIES_PER_WRITE) {
+            write(Job::Append(asker, append(None, page.to_vec())))?;
+        }
+    }
+    drop(log);
+    notifier.check()?;
+    Ok(directory::sync_directory(path)?)
 }
 
 fn recover_group(log: &Log, group: GroupId, writer: &mut Writer) -> Result<(), DiskError> {
@@ -129,8 +166,8 @@ fn highest_mark(path: &Path, secret: &[u8]) -> io::Result<u64> {
     Ok(stamps.map(|stamp| stamp.mark).max().unwrap_or(0))
 }
 
-fn settings(config: &Config) -> io::Result<raft_engine::Config> {
-    let dir = config.dir.join(LOG).into_os_string().into_string();
+fn settings(config: &Config, path: &Path) -> io::Result<raft_engine::Config> {
+    let dir = path.to_owned().into_os_string().into_string();
     Ok(raft_engine::Config {
         dir: dir.map_err(|_| io::Error::other("the data directory's name is not UTF-8"))?,
         // Zero turns compression off.

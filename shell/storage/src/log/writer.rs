@@ -133,7 +133,7 @@ impl Writer {
     }
 
     /// Adds a job to the batch, and returns the answer to give once that is synced.
-    fn stage(&mut self, job: Job) -> Result<Option<DiskEvent>, DiskError> {
+    pub(super) fn stage(&mut self, job: Job) -> Result<Option<DiskEvent>, DiskError> {
         let mark = self.stamp.mark;
         Ok(match job {
             Job::Append(asker, append) => {

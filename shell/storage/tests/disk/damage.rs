@@ -81,6 +81,24 @@ fn a_torn_last_write_is_dropped() {
     }
 }
 
+/// After a failed sync, the pages that it was for may be clean in the cache and not on the device.
+#[cfg(target_os = "linux")]
+#[test]
+fn the_end_of_the_log_is_written_again_before_it_is_trusted() {
+    const SIZE: usize = 2 << 20;
+    let bytes_written = || -> usize {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
+    };
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    rig.append(1, Discard::Nothing, vec![entry(1, 1, SIZE)]);
+    let image = rig.crash_image();
+    let before = bytes_written();
+    let _rig = Rig::open(image.path());
+    assert!(bytes_written() - before > SIZE);
+}
+
 #[test]
 fn a_bad_write_with_a_good_one_after_it_is_damage() {
     let dir = crashed_after(3);

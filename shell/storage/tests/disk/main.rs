@@ -4,3 +4,4 @@ mod damage;
 mod engine;
 mod log;
 mod rig;
+mod salvage;

@@ -1,0 +1,112 @@
+//! Damaged, old and copied files are acted on only at the cluster's word.
+
+use tallyport_model::{ClusterId, disk::DiskCondition};
+use tallyport_placement::Stop;
+
+use crate::rig::{Disk, Rig, seconds};
+
+/// Restarts the node on a temporary disk, as if its own did not open. Returns its own.
+fn make_unusable(rig: &mut Rig, node: usize, cluster: Option<ClusterId>) -> Disk {
+    let (own, mut temporary) = (rig.nodes[node].disk.clone(), rig.empty_disk());
+    temporary.condition = DiskCondition::Unusable { node: Some(own.id), cluster };
+    rig.restart_with(node, temporary);
+    own
+}
+
+/// Starts a copy of the node's disk on another machine, under a temporary name.
+fn start_elsewhere(rig: &mut Rig, disk: &Disk) -> usize {
+    rig.add();
+    let (copy, mut disk) = (rig.nodes.len() - 1, disk.clone());
+    disk.id = rig.nodes[copy].disk.id;
+    rig.restart_with(copy, disk);
+    copy
+}
+
+#[test]
+fn unusable_files_are_given_up_only_when_every_group_has_a_majority_without_them() {
+    let mut rig = Rig::formed(3);
+    let [_, second] = [1, 2].map(|node| make_unusable(&mut rig, node, None));
+    rig.run(seconds(10));
+    assert!(rig.nodes.iter().all(|node| node.stops.is_empty()));
+
+    rig.restart_with(2, second);
+    rig.run(seconds(5));
+    assert_eq!(rig.nodes[1].stops, [Stop::Replaceable(rig.cluster.unwrap())]);
+}
+
+#[test]
+fn another_cluster_has_no_say() {
+    let mut rig = Rig::formed(3);
+    make_unusable(&mut rig, 1, Some(ClusterId(1)));
+    rig.run(seconds(10));
+    assert_eq!(rig.nodes[1].stops, []);
+}
+
+#[test]
+fn two_damaged_nodes_do_not_count_on_each_other() {
+    let mut rig = Rig::formed(3);
+    for node in [1, 2] {
+        let mut disk = rig.nodes[node].disk.clone();
+        disk.condition = DiskCondition::Damaged;
+        rig.restart_with(node, disk);
+    }
+    rig.run(seconds(10));
+    let status = rig.await_status(seconds(2), |status| status.shards.unavailable == 0);
+    assert!(!status.healthy && status.verdict.contains("2 of 3 disks damaged"));
+    assert!(rig.nodes.iter().all(|node| node.stops.is_empty()));
+
+    let mut mended = rig.nodes[2].disk.clone();
+    mended.condition = DiskCondition::Sound;
+    rig.restart_with(2, mended);
+    rig.run(seconds(5));
+    assert_eq!(rig.nodes[1].stops, [Stop::Replaceable(rig.cluster.unwrap())]);
+}
+
+#[test]
+fn files_in_quarantine_stay_until_every_group_is_whole_or_the_disk_is_full() {
+    for is_full in [false, true] {
+        let mut rig = Rig::formed(3);
+        let (mut disk, other) = (rig.nodes[1].disk.clone(), ClusterId(1));
+        disk.quarantined = vec![rig.cluster.unwrap(), other];
+        rig.kill(2);
+        rig.restart_with(1, disk);
+        rig.run(seconds(10));
+        assert_eq!(rig.nodes[1].disk.quarantined.len(), 2);
+
+        rig.start(2);
+        rig.with_agent(1, |agent, _| agent.set_disk_full(is_full));
+        rig.run(seconds(10));
+        assert_eq!(rig.nodes[1].disk.quarantined, [other]);
+    }
+}
+
+#[test]
+fn a_copy_may_take_a_nodes_name_only_if_that_node_is_not_running() {
+    let mut rig = Rig::formed(3);
+    let disk = rig.nodes[2].disk.clone();
+    let copy = start_elsewhere(&mut rig, &disk);
+    rig.run(seconds(5));
+    assert_eq!(rig.nodes[copy].stops, [Stop::Duplicate]);
+
+    rig.kill(2);
+    rig.start(copy);
+    let moved = start_elsewhere(&mut rig, &disk);
+    rig.run(seconds(5));
+    assert_eq!(rig.nodes[copy].stops, [Stop::Duplicate; 2]);
+    assert_eq!(rig.nodes[moved].stops, [Stop::Relocated]);
+}
+
+#[test]
+fn a_copy_whose_join_names_no_member_runs_nothing() {
+    let mut rig = Rig::formed(3);
+    let disk = rig.nodes[2].disk.clone();
+    rig.kill(2);
+    let copy = start_elsewhere(&mut rig, &disk);
+    rig.kill(copy);
+    rig.nodes[copy].identity.join = vec![rig.nodes[copy].identity.peer.clone()];
+    rig.start(copy);
+    let sent = rig.sent[copy];
+    rig.run(seconds(20));
+    assert!(rig.nodes[copy].view.is_none() && rig.nodes[copy].stops.is_empty());
+    assert_eq!(rig.sent[copy], sent);
+}

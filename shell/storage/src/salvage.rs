@@ -1,0 +1,148 @@
+//! Makes a directory whose log is damaged open again, with all that is provably good.
+//!
+//! Only an operator does this, to the last copy of some shards. Each replica keeps its rows, and the
+//! entries that carry on from them up to the first that is lost. That may leave it older than what
+//! it has acknowledged, so the files become suspect, like any that were restored from a backup.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use tallyport_model::{
+    GroupId,
+    disk::{Applied, Entry, Position, ReplicaRecord},
+};
+
+use crate::{
+    Config, OpenError,
+    directory::{self, CONTENTS, Directory, ENGINE, LOG},
+    engine::Engine,
+    log::{self, Files, Remains},
+    notifier::Notifier,
+    recovery::Access,
+    space::Space,
+};
+
+const NEW_LOG: &str = "log.salvaged";
+
+#[derive(Debug)]
+pub struct Salvaged {
+    /// The directory as it was before. Nothing ever deletes it.
+    pub original: PathBuf,
+    /// Each replica, with how many entries at its log's end are known to be lost.
+    pub replicas: Vec<(GroupId, u64)>,
+}
+
+pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
+    let config = &Config { is_damaged: true, ..config.clone() };
+    if directory::node_of(&config.dir).is_none() {
+        return Err(OpenError::Damaged("there is no IDENTITY that can be read".into()));
+    }
+    let directory = Directory::open(&config.dir)?;
+    let notifier = Arc::new(Notifier::new(config, Box::new(|_, _| {})));
+    let space = Arc::new(Space::new(config, notifier.clone()));
+    let mut stored =
+        Engine::open(config, &directory, space.clone(), Access::ReadOnly)?.flushed()?;
+    let mut remains = log::scan(&config.dir.join(LOG), &directory.secret())?;
+    let no_map = || OpenError::Damaged("the log has no copy of the shard map left".into());
+    let node = remains.node.take().ok_or_else(no_map)?;
+
+    let mut replicas = Vec::new();
+    for (group, header) in std::mem::take(&mut remains.headers) {
+        let last = header.entries.map_or(0, |entries| *entries.end());
+        let rows = stored.remove(&group).filter(|rows| rows.replica == header.record.replica);
+        replicas.push(Replica::from_log(group, header.record, last, rows, &remains));
+    }
+    replicas.extend(stored.into_iter().map(|(group, rows)| Replica::from_rows(group, rows)));
+    let losses = replicas.iter().map(|replica| (replica.group, replica.lost)).collect();
+
+    // The mark does not go back. The planner would take the whole disk for old, while the replicas
+    // that have lost entries are found out one by one.
+    let mark = remains.mark.max(directory.witnessed().mark);
+    let (path, new_path) = (config.dir.join(LOG), config.dir.join(NEW_LOG));
+    directory::if_found(fs::remove_dir_all(&new_path))?;
+    let files = Files { space, notifier, access: Access::ReadWrite };
+    let logs = replicas.into_iter().map(|it| (it.group, it.record, it.entries));
+    log::create(config, &new_path, files, (directory.secret(), mark), node, logs)?;
+
+    let original = keep_original(&config.dir)?;
+    directory.seal.remove()?;
+    renameat_with(CWD, &new_path, CWD, &path, RenameFlags::EXCHANGE)
+        .map_err(std::io::Error::from)?;
+    directory::sync_directory(&config.dir)?;
+    fs::remove_dir_all(new_path)?;
+    Ok(Salvaged { original, replicas: losses })
+}
+
+struct Replica {
+    group: GroupId,
+    record: ReplicaRecord,
+    entries: Vec<Entry>,
+    lost: u64,
+}
+
+impl Replica {
+    /// `last` is the index of the last entry that the log should have.
+    fn from_log(
+        group: GroupId,
+        mut record: ReplicaRecord,
+        last: u64,
+        rows: Option<Applied>,
+        remains: &Remains,
+    ) -> Replica {
+        let entries_after = |start: Position| -> Vec<Entry> {
+            let entry = |index| {
+                let term = record.terms.iter().rfind(|run| run.index <= index)?.term;
+                remains.entries.get(&(group, Position { term, index })).cloned()
+            };
+            (start.index + 1..=last).map_while(entry).collect()
+        };
+        let mut start = record.terms.first().copied().unwrap_or_default();
+        let mut entries = entries_after(start);
+        // Entries that are lost do not matter if the rows hold their effects.
+        if let Some(rows) = rows.filter(|it| it.position.index > start.index + entries.len() as u64)
+        {
+            (start, entries) = (rows.position, entries_after(rows.position));
+            record.founders.clear();
+        }
+        let end = start.index + entries.len() as u64;
+        record.terms.retain(|run| (start.index + 1..=end).contains(&run.index));
+        record.terms.insert(0, start);
+        record.commit = record.commit.clamp(start.index, end);
+        if record.term < start.term {
+            (record.term, record.vote) = (start.term, None);
+        }
+        Replica { group, record, entries, lost: last.saturating_sub(end) }
+    }
+
+    /// For rows whose every record in the log is lost.
+    fn from_rows(group: GroupId, Applied { replica, position, .. }: Applied) -> Replica {
+        let (Position { term, index: commit }, terms) = (position, vec![position]);
+        let record =
+            ReplicaRecord { replica, term, vote: None, commit, terms, founders: Vec::new() };
+        Replica { group, record, entries: Vec::new(), lost: 0 }
+    }
+}
+
+/// Makes a copy of the directory inside it. The large files are linked, so it takes no more space.
+fn keep_original(dir: &Path) -> std::io::Result<PathBuf> {
+    let copy = dir.join(format!("before-salvage.{:08x}", directory::random() as u32));
+    directory::create_durably(&copy)?;
+    for name in CONTENTS {
+        let (from, to) = (dir.join(name), copy.join(name));
+        if ![LOG, ENGINE].contains(&name) {
+            directory::write_durably(&to, &fs::read(from)?)?;
+            continue;
+        }
+        fs::create_dir(&to)?;
+        for file in directory::list(&from, |name| name != "LOCK")? {
+            fs::hard_link(&file, to.join(file.file_name().expect("it was listed")))?;
+        }
+        directory::sync_directory(&to)?;
+    }
+    directory::sync_directory(&copy)?;
+    Ok(copy)
+}

@@ -1,0 +1,105 @@
+//! A salvage keeps all of a damaged log that is provably good, and nothing else.
+
+use std::fs;
+
+use tallyport_model::{GroupId, disk::*, rows::Change};
+use tallyport_storage::{OpenError, salvage};
+use tempfile::TempDir;
+
+use crate::rig::*;
+
+const GROUPS: u16 = 3;
+const ENTRIES: u64 = 4;
+
+fn append(rig: &mut Rig, group: u16, entries: Vec<Entry>) {
+    let terms = vec![Position { term: 1, index: 0 }];
+    let record = Some(ReplicaRecord { terms, commit: ENTRIES, ..record(1) });
+    rig.ask(group, Work::Append(Append { write: 1, discard: Discard::Nothing, record, entries }));
+}
+
+/// Each entry has a write of its own. Group 0's rows hold the effects of its first three.
+fn closed_disk(entry_bytes: usize) -> TempDir {
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    for index in 1..=ENTRIES {
+        rig.disk.submit([DiskRequest::SaveNode { save: index, record: "the map".into() }]);
+        (0..GROUPS).for_each(|group| {
+            append(&mut rig, group, vec![entry(1, index, entry_bytes + usize::from(group))])
+        });
+    }
+    (0..GROUPS).for_each(|group| append(&mut rig, group, Vec::new()));
+    rig.checkpoint(0, 3, vec![body([Change::Put { row: b"coins", value: b"70" }])]);
+    drop(rig);
+    dir
+}
+
+/// Salvages the disk, checks every entry that is left, and returns each group's last index.
+fn salvaged(dir: &TempDir, entry_bytes: usize) -> Vec<u64> {
+    let report = salvage(&config(dir.path())).unwrap();
+    let mut rig = Rig::open(dir.path());
+    assert!(rig.recovered.suspect && rig.recovered.node == Some("the map".into()));
+    assert_eq!(rig.all_rows(0), [row(b"coins", b"70")]);
+    let replicas = rig.recovered.replicas.clone();
+    let last_index = |RecoveredReplica { group, record, last_index, .. }| {
+        let (GroupId(number), start) = (group, record.terms[0].index);
+        let last = last_index.unwrap_or(start);
+        let size = entry_bytes + usize::from(number);
+        let expected: Vec<_> = (start + 1..=last).map(|index| entry(1, index, size)).collect();
+        assert_eq!(rig.fetch(number, start + 1, last), expected);
+        assert!(record.commit == last && (start == 0 || (number, start) == (0, 3)));
+        assert!(report.replicas.contains(&(group, ENTRIES - last)));
+        last
+    };
+
+    replicas.into_iter().map(last_index).collect()
+}
+
+fn copy_of(dir: &TempDir) -> TempDir {
+    let image = scratch();
+    copy(dir.path(), image.path()).unwrap();
+    image
+}
+
+#[test]
+fn a_flipped_bit_costs_only_the_later_entries_of_the_replica_whose_write_it_is_in() {
+    let original = closed_disk(40);
+    let length = fs::read(&files(original.path(), "raftlog")[0]).unwrap().len();
+    let mut outcomes = Vec::new();
+    for at in (0..length).step_by(41) {
+        let dir = copy_of(&original);
+        let path = files(dir.path(), "raftlog").remove(0);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[at] ^= 1 << (at % 8);
+        fs::write(path, bytes).unwrap();
+        let lasts = salvaged(&dir, 40);
+        assert!(lasts.len() == 3 && lasts[0] >= 3, "byte {at}: {lasts:?}");
+        assert!(lasts.iter().filter(|&&last| last < ENTRIES).count() <= 1, "byte {at}: {lasts:?}");
+        outcomes.push(lasts);
+    }
+    assert!(
+        [[4, 4, 4], [3, 4, 4], [4, 0, 4], [4, 4, 2]]
+            .iter()
+            .all(|it| outcomes.contains(&it.to_vec()))
+    );
+}
+
+#[test]
+fn the_files_after_a_missing_one_are_read_and_the_original_is_kept() {
+    let (size, dir) = (70 << 10, closed_disk(70 << 10));
+    let logs = files(dir.path(), "raftlog");
+    let holds = |path: &std::path::Path, body: &[u8]| {
+        memchr::memmem::find(&fs::read(path).unwrap(), body).is_some()
+    };
+    // Group 0 wrote its second entry before the others did.
+    let lost = logs.iter().find(|path| holds(path, b"<1.2><1.2>")).unwrap();
+    let bytes = fs::read(lost).unwrap();
+    fs::remove_file(lost).unwrap();
+    assert!(matches!(Rig::try_open(&config(dir.path())), Err(OpenError::Damaged(_))));
+    assert_eq!(salvaged(&dir, size), [4, 4, 4]);
+
+    let is_original = |path: &std::path::PathBuf| path.to_str().unwrap().contains("before-salvage");
+    let original = fs::read_dir(dir.path()).unwrap().map(|it| it.unwrap().path()).find(is_original);
+    let original = original.unwrap();
+    fs::write(original.join("log").join(lost.file_name().unwrap()), bytes).unwrap();
+    assert_eq!(Rig::open(&original).fetch(0, 1, ENTRIES).len() as u64, ENTRIES);
+}
