@@ -21,6 +21,7 @@ pub mod replication;
 pub mod request;
 pub mod rows;
 mod slot;
+pub mod stages;
 pub mod step;
 pub mod succession;
 pub mod survey;

@@ -16,7 +16,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    Call,
+    Call, SlowLogCall,
     error::{Error, Result, quote},
     glob::Pattern,
 };
@@ -129,6 +129,10 @@ impl Access {
         if login.user.is_admin { Ok(()) } else { Err(login.lacks("administer the cluster")) }
     }
 
+    pub fn may_read(&self, key: &[u8]) -> bool {
+        self.login.as_ref().is_some_and(|login| login.may(Right::Read, key).is_ok())
+    }
+
     #[inline]
     pub fn permit(&self, call: &Call) -> Result {
         if self.unchecked { Ok(()) } else { self.examine(call) }
@@ -139,7 +143,8 @@ impl Access {
         match call {
             Call::Verify { .. } | Call::Request(Request::Unpin(_)) => Ok(()),
             Call::Facts | Call::Moment | Call::Locate(_) => Ok(login().map(drop)?),
-            Call::Admin { .. } | Call::EditUsers(_) => self.require_admin(),
+            Call::SlowLog(SlowLogCall::Settings) => Ok(login().map(drop)?),
+            Call::Admin { .. } | Call::EditUsers(_) | Call::SlowLog(_) => self.require_admin(),
             Call::Request(_) if self.policy.provisional => Err(NOT_JOINED.into()),
             Call::Request(request) => self.examine_request(login()?, request),
         }

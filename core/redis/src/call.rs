@@ -5,7 +5,7 @@ use tallyport_model::{
     request::{Answer, Request},
 };
 
-use crate::{Password, UserEdit};
+use crate::{Password, SlowLogCall, SlowLogResponse, UserEdit};
 
 /// Each call must get exactly one [`Response`], of the kind that it names.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -19,6 +19,8 @@ pub enum Call {
     Admin { verb: String, arguments: Vec<String> },
     /// `INFO`. Wants [`Response::Facts`].
     Facts,
+    /// `SLOWLOG`, or `CONFIG` on its settings. Wants [`Response::SlowLog`].
+    SlowLog(SlowLogCall),
     /// `AUTH`: which of these hashes is the password's? Wants [`Response::Verified`].
     Verify { password: Password, hashes: Vec<String> },
     /// `ACL SETUSER` or `DELUSER`. Wants [`Response::UsersEdited`].
@@ -35,6 +37,7 @@ pub enum Response {
     /// A payload, sent as one string, or a complaint, sent after `ERR `.
     Admin(Result<String, String>),
     Facts(Vec<Fact>),
+    SlowLog(SlowLogResponse),
     Verified(Option<String>),
     UsersEdited {
         removed: usize,

@@ -23,6 +23,8 @@ use crate::{
 pub struct Client {
     pub id: u64,
     pub name: Blob,
+    /// The command that was run last, or the first of the reads that were merged.
+    pub command: &'static str,
     pub library_name: Blob,
     pub library_version: Blob,
     pub access: Access,
@@ -55,6 +57,9 @@ pub enum Awaited {
     Admin,
     /// `INFO`, with the sections asked for.
     Info(Vec<Blob>),
+    SlowLog,
+    /// `CONFIG GET`, with the names of the settings that it matched.
+    Settings(Vec<&'static str>),
     LogIn(Box<Login>),
     SetUser,
     DeleteUsers,

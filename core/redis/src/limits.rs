@@ -17,6 +17,8 @@ pub const MAX_COMPARISONS: usize = 8;
 pub const MAX_SEARCHED_WILDCARD_BYTES: usize = 128;
 /// A `CONFIG GET` with more patterns is refused.
 pub const MAX_CONFIG_PATTERNS: usize = 64;
+/// `slowlog-max-len` may be set to this at most.
+pub const MAX_SLOW_LOG_ENTRIES: i64 = 1024;
 /// With more keys than this in the cluster, `KEYS` and `FLUSHALL` are refused.
 pub const MAX_LISTED_KEYS: u32 = 50_000;
 /// A scan with a greater `COUNT` is given this one.

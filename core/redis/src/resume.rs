@@ -3,9 +3,9 @@
 use tallyport_model::request::{Answer, Outcome};
 
 use crate::{
-    Response,
+    Response, SlowLogResponse,
     client::{Awaited, Client},
-    commands::{connection, server, snapshots},
+    commands::{connection, server, slowlog, snapshots},
     error::Result,
     outcome::{self, settled},
     resp::Replies,
@@ -72,6 +72,17 @@ impl Client {
             }
             (Awaited::Info(sections), Response::Facts(facts)) => {
                 server::reply_to_info(&sections, facts, replies);
+            }
+            (Awaited::SlowLog, Response::SlowLog(response)) => slowlog::reply(self, response),
+            (
+                Awaited::Settings(names),
+                Response::SlowLog(SlowLogResponse::Settings { threshold_micros, max_len }),
+            ) => {
+                let values = [
+                    (slowlog::THRESHOLD, &*threshold_micros.to_string()),
+                    (slowlog::MAX_LEN, &*max_len.to_string()),
+                ];
+                server::reply_with_settings(&names, &values, replies);
             }
             (_, response) => panic!("{response:?} does not answer the call that was made"),
         }

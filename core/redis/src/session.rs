@@ -4,7 +4,7 @@
 //! The one shortcut keeps that order: reads that follow each other in the buffer share a snapshot.
 //! A client that wants no order says so with [`ASYNC`](crate::commands::overlap).
 
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
 use tallyport_model::{
     probe,
@@ -13,7 +13,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    Call, Policy, Response,
+    Call, Policy, RequestSummary, Response,
     access::{Access, NOT_LOGGED_IN},
     block::Block,
     client::{Awaited, Client, Stub},
@@ -196,6 +196,16 @@ impl Session {
         !self.client.closing && (self.parser.is_starved() || self.parser.backlog() < room)
     }
 
+    /// How many of the bytes received come after the command that was run last.
+    pub fn unread_bytes(&self) -> usize {
+        self.parser.unconsumed()
+    }
+
+    /// Describes the request that this session has just made, for the slow log.
+    pub fn summarize(&self, request: &Request, address: Option<SocketAddr>) -> RequestSummary {
+        RequestSummary::new(&self.client, request, address)
+    }
+
     /// Whether a call or an `ASYNC` request is in flight.
     pub fn is_waiting(&self) -> bool {
         self.client.awaited.is_some() || self.client.overlap.len() > 0
@@ -287,6 +297,7 @@ fn run(client: &mut Client, words: Arguments) -> Result<Option<Plan>> {
     if client.access.user_name().is_none() && !FOR_STRANGERS.contains(&command.name) {
         return Err(NOT_LOGGED_IN.into());
     }
+    client.command = command.name;
     let arguments = words.skip(1);
     dispatch(client, command, arguments).or_else(|error| match command.run {
         Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if error == DEFERRED => {

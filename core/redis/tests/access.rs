@@ -69,7 +69,7 @@ impl Rig {
                 self.requests.push(request);
                 Response::Answer(Answer::Overloaded)
             }
-            Call::Admin { .. } => panic!("no user here may administer"),
+            Call::Admin { .. } | Call::SlowLog(_) => panic!("no user here may administer"),
             Call::Locate(_) => Response::Location(None),
             Call::Moment => {
                 Response::Moment(Moment { now: Instant(0), wall: Timestamp(0), serial: 0 })

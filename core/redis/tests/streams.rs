@@ -54,6 +54,7 @@ impl Rig {
                 Some(Call::Moment) => {
                     Response::Moment(Moment { now: Instant(0), wall: Timestamp(0), serial: 0 })
                 }
+                Some(Call::SlowLog(_)) => Response::Refused("ERR there is no log".into()),
                 Some(Call::Facts) => Response::Facts(vec![]),
             };
             self.session.respond(response);

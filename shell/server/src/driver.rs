@@ -82,6 +82,7 @@ impl Driver {
                 node.clients.clone(),
                 index,
                 node.warden.policy(),
+                node.slow_log.clone(),
             ),
             post: Post {
                 peers: Peers::new(
@@ -154,7 +155,7 @@ impl Driver {
     fn turn(&mut self, now: Instant) {
         self.read_peers(now);
         self.trade_mail(now);
-        self.clients.read(&mut self.scratch);
+        self.clients.read(&mut self.scratch, now);
         self.take_calls(now);
         self.trade_mail(now);
         self.work(now);
@@ -262,6 +263,7 @@ impl Driver {
                 Call::Moment => {
                     Response::Moment(Moment { now, wall: system::wall_time(), serial: ticket.0 })
                 }
+                Call::SlowLog(call) => Response::SlowLog(self.post.node.slow_log.serve(call)),
                 Call::Facts => Response::Facts(monitor::facts(&self.post.node)),
             };
             self.clients.respond(ticket, response);
@@ -279,7 +281,10 @@ impl Post {
             Effect::Admin(ticket, answer) if clients::is_inquiry(ticket) => {
                 self.node.inquiries.answer(ticket, Heard::Admin(answer));
             }
-            Effect::Answer(ticket, answer) => clients.respond(ticket, Response::Answer(answer)),
+            Effect::Answer(ticket, answer) => {
+                clients.times.finish(ticket, &answer, now);
+                clients.respond(ticket, Response::Answer(answer));
+            }
             Effect::Located(ticket, found) => {
                 let location = found.map(|found| Location {
                     shard: found.shard.0,

@@ -30,6 +30,7 @@ mod peers;
 mod porter;
 mod ports;
 mod shared;
+mod slowlog;
 mod socket;
 mod system;
 mod users;

@@ -24,6 +24,7 @@ use crate::{
     peers::{CopyBudget, Roster},
     porter,
     shared::Shared,
+    slowlog::SlowLog,
     system::wall_time,
     users::Warden,
 };
@@ -66,6 +67,7 @@ pub fn live(config: &Config, files: &mut DataFiles, door: &mut Door) -> Result<E
         porter: porter.mailbox(),
         warden: Arc::new(Warden::start(config, mailboxes.clone())?),
         inquiries: Inquiries::default(),
+        slow_log: Arc::new(SlowLog::new(config.threads)),
         events: monitor::EventLog::default(),
         cache_allowance: shares.caches.into(),
         tallies: mailboxes.iter().map(|_| Mutex::default()).collect(),

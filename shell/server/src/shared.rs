@@ -22,6 +22,7 @@ use crate::{
     meter::Tally,
     monitor::EventLog,
     peers::{CopyBudget, Roster},
+    slowlog::SlowLog,
     users::Warden,
 };
 
@@ -36,6 +37,7 @@ pub struct Shared {
     pub porter: Arc<Mailbox<Option<Arrival>>>,
     pub warden: Arc<Warden>,
     pub inquiries: Inquiries,
+    pub slow_log: Arc<SlowLog>,
     pub events: EventLog,
     /// What the workers' caches may hold between them just now.
     pub cache_allowance: AtomicUsize,

@@ -11,6 +11,7 @@ pub mod overlap;
 mod scans;
 pub mod server;
 mod sets;
+pub mod slowlog;
 pub mod snapshots;
 mod strings;
 mod syntax;
@@ -40,6 +41,7 @@ const FAMILIES: &[(&str, &[Command])] = &[
     ("connection", connection::COMMANDS),
     ("server", server::COMMANDS),
     ("server", snapshots::COMMANDS),
+    ("server", slowlog::COMMANDS),
     ("server", acl::COMMANDS),
 ];
 

@@ -48,6 +48,7 @@ pub fn finish(client: &mut Client, Stub(place): Stub, response: Response) {
 
 fn compile(client: &mut Client, words: Arguments) -> Result<(Request, Awaited)> {
     let (command, arguments) = (resolve(words)?, words.skip(1));
+    client.command = command.name;
     let mut plan = Plan { position: 1, ..Plan::default() };
     let (call, awaited) = match command.run {
         Run::Read(compile) => {

@@ -7,10 +7,10 @@ use tallyport_model::Blob;
 use super::{
     Command, Keys,
     Run::{Alone, Constant},
-    introspection, subcommand,
+    introspection, slowlog, subcommand,
 };
 use crate::{
-    Call, Fact, Location,
+    Call, Fact, Location, SlowLogCall,
     client::{Awaited, Client},
     error::{Error, Limit, Result, quote},
     glob::Pattern,
@@ -26,7 +26,7 @@ pub const COMMANDS: &[Command] = &[
     Command::new("info", -1, Keys::None, Alone(info)).doc("[section...]", "Describes this node."),
     Command::new("config", -2, Keys::None, Alone(config)).doc(
         "(GET pattern... | SET (name value)...)",
-        "Returns the Redis settings that clients ask about.",
+        "Returns the Redis settings that clients ask about, and changes the slow log's.",
     ),
     Command::new("time", 1, Keys::None, Constant(time)).doc("", "Returns this node's wall time."),
     Command::new("function", -2, Keys::None, Constant(function))
@@ -136,14 +136,18 @@ fn config(client: &mut Client, arguments: Arguments) -> Result {
     if verb == b"set" {
         let pairs = patterns.pairs().filter(|_| !patterns.is_empty());
         let is_a_change = |(name, value): &(&[u8], &[u8])| {
-            !LAYOUT_HINTS.iter().any(|hint| is(name, hint))
+            !slowlog::is_setting(name)
+                && !LAYOUT_HINTS.iter().any(|hint| is(name, hint))
                 && !SETTINGS.iter().any(|setting| is(name, setting.0) && is(value, setting.1))
         };
         return match pairs.ok_or_else(|| Error::arity("config|set"))?.find(is_a_change) {
             Some((name, _)) => {
                 Err(format!("ERR Tallyport does not support changing {}", quote(name)).into())
             }
-            None => client.ok(),
+            None => match slowlog::configure(patterns.pairs().into_iter().flatten())? {
+                Some(change) => client.call(Call::SlowLog(change), Awaited::SlowLog),
+                None => client.ok(),
+            },
         };
     }
     if verb != b"get" {
@@ -158,8 +162,19 @@ fn config(client: &mut Client, arguments: Arguments) -> Result {
     let patterns = patterns.iter().map(|pattern| Pattern::new(&pattern.to_ascii_lowercase()));
     let patterns = patterns.collect::<Result<Vec<_>>>()?;
     let is_wanted = |name: &str| patterns.iter().any(|pattern| pattern.matches(name.as_bytes()));
-    let found: Vec<_> = SETTINGS.iter().filter(|(name, _)| is_wanted(name)).collect();
-    client.replies.map(found.len());
-    found.iter().for_each(|(name, value)| client.replies.entry(name, value));
+    let names =
+        SETTINGS.iter().map(|(name, _)| *name).chain([slowlog::THRESHOLD, slowlog::MAX_LEN]);
+    let names: Vec<_> = names.filter(|name| is_wanted(name)).collect();
+    if names.iter().any(|name| slowlog::is_setting(name.as_bytes())) {
+        return client.call(Call::SlowLog(SlowLogCall::Settings), Awaited::Settings(names));
+    }
+    reply_with_settings(&names, &[], &mut client.replies);
     Ok(())
+}
+
+/// `variable` has the values of those of the named settings that are not constant.
+pub fn reply_with_settings(names: &[&str], variable: &[(&str, &str)], replies: &mut Replies) {
+    replies.map(names.len());
+    let found = SETTINGS.iter().chain(variable).filter(|(name, _)| names.contains(name));
+    found.for_each(|(name, value)| replies.entry(name, value));
 }

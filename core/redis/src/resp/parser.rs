@@ -97,6 +97,11 @@ impl Parser {
         self.oversized = None;
     }
 
+    /// How many bytes there are from the start of the current command on.
+    pub fn unconsumed(&self) -> usize {
+        self.buffer.len() - self.start
+    }
+
     /// Keeps the current command and all that follow, until [`Parser::unmark`].
     pub fn mark(&mut self) {
         self.mark = Some(self.start);

@@ -7,6 +7,8 @@
 //! A connection with many `ASYNC` requests in flight is written only now and then, so that its
 //! replies share packets.
 
+mod timing;
+
 use std::{
     io::ErrorKind,
     sync::{
@@ -24,7 +26,8 @@ use tallyport_model::{
 };
 use tallyport_redis::{Call, Policy, Response, Session, Stub};
 
-use crate::socket::Socket;
+use self::timing::{InputTimes, RequestTimes};
+use crate::{slowlog::SlowLog, socket::Socket};
 
 /// The most that one connection may have read in a turn.
 const READ_PER_TURN: usize = 64 << 10;
@@ -81,6 +84,7 @@ impl ClientLoad {
 struct Connection {
     socket: Socket,
     session: Session,
+    input_times: InputTimes,
     /// A call that has had to wait for the next turn.
     deferred: Option<Call>,
     /// The call in flight.
@@ -102,6 +106,7 @@ struct Connection {
 }
 
 pub struct Clients {
+    pub times: RequestTimes,
     registry: Registry,
     load: Arc<ClientLoad>,
     worker: usize,
@@ -130,8 +135,10 @@ impl Clients {
         load: Arc<ClientLoad>,
         worker: u16,
         policy: Arc<Policy>,
+        slow_log: Arc<SlowLog>,
     ) -> Clients {
         Clients {
+            times: RequestTimes::new(slow_log, worker.into()),
             registry,
             load,
             worker: worker.into(),
@@ -151,6 +158,7 @@ impl Clients {
 
     pub fn accept(&mut self, socket: Socket, client_id: u64) {
         let key = self.connections.insert(Connection {
+            input_times: InputTimes::new(socket.peer_address()),
             socket,
             session: Session::new(client_id).under(self.policy.clone()),
             deferred: None,
@@ -190,13 +198,16 @@ impl Clients {
     }
 
     /// Reads once from each connection that has something, and has room for it.
-    pub fn read(&mut self, scratch: &mut [u8]) {
+    pub fn read(&mut self, scratch: &mut [u8], now: Instant) {
         for position in 0..self.listed.len() {
             let key = self.listed[position];
             let Some(connection) = self.connections.get_mut(key) else { continue };
             if connection.session.wants_input() && !connection.ended {
                 match connection.socket.read(&mut scratch[..READ_PER_TURN]) {
-                    Ok(bytes) => connection.session.receive(bytes),
+                    Ok(bytes) => {
+                        connection.input_times.note_read(bytes.len(), &connection.session, now);
+                        connection.session.receive(bytes);
+                    }
                     Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
                         connection.ended = true;
                     }
@@ -237,11 +248,17 @@ impl Clients {
                     }
                     call => call,
                 };
+                if let Call::Request(request) = &call {
+                    let source = (&connection.session, &mut connection.input_times);
+                    self.times.start((ticket, request), source, now);
+                }
                 return Some((ticket, call));
             }
             if let Some((stub, request)) = connection.session.take_async() {
                 let ticket = new_ticket();
                 connection.stubs.insert(ticket, stub);
+                let source = (&connection.session, &mut connection.input_times);
+                self.times.start((ticket, &request), source, now);
                 self.to_poll.push(key);
                 return Some((ticket, Call::Request(request)));
             }

@@ -26,7 +26,13 @@ impl Node {
     fn new(max_buffered: usize) -> Node {
         let poll = Poll::new().unwrap();
         let load = Arc::new(ClientLoad::new(1, max_buffered));
-        let clients = Clients::new(poll.registry().try_clone().unwrap(), load, 0, Arc::default());
+        let clients = Clients::new(
+            poll.registry().try_clone().unwrap(),
+            load,
+            0,
+            Arc::default(),
+            Arc::new(SlowLog::new(1)),
+        );
         Node { poll, clients, scratch: vec![0; READ_PER_TURN] }
     }
 
@@ -48,7 +54,7 @@ impl Node {
             self.poll.poll(&mut events, Some(limit)).unwrap();
             assert!(limit.is_zero() || !events.is_empty(), "a connection was forgotten");
             events.iter().for_each(|event| self.clients.note(event));
-            self.clients.read(&mut self.scratch);
+            self.clients.read(&mut self.scratch, Instant(0));
             while let Some((ticket, call)) = self.clients.next_call(Instant(0)) {
                 let Call::Request(Request::Read(steps) | Request::MergedRead(steps)) = call else {
                     panic!("{call:?}")
@@ -109,7 +115,7 @@ fn a_read_that_is_retried_alone_does_not_get_its_time_over_again() {
     let (first, _) = loop {
         node.poll.poll(&mut events, None).unwrap();
         events.iter().for_each(|event| node.clients.note(event));
-        node.clients.read(&mut node.scratch);
+        node.clients.read(&mut node.scratch, Instant(0));
         if let Some(call) = node.clients.next_call(at(1)) {
             break call;
         }
@@ -149,7 +155,7 @@ fn async_replies_gather_for_a_moment_while_many_more_are_due() {
     while tickets.len() < 3 * WORTH_GATHERING {
         node.poll.poll(&mut events, None).unwrap();
         events.iter().for_each(|event| node.clients.note(event));
-        node.clients.read(&mut node.scratch);
+        node.clients.read(&mut node.scratch, Instant(0));
         tickets.extend(std::iter::from_fn(|| Some(node.clients.next_call(Instant(0))?.0)));
     }
     let mut is_held_after = |answers: usize, now| {

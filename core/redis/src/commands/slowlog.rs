@@ -1,0 +1,229 @@
+//! `SLOWLOG`, and its two settings. The node keeps the log, and this module words it as Redis does.
+//!
+//! Stock clients expect exactly six items in an entry, so the time by stage goes among the
+//! command's arguments, as the last one. An entry has no values in it, only IDs and keys, and a
+//! user sees only those of them that it may read.
+
+use std::{fmt::Write, net::SocketAddr, time::Duration};
+
+use tallyport_model::{
+    Blob,
+    request::Request,
+    stages::{Stage, StageTimes},
+};
+
+use super::{Command, Keys, Run::Alone, subcommand};
+use crate::{
+    Call,
+    client::{Awaited, Client},
+    error::{Error, Result, quote},
+    limits::MAX_SLOW_LOG_ENTRIES,
+    resp::{Arguments, integer, is},
+};
+
+pub const COMMANDS: &[Command] = &[Command::new("slowlog", -2, Keys::None, Alone(slowlog)).doc(
+    "(GET [count] | LEN | RESET | HELP)",
+    "Shows or empties this node's log of slow requests.",
+)];
+
+pub const THRESHOLD: &str = "slowlog-log-slower-than";
+pub const MAX_LEN: &str = "slowlog-max-len";
+
+const DEFAULT_COUNT: usize = 10;
+/// A longer key or client name is cut short, as Redis cuts arguments.
+const MAX_NAME_BYTES: usize = 128;
+const HELP: [&str; 11] = [
+    "SLOWLOG <subcommand> [<arg> [value] [opt] ...]. Subcommands are:",
+    "GET [<count>]",
+    "    Return this node's newest <count> slow requests (default: 10; -1 for all). Each has an id,",
+    "    a Unix time, its microseconds, the command with its ID and keys, the client's address",
+    "    and the client's name. The command's last word gives the result and the time by stage.",
+    "LEN",
+    "    Return how many entries there are.",
+    "RESET",
+    "    Remove all the entries.",
+    "HELP",
+    "    Print this help.",
+];
+
+/// What a session asks of the node's slow log.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum SlowLogCall {
+    /// Wants this many [`SlowLogResponse::Entries`] at most, the newest first.
+    Get(usize),
+    /// Wants [`SlowLogResponse::Len`].
+    Len,
+    /// Wants [`SlowLogResponse::Done`].
+    Reset,
+    /// Wants [`SlowLogResponse::Settings`].
+    Settings,
+    /// Changes the settings that are given. Wants [`SlowLogResponse::Done`].
+    Configure { threshold_micros: Option<i64>, max_len: Option<usize> },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum SlowLogResponse {
+    Entries(Vec<SlowRequest>),
+    Len(usize),
+    /// A negative threshold turns the log off.
+    Settings {
+        threshold_micros: i64,
+        max_len: usize,
+    },
+    Done,
+}
+
+/// Who asked for what, without any values.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RequestSummary {
+    /// In lower case.
+    pub command: &'static str,
+    /// The request's ID if it has one, and then its first few distinct keys.
+    pub names: [Option<Blob>; 4],
+    /// Whether it has keys that are not among `names`.
+    pub has_more_keys: bool,
+    pub client_address: Option<SocketAddr>,
+    pub client_name: Blob,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SlowRequest {
+    pub id: u64,
+    pub unix_seconds: u64,
+    pub duration: Duration,
+    pub summary: RequestSummary,
+    /// Such as `committed` or `OVERLOADED`.
+    pub result: &'static str,
+    pub stages: StageTimes,
+}
+
+impl RequestSummary {
+    pub(crate) fn new(client: &Client, request: &Request, address: Option<SocketAddr>) -> Self {
+        let (id, steps) = match request {
+            Request::Sequel { request, .. } => return Self::new(client, request, address),
+            Request::Write { steps, label } => (label.as_ref().map(|label| &label.id), &steps[..]),
+            Request::Read(steps) | Request::MergedRead(steps) | Request::ReadPinned(_, steps) => {
+                (None, &steps[..])
+            }
+            Request::Abort { label, .. } => (Some(&label.id), &[][..]),
+            Request::Outcome { id } | Request::Peek { id } => (Some(id), &[][..]),
+            _ => (None, &[][..]),
+        };
+        let mut names = [id.cloned(), None, None, None];
+        let has_more_keys = steps.iter().any(|step| {
+            let mut places = names.iter_mut();
+            let place = places.find(|name| name.as_ref().is_none_or(|name| *name == step.key));
+            place.map(|place| place.get_or_insert_with(|| step.key.clone())).is_none()
+        });
+        let command = client.command;
+        let client_name =
+            client.name.get(..MAX_NAME_BYTES).map_or_else(|| client.name.clone(), Blob::new);
+        RequestSummary { command, names, has_more_keys, client_address: address, client_name }
+    }
+}
+
+fn slowlog(client: &mut Client, arguments: Arguments) -> Result {
+    let (verb, rest) = subcommand(arguments);
+    let call = match (&verb[..], rest.len()) {
+        (b"get", 0) => SlowLogCall::Get(DEFAULT_COUNT),
+        (b"get", 1) => SlowLogCall::Get(match integer(&rest[0]) {
+            Ok(-1) => usize::MAX,
+            Ok(count @ 0..) => count as usize,
+            _ => return Err("ERR count should be greater than or equal to -1".into()),
+        }),
+        (b"len", 0) => SlowLogCall::Len,
+        (b"reset", 0) => SlowLogCall::Reset,
+        (b"help", 0) => {
+            client.replies.array(HELP.len());
+            HELP.into_iter().for_each(|line| client.replies.status(line));
+            return Ok(());
+        }
+        (b"get" | b"len" | b"reset" | b"help", _) => {
+            return Err(Error::arity(&format!("slowlog|{}", verb.escape_ascii())));
+        }
+        _ => return Err(Error::unknown_subcommand("SLOWLOG", &arguments[0])),
+    };
+    client.call(Call::SlowLog(call), Awaited::SlowLog)
+}
+
+pub fn is_setting(name: &[u8]) -> bool {
+    is(name, THRESHOLD) || is(name, MAX_LEN)
+}
+
+/// The change that these arguments of `CONFIG SET` ask for, if any is a setting of the slow log.
+pub fn configure<'a>(
+    pairs: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+) -> Result<Option<SlowLogCall>> {
+    let (mut threshold_micros, mut max_len) = (None, None);
+    for (name, value) in pairs.filter(|(name, _)| is_setting(name)) {
+        let is_threshold = is(name, THRESHOLD);
+        let (least, most) = if is_threshold { (-1, i64::MAX) } else { (0, MAX_SLOW_LOG_ENTRIES) };
+        let number = integer(value).ok().filter(|number| (least..=most).contains(number));
+        let number =
+            number.ok_or_else(|| format!("ERR {} must be from {least} to {most}", quote(name)))?;
+        match is_threshold {
+            true => threshold_micros = Some(number),
+            false => max_len = Some(number as usize),
+        }
+    }
+    let changes = threshold_micros.is_some() || max_len.is_some();
+    Ok(changes.then_some(SlowLogCall::Configure { threshold_micros, max_len }))
+}
+
+pub fn reply(client: &mut Client, response: SlowLogResponse) {
+    match response {
+        SlowLogResponse::Entries(entries) => {
+            client.replies.array(entries.len());
+            entries.iter().for_each(|entry| reply_with_entry(client, entry));
+        }
+        SlowLogResponse::Len(length) => client.replies.integer(length as i64),
+        SlowLogResponse::Settings { .. } | SlowLogResponse::Done => client.replies.ok(),
+    }
+}
+
+fn reply_with_entry(Client { replies, access, .. }: &mut Client, entry: &SlowRequest) {
+    let RequestSummary { command, names, has_more_keys, client_address, client_name } =
+        &entry.summary;
+    let show = |name: &Blob| match access.may_read(name) {
+        true => shorten(name),
+        false => b"(redacted)".to_vec(),
+    };
+    let mut words = vec![command.to_uppercase().into_bytes()];
+    words.extend(names.iter().flatten().map(show));
+    words.extend(has_more_keys.then(|| b"... (more keys)".to_vec()));
+    words.push(explain(entry).into_bytes());
+
+    replies.array(6);
+    replies.integer(entry.id as i64);
+    replies.integer(entry.unix_seconds as i64);
+    replies.integer(entry.duration.as_micros() as i64);
+    replies.array(words.len());
+    words.iter().for_each(|word| replies.bulk(word));
+    replies.bulk(client_address.map(|address| address.to_string()).unwrap_or_default());
+    replies.bulk(&client_name[..]);
+}
+
+fn shorten(name: &[u8]) -> Vec<u8> {
+    match name.split_at_checked(MAX_NAME_BYTES) {
+        Some((start, rest @ [_, ..])) => {
+            [start, format!("... ({} more bytes)", rest.len()).as_bytes()].concat()
+        }
+        _ => name.to_vec(),
+    }
+}
+
+/// Such as `(committed prepare=900us lock=31000us decide=1200us)`. The times add up to the
+/// duration, and `other` is whatever no stage accounts for.
+fn explain(entry: &SlowRequest) -> String {
+    let stages = Stage::ALL.map(|stage| (stage.name(), entry.stages.get(stage).as_micros()));
+    let explained: u128 = stages.iter().map(|(_, micros)| micros).sum();
+    let other = ("other", entry.duration.as_micros().saturating_sub(explained));
+    let mut text = format!("({}", entry.result);
+    for (name, micros) in stages.into_iter().chain([other]).filter(|(_, micros)| *micros > 0) {
+        write!(text, " {name}={micros}us").expect("a string takes any text");
+    }
+    if entry.stages.retries > 0 {
+        write!(text, " retries={}", entry.stages.retries).expect("a string takes any text");
+    }
+    text + ")"
+}

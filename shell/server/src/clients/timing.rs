@@ -1,0 +1,155 @@
+//! Times each request, from when its last byte was read until it is answered, for the slow log.
+//!
+//! The time is the worker's own, which is read once a turn, so a fast request costs no system call
+//! and no allocation: only a summary that is put in a table and taken out again.
+
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
+
+use tallyport_model::{
+    HashMap, Instant,
+    request::{Answer, Outcome, Request, Ticket},
+    stages::{Stage, StageTimes},
+};
+use tallyport_redis::{RequestSummary, Session, SlowRequest};
+
+use crate::{slowlog::SlowLog, system};
+
+/// Further reads are counted as part of the last, so a trickle of bytes cannot use up memory.
+const MAX_READS_REMEMBERED: usize = 16;
+
+/// When the input that one connection has yet to run was read.
+pub struct InputTimes {
+    client_address: Option<SocketAddr>,
+    received: u64,
+    /// For each read, the value of `received` after it, and its time.
+    reads: VecDeque<(u64, Instant)>,
+}
+
+impl InputTimes {
+    pub fn new(client_address: Option<SocketAddr>) -> InputTimes {
+        InputTimes { client_address, received: 0, reads: VecDeque::new() }
+    }
+
+    /// `session` has yet to be given these bytes.
+    pub fn note_read(&mut self, bytes: usize, session: &Session, now: Instant) {
+        if bytes == 0 {
+            return;
+        }
+        self.forget_before(self.received.saturating_sub(session.unread_bytes() as u64));
+        self.received += bytes as u64;
+        self.reads.truncate(MAX_READS_REMEMBERED - 1);
+        self.reads.push_back((self.received, now));
+    }
+
+    /// When the end of the command that the session has just run was read.
+    fn arrival(&mut self, session: &Session) -> Option<Instant> {
+        self.forget_before(self.received.saturating_sub(session.unread_bytes() as u64));
+        self.reads.front().map(|&(_, time)| time)
+    }
+
+    fn forget_before(&mut self, offset: u64) {
+        while self.reads.pop_front_if(|(end, _)| *end < offset).is_some() {}
+    }
+}
+
+/// One worker's requests in flight. One whose client has gone is still logged, if it was slow.
+pub struct RequestTimes {
+    log: Arc<SlowLog>,
+    worker: usize,
+    in_flight: HashMap<Ticket, Started>,
+    /// The coordinator's account of the request that it is about to answer.
+    stages: Option<(Ticket, StageTimes)>,
+}
+
+struct Started {
+    summary: RequestSummary,
+    arrived: Instant,
+    pipeline: Duration,
+}
+
+impl RequestTimes {
+    pub fn new(log: Arc<SlowLog>, worker: usize) -> RequestTimes {
+        RequestTimes { log, worker, in_flight: HashMap::default(), stages: None }
+    }
+
+    pub fn start(
+        &mut self,
+        (ticket, request): (Ticket, &Request),
+        (session, input): (&Session, &mut InputTimes),
+        now: Instant,
+    ) {
+        if self.log.threshold().is_some() {
+            let summary = session.summarize(request, input.client_address);
+            let arrived = input.arrival(session).unwrap_or(now);
+            self.in_flight.insert(ticket, Started { summary, arrived, pipeline: now - arrived });
+        }
+    }
+
+    pub fn note_stages(&mut self, ticket: Ticket, stages: StageTimes) {
+        self.stages = Some((ticket, stages));
+    }
+
+    pub fn finish(&mut self, ticket: Ticket, answer: &Answer, now: Instant) {
+        let Some(Started { summary, arrived, pipeline }) = self.in_flight.remove(&ticket) else {
+            return;
+        };
+        let duration = now - arrived;
+        if self.log.threshold().is_some_and(|threshold| duration >= threshold) {
+            let stages = self.stages.take().filter(|(of, _)| *of == ticket);
+            let mut stages = stages.map(|(_, stages)| stages).unwrap_or_default();
+            stages.add(Stage::Pipeline, pipeline);
+            let (id, unix_seconds) = (self.log.next_id(), system::wall_time().0 / 1_000_000_000);
+            let result = result_of(answer);
+            let entry = SlowRequest { id, unix_seconds, duration, summary, result, stages };
+            self.log.push(self.worker, entry);
+        }
+    }
+}
+
+fn result_of(answer: &Answer) -> &'static str {
+    match answer {
+        Answer::Final(Outcome::Committed { .. }) => "committed",
+        Answer::Final(Outcome::Aborted(_)) => "aborted",
+        Answer::Unavailable | Answer::DiskFull => "UNAVAILABLE",
+        Answer::Overloaded => "OVERLOADED",
+        Answer::Unknown => "UNKNOWN",
+        _ => "answered",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_redis::{Call, Response, SlowLogCall, SlowLogResponse};
+
+    use super::*;
+
+    /// Three writes arrive in two reads, and each is answered at the given time.
+    #[test]
+    fn a_command_waits_in_the_pipeline_from_when_its_last_byte_was_read() {
+        let at = |millis| Instant(0) + Duration::from_millis(millis);
+        let log = Arc::new(SlowLog::new(1));
+        let mut times = RequestTimes::new(log.clone(), 0);
+        let (mut session, mut input) = (Session::new(1), InputTimes::new(None));
+        let reads = [(0, "SET a 1\r\nSET b 1\r\nSET c"), (90, " 1\r\n"), (200, "SET d 1\r\n")];
+        let mut reads = reads.into_iter().peekable();
+        for (start, end) in [(0, 100), (100, 101), (101, 130), (200, 201)] {
+            while let Some((time, bytes)) = reads.next_if(|(time, _)| *time <= start) {
+                input.note_read(bytes.len(), &session, at(time));
+                session.receive(bytes.as_bytes());
+            }
+            let Some(Call::Request(request)) = session.poll() else { panic!() };
+            times.start((Ticket(start), &request), (&session, &mut input), at(start));
+            times.finish(Ticket(start), &Answer::Overloaded, at(end));
+            session.respond(Response::Answer(Answer::Overloaded));
+        }
+        let SlowLogResponse::Entries(entries) = log.serve(SlowLogCall::Get(9)) else { panic!() };
+        let millis = |entry: &SlowRequest| {
+            (entry.duration.as_millis(), entry.stages.get(Stage::Pipeline).as_millis())
+        };
+        assert_eq!(
+            entries.iter().map(millis).collect::<Vec<_>>(),
+            [(40, 11), (101, 100), (100, 0)]
+        );
+        assert!(times.in_flight.is_empty());
+    }
+}
