@@ -184,6 +184,9 @@ proptest! {
         commands in vec(command(), 1..40),
         sizes in vec(1..400usize, 1..8),
     ) {
+        // So many failed logins rightly end the connection, and the rest then get no reply.
+        let logins = commands.iter().filter(|words| words[0] == b"auth").count();
+        prop_assume!(logins < tallyport_redis::limits::MAX_FAILED_LOGINS.into());
         let bytes: Vec<u8> = commands.iter().flat_map(encode).collect();
         let (dribbled, chunked) = (Rig::run(&bytes, &[1]), Rig::run(&bytes, &sizes));
         prop_assert_eq!(count_replies(&chunked.replies), commands.len());
