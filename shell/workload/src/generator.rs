@@ -26,8 +26,6 @@ use crate::{
     wire::{Kind, Leaders, Pool, Reply, Request},
 };
 
-/// An arrival that is noticed later than this counts towards voiding the run.
-const LATE: Duration = Duration::from_millis(5);
 const SECOND: Duration = Duration::from_secs(1);
 /// How long after the end of a run its persistent clients go on resending.
 const PERSISTENCE: Duration = Duration::from_secs(30);
@@ -38,6 +36,8 @@ const REFUSALS_PER_SAMPLE: u32 = 64;
 pub struct Schedule {
     pub start: Instant,
     pub seconds: u32,
+    /// An arrival that is noticed later than this counts towards voiding the run.
+    pub late_after: Duration,
     pub pace: Pace,
     pub retries: RetryPolicy,
     /// The transactions a second that this thread and its peers offer together, in an open loop.
@@ -179,7 +179,7 @@ impl<'a, E: Economy> Generator<'a, E> {
         while self.next_arrival <= now && self.next_arrival < self.end() {
             let at = self.next_arrival;
             for _ in 0..burst {
-                self.second.counts.late += u64::from(now - at > LATE);
+                self.second.counts.late += u64::from(now - at > self.schedule.late_after);
                 let read = self.lane.rng.random_range(0..kinds).checked_sub(1);
                 let odds = self.schedule.retries.persistent;
                 let persistent = odds.is_some_and(|odds| self.lane.rng.random_ratio(1, odds));
@@ -215,14 +215,15 @@ impl<'a, E: Economy> Generator<'a, E> {
                 false => self.submit(pool, arrival, call, now),
             }
         }
-        for kind in [Kind::Write, Kind::Read] {
-            self.drop_overdue(kind, now);
-            while let Some(arrival) =
-                self.backlogs[kind as usize].pop_front_if(|_| pool.has_room(kind))
-            {
-                let call = self.build(arrival);
-                self.submit(pool, arrival, call, now);
-            }
+        [Kind::Write, Kind::Read].into_iter().for_each(|kind| self.drop_overdue(kind, now));
+        // Oldest first, so that on shared connections neither kind crowds the other out.
+        while let Some(&arrival) = (self.backlogs.iter().filter_map(VecDeque::front))
+            .filter(|arrival| pool.has_room(arrival.kind()))
+            .min_by_key(|arrival| arrival.at)
+        {
+            self.backlogs[arrival.kind() as usize].pop_front();
+            let call = self.build(arrival);
+            self.submit(pool, arrival, call, now);
         }
     }
 

@@ -23,6 +23,7 @@ use crate::{
 const REQUESTS_PER_THREAD: usize = 40_000;
 const WORKERS_PER_THREAD: usize = 32;
 const BYSTANDER_CONNECTIONS: usize = 256;
+const LATE_AFTER: Duration = Duration::from_millis(5);
 const TIME_TO_CONNECT: Duration = Duration::from_millis(500);
 
 pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -> Result<Run> {
@@ -66,6 +67,7 @@ pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -
     let schedule = Schedule {
         start,
         seconds: options.warmup + options.duration(),
+        late_after: late_after(options),
         pace,
         retries: RetryPolicy::new(options),
         rate: options.rate,
@@ -127,6 +129,13 @@ fn pace(economy: &impl Economy, options: &Options) -> Result<Pace> {
     }
     ensure!(options.surge.is_none() || !pace.closed_loop, "a closed loop cannot have a --surge");
     Ok(pace)
+}
+
+/// A surge has thousands of replies in one turn of the generator, which makes its turns long. That
+/// delay counts as latency, so it is harmless while it is small beside the budget.
+fn late_after(options: &Options) -> Duration {
+    let fifth_of_budget = Duration::try_from_secs_f64(options.budget / 5e3).unwrap_or_default();
+    if options.surge.is_some() { LATE_AFTER.max(fifth_of_budget) } else { LATE_AFTER }
 }
 
 fn kinds(pace: Pace) -> &'static [Kind] {

@@ -27,7 +27,7 @@ fn count(result: &Value, what: &str) -> u64 {
 
 /// Each case is some damage, what the check must then say, and the repair.
 #[track_caller]
-fn check_catches(cluster: &Cluster, workload: &str, cases: &[(&str, &str, &str)]) {
+pub fn check_catches(cluster: &Cluster, workload: &str, cases: &[(&str, &str, &str)]) {
     let (mut session, check) = (Session::open(cluster.host(0)), format!("check {workload}"));
     let mut run = |commands: &str| assert!(!session.ask(commands).starts_with('-'), "{commands}");
     for (damage, expected, repair) in cases {

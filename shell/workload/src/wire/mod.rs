@@ -5,6 +5,8 @@ mod link;
 mod pool;
 mod resp;
 mod sweep;
+#[cfg(test)]
+mod tests;
 
 use std::{
     net::{SocketAddr, TcpStream, ToSocketAddrs},

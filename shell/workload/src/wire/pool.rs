@@ -184,10 +184,11 @@ impl<T> Pool<T> {
 
     /// Whether too few requests wait to fill the connections that could take them.
     pub fn has_room(&self, kind: Kind) -> bool {
-        let line = &self.lines[kind as usize];
         if self.gather.is_some() {
-            return line.waiting < self.links.len() * ASYNC_MAX / 4;
+            let waiting: usize = self.lines.iter().map(|line| line.waiting).sum();
+            return waiting < self.links.len() * ASYNC_MAX / 2;
         }
+        let line = &self.lines[kind as usize];
         let batches: usize = line.idle.iter().map(|idle| idle.len() + 1).sum();
         line.waiting < batches * line.batch_max
     }
