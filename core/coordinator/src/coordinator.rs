@@ -1,6 +1,7 @@
 //! The requests in flight: how each is admitted, driven by replies and by time, and answered.
 
 mod shedding;
+mod timing;
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,6 +11,8 @@ use tallyport_model::{
     Address, Blob, Clock, GroupId, HashMap, Instant, NodeId, Place, Slot, probe,
     protocol::{Attempt, ToCoordinator},
     request::{Answer, Request, Ticket},
+    stages::{Stage, StageTimer},
+    work::Work,
 };
 
 use self::shedding::SheddingEpisode;
@@ -44,6 +47,8 @@ pub struct Coordinator {
     bulk: usize,
     last_serial: u64,
     shedding: Option<SheddingEpisode>,
+    /// A call that takes this long reports its time by stage.
+    slow_threshold: Option<Duration>,
     next_sweep: Instant,
 }
 
@@ -68,6 +73,9 @@ struct Call {
     /// The shard in whose `awaiting_leader` it is listed.
     awaits_leader: Option<GroupId>,
     is_to_poll: bool,
+    /// The shard that has said that its current attempt is waiting for a lock.
+    locked_on: Option<GroupId>,
+    timer: StageTimer,
     /// Its part of [`Coordinator::bulk`].
     bulk: usize,
 }
@@ -93,6 +101,7 @@ impl Coordinator {
             bulk: 0,
             last_serial: 0,
             shedding: None,
+            slow_threshold: None,
             next_sweep: Instant(0),
         }
     }
@@ -151,6 +160,8 @@ impl Coordinator {
             queued: None,
             awaits_leader: None,
             is_to_poll: false,
+            locked_on: None,
+            timer: StageTimer::start(Stage::Admission, clock.now()),
             bulk,
         });
         self.admit(place, false, clock);
@@ -283,7 +294,8 @@ impl Coordinator {
     /// A shard has done its part of a call, so it has room for another.
     fn note_reply(&mut self, name: Attempt, shard: GroupId, now: Instant) {
         let Some(&place) = self.current.get(&name) else { return };
-        let permits = &mut self.calls[place].permits;
+        let Call { permits, locked_on, .. } = &mut self.calls[place];
+        locked_on.take_if(|it| *it == shard);
         if let Some(at) = permits.iter().position(|it| it.limiter == Admission::shard(shard)) {
             self.admission.complete(permits.swap_remove(at), now);
         }
@@ -300,6 +312,7 @@ impl Coordinator {
     ) {
         self.note_reply(name, shard, now);
         let Some(&place) = self.current.get(&name) else { return };
+        self.calls[place].locked_on = Some(shard);
         self.release_shard_permits(place, |_, _| true);
         let (call, Some(key)) = (&mut self.calls[place], key) else { return };
         let (limiter, event) = self.admission.note_contention(shard, key, call.task.is_read(), now);
@@ -441,9 +454,11 @@ impl Coordinator {
             }
         }
         self.keep_track_of(place);
+        self.calls[place].note_stage(clock.now());
     }
 
     fn poll(&mut self, place: usize, clock: &mut Clock) -> Progress {
+        Work::CoordinatorPoll.count();
         let (call, world) = (&mut self.calls[place], &mut self.world);
         if call.queued.is_some() {
             call.task.poll_while_queued(world, clock);
@@ -504,6 +519,7 @@ impl Coordinator {
         let call = &mut self.calls[place];
         let current = call.task.current();
         if current != call.current {
+            call.locked_on = None;
             if let Some(old) = std::mem::replace(&mut call.current, current) {
                 self.current.remove(&old);
             }
@@ -516,6 +532,7 @@ impl Coordinator {
     }
 
     fn finish(&mut self, place: usize, answer: Answer, now: Instant) {
+        self.report_if_slow(place, now);
         let call = self.calls.remove(place);
         let was_served = matches!(answer, Answer::Final(_) | Answer::Snapshot { .. });
         for permit in call.permits {

@@ -44,6 +44,7 @@ use tallyport_model::{
     event::Event,
     protocol::ToShard,
     request::{Answer, Ticket},
+    stages::StageTimes,
 };
 
 /// What a coordinator needs of the shard map.
@@ -55,8 +56,19 @@ pub trait Directory: Send + Sync {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Effect {
-    Send { to: Address, message: ToShard },
-    Answer { ticket: Ticket, answer: Answer },
+    Send {
+        to: Address,
+        message: ToShard,
+    },
+    Answer {
+        ticket: Ticket,
+        answer: Answer,
+    },
+    /// Comes just before the answer to a request that was slow.
+    Slow {
+        ticket: Ticket,
+        stages: StageTimes,
+    },
     Event(Event),
 }
 

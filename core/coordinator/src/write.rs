@@ -10,6 +10,7 @@ use tallyport_model::{
     Clock, GroupId, Instant, Slot, Timestamp, probe,
     protocol::{Attempt, Contender, Decide, Done, Pass, Reading, Refusal, ToCoordinator, ToShard},
     request::{Answer, Label, Outcome, max_reply_bytes},
+    stages::Stage,
     step::{Edit, Fault, MAX_VALUE_BYTES, Op, Output, Reason, Step},
 };
 
@@ -38,6 +39,8 @@ pub struct Write {
     phase: Phase,
     submitted: Instant,
     first_birth: Option<Timestamp>,
+    /// Attempts after the first.
+    pub retries: u16,
     /// Whether an attempt may have committed without our hearing of it.
     doubt: bool,
     /// Whether an older transaction is waiting for this attempt's locks.
@@ -96,11 +99,21 @@ impl Write {
             phase,
             submitted: now,
             first_birth: None,
+            retries: 0,
             doubt: false,
             is_wounded: false,
             guard_check: None,
             next_guard_check: now,
             unproven_failure: None,
+        }
+    }
+
+    pub fn stage(&self) -> Stage {
+        match self.phase {
+            _ if self.unproven_failure.is_some() => Stage::Read,
+            Phase::Resting { .. } => Stage::Backoff,
+            Phase::Preparing { .. } => Stage::Prepare,
+            Phase::Deciding(_) => Stage::Decide,
         }
     }
 
@@ -252,6 +265,7 @@ impl Write {
     fn prepare(&mut self, anchor: usize, world: &mut World, clock: &mut Clock) {
         let (attempt, now) = (world.name(clock), clock.now());
         world.counters.retries += u64::from(self.first_birth.is_some());
+        self.retries = self.retries.saturating_add(self.first_birth.is_some().into());
         (self.anchor, self.reply_bytes) = (anchor, 0);
         let contender = Contender {
             attempt,

@@ -93,6 +93,10 @@ impl StageTimer {
         }
     }
 
+    pub fn set_retries(&mut self, retries: u16) {
+        self.times.retries = retries;
+    }
+
     pub fn times_until(&self, now: Instant) -> StageTimes {
         let mut times = self.times;
         times.add(self.stage, now - self.since);

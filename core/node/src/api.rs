@@ -11,6 +11,7 @@ use tallyport_model::{
     placement::{AdminAnswer, AdminRequest, Leading, ShardMap},
     request::{Answer, Request, Ticket},
     rows::{Query, Row},
+    stages::StageTimes,
 };
 use tallyport_placement::{self as placement, Identity};
 use tallyport_replication as replication;
@@ -95,6 +96,8 @@ pub type QuickLoad<'a> = dyn FnMut(GroupId, &Query) -> Option<Vec<Row>> + 'a;
 #[derive(Debug)]
 pub enum Effect {
     Answer(Ticket, Answer),
+    /// Comes just before the answer to a request that reached the worker's slow threshold.
+    Slow(Ticket, StageTimes),
     Admin(Ticket, AdminAnswer),
     /// `None` until the node belongs to a cluster.
     Located(Ticket, Option<Location>),

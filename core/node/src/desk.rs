@@ -119,12 +119,19 @@ impl Desk {
                 coordinator::Effect::Send { to, message } => {
                     post.send(self.place, to, Message::Shard(message));
                 }
+                coordinator::Effect::Slow { ticket, stages } => {
+                    post.emit(Effect::Slow(ticket, stages))
+                }
                 coordinator::Effect::Event(event) => post.record(event),
                 coordinator::Effect::Answer { ticket, answer } => {
                     post.emit(Effect::Answer(ticket, answer));
                 }
             }
         }
+    }
+
+    pub fn set_slow_threshold(&mut self, threshold: Option<Duration>) {
+        self.coordinator.set_slow_threshold(threshold);
     }
 
     pub fn coordinator(&self) -> &Coordinator {

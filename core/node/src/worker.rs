@@ -146,6 +146,11 @@ impl Worker {
         }
     }
 
+    /// Asks for an [`Effect::Slow`] about each request that takes at least this long.
+    pub fn set_slow_threshold(&mut self, threshold: Option<std::time::Duration>) {
+        self.around.desk.set_slow_threshold(threshold);
+    }
+
     /// Changes what the leaders' caches may hold between them, which at first is `Config::memory`.
     pub fn allow_cache(&mut self, bytes: usize) {
         self.cache_allowance = bytes;

@@ -12,6 +12,7 @@ use tallyport_model::{
     Address, Clock, Instant, Timestamp, probe,
     protocol::{Attempt, Pass, Reading, Refusal, ToCoordinator, Voucher},
     step::{Output, Step},
+    work::Work,
 };
 
 use crate::{
@@ -71,6 +72,7 @@ impl Leader {
 
     /// Takes a read as far as it can go: to its reply, or back among the parked.
     fn serve(&mut self, mut reader: Reader, clock: &mut Clock) {
+        Work::ShardAttempt.count();
         let room = if reader.asking.bulky { usize::MAX } else { self.tuning.bulky };
         reader.loads = reader.plan.load(
             Sleeper::Reader(reader.asking.call),

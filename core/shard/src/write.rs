@@ -9,6 +9,7 @@ use tallyport_model::{
     protocol::{Attempt, Contender, Decide, Done, Refusal, ToCoordinator},
     request::{Outcome, Receipt, max_reply_bytes},
     step::{Fault, Output, Reason, Step},
+    work::Work,
 };
 
 use crate::{
@@ -194,6 +195,7 @@ impl Leader {
 
     /// Takes a job as far as it can go: to its end, or back among the parked.
     fn advance(&mut self, mut job: Job, clock: &mut Clock) {
+        Work::ShardAttempt.count();
         self.stop_sleeping(&mut job);
         if self.is_too_old(&job) {
             return self.refuse(job, Refusal::TooOld, clock);

@@ -461,7 +461,7 @@ impl Cluster {
                 say!(self, "== m{index}: {}", event.describe(name));
                 self.events.push((self.now, index, event));
             }
-            Effect::Dispose(_) => {}
+            Effect::Dispose(_) | Effect::Slow(..) => {}
             Effect::Cleared => {
                 if std::mem::take(&mut machine.disk.contents.suspect) {
                     self.notices.push_back(Notice::Vouched(index));

@@ -153,6 +153,7 @@ impl Driver {
     }
 
     fn turn(&mut self, now: Instant) {
+        self.worker.set_slow_threshold(self.post.node.slow_log.threshold());
         self.read_peers(now);
         self.trade_mail(now);
         self.clients.read(&mut self.scratch, now);
@@ -285,6 +286,7 @@ impl Post {
                 clients.times.finish(ticket, &answer, now);
                 clients.respond(ticket, Response::Answer(answer));
             }
+            Effect::Slow(ticket, stages) => clients.times.note_stages(ticket, stages),
             Effect::Located(ticket, found) => {
                 let location = found.map(|found| Location {
                     shard: found.shard.0,

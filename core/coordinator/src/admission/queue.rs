@@ -12,7 +12,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tallyport_model::{HashMap, Instant};
+use tallyport_model::{HashMap, Instant, work::Work};
 
 use crate::Tuning;
 
@@ -100,7 +100,8 @@ impl AdmissionQueue {
     pub fn remove(&mut self, flow: Flow, call: usize) {
         let requests = flow.map_or(Some(&mut self.ordinary), |key| self.popular.get_mut(&key));
         let requests = requests.expect("a request is in its flow");
-        let place = requests.iter().position(|it| it.call == call);
+        let place =
+            requests.iter().inspect(|_| Work::EntryVisited.count()).position(|it| it.call == call);
         requests.remove(place.expect("a request is in its flow"));
         self.len -= 1;
         if requests.is_empty() {

@@ -8,7 +8,7 @@ use std::{
     ops::Bound::{Excluded, Unbounded},
 };
 
-use tallyport_model::{Timestamp, protocol::Attempt};
+use tallyport_model::{Timestamp, protocol::Attempt, work::Work};
 
 use super::{
     HolderStatus, LockHolder, LockRequest, LockResult, LockWaiter, Mode, Owner,
@@ -65,7 +65,10 @@ impl Lock {
     }
 
     pub fn holders(&self) -> impl Iterator<Item = Attempt> {
-        self.holders.iter().map(|(_, _, owner)| owner.attempt)
+        self.holders
+            .iter()
+            .inspect(|_| Work::EntryVisited.count())
+            .map(|(_, _, owner)| owner.attempt)
     }
 
     /// Whether a request in this mode would be waiting for an intent whose anchor does not answer.
@@ -236,6 +239,7 @@ fn first_after(
     queue: &BTreeSet<(WaiterClass, Owner)>,
     class: Option<WaiterClass>,
 ) -> Option<(WaiterClass, Owner)> {
+    Work::EntryVisited.count();
     match class {
         None => queue.first().copied(),
         Some(class) => queue.range((Excluded((class, LAST_OWNER)), Unbounded)).next().copied(),

@@ -9,6 +9,7 @@
 use tallyport_model::{
     Blob, Clock, Instant, probe,
     protocol::{Attempt, Refusal, ToCoordinator},
+    work::Work,
 };
 
 use super::{Job, Task};
@@ -73,6 +74,7 @@ impl Leader {
     }
 
     fn check_lock(&self, job: &Job, request: &LockRequest) -> LockResult {
+        Work::EntryVisited.count();
         let counter = || self.counter(&request.lock);
         let check = |lock: &Lock| lock.check(job.waiter(), request, counter, &self.tuning);
         match self.locks.get(&request.lock).map_or(LockResult::Granted, check) {
@@ -170,6 +172,7 @@ impl Leader {
     }
 
     fn wound(&mut self, attempt: Attempt, now: Instant) {
+        Work::EntryVisited.count();
         let intent = self.intents.get_mut(&attempt).expect("a lock goes with its intent");
         if intent.holder.status != HolderStatus::Running {
             return;
@@ -239,6 +242,7 @@ impl Leader {
 
     pub(crate) fn sweep_jobs(&mut self, clock: &mut Clock) {
         let (now, patience) = (clock.now(), self.tuning.write_patience);
+        Work::EntryVisited.count_many(self.jobs.len());
         let expired =
             self.jobs.values().filter(|job| job.is_queued && job.arrived + patience <= now);
         for attempt in expired.map(|job| job.attempt).collect::<Vec<_>>() {

@@ -359,7 +359,7 @@ impl Rig {
                         to: to.place,
                         message: Message::Shard(message),
                     }),
-                    coordinator::Effect::Event(_) => {}
+                    coordinator::Effect::Event(_) | coordinator::Effect::Slow { .. } => {}
                     coordinator::Effect::Answer { ticket, answer } => {
                         if let Answer::Snapshot { at, .. } = answer {
                             self.last_snapshot = at;

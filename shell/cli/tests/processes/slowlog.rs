@@ -21,7 +21,7 @@ fn a_request_that_waits_for_a_leader_is_logged_with_the_reason() {
 
     session.expect("CONFIG SET slowlog-log-slower-than -1; SLOWLOG RESET", "OK");
     session.expect("GET {a}", "secret");
-    session.expect("SLOWLOG LEN", "0");
+    session.expect("SLOWLOG LEN", ":0");
 
     session.expect("CONFIG SET slowlog-log-slower-than 0 slowlog-max-len 1", "OK");
     cluster.kill(&[1, 2]);

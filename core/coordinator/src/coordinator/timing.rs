@@ -1,0 +1,41 @@
+//! Where each call's time goes, which the server adds to its log of slow requests.
+
+use std::time::Duration;
+
+use tallyport_model::{Instant, stages::Stage};
+
+use super::{Call, Coordinator};
+use crate::{Effect, task::Task};
+
+impl Coordinator {
+    /// Asks for an [`Effect::Slow`] about each request that takes at least this long.
+    pub fn set_slow_threshold(&mut self, threshold: Option<Duration>) {
+        self.slow_threshold = threshold;
+    }
+
+    pub(super) fn report_if_slow(&mut self, place: usize, now: Instant) {
+        let Call { ticket, submitted, timer, .. } = &self.calls[place];
+        if self.slow_threshold.is_some_and(|threshold| now - *submitted >= threshold) {
+            let stages = timer.times_until(now);
+            self.world.effects.push(Effect::Slow { ticket: *ticket, stages });
+        }
+    }
+}
+
+impl Call {
+    /// The call has done all that it can, and this is what it now waits for.
+    pub(super) fn note_stage(&mut self, now: Instant) {
+        let stage = match &self.task {
+            _ if self.queued.is_some() => Stage::Admission,
+            _ if self.awaits_leader.is_some() => Stage::Leader,
+            _ if self.locked_on.is_some() => Stage::Lock,
+            Task::Write(write) => write.stage(),
+            Task::Seal(_) => Stage::Outcome,
+            Task::Read(_) | Task::Survey(_) | Task::Canvass(_) => Stage::Read,
+        };
+        self.timer.enter(stage, now);
+        if let Task::Write(write) = &self.task {
+            self.timer.set_retries(write.retries);
+        }
+    }
+}
