@@ -106,6 +106,8 @@ pub struct History {
     /// The most that any worker's clock has shown, and what that was at each answer.
     fastest_clock: Timestamp,
     fastest_at_answers: Vec<(Time, Timestamp)>,
+    /// Set by a run that makes millions of calls, none of which has this many steps.
+    pub steps_per_call: Option<u32>,
     pub shards: u16,
     /// The most that any wall clock is ahead.
     pub skew: std::time::Duration,
@@ -132,9 +134,10 @@ impl History {
     /// Records a call, and marks its request so that whatever comes of it can be traced back.
     pub fn send(&mut self, mut request: Request, now: Time, slowest_clock: Timestamp) -> usize {
         let call = self.calls.len();
-        let first = call as u32 * POSITIONS_PER_CALL + 1;
+        let positions = self.positions_per_call();
+        let first = call as u32 * positions + 1;
         let number = |steps: &mut [Step]| {
-            assert!(steps.len() < POSITIONS_PER_CALL as usize);
+            assert!(steps.len() < positions as usize);
             steps.iter_mut().zip(first..).for_each(|(step, position)| step.position = position);
         };
         match &mut request {
@@ -150,6 +153,15 @@ impl History {
         let follows = self.fastest_at_answers.get(reached).map_or(now, |(answered, _)| *answered);
         self.calls.push(Call { request, sent: now, follows, heard: None, expiry: None });
         call
+    }
+
+    /// The call that a step's position belongs to.
+    pub fn call_at(&self, position: u32) -> usize {
+        (position / self.positions_per_call()) as usize
+    }
+
+    fn positions_per_call(&self) -> u32 {
+        self.steps_per_call.unwrap_or(POSITIONS_PER_CALL)
     }
 
     pub fn hear(&mut self, call: usize, answer: Answer, now: Time) {
@@ -168,7 +180,7 @@ impl History {
             Some(label) => {
                 tallyport_model::integer(&label.memo).expect("a memo is a call's number") as usize
             }
-            None => call_at(decide.steps[0].position),
+            None => self.call_at(decide.steps[0].position),
         };
         self.attempts.insert(decide.contender.attempt, call);
     }
@@ -208,8 +220,4 @@ impl History {
 
 pub fn memo_of(call: usize) -> Blob {
     Blob::from(call as i64)
-}
-
-pub fn call_at(position: u32) -> usize {
-    (position / POSITIONS_PER_CALL) as usize
 }

@@ -28,7 +28,7 @@ use self::{
 };
 use crate::{
     dice::Time,
-    history::{Call, Commit, History, call_at, memo_of},
+    history::{Call, Commit, History, memo_of},
     promise::{Promise, Verdict, ensure},
 };
 
@@ -340,7 +340,7 @@ impl<'a> Replay<'a> {
                 .map(|call| call as usize)
                 .filter(|&call| memo_of(call) == *memo),
             Outcome::Aborted(Fault { reason: Reason::Fenced, .. }) => None,
-            Outcome::Aborted(fault) => Some(call_at(fault.position)),
+            Outcome::Aborted(fault) => Some(self.history.call_at(fault.position)),
         }
     }
 

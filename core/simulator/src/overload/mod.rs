@@ -89,6 +89,7 @@ impl OverloadRun {
 
         let mut run = Run::with_setup(dice.fork(), setup, trace);
         run.cluster.max_packets = u64::MAX;
+        run.cluster.history.steps_per_call = Some(100);
         for machine in &mut run.cluster.machines {
             machine.disk = Disk::new(dice.fork(), Habits::HEALTHY);
         }
