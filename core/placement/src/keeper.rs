@@ -3,9 +3,11 @@
 //! A change to this node's own duties is published only once it is durable. So after any crash the
 //! record never asks for a replica that was dropped, which would vote with no memory, and never
 //! disowns one that has run. So is a change to the users, so that no restart brings back one who was
-//! revoked, and so is the loss of a node, so that no restart trusts it again. Other changes are published at once and saved at leisure.
+//! revoked, and so is the loss of a node, so that no restart trusts it again. Other changes are
+//! published at once. They are saved at leisure, unless they change which nodes share this node's
+//! groups: after a restart it could not reach a node that its record does not name.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
@@ -127,7 +129,10 @@ impl Keeper {
     }
 
     fn changed(&mut self, now: Instant, out: &mut Outbox) {
-        let due = if self.publish_if_harmless(out) { now + self.save_within } else { now };
+        let old_peers = self.published.as_ref().map(peers);
+        let may_wait =
+            self.publish_if_harmless(out) && self.published.as_ref().map(peers) == old_peers;
+        let due = if may_wait { now + self.save_within } else { now };
         self.save_at = Some(self.save_at.map_or(due, |at| at.min(due)));
         self.tick(now, out);
     }
@@ -178,6 +183,12 @@ impl Keeper {
     pub fn deadline(&self) -> Option<Instant> {
         self.save_at.filter(|_| self.saving.is_none())
     }
+}
+
+/// The nodes that are to hold the groups that this node holds.
+fn peers(view: &View) -> BTreeSet<NodeId> {
+    let replicas = view.duties.iter().flat_map(|duty| &view.map.groups[&duty.group].target);
+    replicas.map(|replica| replica.node()).collect()
 }
 
 fn count_lost(map: &ShardMap) -> usize {

@@ -39,6 +39,16 @@ fn three_nodes_grow_to_nine_and_shrink_back_and_are_healthy_throughout() {
 }
 
 #[test]
+fn a_node_that_restarts_knows_the_nodes_that_have_just_come_to_share_its_shards() {
+    let mut rig = Rig::formed(1);
+    (0..2).for_each(|_| rig.add());
+    rig.await_status(seconds(5), |status| status.tolerates == 1);
+    rig.kill(0);
+    rig.start(0);
+    assert_eq!(rig.nodes[0].view.as_ref().unwrap().map.members.len(), 3);
+}
+
+#[test]
 fn a_single_node_gains_replicas_as_others_join() {
     let mut rig = Rig::formed(1);
     assert_eq!(rig.status().tolerates, 0);
