@@ -77,6 +77,8 @@ pub struct Cluster {
     /// The newest that any node has.
     pub map: Option<Arc<ShardMap>>,
     pub max_packets: u64,
+    /// The longest turn, and its machine, since this was last taken.
+    pub longest_turn: (Duration, usize),
     worst_wall_error: Duration,
     dice: Dice,
     packets: BTreeMap<(Time, u64), Packet>,
@@ -111,6 +113,7 @@ impl Cluster {
             ambush: None,
             map: None,
             max_packets: MAX_PACKETS,
+            longest_turn: Default::default(),
             worst_wall_error: Duration::ZERO,
             packets: BTreeMap::new(),
             serial: 0,
@@ -387,6 +390,7 @@ impl Cluster {
             let effects = unsent.insert(worker.effects().collect());
             *stuck_until = self.now + cost.end(effects, self.setup.slowdown);
             *next_turn = *stuck_until;
+            self.longest_turn = self.longest_turn.max((*stuck_until - self.now, index));
             let is_restless = !had_input && worker.deadline().is_some_and(|due| due <= now);
             *restless_turns = if is_restless { *restless_turns + 1 } else { 0 };
             ensure!(*restless_turns < MAX_RESTLESS_TURNS, Recovers, "a worker on m{index} spins");

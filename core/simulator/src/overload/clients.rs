@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -25,7 +26,7 @@ const PERSISTENT_ODDS: usize = 200;
 pub enum Load {
     /// So many a second, at random times, whatever the cluster is doing.
     Open(f64),
-    /// So many at once. Each is followed by another when it ends.
+    /// So many at once. Each is resent until it is served, and then followed by another.
     Closed(usize),
 }
 
@@ -45,7 +46,7 @@ pub struct Clients {
     pub all: Vec<Client>,
     traffic: Traffic,
     dice: Dice,
-    waiting: usize,
+    pub waiting: usize,
     /// Which client made each call that is unanswered.
     callers: BTreeMap<usize, usize>,
     /// The `send_at` of each client that is waiting.
@@ -64,11 +65,12 @@ impl Clients {
         let mut next_arrival = cluster.now + self.gap(load);
         while cluster.now < end {
             while next_arrival <= cluster.now {
-                self.arrive(cluster.now);
+                let is_persistent = self.dice.below(PERSISTENT_ODDS) == 0;
+                self.arrive(cluster.now, is_persistent);
                 next_arrival = next_arrival + self.gap(load);
             }
             while matches!(load, Load::Closed(most) if self.waiting < most) {
-                self.arrive(cluster.now);
+                self.arrive(cluster.now, true);
             }
             while let Some(&(due, client)) = self.timers.first().filter(|it| it.0 <= cluster.now) {
                 self.timers.remove(&(due, client));
@@ -83,6 +85,17 @@ impl Clients {
         Ok(())
     }
 
+    /// How those fared who were served within this time.
+    pub fn describe(&self, span: &Range<Time>) -> String {
+        let wait = |it: &Client| Some(it.served.filter(|at| span.contains(at))? - it.arrived);
+        let mut waits: Vec<_> = self.all.iter().filter_map(wait).collect();
+        waits.sort_unstable();
+        let rate = waits.len() as f64 / (span.end - span.start).as_secs_f64();
+        let [p50, p99] =
+            [50, 99].map(|it| waits.get(waits.len() * it / 100).copied().unwrap_or_default());
+        format!("goodput {rate:.0}/s, p50 {p50:.0?}, p99 {p99:.0?}, {} waiting", self.waiting)
+    }
+
     fn gap(&mut self, load: Load) -> Duration {
         match load {
             // Uniform, since a logarithm may round differently from one machine to the next.
@@ -91,13 +104,13 @@ impl Clients {
         }
     }
 
-    fn arrive(&mut self, now: Time) {
+    fn arrive(&mut self, now: Time, is_persistent: bool) {
         self.timers.insert((now, self.all.len()));
         self.waiting += 1;
         self.all.push(Client {
             request: self.traffic.next(),
             arrived: now,
-            is_persistent: self.dice.below(PERSISTENT_ODDS) == 0,
+            is_persistent,
             served: None,
             is_waiting: true,
             send_at: now,

@@ -31,11 +31,16 @@ use crate::{
 
 /// Capacity is the best goodput of closed loops with these numbers of clients.
 const CLOSED_LOOPS: [usize; 2] = [64, 512];
+/// Each is warmed up, and then measured, for this many requests a client.
+const ROUNDS: usize = 3;
+const CLOSED_LOOP_LIMIT: Duration = seconds(120);
 const SURGE_LENGTH: Duration = seconds(5);
 const STALL_LENGTH: Duration = seconds(2);
 /// The shares of capacity that are offered around a surge, and throughout a stall.
 const CALM_LOAD: f64 = 0.5;
 const STALL_LOAD: f64 = 0.7;
+
+const NARRATE_EVERY: Duration = millis(500);
 
 const GOODPUT_MIN: f64 = 0.8;
 const RECOVERY_AFTER_SURGE: Duration = seconds(2);
@@ -117,15 +122,30 @@ impl OverloadRun {
         check::check(&self.run.cluster.history)
     }
 
+    /// Cheap requests finish first, so a closed loop shows the rate of the whole mix only once each
+    /// of its clients has been served several times.
     fn measure_capacity(&mut self) -> Verdict {
         for clients in CLOSED_LOOPS {
-            self.offer(Load::Closed(clients), millis(300))?;
-            let measured = self.offer(Load::Closed(clients), millis(700))?;
+            self.serve_in_closed_loop(clients)?;
+            let measured = self.serve_in_closed_loop(clients)?;
             self.figures.capacity = self.figures.capacity.max(self.goodput(measured));
         }
-        let is_served = self.figures.capacity > 0.0;
-        ensure!(is_served, Goodput, "a closed loop is not served at all");
-        self.offer(Load::Closed(0), seconds(3)).map(drop)
+        let limit = self.run.cluster.now + CLOSED_LOOP_LIMIT;
+        while self.clients.waiting > 0 {
+            ensure!(self.run.cluster.now < limit, Goodput, "a closed loop does not drain");
+            self.offer(Load::Closed(0), NARRATE_EVERY)?;
+        }
+        self.offer(Load::Closed(0), seconds(1)).map(drop)
+    }
+
+    fn serve_in_closed_loop(&mut self, clients: usize) -> Result<Range<Time>, Violation> {
+        let (began, goal) = (self.run.cluster.now, self.clients.all.len() + ROUNDS * clients);
+        while self.clients.all.len() < goal {
+            let is_in_time = self.run.cluster.now < began + CLOSED_LOOP_LIMIT;
+            ensure!(is_in_time, Goodput, "a closed loop of {clients} clients is hardly served");
+            self.offer(Load::Closed(clients), NARRATE_EVERY)?;
+        }
+        Ok(began..self.run.cluster.now)
     }
 
     fn surge(&mut self, factor: f64) -> Verdict {
@@ -179,15 +199,19 @@ impl OverloadRun {
 
     /// Returns the time for which it was offered.
     fn offer(&mut self, load: Load, length: Duration) -> Result<Range<Time>, Violation> {
-        let began = self.run.cluster.now;
-        self.clients.offer(load, length, &mut self.run.cluster)?;
-        let span = began..self.run.cluster.now;
-        say!(
-            self.run.cluster,
-            "== {load:.0?} for {length:?}: goodput {:.0}",
-            self.goodput(span.clone())
-        );
-        Ok(span)
+        let whole = self.run.cluster.now..self.run.cluster.now + length;
+        while self.run.cluster.now < whole.end {
+            let cluster = &mut self.run.cluster;
+            let span = cluster.now..whole.end.min(cluster.now + NARRATE_EVERY);
+            self.clients.offer(load, span.end - span.start, cluster)?;
+            let (turn, machine) = std::mem::take(&mut cluster.longest_turn);
+            say!(
+                self.run.cluster,
+                "== {load:.0?}: {}; the longest turn took {turn:.1?}, on m{machine}",
+                self.clients.describe(&span)
+            );
+        }
+        Ok(whole)
     }
 
     fn goodput(&self, span: Range<Time>) -> f64 {
