@@ -23,6 +23,8 @@ pub struct Canvass {
     pub call: Option<Attempt>,
     awaited: BTreeMap<GroupId, Option<Sent>>,
     reports: BTreeMap<GroupId, Report>,
+    /// The shards that a partial pin leaves out.
+    without: Vec<GroupId>,
 }
 
 enum Purpose {
@@ -39,8 +41,13 @@ enum Purpose {
 }
 
 impl Canvass {
-    pub fn pin(shards: u16) -> Canvass {
-        Canvass::new(Purpose::Open, all(shards))
+    pub fn pin(shards: u16, without: Vec<GroupId>) -> Canvass {
+        Canvass::all_but(Purpose::Open, shards, without)
+    }
+
+    fn all_but(purpose: Purpose, shards: u16, without: Vec<GroupId>) -> Canvass {
+        let canvass = Canvass::new(purpose, all(shards).filter(|shard| !without.contains(shard)));
+        Canvass { without, ..canvass }
     }
 
     pub fn read(pin: Pin, steps: Vec<Step>, shards: u16) -> Canvass {
@@ -56,7 +63,7 @@ impl Canvass {
 
     fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Canvass {
         let awaited = shards.map(|shard| (shard, None)).collect();
-        Canvass { purpose, call: None, awaited, reports: BTreeMap::new() }
+        Canvass { purpose, call: None, awaited, reports: BTreeMap::new(), without: Vec::new() }
     }
 
     /// The steps of a pinned read. Making a pin and an operator's orders have none, and are never
@@ -84,7 +91,13 @@ impl Canvass {
         let call = *self.call.get_or_insert_with(|| world.name(clock));
         for (&shard, sent) in &mut self.awaited {
             if world.is_due(shard, *sent, now) {
-                let order = Box::new(self.purpose.order(call, shard));
+                let order = Box::new(match self.purpose.order(call, shard) {
+                    Order::Fix(pin) if !self.without.is_empty() => {
+                        let (shards, without) = (world.routes.shards(), self.without.clone());
+                        Order::FixPartial { pin, shards, without }
+                    }
+                    order => order,
+                });
                 *sent = world.send(shard, ToShard::Order { call, order }, now);
             }
         }
@@ -141,7 +154,8 @@ impl Canvass {
                 return Progress::Done(snapshot.unwrap_or(Answer::Unavailable));
             }
             Purpose::Open => {
-                let name = self.call.expect("every shard has answered it");
+                // With every shard left out, none was asked.
+                let Some(name) = self.call else { return Progress::Done(Answer::Unavailable) };
                 let highest = reports.try_fold(name.birth, |highest, (_, report)| match report {
                     Report::Clock(clock) => Ok(highest.max(clock)),
                     Report::Full => Err(Answer::Overloaded),
@@ -165,7 +179,7 @@ impl Canvass {
                 Purpose::Open
             }
         };
-        *self = Canvass::new(next, all(world.routes.shards()));
+        *self = Canvass::all_but(next, world.routes.shards(), std::mem::take(&mut self.without));
         self.poll(false, world, clock)
     }
 

@@ -42,7 +42,8 @@ impl Task {
             Request::SurveyPinned(pin, scope) => {
                 Task::Survey(Surveying::new(scope, Some(pin), shards))
             }
-            Request::Pin => Task::Canvass(Canvass::pin(shards).into()),
+            Request::Pin => Task::Canvass(Canvass::pin(shards, Vec::new()).into()),
+            Request::PinPartial { without } => Task::Canvass(Canvass::pin(shards, without).into()),
             Request::ReadPinned(pin, steps) => {
                 Task::Canvass(Canvass::read(pin, steps, shards).into())
             }

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Slot, Timestamp,
+    Blob, GroupId, Slot, Timestamp,
     attempt::Attempt,
     receipt::Receipt,
     step::{Output, Step, UnixMillis},
@@ -41,6 +41,13 @@ pub enum Order {
     Retain(Option<Retention>),
     /// As `Read`, but if the reply would be large, report that it is [bulky](Report::Bulky).
     ReadIfSmall(Pin, Vec<Step>),
+    /// As `Fix`, for a snapshot that leaves out some of the cluster's `shards`. It does not wait for
+    /// the intents whose transaction records are on those.
+    FixPartial {
+        pin: Pin,
+        shards: u16,
+        without: Vec<GroupId>,
+    },
 }
 
 /// In the order that they happen.

@@ -185,6 +185,8 @@ pub struct ShardLoss {
     pub shard: u16,
     /// The node that it would be rebuilt from. With none, it would start empty.
     pub survivor: Option<String>,
+    /// The nodes whose replicas are stopped because they are damaged. The recovery deletes those.
+    pub damaged: Vec<String>,
     /// The end of the survivor's log.
     pub last_entry: u64,
     /// The survivor's last commit, in milliseconds since 1970 by the cluster's clock.

@@ -38,6 +38,11 @@ pub enum Request {
     Survey(Scope),
     /// Pins a snapshot, which the coordinator keeps alive until it is told to `Unpin` it.
     Pin,
+    /// As `Pin`, but without these shards, for a backup while they are down. A transaction that
+    /// involves one of them may be seen in part.
+    PinPartial {
+        without: Vec<GroupId>,
+    },
     Unpin(Pin),
     ReadPinned(Pin, Vec<Step>),
     SurveyPinned(Pin, Scope),

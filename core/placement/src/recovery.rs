@@ -13,6 +13,8 @@
 mod plan;
 mod poll;
 mod report;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -214,7 +216,8 @@ impl Run {
         }
         if awaited.is_empty() {
             plan::add_commits(plan, &self.audits);
-            let report = Box::new(report::write(map, plan, &self.survivors, &self.audits));
+            let report =
+                Box::new(report::write(map, plan, &self.poll, &self.survivors, &self.audits));
             self.phase = Phase::Planned(Arc::new(plan.clone()), report.clone());
             (self.survivors, self.audits) = Default::default();
             return AdminAnswer::RecoveryReport(report);

@@ -180,7 +180,7 @@ impl Access {
             // Pins are few, and backups need them.
             Request::Pin => Err(login.lacks("pin a snapshot of all keys")),
             Request::Unpin(_) => Ok(()),
-            Request::Order { .. } => self.require_admin(),
+            Request::Order { .. } | Request::PinPartial { .. } => self.require_admin(),
             Request::Sequel { request, .. } => self.examine_request(login, request),
             Request::Outcome { id } => login.may_settle(id),
             Request::Peek { id } => login.may(Right::Read, id),

@@ -85,6 +85,7 @@ impl Rig {
             Request::Abort { fault, .. } => Answer::Final(Outcome::Aborted(*fault)),
             Request::Outcome { .. } => Answer::Unknown,
             Request::Pin
+            | Request::PinPartial { .. }
             | Request::Unpin(_)
             | Request::ReadPinned(..)
             | Request::SurveyPinned(..)

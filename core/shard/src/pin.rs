@@ -12,7 +12,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Address, Blob, Clock, HashSet, Instant, Timestamp, codec,
+    Address, Blob, Clock, HashSet, Instant, Slot, Timestamp, codec,
     order::{Order, Pin, Report},
     probe,
     protocol::{Attempt, ToCoordinator},
@@ -103,7 +103,10 @@ impl Leader {
     pub(crate) fn obey(&mut self, caller: Caller, order: Order, clock: &mut Clock) {
         match order {
             Order::Open(name) => self.open_pin(caller, name, clock),
-            Order::Fix(pin) => self.fix_pin(caller, pin, clock),
+            Order::Fix(pin) => self.fix_pin(caller, pin, |_| true, clock),
+            Order::FixPartial { pin, shards, without } => {
+                self.fix_pin(caller, pin, |anchor| !without.contains(&anchor.shard(shards)), clock);
+            }
             Order::Renew(name) => {
                 let ready = |held: &&mut Held| matches!(held.stage, Stage::Ready(_));
                 if let Some(held) = self.pins.held.get_mut(&name).filter(ready) {
@@ -143,7 +146,14 @@ impl Leader {
         self.outbox.send_confirmed(0, caller.told(Report::Clock(clock.reading())));
     }
 
-    fn fix_pin(&mut self, caller: Caller, pin: Pin, clock: &mut Clock) {
+    /// `is_included` says whether the snapshot has the shard that owns a slot.
+    fn fix_pin(
+        &mut self,
+        caller: Caller,
+        pin: Pin,
+        is_included: impl Fn(Slot) -> bool,
+        clock: &mut Clock,
+    ) {
         if self.pins.frozen(pin).is_some() {
             return self.outbox.send(caller.told(Report::Done));
         }
@@ -154,7 +164,8 @@ impl Leader {
             clock.observe(pin.at);
             self.ledger.cover(pin.at, &self.tuning, &mut self.outbox);
             held.fixed = Some((pin.at, caller));
-            held.stage = Stage::Draining(self.intents.keys().copied().collect());
+            let awaited = self.intents.iter().filter(|(_, intent)| is_included(intent.anchor));
+            held.stage = Stage::Draining(awaited.map(|(&attempt, _)| attempt).collect());
             self.sweep_pins(clock.now());
         }
     }

@@ -28,7 +28,7 @@ use crate::{
 
 /// An attempt's durable claim on its keys in this shard.
 pub struct Intent {
-    anchor: Slot,
+    pub anchor: Slot,
     /// This shard, as the anchor knows it.
     participant: Slot,
     plan: Plan,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
 use tallyport_client::{Client, Error, redis};
-use tallyport_model::placement::{AdminAnswer, RecoverRequest, Status};
+use tallyport_model::placement::{AdminAnswer, Overview, RecoverRequest, Status};
 
 pub const ASK_EVERY: Duration = Duration::from_millis(100);
 /// How long a command that waits goes on trying a node that does not answer.
@@ -36,6 +36,13 @@ impl Admin {
 
     pub fn status(&mut self) -> Result<Status> {
         self.ask(&["STATUS"])
+    }
+
+    pub fn overview(&mut self) -> Result<Overview> {
+        match self.ask(&["OVERVIEW"])? {
+            AdminAnswer::Overview(overview) => Ok(*overview),
+            other => bail!(reason_to_wait(other)?),
+        }
     }
 
     pub fn init(&mut self, nodes: u16, shards: Option<u16>) -> Result<AdminAnswer> {

@@ -62,7 +62,10 @@ fn main() -> ExitCode {
     result.map_or_else(
         |error| {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            match error.is::<backup::Partial>() {
+                true => ExitCode::from(backup::Partial::EXIT_CODE),
+                false => ExitCode::FAILURE,
+            }
         },
         |()| ExitCode::SUCCESS,
     )

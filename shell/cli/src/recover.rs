@@ -147,6 +147,9 @@ fn describe_shard(
     out: &mut impl Write,
 ) -> io::Result<()> {
     writeln!(out, "\n{}", shards::name(loss.shard, report.total_shards))?;
+    for node in &loss.damaged {
+        writeln!(out, "  the damaged replica on {node} is deleted; copy its directory to keep it")?;
+    }
     let Some(survivor) = &loss.survivor else {
         return writeln!(
             out,

@@ -115,6 +115,12 @@ impl Poll {
         self.nodes.get(&node).is_some_and(|polled| polled.has_answered)
     }
 
+    /// The nodes that have stopped their replicas of this group, having found them damaged.
+    pub fn damaged(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
+        let lost = self.reports().flat_map(|report| &report.lost);
+        lost.filter(move |(of, _)| *of == group).map(|(_, replica)| replica.node())
+    }
+
     pub fn live_nodes(&self) -> Vec<NodeId> {
         self.reports().map(|report| report.profile.id).collect()
     }

@@ -12,11 +12,12 @@ use tallyport_model::{
     },
 };
 
-use super::plan;
+use super::{plan, poll::Poll};
 
 pub(super) fn write(
     map: &ShardMap,
     plan: &RecoveryPlan,
+    poll: &Poll,
     survivors: &BTreeMap<(GroupId, ReplicaId), Survivor>,
     audits: &BTreeMap<GroupId, Audit>,
 ) -> RecoveryReport {
@@ -32,6 +33,7 @@ pub(super) fn write(
         ShardLoss {
             shard: shard.0,
             survivor: source.and_then(|source| address(source.replica.node())),
+            damaged: poll.damaged(shard).filter_map(address).collect(),
             last_entry: source.map_or(0, |source| source.last.index),
             last_commit_ms: last_commit.filter(|at| at.0 > 0).map(milliseconds),
             unaudited: unaudited.map(|(other, _)| other.0).collect(),

@@ -1,7 +1,7 @@
 //! Pinned snapshots, and the operator's commands for backups and for old outcomes.
 
 use tallyport_model::{
-    codec,
+    GroupId, codec,
     order::{Order, Report, Retention},
     request::{Answer, Request},
 };
@@ -16,8 +16,10 @@ use crate::{
 };
 
 pub const COMMANDS: &[Command] = &[
-    Command::new("snapshot", 2, Keys::None, Alone(snapshot))
-        .doc("(BEGIN | END | TOKEN)", "Pins one moment, which this connection's reads then see."),
+    Command::new("snapshot", -2, Keys::None, Alone(snapshot)).doc(
+        "(BEGIN [WITHOUT shard...] | END | TOKEN)",
+        "Pins one moment, which this connection's reads then see.",
+    ),
     Command::new("retention", -1, Keys::None, Alone(retention))
         .doc("[seconds]", "Returns or sets how long outcomes are kept. 0 means for ever."),
     Command::new("archive", -2, Keys::None, Alone(archive))
@@ -32,7 +34,9 @@ fn snapshot(client: &mut Client, arguments: Arguments) -> Result {
         if client.pin.is_some() {
             return Err("ERR a snapshot has already begun on this connection".into());
         }
-        client.request(Request::Pin, Awaited::Pin)
+        client.request(pin_request(arguments.skip(1))?, Awaited::Pin)
+    } else if arguments.len() > 1 {
+        Err(Error::arity("snapshot"))
     } else if is(verb, "END") {
         client.pin.ok_or(NO_PIN)?;
         client.replies.ok();
@@ -42,6 +46,20 @@ fn snapshot(client: &mut Client, arguments: Arguments) -> Result {
         Ok(())
     } else {
         Err(Error::unknown_subcommand("SNAPSHOT", verb))
+    }
+}
+
+fn pin_request(options: Arguments) -> Result<Request> {
+    match options.len() {
+        0 => Ok(Request::Pin),
+        2.. if is(&options[0], "WITHOUT") => {
+            let shard = |word| -> Result<GroupId> {
+                Ok(GroupId(integer(word)?.try_into().map_err(|_| "ERR there is no such shard")?))
+            };
+            let without = options.skip(1).iter().map(shard).collect::<Result<_>>()?;
+            Ok(Request::PinPartial { without })
+        }
+        _ => Err(Error::arity("snapshot")),
     }
 }
 

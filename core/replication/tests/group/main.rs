@@ -3,6 +3,7 @@
 mod chaos;
 mod disk;
 mod flow;
+mod forced;
 mod full_disks;
 mod heirs;
 mod rig;

@@ -47,6 +47,19 @@ fn a_pin_waits_for_the_intents_that_may_commit_below_it() {
 }
 
 #[test]
+fn a_partial_pin_needs_neither_a_dead_shard_nor_the_intents_that_it_anchors() {
+    let mut rig = Rig::new();
+    rig.prepare(TRANSFER);
+    rig.kill_coordinator();
+    rig.shard('a').stalls.log = true;
+    assert_eq!(rig.run("PIN WITHOUT a"), "pinned");
+    assert_eq!(rig.run("PINNED GET b"), "10");
+    assert_eq!(rig.report('b').open_intents, 1);
+    rig.shard('a').stalls.log = false;
+    rig.kill_coordinator();
+}
+
+#[test]
 fn what_commits_while_a_pin_is_being_made_is_undone_however_long_that_takes() {
     let mut rig = Rig::new();
     rig.shard('b').stalls.engine = true;

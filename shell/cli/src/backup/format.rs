@@ -3,6 +3,7 @@
 //! ```text
 //! shard-00000.pages   length, checksum, entries | length, checksum, entries | ...
 //! manifest.json       the format's version, and each file's length and last checksum
+//! PARTIAL             only if shards were left out: says so to whoever lists the directory
 //! ```
 //!
 //! Each page's checksum is seeded with the one before, and the first with the backup's ID and the
@@ -22,8 +23,11 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{codec, order::Entry, step::UnixMillis};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::shards;
+
 const VERSION: u64 = 1;
 const MANIFEST: &str = "manifest.json";
+const PARTIAL: &str = "PARTIAL";
 const HEADER_BYTES: usize = 12;
 /// No shard sends a page nearly so large, so a greater length is damage.
 const MAX_PAGE_BYTES: usize = 8 << 20;
@@ -35,6 +39,10 @@ pub struct Manifest {
     /// The outcomes of IDs made before this may be missing, so those must stay expired.
     pub horizon: UnixMillis,
     pub files: Vec<Tally>,
+    /// The shards that were down, whose files are empty. A complete backup does not have this field,
+    /// so a release that does not know it finds the checksum of a partial one wrong.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub partial_without_shards: Vec<u16>,
 }
 
 /// What one shard's file holds.
@@ -55,6 +63,11 @@ struct Sealed {
 
 impl Manifest {
     pub fn write(self, dir: &Path) -> Result<Manifest> {
+        if let Some(warning) = self.warning() {
+            let mut file = create(&dir.join(PARTIAL))?;
+            writeln!(file, "{warning}")?;
+            file.sync_all()?;
+        }
         let sealed = Sealed { version: VERSION, checksum: self.checksum(), backup: self };
         let draft = dir.join("manifest.draft");
         let mut file = create(&draft)?;
@@ -77,6 +90,21 @@ impl Manifest {
         let Sealed { checksum, backup, .. } = serde_json::from_value(json).with_context(damaged)?;
         ensure!(checksum == backup.checksum(), damaged());
         Ok(backup)
+    }
+
+    /// What must be said wherever a partial backup is written or used.
+    pub fn warning(&self) -> Option<String> {
+        let total = self.files.len() as u16;
+        let missing = self.partial_without_shards.iter().map(|&shard| shards::name(shard, total));
+        let missing: Vec<_> = missing.collect();
+        (!missing.is_empty()).then(|| {
+            format!(
+                "PARTIAL BACKUP: it lacks {} of {total} shards, which were down: {}. It has none \
+                 of their keys and outcomes, and may have half of a transaction that touched them",
+                missing.len(),
+                missing.join(", ")
+            )
+        })
     }
 
     pub fn total(&self, count: impl Fn(&Tally) -> u64) -> u64 {

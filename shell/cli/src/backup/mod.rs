@@ -23,7 +23,7 @@ use tallyport_model::{
 
 pub use self::{
     restore::{RestoreArgs, restore},
-    take::{BackupArgs, backup},
+    take::{BackupArgs, Partial, backup},
 };
 use crate::{options::Host, progress::Progress};
 
@@ -95,5 +95,6 @@ fn advise(error: tallyport_client::Error) -> anyhow::Error {
 fn describe(manifest: &format::Manifest) -> String {
     let (keys, outcomes) = (manifest.total(|it| it.keys), manifest.total(|it| it.outcomes));
     let bytes = ByteSize(manifest.total(|it| it.bytes));
-    format!("{keys} keys and {outcomes} outcomes ({bytes}) as of {}", manifest.taken)
+    let partial = if manifest.partial_without_shards.is_empty() { "" } else { ", PARTIAL" };
+    format!("{keys} keys and {outcomes} outcomes ({bytes}{partial}) as of {}", manifest.taken)
 }

@@ -27,15 +27,27 @@ pub struct RestoreArgs {
     /// Only check that the backup is whole, which needs no cluster
     #[arg(long)]
     check: bool,
+    /// Accept a backup that was taken while some shards were down, and lacks them
+    #[arg(long)]
+    allow_partial: bool,
     #[command(flatten)]
     cluster: Cluster,
 }
 
-pub fn restore(RestoreArgs { from, check, cluster }: RestoreArgs) -> Result<()> {
+pub fn restore(RestoreArgs { from, check, allow_partial, cluster }: RestoreArgs) -> Result<()> {
     let (manifest, keys_by_slot) = examine(&cluster, &from)
         .with_context(|| format!("nothing was restored from {}", from.display()))?;
+    let warning = manifest.warning();
+    if let Some(warning) = &warning {
+        println!("{warning}");
+        ensure!(
+            allow_partial,
+            "the backup is undamaged but PARTIAL; give --allow-partial to use it"
+        );
+    }
     if check {
-        println!("{} is whole: {}", from.display(), describe(&manifest));
+        let state = if warning.is_some() { "undamaged but PARTIAL" } else { "whole" };
+        println!("{} is {state}: {}", from.display(), describe(&manifest));
         return Ok(());
     }
     let client = &mut cluster.host.client()?;

@@ -16,6 +16,7 @@ mod mix;
 mod nodes;
 mod operating;
 mod pressure;
+mod recovery;
 mod rig;
 mod session;
 mod settings;

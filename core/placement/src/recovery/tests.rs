@@ -1,0 +1,193 @@
+//! A recovery among scripted nodes. The simulator's disasters run it among real ones.
+
+use std::collections::BTreeSet;
+
+use tallyport_model::{
+    ClusterId,
+    disk::{Membership, Position},
+    placement::{Profile, ReplicaReport},
+    recovery::TxnSummary,
+};
+
+use super::*;
+use crate::{Effect, Tuning, layout, reporter::Reporter};
+
+/// Five nodes, all of which hold the only shard and the map's group. Node 1 runs the recovery.
+struct Script {
+    map: Arc<ShardMap>,
+    recoveries: Recoveries,
+    out: Outbox,
+    now: Instant,
+    silent: BTreeSet<u64>,
+    /// These answer roll calls, but have yet to start their replicas.
+    starting: BTreeSet<u64>,
+    /// Where each node's logs end, unless at the start.
+    logs: BTreeMap<u64, Position>,
+    proposed: Option<Arc<RecoveryPlan>>,
+}
+
+fn profile(node: u64) -> Profile {
+    let (client, peer) = (format!("m{node}:1"), format!("m{node}:2"));
+    Profile { id: NodeId(node), client, peer, zone: String::new(), workers: 1 }
+}
+
+fn replica(node: u64) -> ReplicaId {
+    ReplicaId::new(NodeId(node), 0)
+}
+
+impl Script {
+    fn without(silent: &[u64]) -> Script {
+        let nodes = (1..=5).map(profile).collect();
+        let mut map = layout::found(ClusterId(7), nodes, Some(1), &Tuning::default());
+        for assignment in map.groups.values_mut() {
+            Arc::make_mut(assignment).target = (1..=5).map(replica).collect();
+        }
+        Script {
+            map: Arc::new(map),
+            recoveries: Recoveries::default(),
+            out: Outbox::new(profile(1)),
+            now: Instant(0),
+            silent: silent.iter().copied().collect(),
+            starting: BTreeSet::new(),
+            logs: BTreeMap::new(),
+            proposed: None,
+        }
+    }
+
+    /// Asks for up to ten seconds.
+    fn ask(&mut self, lost: &[u64], accept_data_loss: bool) -> AdminAnswer {
+        let lost = lost.iter().map(|&node| profile(node).client).collect();
+        let request = RecoverRequest { run: 1, lost, accept_data_loss };
+        let mut answer = waiting("");
+        for _ in 0..50 {
+            self.now = self.now + ROUND_INTERVAL;
+            answer = self.recoveries.serve(&request, &self.map, self.now, &mut self.out);
+            self.deliver();
+            if !matches!(answer, AdminAnswer::Waiting(_)) {
+                break;
+            }
+        }
+        answer
+    }
+
+    fn deliver(&mut self) {
+        let own = self.out.to_self.drain(..).map(|message| (NodeId(1), None, message));
+        let others = self.out.effects.drain(..).filter_map(|effect| match effect {
+            Effect::Send { to, message } => Some((to, None, message)),
+            Effect::SendToReplica { node, group, message } => Some((node, Some(group), message)),
+            _ => None,
+        });
+        for (NodeId(node), group, message) in own.chain(others).collect::<Vec<_>>() {
+            match (message, group) {
+                _ if self.silent.contains(&node) => {}
+                (Message::RollCall { call }, _) => {
+                    self.recoveries.present(call, &self.report(node))
+                }
+                (Message::Inspect { .. }, _) if self.starting.contains(&node) => {}
+                (Message::Inspect { run, inspection }, Some(group)) => {
+                    self.recoveries.inspected(run, group, self.inspect(node, &inspection));
+                }
+                (Message::Recover(plan), _) => self.proposed = Some(plan),
+                _ => {}
+            }
+        }
+    }
+
+    fn report(&self, node: u64) -> Report {
+        let mut reporter = Reporter::new(0, 1, 0, ROUND_INTERVAL, self.now);
+        let record = crate::keeper::Record { map: Some(self.map.clone()), ..Default::default() };
+        let mut report = reporter.report(&record, &profile(node)).expect("it has a map");
+        let running = self.map.replicas_on(NodeId(node)).filter(|_| !self.starting.contains(&node));
+        let idle = |(group, replica)| ReplicaReport { group, replica, leading: None };
+        report.replicas = running.map(idle).collect();
+        report
+    }
+
+    fn inspect(&self, node: u64, inspection: &Inspection) -> InspectionResult {
+        match inspection {
+            Inspection::Audit(_) => InspectionResult::Audit(Audit::default()),
+            Inspection::Summarize => InspectionResult::Survivor(Survivor {
+                replica: replica(node),
+                last: self.logs.get(&node).copied().unwrap_or_default(),
+                membership: Membership {
+                    voters: (1..=5).map(replica).collect(),
+                    ..Membership::default()
+                },
+                can_vote: true,
+                transactions: Some(TxnSummary::default()),
+            }),
+        }
+    }
+
+    #[track_caller]
+    fn listing(&mut self, lost: &[u64]) -> RecoveryReport {
+        match self.ask(lost, false) {
+            AdminAnswer::RecoveryReport(report) => *report,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn expect_refusal(&mut self, lost: &[u64], reason: &str) {
+        let answer = self.ask(lost, true);
+        assert!(matches!(&answer, AdminAnswer::Refused(it) if it.contains(reason)), "{answer:?}");
+        assert_eq!(self.proposed, None);
+    }
+}
+
+#[test]
+fn the_survivor_with_the_latest_term_is_chosen_and_nothing_is_proposed_until_accepted() {
+    for (best, other) in [(1, 2), (2, 1)] {
+        let mut script = Script::without(&[3, 4, 5]);
+        script.logs.insert(best, Position { term: 4, index: 10 });
+        script.logs.insert(other, Position { term: 3, index: 90 });
+        for _ in 0..20 {
+            assert_eq!(script.listing(&[3, 4, 5]).shards[0].survivor, Some(profile(best).client));
+        }
+        assert_eq!(script.proposed, None);
+
+        script.ask(&[3, 4, 5], true);
+        let plan = script.proposed.expect("it was accepted");
+        let map = recovered_map(&script.map, &plan, NodeId(1)).expect("node 1 is the founder");
+        let shard = &map.groups[&GroupId(0)];
+        assert_eq!(
+            (&shard.target[..], &shard.leaving[..]),
+            (&[replica(best)][..], &[replica(other)][..])
+        );
+        assert!(
+            map.is_sound() && map.is_founding() && map.version > script.map.version + (1 << 32)
+        );
+        assert!((3..=5).all(|node| is_lost(&map, NodeId(node))));
+        assert_eq!(amend(&map, &plan), None, "a plan that comes again has no effect");
+    }
+}
+
+#[test]
+fn a_group_that_can_still_hold_an_election_is_left_alone() {
+    let report = Script::without(&[4, 5]).listing(&[4, 5]);
+    assert!(report.shards.is_empty() && !report.rebuilds_map);
+}
+
+#[test]
+fn every_member_must_be_either_silent_and_named_or_alive_and_not() {
+    Script::without(&[3, 4]).expect_refusal(&[3, 4, 5], "m5:1 is alive");
+    Script::without(&[3, 4, 5]).expect_refusal(&[3, 4], "no answer from m5:1");
+    Script::without(&[3, 4, 5]).expect_refusal(&[3, 4, 5, 9], "no node is called m9:1");
+}
+
+#[test]
+fn a_node_that_returns_after_the_listing_stops_the_recovery() {
+    let mut script = Script::without(&[3, 4, 5]);
+    script.listing(&[3, 4, 5]);
+    script.silent.remove(&4);
+    script.expect_refusal(&[3, 4, 5], "m4:1 is alive");
+}
+
+#[test]
+fn a_survivor_that_is_still_starting_is_waited_for() {
+    let mut script = Script::without(&[2, 3, 4, 5]);
+    script.starting.insert(1);
+    assert!(matches!(script.ask(&[2, 3, 4, 5], true), AdminAnswer::Waiting(_)));
+    script.starting.clear();
+    assert_eq!(script.listing(&[2, 3, 4, 5]).shards[0].survivor, Some(profile(1).client));
+}
