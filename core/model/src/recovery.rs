@@ -50,8 +50,10 @@ pub struct TxnSummary {
     /// The shard has refused every attempt that started before this and is not listed here, so the
     /// entries that were lost hold nothing new about those.
     pub gc_threshold: Timestamp,
-    /// The last that the replica knows to have been committed by its group.
+    /// The last commit in the replica's log.
     pub last_commit: Timestamp,
+    /// The last of those that its group is sure to have committed too.
+    pub last_sure_commit: Timestamp,
     /// The attempts that the shard remembers, and how far each has come there.
     pub attempts: BTreeMap<Attempt, AttemptState>,
 }

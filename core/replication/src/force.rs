@@ -14,6 +14,9 @@ use tallyport_model::{
 
 use crate::{Effect, Group, members, restart::Vetting};
 
+/// Besides proposals, an uncommitted tail may hold this many entries from elections and moves.
+const EMPTY_ENTRIES: u64 = 16;
+
 /// A replica's durable state, for choosing the survivor and for reading its log.
 #[derive(Debug, Clone, Copy)]
 pub struct LogState {
@@ -23,6 +26,9 @@ pub struct LogState {
     pub last: Position,
     /// The last of those that is known to be committed.
     pub committed: u64,
+    /// No lower than `committed`, which after a restart may be far behind. It relies on leaders
+    /// keeping few proposals in flight, which is enough for a report and not for safety.
+    pub presumed_committed: u64,
     pub has_rows: bool,
     pub can_vote: bool,
 }
@@ -35,10 +41,13 @@ impl Group {
             return None;
         }
         let written = self.raft.raft_log.persisted;
+        let committed = self.committed().min(written);
+        let in_flight = self.tuning.proposals_in_flight as u64 + EMPTY_ENTRIES;
         Some(LogState {
             first_index: self.log().start().index + 1,
             last: self.position(written),
-            committed: self.committed().min(written),
+            committed,
+            presumed_committed: committed.max(written.saturating_sub(in_flight)),
             has_rows: self.applier.applied.is_some(),
             can_vote: !self.is_silent() && !self.is_blank(),
         })

@@ -113,6 +113,7 @@ impl LogScan {
     /// A deposed leader may have raised the threshold in entries that the group never committed, and
     /// the group may then have gone on to accept older attempts. So only a committed threshold counts.
     pub fn summarize(&self) -> Result<TxnSummary, Malformed> {
+        let last_commit = self.marks()?.highest_commit;
         let Marks { floor, highest_commit, .. } = self.committed_marks.unwrap_or(self.marks()?);
         let mut attempts = BTreeMap::new();
         let deleted = self.deleted_rows.iter().map(|(name, value)| (name, value));
@@ -137,7 +138,12 @@ impl LogScan {
                 _ => {}
             }
         }
-        Ok(TxnSummary { gc_threshold: floor, last_commit: highest_commit, attempts })
+        Ok(TxnSummary {
+            gc_threshold: floor,
+            last_commit,
+            last_sure_commit: highest_commit,
+            attempts,
+        })
     }
 
     /// Looks in the next entry of the log for transactions that involve a rebuilt shard.

@@ -115,7 +115,8 @@ impl Replica {
             Done::Loaded { rows, .. } => {
                 inspector.scan = Some(LogScan::new(self.group, inspector.shards, rows));
             }
-            Done::Fetched { entries, .. } if inspector.read(&entries, log.committed).is_ok() => {}
+            Done::Fetched { entries, .. }
+                if inspector.read(&entries, log.presumed_committed).is_ok() => {}
             _ => return,
         }
         let (Some(stored), Some(_)) = (inspector.stored, &inspector.scan) else {

@@ -26,16 +26,19 @@ pub(super) fn write(
     let rebuilt = plan::rebuilds(plan).filter(|(group, _)| *group != GroupId::MAP);
     let shards = rebuilt.map(|(shard, rebuild)| {
         let source = survivors.get(&(shard, rebuild.source));
-        let last_commit = source.and_then(|it| Some(it.transactions.as_ref()?.last_commit));
+        let summary = source.and_then(|source| source.transactions.as_ref());
         let unaudited = audits.iter().filter(|(other, audit)| {
-            **other != shard && last_commit.is_some_and(|last| last < audit.covers_from)
+            **other != shard && summary.is_some_and(|it| it.last_sure_commit < audit.covers_from)
         });
         ShardLoss {
             shard: shard.0,
             survivor: source.and_then(|source| address(source.replica.node())),
             damaged: poll.damaged(shard).filter_map(address).collect(),
             last_entry: source.map_or(0, |source| source.last.index),
-            last_commit_ms: last_commit.filter(|at| at.0 > 0).map(milliseconds),
+            last_commit_ms: summary
+                .map(|it| it.last_commit)
+                .filter(|at| at.0 > 0)
+                .map(milliseconds),
             unaudited: unaudited.map(|(other, _)| other.0).collect(),
         }
     });
