@@ -126,6 +126,8 @@ pub struct Tuning {
     pub max_request_bytes: usize,
     /// A read whose large replies add up to more than this fails, and they are never sent.
     pub max_reply_bytes: usize,
+    /// A transaction whose participants would together edit strings larger than this is aborted.
+    pub max_edited_bytes: usize,
 }
 
 impl Default for Tuning {
@@ -157,6 +159,7 @@ impl Default for Tuning {
             max_requests: 16_384,
             max_request_bytes: 64 << 20,
             max_reply_bytes: 256 << 20,
+            max_edited_bytes: 64 << 20,
         }
     }
 }

@@ -26,6 +26,9 @@ use crate::{
 
 /// What keeping the receipt on the anchor saves, as if it were this many bytes of steps.
 const RECEIPT_WEIGHT: usize = 256;
+/// Beyond so many, each step makes a write bulkier by this much, since it is work however small.
+const FREE_STEPS: usize = 1000;
+const STEP_WEIGHT: usize = 32;
 
 pub struct Write {
     pub parts: Parts,
@@ -36,6 +39,8 @@ pub struct Write {
     bytes: usize,
     /// The size of the outputs that this attempt's participants have returned so far.
     reply_bytes: usize,
+    /// Likewise the size of the strings that they will edit. They all do so at once.
+    edited_bytes: usize,
     phase: Phase,
     submitted: Instant,
     first_birth: Option<Timestamp>,
@@ -85,7 +90,7 @@ impl Phase {
 
 impl Write {
     pub fn new(steps: Vec<Step>, label: Option<Label>, shards: u16, now: Instant) -> Write {
-        let bytes = weigh(&steps);
+        let bytes = weigh(&steps) + steps.len().saturating_sub(FREE_STEPS) * STEP_WEIGHT;
         let mut parts = Parts::divide(steps, shards);
         let receipt = label.as_ref().map(|label| parts.place(Slot::of(&label.id), shards));
         let phase = Phase::Resting { until: now };
@@ -96,6 +101,7 @@ impl Write {
             anchor: 0,
             bytes,
             reply_bytes: 0,
+            edited_bytes: 0,
             phase,
             submitted: now,
             first_birth: None,
@@ -266,7 +272,7 @@ impl Write {
         let (attempt, now) = (world.name(clock), clock.now());
         world.counters.retries += u64::from(self.first_birth.is_some());
         self.retries = self.retries.saturating_add(self.first_birth.is_some().into());
-        (self.anchor, self.reply_bytes) = (anchor, 0);
+        (self.anchor, self.reply_bytes, self.edited_bytes) = (anchor, 0, 0);
         let contender = Contender {
             attempt,
             first_birth: *self.first_birth.get_or_insert(attempt.birth),
@@ -403,9 +409,10 @@ impl Write {
                 self.yield_if_wounded(world, clock.now());
                 return None;
             }
-            (ToCoordinator::Prepared { result, .. }, Phase::Preparing { above, since, .. })
-                if place != self.anchor && part.outputs.is_none() =>
-            {
+            (
+                ToCoordinator::Prepared { result, edited_bytes, .. },
+                Phase::Preparing { above, since, .. },
+            ) if place != self.anchor && part.outputs.is_none() => {
                 if std::mem::take(&mut part.is_waiting) {
                     *since = clock.now();
                 }
@@ -414,7 +421,10 @@ impl Write {
                         *above = at.max(*above);
                         self.reply_bytes += outputs.iter().map(Output::size).sum::<usize>();
                         part.outputs = Some(outputs);
-                        if self.reply_bytes <= max_reply_bytes(self.label.as_ref()) {
+                        self.edited_bytes += edited_bytes as usize;
+                        if self.reply_bytes <= max_reply_bytes(self.label.as_ref())
+                            && self.edited_bytes <= world.tuning.max_edited_bytes
+                        {
                             return None;
                         }
                         Refusal::Failed(Fault { reason: Reason::TooLarge, position: 0 })

@@ -175,6 +175,8 @@ pub enum ToCoordinator {
     Prepared {
         attempt: Attempt,
         result: Result<Done, Refusal>,
+        /// The size of the strings that the steps edit in place. The steps themselves may be tiny.
+        edited_bytes: u32,
     },
     Decided {
         attempt: Attempt,

@@ -229,7 +229,8 @@ impl Shape {
                     "ERR reply too large: the limit is {most} KiB for a transaction with an ID, \
                      8 MiB for any other, and for a read 32 MiB from each shard and a sixteenth \
                      of --memory in all; or in one shard the request changes over 32 MiB, needs \
-                     over a quarter of --memory, or searches over a million fields"
+                     over a quarter of --memory, has over 125,000 steps, draws over \
+                     100,000 fields or searches over a million"
                 )
                 .into()
             }

@@ -15,9 +15,13 @@ use tallyport_model::{
     protocol::{Done, Refusal},
     request::MAX_RECEIPT_BYTES,
     rows::MAX_ENTRY_BYTES,
+    step::Output,
 };
 
-use crate::{Leader, plan::Plan};
+use crate::{
+    Leader,
+    plan::{Plan, Trial},
+};
 
 /// The most that one request may log in one shard, apart from its record and its receipt.
 pub const MAX_CHANGE_BYTES: usize = 32 << 20;
@@ -35,8 +39,21 @@ const SMALL_REPLY_BYTES: usize = 1 << 10;
 impl Leader {
     /// Whether large changes must wait for the next batch.
     pub(crate) fn batch_is_full(&self) -> bool {
-        let bytes = self.unlogged_bytes() + self.outbox.reply_bytes;
-        bytes > self.tuning.max_batch_bytes.min(MAX_FULL_BYTES)
+        self.unlogged_bytes() > self.tuning.max_batch_bytes.min(MAX_FULL_BYTES)
+    }
+
+    /// A coordinator lets only a few large writes through at a time, but cannot know that a tiny
+    /// `APPEND` will be one, or that a reply will be large. So those leave half of each batch to others.
+    #[inline]
+    pub(crate) fn has_room_for(&self, trial: &Trial) -> bool {
+        let bytes =
+            trial.edited_bytes as usize + trial.outputs.iter().map(Output::size).sum::<usize>();
+        bytes <= self.tuning.bulky || !self.batch_is_half_full()
+    }
+
+    /// Large replies count as if they were logged, so that the pace of the log bounds their memory.
+    fn batch_is_half_full(&self) -> bool {
+        self.unlogged_bytes() + self.outbox.reply_bytes > self.tuning.max_batch_bytes / 2
     }
 
     /// Whether not even a small note may be added.
@@ -49,7 +66,7 @@ impl Leader {
     pub(crate) fn repeat_receipt(&mut self, plan: &Plan) -> Option<Refusal> {
         let bytes = self.cache[plan.receipt?].value.text()?.len();
         if bytes > SMALL_REPLY_BYTES {
-            if self.batch_is_full() {
+            if self.batch_is_half_full() {
                 probe::reached("a resent request wakes to a full batch");
                 return Some(Refusal::Busy);
             }
@@ -69,11 +86,10 @@ impl Leader {
         Done { at: done.at, outputs: Vec::new() }
     }
 
-    /// A large reply fills the batch as if it were logged, so that the pace of the log bounds the
-    /// memory that such replies take.
+    /// Counts a reply against the open batch, which must then be taken even if it holds nothing.
     pub(crate) fn count_reply(&mut self, bytes: usize) {
         self.outbox.reply_bytes += bytes;
-        if self.batch_is_full() {
+        if self.batch_is_half_full() {
             self.outbox.hurry(self.outbox.open_batch());
         }
     }

@@ -122,7 +122,11 @@ impl Draft {
         let is_long = self.value.is_long_text(key.space) || key.value.is_long_text(key.space);
         let expiries = [key.traits, self.traits].map(|traits| traits.expires.is_some());
         let others = [is_long, self.razed].into_iter().chain(expiries).filter(|&it| it).count();
-        row(self.value.text()) + MAX_HEAD_BYTES + others * row(None) + fields.sum::<usize>()
+        // A long string that the steps left alone is not logged again.
+        let is_kept =
+            |text: &Blob| key.value.text().is_some_and(|old| std::ptr::eq(&**old, &**text));
+        let text = self.value.text().filter(|text| !(is_long && is_kept(text)));
+        row(text) + MAX_HEAD_BYTES + others * row(None) + fields.sum::<usize>()
     }
 
     pub fn undo(&mut self, key: &Key, undo: &Undo) {

@@ -6,12 +6,14 @@
 //! the engine's rows, and knows which ranges of them it holds in full, so a scan or a random draw
 //! loads only the range that it needs.
 
-use std::collections::BTreeMap;
+use std::{cell::OnceCell, collections::BTreeMap};
 
 use tallyport_model::{
     Blob,
     step::{self, MAX_SORTED_FIELDS, Pairs},
 };
+
+use crate::draft::MAX_OUTPUT_BYTES;
 
 /// Beyond either of these, searching and rewriting a buffer costs more than a tree does.
 pub const MAX_PACKED_FIELDS: usize = 128;
@@ -77,6 +79,9 @@ pub struct Tree {
     forgot_in: u64,
     /// In the names and values alone.
     bytes: usize,
+    /// All the fields as they were last returned, until one changes. Readers of a very large hash
+    /// tend to wait for it together, and would otherwise each go through it in the same turn.
+    packed: OnceCell<Pairs>,
 }
 
 struct Field {
@@ -115,6 +120,9 @@ impl Fields {
     pub fn all(&self) -> Pairs {
         match self {
             Fields::Packed(pairs) => pairs.clone(),
+            Fields::Tree(tree) if tree.keeps_packed() => {
+                tree.packed.get_or_init(|| pack(self.entries_from(0))).clone()
+            }
             Fields::Tree(tree) if tree.complete => pack(self.entries_from(0)),
             _ => panic!("a hash is loaded before all of it is read"),
         }
@@ -154,7 +162,8 @@ impl Fields {
             Fields::Unknown => 0,
             Fields::Packed(pairs) => pairs.size(),
             Fields::Tree(tree) => {
-                tree.bytes + FIELD_OVERHEAD * (tree.fields.len() + tree.ranges.len())
+                let copies = if tree.keeps_packed() { 2 } else { 1 };
+                copies * tree.bytes + FIELD_OVERHEAD * (tree.fields.len() + tree.ranges.len())
             }
         }
     }
@@ -224,7 +233,7 @@ impl Fields {
         // it will have caught up by a later call.
         tree.keeps_deletions = true;
         if tree.forgot_in <= stored {
-            tree.complete = false;
+            (tree.complete, tree.packed) = (false, OnceCell::new());
             tree.ranges.clear();
             tree.remove(|field| field.written_in <= stored);
         }
@@ -232,6 +241,10 @@ impl Fields {
 }
 
 impl Tree {
+    fn keeps_packed(&self) -> bool {
+        self.complete && self.fields.len() > MAX_SORTED_FIELDS && self.bytes <= MAX_OUTPUT_BYTES
+    }
+
     fn knows(&self, key: &FieldKey) -> bool {
         self.fields.contains_key(key) || self.end_of_range(key).is_some()
     }
@@ -255,6 +268,7 @@ impl Tree {
 
     fn set(&mut self, key: FieldKey, value: Option<Blob>, written_in: u64) {
         let name_bytes = key.name.len();
+        self.packed.take();
         let old = if value.is_none() && self.complete && !self.keeps_deletions {
             self.forgot_in = written_in;
             self.fields.remove(&key)

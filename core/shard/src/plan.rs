@@ -4,6 +4,7 @@
 
 mod load;
 mod need;
+mod order;
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,7 @@ use tallyport_model::{
 };
 
 pub use self::load::Limits;
+use self::order::Order;
 use crate::{
     batch_limit::MAX_CHANGE_BYTES,
     cache::{Cache, KeyId, Stamp},
@@ -23,7 +25,7 @@ use crate::{
     layout::Space,
     locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
     outbox::Outbox,
-    sample::{Draws, MAX_POPPED, Pool},
+    sample::{Draws, Pool},
 };
 
 /// A request that names more fields of one hash than this locks the whole hash.
@@ -31,6 +33,8 @@ const MAX_FIELD_LOCKS: usize = 64;
 /// Once a request's steps have taken this much [effort](Draft::effort), any that would take more
 /// fails, since everything else on the thread waits for them.
 const MAX_EFFORT: u64 = 1 << 20;
+/// A request's steps in one shard run in one turn, so it may have no more than this.
+const MAX_STEPS: usize = 125_000;
 /// So many steps fit in a log entry, whatever their keys and values.
 const FEW_STEPS: usize = 16;
 
@@ -38,6 +42,8 @@ type Drafts = SmallVec<[Draft; 4]>;
 
 pub struct Plan {
     pub steps: Vec<Step>,
+    /// How `steps` differ from the order in which they came.
+    order: Order,
     /// The steps' keys, sorted and distinct.
     keys: SmallVec<[KeyId; 4]>,
     /// For each step, its key's place in `keys`.
@@ -56,10 +62,12 @@ pub struct Plan {
 pub struct Trial {
     drafts: Drafts,
     pub outputs: Vec<Output>,
+    pub edited_bytes: u32,
 }
 
 impl Plan {
-    pub fn new(steps: Vec<Step>, id: Option<&Blob>, cache: &mut Cache) -> Plan {
+    pub fn new(mut steps: Vec<Step>, id: Option<&Blob>, cache: &mut Cache) -> Plan {
+        let order = Order::sort(&mut steps);
         let mut places: SmallVec<[u32; 8]> = SmallVec::new();
         let mut keys: SmallVec<[KeyId; 4]> = SmallVec::new();
         for run in steps.chunk_by(|a, b| a.key == b.key) {
@@ -81,7 +89,8 @@ impl Plan {
         }
         let draws = draws_of(&steps, &places, &replaced_by);
         let (progress, excess) = Default::default();
-        let plan = Plan { steps, keys, places, receipt, replaced_by, draws, progress, excess };
+        let plan =
+            Plan { steps, order, keys, places, receipt, replaced_by, draws, progress, excess };
         plan.keys().for_each(|key| cache.pin(key));
         plan
     }
@@ -169,7 +178,8 @@ impl Plan {
         if self.excess.is_some() || is_long && codec::encoded_size(&self.steps) > MAX_CHANGE_BYTES {
             return Err(too_large);
         }
-        let trial = self.run(cache, |_, _| true)?;
+        let mut trial = self.run(cache, |_, _| true)?;
+        self.order.restore(&mut trial.outputs);
         let drafts = self.keys.iter().zip(&trial.drafts).filter(|(_, draft)| draft.written);
         let changed: usize = drafts.map(|(&key, draft)| draft.logged_bytes(&cache[key])).sum();
         if changed > MAX_CHANGE_BYTES { Err(too_large) } else { Ok(trial) }
@@ -199,7 +209,7 @@ impl Plan {
             }
         }
         drafts.iter_mut().for_each(Draft::finish);
-        Ok(Trial { drafts, outputs })
+        Ok(Trial { drafts, outputs, edited_bytes: spent.built as u32 })
     }
 
     /// Tells each draft what was not loaded of its key.
@@ -241,6 +251,7 @@ impl Plan {
                 outputs.push(if size <= MAX_OUTPUT_BYTES { output } else { too_large.clone() });
             }
         }
+        self.order.restore(&mut outputs);
         Some(outputs)
     }
 
@@ -309,7 +320,6 @@ struct Spent {
     effort: u64,
     /// The bytes that edits have copied or added to strings.
     built: usize,
-    popped: u64,
 }
 
 impl Spent {
@@ -319,7 +329,7 @@ impl Spent {
             return draft.run(key, &step.op);
         }
         let effort = draft.effort(&step.op);
-        let is_spent = self.built > MAX_CHANGE_BYTES || self.popped > MAX_POPPED;
+        let is_spent = self.built > MAX_CHANGE_BYTES;
         if is_spent || effort > 0 && self.effort > MAX_EFFORT {
             return Err(Reason::TooLarge);
         }
@@ -328,9 +338,6 @@ impl Spent {
         let before = edited(draft);
         let output = draft.run(key, &step.op)?;
         self.built += edited(draft).saturating_sub(before);
-        if let (Op::Edit { .. }, Output::Fields(popped)) = (&step.op, &output) {
-            self.popped += popped.len() as u64;
-        }
         Ok(output)
     }
 }

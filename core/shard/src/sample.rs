@@ -15,6 +15,7 @@ use tallyport_model::{
 
 use crate::{
     draft::{Draft, MAX_OUTPUT_BYTES},
+    fields::FieldKey,
     head::Value,
     key::Key,
 };
@@ -23,8 +24,8 @@ use crate::{
 /// none to spare, a field would be as likely as the gap before its place is wide.
 const SPARE_FIELDS: usize = 64;
 const SPARE_BYTES: usize = 64 << 10;
-/// One request may pop no more members of a set than it could name.
-pub const MAX_POPPED: u64 = 250_000;
+/// One request may draw no more different fields than this from all of a shard's keys.
+pub const MAX_DRAWN: usize = 100_000;
 
 /// What all of a request's steps may draw from one key.
 #[derive(Debug, Clone, Copy)]
@@ -96,15 +97,15 @@ impl Draft {
 
     pub fn pop(&mut self, key: &Key, count: u64, seed: u64) -> Result<Pairs, Reason> {
         let count = count.min(self.value.fields() as u64);
-        if count > MAX_POPPED {
-            return Err(Reason::TooLarge);
-        }
         let (mut pool, mut swaps) = (self.take_pool(key), Vec::new());
         let popped = self.draw(key, &mut pool.0, &mut swaps, count as i64, seed);
         pool.0.truncate(pool.0.len() - swaps.len());
         self.put_back(pool);
         let popped = popped?;
-        popped.iter().for_each(|(member, _)| self.set(key, Some(&member.into()), None));
+        let mut members: Vec<_> =
+            popped.iter().map(|(name, _)| FieldKey::of(name.into())).collect();
+        members.sort_unstable();
+        members.iter().for_each(|member| self.set(key, Some(&member.name), None));
         Ok(popped)
     }
 

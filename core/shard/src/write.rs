@@ -121,6 +121,10 @@ impl Leader {
             let message = ToCoordinator::Decided { attempt, result: record.result.clone() };
             return self.outbox.send_after(batch, Effect::Reply { to: from, message });
         }
+        // A large Decide is slow, and so is sent again. It must not be planned again.
+        if self.jobs.contains_key(&attempt) {
+            return;
+        }
         let steps = std::mem::take(&mut decide.steps);
         let label = decide.label.as_ref().filter(|_| decide.receipt_at.is_none());
         let plan = Plan::new(steps, label.map(|label| &label.id), &mut self.cache);
@@ -238,6 +242,7 @@ impl Leader {
             return self.refuse(job, Refusal::Busy, clock);
         }
         match job.plan.try_out(&self.cache) {
+            Ok(trial) if !self.has_room_for(&trial) => self.refuse(job, Refusal::Busy, clock),
             Ok(trial) => self.run(job, trial, clock),
             Err(fault) => self.refuse(job, Refusal::Failed(fault), clock),
         }
@@ -258,7 +263,11 @@ impl Leader {
                 self.log_intent(from, contender, participant, plan, requests, clock);
                 self.count_reply(trial.outputs.iter().map(Output::size).sum());
                 let done = Done { at: clock.reading(), outputs: trial.outputs };
-                ToCoordinator::Prepared { attempt, result: Ok(done) }
+                ToCoordinator::Prepared {
+                    attempt,
+                    result: Ok(done),
+                    edited_bytes: trial.edited_bytes,
+                }
             }
             Task::Decide(decide) => {
                 let result = self.commit(*decide, trial, &plan, &requests, clock);
@@ -344,7 +353,8 @@ impl Leader {
         match (&job.task, refusal) {
             (Task::Prepare(..), refusal) => {
                 // A failed guard is a read, so it must come from a leader that still leads.
-                let message = ToCoordinator::Prepared { attempt, result: Err(refusal) };
+                let message =
+                    ToCoordinator::Prepared { attempt, result: Err(refusal), edited_bytes: 0 };
                 self.outbox.send_confirmed(batch, reply(message));
             }
             (Task::Decide(decide), refusal) => {

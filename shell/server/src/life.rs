@@ -236,6 +236,7 @@ fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
     let mut tuning = node::Tuning::default();
     tuning.coordinator.max_reply_bytes = Shares::of(config.memory).largest_reply();
     tuning.shard.max_request_memory = Shares::of(config.memory).largest_request();
+    tuning.coordinator.max_edited_bytes = Shares::of(config.memory).largest_edits();
     tuning.placement.dead_after = config.dead_after;
     tuning.replication.strict_recovery = config.strict_recovery;
     tuning.replication.never_grown = config.never_grown;

@@ -51,6 +51,11 @@ impl Shares {
         (self.clients / 2).min(MOST_FOR_A_REPLY)
     }
 
+    /// The most that one transaction may edit in place. Each byte is copied about eight times.
+    pub fn largest_edits(&self) -> usize {
+        self.largest_request() / 8
+    }
+
     /// The most that one request may need in a shard's cache at once.
     pub fn largest_request(&self) -> usize {
         (self.caches / 3 * 2).max(LEAST_FOR_CLIENTS)

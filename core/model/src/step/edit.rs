@@ -12,7 +12,7 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 
 /// The largest hash or set that can be copied, since the copy is written by one request.
 pub const MAX_COPY_BYTES: usize = 8 << 20;
-pub const MAX_COPY_FIELDS: usize = 250_000;
+pub const MAX_COPY_FIELDS: usize = 120_000;
 /// A hash or set with no more fields than this is returned in their byte order, and a larger one in
 /// the order of their [`place`], in which it is stored.
 pub const MAX_SORTED_FIELDS: usize = 4096;

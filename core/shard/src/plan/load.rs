@@ -8,7 +8,7 @@ use smallvec::{SmallVec, smallvec};
 use tallyport_model::step::{MAX_VALUE_BYTES, MAX_WRITE_REPLY_BYTES, Step};
 
 use super::{
-    Plan,
+    MAX_STEPS, Plan,
     need::{self, COPIES_OF_AN_EDIT, Need},
 };
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
     head::Value,
     key::{Key, Part},
     outbox::Outbox,
-    sample::Draws,
+    sample::{Draws, MAX_DRAWN},
 };
 
 /// A wave ends with this many loads, or when they might return this many bytes.
@@ -32,7 +32,7 @@ const MAX_PAGE_ROWS: usize = 4096;
 const BULK_DELETION_BYTES: usize = 8 << 20;
 /// See [`Demand::room`].
 const MEMORY_PER_REPLY_BYTE: usize = 4;
-const ROOM_PER_FIELD: usize = 32;
+const ROOM_PER_OUTPUT: usize = 32;
 const LARGE_READ_BYTES: usize = 1 << 20;
 
 /// What a plan is loaded for, which sets its limits.
@@ -72,17 +72,20 @@ struct Demand {
     /// this guess.
     guessed_memory: usize,
     reply: usize,
-    returned_fields: usize,
+    /// How many values and fields it returns.
+    outputs: usize,
+    /// The most fields that it may draw, counting each once.
+    drawn_fields: usize,
     deletes_in_bulk: bool,
 }
 
 impl Demand {
     /// The room that a coordinator must make for a read. Besides its reply, a large read counts for
-    /// the memory that it takes here, and for the work of handling each field that it returns.
+    /// the memory that it takes here, and for the work of handling each thing that it returns.
     #[inline]
     fn room(&self) -> usize {
         let if_large = |bytes| if bytes > LARGE_READ_BYTES { bytes } else { 0 };
-        let handling = if_large(self.returned_fields * ROOM_PER_FIELD);
+        let handling = if_large(self.outputs * ROOM_PER_OUTPUT);
         (self.reply + handling).max(if_large(self.memory) / MEMORY_PER_REPLY_BYTE)
     }
 }
@@ -159,7 +162,8 @@ impl Plan {
         let Demand { memory, reply, .. } = demand;
         let exceeds = match limits {
             Limits::Replay => false,
-            _ if memory > cache.max_request_memory => true,
+            _ if self.steps.len() > MAX_STEPS => true,
+            _ if memory > cache.max_request_memory || demand.drawn_fields > MAX_DRAWN => true,
             Limits::Write => reply > MAX_WRITE_REPLY_BYTES,
             Limits::Read { room } => reply > MAX_OUTPUT_BYTES || demand.room() > room,
         };
@@ -264,9 +268,9 @@ impl Plan {
             let id = self.keys[place];
             let (value, (read, edited)) = (&cache[id].value, &mut by_key[place]);
             if step.answered {
+                demand.outputs += 1;
                 demand.reply += need.reply_bytes(value);
-                demand.returned_fields +=
-                    if let Need::AllFields = need { value.fields() } else { 0 };
+                demand.outputs += if let Need::AllFields = need { value.fields() } else { 0 };
             }
             match need {
                 Need::Field(_) if cache.is_vast(id) => {
@@ -281,6 +285,7 @@ impl Plan {
         for (&place, draws) in &self.draws {
             let id = self.keys[place as usize];
             let fields = pool_size(id, draws, cache).unwrap_or(usize::MAX);
+            demand.drawn_fields += cache[id].value.fields().min(draws.count as usize);
             by_key[place as usize].0 += need::memory_for_fields(&cache[id].value, fields);
         }
         for (&id, (read, edited)) in self.keys.iter().zip(by_key) {

@@ -104,8 +104,9 @@ impl Need<'_> {
     }
 }
 
-/// An edited string is copied into the log entry, the messages to followers and the engine.
-pub const COPIES_OF_AN_EDIT: usize = 4;
+/// An edited string is copied into the cache, the log entry, the messages to followers, and several
+/// buffers of the log and the engine.
+pub const COPIES_OF_AN_EDIT: usize = 8;
 
 /// About what so many of a hash's fields hold.
 fn share(value: &Value, fields: usize) -> usize {

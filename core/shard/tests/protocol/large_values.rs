@@ -238,6 +238,8 @@ fn a_large_set_is_listed_a_page_at_a_time() {
     assert!(matches!(&rig.shard('d').loads[..], [(_, rows)] if rows.len() == 4096));
     rig.shard('d').stalls.loads = false;
     assert_eq!(rig.wait(read), "20000-fields");
+    run(&mut rig, [("d", edit(Edit::Remove(7.into())))]);
+    assert_eq!(names(&run(&mut rig, [("d", Op::Look(Look::Members))])[0]).len(), 19_999);
 }
 
 #[test]
@@ -292,4 +294,59 @@ fn a_hash_that_is_written_all_the_time_does_not_outgrow_the_cache() {
     }
     assert!(rig.report('d').cached_bytes < 10 * LONG);
     assert_eq!(rig.run("GET d.x1, GET d.x98, GET d.x99"), "nil nil 1");
+}
+
+#[test]
+fn edits_that_are_too_large_only_together_are_aborted_before_any_is_logged() {
+    let mut rig = Rig::tuned(|tuning| tuning.coordinator.max_edited_bytes = 2 << 20);
+    let keys = ["b1", "c1", "d1", "e1"].map(String::from);
+    let grow = edit(Edit::SetBit { offset: 8 * MAX_VALUE_BYTES as u32 - 1, bit: true });
+    assert_eq!(run(&mut rig, each(&keys, grow.clone())), [TOO_LARGE]);
+    assert!("bcde".chars().all(|shard| rig.shard(shard).log.concat().len() < 2000));
+    assert_eq!(run(&mut rig, each(&keys[..3], grow)).len(), 3);
+}
+
+#[test]
+fn strings_that_are_only_given_an_expiry_do_not_count_as_changed() {
+    let mut rig = Rig::new();
+    rig.shard('d').leader.set_memory(usize::MAX);
+    let keys: Vec<_> = (0..90).map(|number| format!("d{number}")).collect();
+    run(&mut rig, each(&keys[..45], Op::Set { field: None, value: Blob::new(&[7; LONG]) }));
+    run(&mut rig, each(&keys[45..], Op::Set { field: None, value: Blob::new(&[7; LONG]) }));
+    assert_eq!(rig.run(&format!("EXPIRE {}", keys.join(", EXPIRE "))), "ok");
+    run(&mut rig, each(&keys, Op::Delete { field: None }));
+    start_cold(&mut rig);
+}
+
+#[test]
+fn a_draw_of_too_many_members_is_refused_before_any_is_loaded() {
+    let mut rig = Rig::new();
+    run(&mut rig, (0..101_000).map(|member| ("d", edit(Edit::Insert(member.into())))));
+    start_cold(&mut rig);
+    assert_eq!(run(&mut rig, [("d", edit(Edit::Pop { count: u64::MAX, seed: 1 }))]), [TOO_LARGE]);
+    assert!(rig.shard('d').loaded_bytes < 100);
+}
+
+#[test]
+fn a_request_with_too_many_steps_for_one_turn_is_refused() {
+    let mut rig = Rig::new();
+    let members = (0..125_001).map(|member| ("d", edit(Edit::Insert(member.into()))));
+    assert_eq!(run(&mut rig, members), [TOO_LARGE]);
+}
+
+#[test]
+fn a_crowd_of_appends_to_long_strings_leaves_room_for_a_small_write() {
+    let mut rig = Rig::new();
+    let keys = set_long(&mut rig, "d", 30);
+    rig.shard('d').leader.set_memory(usize::MAX);
+    run(&mut rig, each(&keys, Op::GetIfText));
+    assert_eq!(rig.run("GET d"), "nil");
+    rig.delay(rig::Kind::Decide);
+    let append = edit(Edit::Splice { offset: None, text: "x".into() });
+    let submit = |step| rig.submit(Request::Write { steps: vec![step], label: None });
+    let appends: Vec<_> = steps(each(&keys, append)).into_iter().map(submit).collect();
+    let small = rig.send("SET d 1");
+    rig.allow(rig::Kind::Decide);
+    assert_eq!(rig.answer(small), "ok");
+    appends.into_iter().for_each(|append| assert_eq!(rig.wait(append), "ok"));
 }
