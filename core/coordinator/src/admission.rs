@@ -33,6 +33,11 @@ const MAX_OVERDRAFT: f32 = 1.5;
 const CONTENTION_TTL: Duration = Duration::from_secs(1);
 /// A key for which this many requests wait is worth a line in the log.
 const NOTEWORTHY_QUEUE: usize = 32;
+/// A request of this weight takes whole turns of its workers. If others are waiting, the next does
+/// not start until this many times as long again has passed, or this much time at most.
+const HUGE_WEIGHT: usize = 16 << 20;
+const PAUSE_FACTOR: u32 = 3;
+const MAX_PAUSE: Duration = Duration::from_millis(600);
 
 /// Something that only so many requests should use at once.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -95,6 +100,8 @@ pub struct Admission {
     busy: Vec<LimiterId>,
     /// Limiters that have a queue, and may have room for the first in it.
     freed: Vec<LimiterId>,
+    /// The permits of huge requests that have ended, and when each is to be given back.
+    pausing: Vec<(Instant, Permit)>,
     popularity: Popularity,
     queued: usize,
 }
@@ -217,7 +224,8 @@ impl Admission {
         if queue.is_empty() {
             queue.note_drained();
         }
-        let is_unloaded = window.acquire(weight);
+        // A huge request goes alone.
+        let is_unloaded = window.acquire(weight) || weight >= HUGE_WEIGHT;
         Permit { limiter, weight, unloaded_since: is_unloaded.then_some(now) }
     }
 
@@ -226,6 +234,19 @@ impl Admission {
         let latency = permit.unloaded_since.map(|since| now - since);
         self[permit.limiter].window.note_completion(latency, now);
         self.release(permit);
+    }
+
+    /// As [`Admission::release`], but huge requests do not follow one another without a pause. A trade
+    /// takes several turns, and would otherwise wait for one of them in each.
+    pub fn release_with_pause(&mut self, permit: Permit, now: Instant) {
+        match permit.unloaded_since {
+            Some(since)
+                if permit.weight >= HUGE_WEIGHT && !self[permit.limiter].queue.is_empty() =>
+            {
+                self.pausing.push((now + MAX_PAUSE.min((now - since) * PAUSE_FACTOR), permit));
+            }
+            _ => self.release(permit),
+        }
     }
 
     /// Gives back a permit that says nothing about the resource.
@@ -288,6 +309,10 @@ impl Admission {
         now: Instant,
         outage: impl Fn(GroupId) -> Option<Duration>,
     ) -> Vec<(LimiterId, Queued)> {
+        while let Some(place) = self.pausing.iter().position(|(until, _)| *until <= now) {
+            let (_, permit) = self.pausing.swap_remove(place);
+            self.release(permit);
+        }
         let (is_crowded, mut expired) = (self.queued >= tuning.short_queue, Vec::new());
         for id in std::mem::take(&mut self.busy) {
             let outage = self.shard_of(id).and_then(&outage);

@@ -493,7 +493,7 @@ impl Coordinator {
             self.admission.withdraw(queued, place);
         }
         if let Some(permit) = call.task_permit.take() {
-            self.admission.release(permit);
+            self.admission.release_with_pause(permit, now);
             // If it lost a race, so has everybody behind it, and their guards should be tried soon.
             self.next_sweep = self.next_sweep.min(now + self.world.tuning.sweep / 4);
         }

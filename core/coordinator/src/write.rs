@@ -26,9 +26,9 @@ use crate::{
 
 /// What keeping the receipt on the anchor saves, as if it were this many bytes of steps.
 const RECEIPT_WEIGHT: usize = 256;
-/// Beyond so many, each step makes a write bulkier by this much, since it is work however small.
+/// Beyond so many, each step makes a write bulkier by about what it will take in a cache.
 const FREE_STEPS: usize = 1000;
-const STEP_WEIGHT: usize = 32;
+const STEP_WEIGHT: usize = 160;
 
 pub struct Write {
     pub parts: Parts,

@@ -350,3 +350,19 @@ fn a_crowd_of_appends_to_long_strings_leaves_room_for_a_small_write() {
     assert_eq!(rig.answer(small), "ok");
     appends.into_iter().for_each(|append| assert_eq!(rig.wait(append), "ok"));
 }
+
+#[test]
+fn huge_reads_that_wait_for_each_other_leave_pauses_between_them() {
+    let mut rig = Rig::new();
+    let keys = set_long(&mut rig, "d", 50);
+    run(&mut rig, each(&keys, Op::Look(Look::Kind)));
+    rig.shard('d').stalls.loads = true;
+    let [first, second] =
+        [(); 2].map(|()| rig.submit(Request::Read(steps(each(&keys, Op::GetIfText)))));
+    rig.pass(50);
+    rig.shard('d').stalls.loads = false;
+    rig.wait_for_answer(first);
+    rig.pass(100);
+    assert_eq!(rig.answer(second), rig::WAITING);
+    assert_eq!(outputs_of(rig.wait_for_answer(second)).len(), 50);
+}
