@@ -115,10 +115,22 @@ impl Group {
                 // Steps down if no majority has answered for a whole timeout.
                 self.raft.tick();
                 self.observe_raft();
+                self.repeat_timeout_now();
             }
             // Its requests for votes have not even left yet.
             StateRole::Candidate if !self.is_all_written() => {}
             _ => self.raft.election_elapsed += 1,
+        }
+    }
+
+    /// A transferee ignores the call to campaign while it is still writing or applying entries, and
+    /// every proposal waits until it does campaign.
+    fn repeat_timeout_now(&mut self) {
+        let last = self.raft.raft_log.last_index();
+        let has_everything =
+            |id: &u64| self.raft.prs().get(*id).is_some_and(|it| it.matched == last);
+        if let Some(transferee) = self.raft.lead_transferee.filter(has_everything) {
+            self.raft.send_timeout_now(transferee);
         }
     }
 

@@ -70,3 +70,13 @@ fn only_an_heir_that_has_followed_the_log_leads_before_its_engine_has_it() {
         assert_eq!(rig.leader() == Some(1), follows);
     }
 }
+
+#[test]
+fn a_transfer_goes_ahead_soon_though_the_first_call_to_campaign_is_missed() {
+    let mut rig = Rig::new();
+    rig.run(1000);
+    rig.set_target(&[0, 1, 2], Some(1));
+    rig.within(2000, |rig| rig.group(0).is_passing_lead());
+    rig.lose_messages();
+    rig.within(100, |rig| rig.leader() == Some(1));
+}
