@@ -21,6 +21,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | commands | |
 |---|---|
 | [client-protocol](client-protocol.md) | Why Redis's protocol, and why the ID travels inside the request. |
+| [retry-budgets](retry-budgets.md) | Keeping the project's own clients from prolonging an overload. |
 | [commands-that-read-first](commands-that-read-first.md) | `RENAME` and its kind, across shards. |
 | [expiry](expiry.md) | Keys that expire and never come back, whatever the clocks do. |
 | [scanning](scanning.md) | A 64-bit cursor that works on any node after any failure. |
@@ -44,6 +45,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [placement](placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
 | [fleet](fleet.md) | Packets between machines, `ASYNC`, crews against spreading, a choked network, and idle nodes. |
 | [security](security.md) | TLS and users that cost nothing when unused. |
+| [slow-log](slow-log.md) | Where a slow request's time went, in a reply that Redis clients can parse. |
 | [console](console.md) | The whole cluster on one page, from any node. |
 
 | knowing that it works | |
@@ -53,5 +55,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [independent-check](independent-check.md) | The promises, checked from outside by people who had not written the code. |
 | [baseline](baseline.md) | The first complete commit, and its figures on the three workloads. |
 | [load-generator](load-generator.md) | Offering load without flattering the server. |
+| [offering-overload](offering-overload.md) | Clients that resend and give up, traffic drawn from a seed, and why the old generator hid a collapse. |
+| [simulated-work](simulated-work.md) | Making work take time in the simulator, and checking that goodput holds. |
 | [cost-when-unused](cost-when-unused.md) | Counting instructions, to see what TLS, expiry, the console and snapshots cost a trade. |
 | [bugs](bugs.md) | Every bug that a test found: symptom, cause, fix and guard. |
