@@ -290,6 +290,14 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
   field was deleted while the intent held another. That is now logged beside the intent, and goes with it.
 - **Test.** The shard's `a_key_that_an_inherited_intent_creates_is_as_old_as_that_commit`, and the story after it.
 
+## `WATCH` missed a field that came and went in one transaction
+
+- **Symptom.** A simulator seed: a watch passed although a later transaction had set a field of its key and deleted it again.
+- **Cause.** The hash did not exist, another of its fields was under an intent, and the leader then changed. A commit that leaves a hash missing
+  logs its time for such intents, but only did so if the key had history, and this commit has nothing to undo. The new leader dated the key by the intent's older commit.
+- **Fix.** The time is logged for every missing key that the commit wrote.
+- **Test.** The shard's `or_a_missing_hash_to_which_one_transaction_added_a_field_and_took_it_away`.
+
 ## A hash too large to expire kept its leader busy
 
 - **Symptom.** Found by reading: ten times a second, and for each request that named it, the leader went through the whole hash to find

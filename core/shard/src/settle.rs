@@ -237,8 +237,12 @@ impl Leader {
 
     /// A hash can vanish under an intent on one of its fields, and leaves no row to say when.
     pub(crate) fn note_emptied(&mut self, plan: &Plan) {
+        // A commit that creates a field and deletes it again is a write, though it leaves no history.
+        let batch = self.outbox.open_batch();
         let keys = plan.keys().map(|id| (id, &self.cache[id]));
-        for (id, key) in keys.filter(|(_, key)| key.value == Value::Missing && key.has_history()) {
+        for (id, key) in
+            keys.filter(|(_, key)| key.value == Value::Missing && key.written_in == batch)
+        {
             for attempt in self.locks.get(&LockId::whole(id)).iter().flat_map(|it| it.holders()) {
                 if let Some(intent) = self.intents.get_mut(&attempt)
                     && intent.emptied < Some(key.version)

@@ -155,3 +155,11 @@ fn unless_it_is_a_hash_that_was_emptied_meanwhile() {
     let answer = watch_across_an_election(&mut rig, "SET a 1, SET d.sword 1", "DEL d.shield");
     assert_eq!(answer, "aborted: Watch");
 }
+
+#[test]
+fn or_a_missing_hash_to_which_one_transaction_added_a_field_and_took_it_away() {
+    let mut rig = Rig::new();
+    let meanwhile = "SET d.shield 1, DEL d.shield";
+    let answer = watch_across_an_election(&mut rig, "SET a 1, SET d.sword 1", meanwhile);
+    assert_eq!(answer, "aborted: Watch");
+}
