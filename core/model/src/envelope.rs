@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GroupId, NodeId, Timestamp,
+    GroupId, NodeId, Timestamp, health,
     link::{self, RelayPath},
     placement,
     protocol::{ToCoordinator, ToShard},
@@ -69,4 +69,5 @@ pub enum Message {
     Placement(Box<placement::Message>),
     Succession(succession::Message),
     Link(link::Message),
+    Health(Box<health::Message>),
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, GroupId, NodeId};
+use crate::{Blob, GroupId, NodeId, health::Slowness};
 
 /// How much of a hot key an event keeps.
 const KEY_BYTES: usize = 128;
@@ -45,6 +45,13 @@ pub enum Event {
     LinkBroken { peer: NodeId, relay: NodeId },
     /// This node sends directly to `peer` again.
     LinkMended { peer: NodeId },
+
+    /// This node finds a neighbour much slower than its other neighbours.
+    NodeSuspected { node: NodeId, slowness: Slowness },
+    /// Most of this node's neighbours suspect it, so it gives up its leaderships.
+    NodeSlow { slowness: Slowness },
+    /// This node is no longer slow, and may lead again.
+    NodeRecovered { lasted: Duration },
 
     /// So many events of this kind were left out because they came too quickly.
     Suppressed { kind: Kind, count: u64 },
@@ -101,6 +108,9 @@ impl Event {
             Event::SheddingBegan { .. } | Event::SheddingEnded { .. } => Kind::Shedding,
             Event::HotKey { .. } => Kind::HotKey,
             Event::LinkBroken { .. } | Event::LinkMended { .. } => Kind::Link,
+            Event::NodeSuspected { .. } | Event::NodeSlow { .. } | Event::NodeRecovered { .. } => {
+                Kind::SlowNode
+            }
             Event::Suppressed { kind, .. } => *kind,
         }
     }
@@ -109,7 +119,10 @@ impl Event {
     pub fn is_warning(&self) -> bool {
         matches!(
             self,
-            Event::Rebuilt { .. } | Event::SheddingBegan { .. } | Event::LinkBroken { .. }
+            Event::Rebuilt { .. }
+                | Event::SheddingBegan { .. }
+                | Event::LinkBroken { .. }
+                | Event::NodeSlow { .. }
         )
     }
 
@@ -165,6 +178,15 @@ impl Event {
                 )
             }
             Event::LinkMended { peer } => format!("the direct link to {} works again", name(*peer)),
+            Event::NodeSuspected { node, slowness } => {
+                format!("{} seems slow from here; {slowness}", name(*node))
+            }
+            Event::NodeSlow { slowness } => {
+                format!("this node is slow, and gives up its leaderships; {slowness}")
+            }
+            Event::NodeRecovered { lasted } => {
+                format!("this node is no longer slow, after {:.0} s", lasted.as_secs_f32())
+            }
             Event::Suppressed { kind, count } => {
                 format!("{count} more {} events were left out", kind.name())
             }

@@ -9,6 +9,7 @@ pub mod codec;
 pub mod disk;
 mod envelope;
 pub mod event;
+pub mod health;
 mod identity;
 pub mod link;
 pub mod order;

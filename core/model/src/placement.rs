@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ClusterId, GroupId, NodeId, ReplicaId,
     disk::{DiskUsage, Membership},
+    health::Slowness,
     recovery::{Inspection, InspectionResult, RecoveryPlan},
     users::Users,
 };
@@ -222,6 +223,8 @@ pub struct Report {
     pub lost: Vec<(GroupId, ReplicaId)>,
     /// The peers that are up, but that this node reaches only through a relay.
     pub broken_links: Vec<NodeId>,
+    /// This node if it is slow, and those of its neighbours that it thinks slow.
+    pub slow_nodes: Vec<(NodeId, Slowness)>,
 }
 
 /// One running replica.

@@ -10,7 +10,7 @@
 //!   its queue is [full](QueueLimits::admits). None is ever dropped for its own size.
 
 use crate::{
-    Envelope, GroupId, Message, Place,
+    Envelope, GroupId, Message, Place, health,
     protocol::{ToCoordinator, ToShard},
     replication::Body,
 };
@@ -54,6 +54,7 @@ impl Message {
                     | Body::Testify { .. }
             ),
             Message::Link(_) => true,
+            Message::Health(message) => matches!(**message, health::Message::Opinion(_)),
             _ => false,
         }
     }

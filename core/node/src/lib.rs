@@ -4,6 +4,7 @@
 //! ```text
 //! loop {
 //!     wait for input, or until worker.deadline()
+//!     worker.measure_load(now, cpu_time)
 //!     for each input: worker.handle(now, input)
 //!     worker.turn(now, quick_load)
 //!     carry out worker.effects()
@@ -19,6 +20,7 @@ mod desk;
 mod event_limiter;
 mod fence;
 mod links;
+mod load_meter;
 mod note;
 mod office;
 mod post;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyport_model::{GroupId, NodeId, ReplicaId, placement::ReplicaReport};
+use tallyport_model::{GroupId, NodeId, ReplicaId, health::Load, placement::ReplicaReport};
 use tallyport_placement::View;
 
 /// A message between two workers of one node. The driver only carries it.
@@ -22,6 +22,8 @@ pub(crate) enum Directive {
     Drain,
     /// Reach this peer through these relays, or directly if there are none.
     Reroute(NodeId, Vec<NodeId>),
+    /// These nodes, perhaps this one among them, should not lead.
+    SlowNodes(Vec<NodeId>),
 }
 
 /// From a worker to the steward.
@@ -32,6 +34,7 @@ pub(crate) enum News {
     Lost(GroupId, ReplicaId),
     /// This peer has left the worker's messages unanswered, or could not be dialled.
     Silent(NodeId),
+    Load(Load),
 }
 
 /// All that the steward needs to know of one worker.

@@ -123,6 +123,10 @@ impl Replica {
         self.raft.set_stored_bytes(usage.size_of(self.group));
     }
 
+    pub fn set_slow_nodes(&mut self, nodes: &[NodeId]) {
+        self.raft.set_slow_nodes(nodes);
+    }
+
     pub fn set_memory(&mut self, bytes: usize) {
         self.office.set_memory(bytes);
     }
@@ -254,7 +258,10 @@ impl Replica {
                     let to = Address { node: to, place };
                     around.post.send(place, to, Message::Replication(message));
                 }
-                RaftEffect::Disk(request) => around.post.emit(Effect::Disk(request)),
+                RaftEffect::Disk(request) => {
+                    around.load_meter.note_disk_request(&request, around.post.now());
+                    around.post.emit(Effect::Disk(request));
+                }
                 RaftEffect::Event(event) => around.post.record(event),
                 RaftEffect::Elected => {
                     elected = true;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use tallyport_model::{
-    GroupId, Instant, Place, ReplicaId,
+    GroupId, Instant, NodeId, Place, ReplicaId,
     disk::{DiskRequest, DiskUsage, Recovered, RecoveredReplica, Work},
     probe,
 };
@@ -33,6 +33,7 @@ pub(crate) struct Roster {
     disk_full: bool,
     has_spare_reserve: bool,
     disk_usage: Arc<DiskUsage>,
+    slow_nodes: Vec<NodeId>,
 }
 
 struct Seat {
@@ -56,6 +57,7 @@ impl Roster {
             disk_full: false,
             has_spare_reserve: false,
             disk_usage: Arc::default(),
+            slow_nodes: Vec::new(),
         }
     }
 
@@ -166,6 +168,7 @@ impl Roster {
         raft.set_disk_full(self.disk_full);
         raft.set_spare_reserve(self.has_spare_reserve);
         raft.set_stored_bytes(self.disk_usage.size_of(duty.group));
+        raft.set_slow_nodes(&self.slow_nodes);
         raft
     }
 
@@ -175,6 +178,7 @@ impl Roster {
         if let Some(alarm) = alarm {
             self.alarms.remove(&(alarm, group));
         }
+        around.load_meter.abandon_timed_write();
         let id = replica.id();
         replica.stop(around);
         Some(id)
@@ -217,6 +221,11 @@ impl Roster {
     pub fn set_disk_usage(&mut self, usage: Arc<DiskUsage>) {
         self.touch_all().for_each(|replica| replica.set_disk_usage(&usage));
         self.disk_usage = usage;
+    }
+
+    pub fn set_slow_nodes(&mut self, nodes: Vec<NodeId>) {
+        self.touch_all().for_each(|replica| replica.set_slow_nodes(&nodes));
+        self.slow_nodes = nodes;
     }
 
     /// Divides `bytes` of cache evenly among the shards that this worker leads, or is about to.

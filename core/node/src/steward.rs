@@ -1,4 +1,4 @@
-//! What worker 0 does for the whole node. It runs the placement agent, gives every worker each new
+//! What worker 0 does for the whole node. It runs the placement agent and the slow-node detector, gives every worker each new
 //! view, and gathers their bulletins to decide when the node is cleared and when it has drained.
 
 use std::{sync::Arc, time::Duration};
@@ -8,13 +8,18 @@ use tallyport_model::{
     Address, Instant, Message, NodeId, Place,
     codec::Malformed,
     disk::{DiskRequest, Recovered},
+    health,
     link::{self, RelayPath},
 };
-use tallyport_placement::{self as placement, Agent};
+use tallyport_placement::{
+    self as placement, Agent,
+    slow_nodes::{self, Detector},
+};
 
 use crate::{
     Config, Effect, Stop,
     links::{LinkEffect, LinkMonitor},
+    load_meter::NodeLoad,
     note::{Bulletin, Directive, News},
     post::Post,
 };
@@ -24,6 +29,10 @@ pub(crate) struct Steward {
     links: LinkMonitor,
     /// The agent has been called since its effects were last relayed.
     stirred: bool,
+    detector: Detector,
+    load: NodeLoad,
+    /// What the workers were last told.
+    slow_nodes: Vec<NodeId>,
     /// For each worker, what its last bulletin said.
     cleared: Vec<bool>,
     drained: Vec<bool>,
@@ -50,7 +59,17 @@ impl Steward {
         let nobody = vec![false; usize::from(config.workers)];
         let (cleared, drained) = (nobody.clone(), nobody);
         let links = LinkMonitor::new(config.node, config.tuning.links.clone());
-        Ok(Steward { agent, links, stirred: true, cleared, drained, drain: Drain::NotAsked })
+        Ok(Steward {
+            agent,
+            links,
+            stirred: true,
+            detector: Detector::new(config.node, !seed, &config.tuning.placement, now),
+            load: NodeLoad::new(config.workers),
+            slow_nodes: Vec::new(),
+            cleared,
+            drained,
+            drain: Drain::NotAsked,
+        })
     }
 
     pub fn agent(&mut self) -> &mut Agent {
@@ -67,6 +86,7 @@ impl Steward {
         match news {
             News::Silent(peer) => self.links.suspect(peer, post.now()),
             News::Lost(group, replica) => self.agent().lose(group, replica),
+            News::Load(load) => self.load.update(worker, load, post.now()),
             News::Bulletin(Bulletin { replicas, mark, cleared, drained }) => {
                 self.agent().synced(mark);
                 self.agent().observe(worker, replicas, post.now());
@@ -116,6 +136,10 @@ impl Steward {
         self.agent.set_broken_links(self.links.broken_links());
     }
 
+    pub fn receive_health(&mut self, from: NodeId, message: health::Message, now: Instant) {
+        self.detector.receive(from, message, self.load.total(now), now);
+    }
+
     pub fn drain(&mut self, limit: Duration, post: &mut Post) {
         if let Drain::NotAsked = self.drain {
             self.drain = Drain::Until(post.now() + limit);
@@ -139,13 +163,17 @@ impl Steward {
             self.links.tick(now);
             self.post_link_effects(post);
         }
+        if self.detector.deadline().is_some_and(|due| due <= now) {
+            self.detector.tick(self.load.total(now), now);
+        }
         if matches!(self.drain, Drain::Until(limit) if limit <= now) {
             self.end_drain(post);
         }
     }
 
     pub fn deadline(&self, now: Instant) -> Instant {
-        let due = self.links.deadline().into_iter().fold(self.agent.deadline(), Instant::min);
+        let timers = [self.links.deadline(), self.detector.deadline()];
+        let due = timers.into_iter().flatten().fold(self.agent.deadline(), Instant::min);
         match self.drain {
             _ if self.stirred => now,
             Drain::Until(limit) => limit.min(due),
@@ -156,10 +184,10 @@ impl Steward {
     /// Posts whatever the agent has to say. Returns whether it has done anything since last time,
     /// in which case its planner may have something to log.
     pub fn relay(&mut self, post: &mut Post) -> bool {
+        self.relay_detector(post);
         if !std::mem::take(&mut self.stirred) {
             return false;
         }
-        let agent_of = |node| Address { node, place: Place::Agent };
         for effect in self.agent.effects() {
             match effect {
                 placement::Effect::Send { to, message } => {
@@ -179,6 +207,7 @@ impl Steward {
                 }
                 placement::Effect::Publish(view) => {
                     self.links.set_map(view.map.clone());
+                    self.detector.set_view(&view, post.now());
                     post.emit(Effect::Map(view.map.clone()));
                     post.tell_workers(Directive::Adopt(Arc::new(view)));
                 }
@@ -194,6 +223,30 @@ impl Steward {
         }
         true
     }
+
+    fn relay_detector(&mut self, post: &mut Post) {
+        for effect in self.detector.effects() {
+            match effect {
+                slow_nodes::Effect::Send { to, message } => {
+                    post.send(Place::Agent, agent_of(to), Message::Health(Box::new(message)));
+                }
+                slow_nodes::Effect::Event(event) => post.record(event),
+                slow_nodes::Effect::SlowNodes(slow) => {
+                    let nodes: Vec<_> = slow.iter().map(|&(node, _)| node).collect();
+                    if nodes != self.slow_nodes {
+                        self.slow_nodes.clone_from(&nodes);
+                        post.tell_workers(Directive::SlowNodes(nodes));
+                    }
+                    self.agent.set_slow_nodes(slow);
+                    self.stirred = true;
+                }
+            }
+        }
+    }
+}
+
+fn agent_of(node: NodeId) -> Address {
+    Address { node, place: Place::Agent }
 }
 
 impl From<placement::Stop> for Stop {

@@ -1,6 +1,6 @@
 //! The worker itself: which part each input goes to, and the order of a turn.
 
-use std::vec::Drain;
+use std::{time::Duration, vec::Drain};
 
 use tallyport_model::{
     Envelope, GroupId, Instant, Message, Place, Timestamp,
@@ -15,6 +15,7 @@ use crate::{
     bulletin::Bulletins,
     desk::Desk,
     fence::Fence,
+    load_meter::LoadMeter,
     note::{Directive, Memo, News},
     post::Post,
     replica::{self, Replica},
@@ -67,6 +68,7 @@ impl Worker {
             around: Surroundings {
                 post,
                 desk,
+                load_meter: LoadMeter::default(),
                 tuning,
                 disk_condition: recovered.condition,
                 seeds,
@@ -88,6 +90,18 @@ impl Worker {
     /// Tells the wall time, by which keys expire. It may jump either way.
     pub fn set_wall(&mut self, now: Instant, wall: Timestamp) {
         self.around.post.clock.set_wall(now, wall);
+    }
+
+    /// Lets the worker see how late it is running. Call it on waking, before the inputs. A few times
+    /// a second it asks for `cpu_time`, the processor time that this thread has used so far.
+    pub fn measure_load(&mut self, now: Instant, cpu_time: impl FnOnce() -> Duration) {
+        let Surroundings { load_meter, post, .. } = &mut self.around;
+        if self.roster.is_disk_full() {
+            load_meter.abandon_timed_write();
+        }
+        if let Some(load) = load_meter.sample(now, self.roster.iter().next().is_some(), cpu_time) {
+            post.tell_steward(News::Load(load));
+        }
     }
 
     /// Does everything that the inputs and the time call for, with at most one log entry and one
@@ -244,7 +258,7 @@ impl Worker {
             return;
         }
         if envelope.relay.is_none() {
-            around.post.routes.heard_from(envelope.from.node);
+            around.post.routes.heard_from(envelope.from.node, &envelope.message);
         } else if envelope.to.node != around.post.node {
             return around.post.forward(envelope);
         }
@@ -263,6 +277,7 @@ impl Worker {
                 Message::Shard(message),
             ) if shard != GroupId::MAP => {
                 self.bulletins.stir();
+                around.load_meter.note_request();
                 match self.roster.touch(shard) {
                     Some(replica) => replica.serve(from, message, around),
                     None => replica::turn_away(shard, None, from, message, &mut around.post),
@@ -312,6 +327,10 @@ impl Worker {
                 let (steward, post) = around.steward();
                 steward.receive_link_message(from.node, way_back, message, post);
             }
+            (Place::Agent, Place::Agent, Message::Health(message)) => {
+                let (steward, post) = around.steward();
+                steward.receive_health(from.node, *message, post.now());
+            }
             _ => around.post.counters.dropped += 1,
         }
     }
@@ -320,7 +339,8 @@ impl Worker {
         let around = &mut self.around;
         match event {
             DiskEvent::Replica { group, replica: id, done } => {
-                if let Done::Appended { mark, .. } = done {
+                if let Done::Appended { mark, write } = done {
+                    around.load_meter.note_appended(group, write, around.post.now());
                     self.bulletins.synced(mark);
                 }
                 if let Some(replica) = self.roster.touch(group) {
@@ -360,6 +380,7 @@ impl Worker {
                 self.bulletins.adopted_view();
             }
             Directive::Reroute(peer, relays) => self.around.post.routes.set_relays(peer, relays),
+            Directive::SlowNodes(nodes) => self.roster.set_slow_nodes(nodes),
             Directive::Drain => {
                 self.around.desk.close();
                 self.roster.touch_all().for_each(Replica::hand_over);

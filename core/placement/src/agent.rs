@@ -9,6 +9,7 @@ use tallyport_model::{
     ClusterId, GroupId, Instant, NodeId, ReplicaId, Slot,
     codec::Malformed,
     disk::{DiskCondition, DiskUsage, Recovered},
+    health::Slowness,
     placement::{
         AdminAnswer, AdminRequest, Candidate, Claim, Delta, Message, Profile, ReplicaReport, Role,
         ShardMap, Standing,
@@ -230,6 +231,14 @@ impl Agent {
     /// These peers are up, but this node reaches them only through a relay.
     pub fn set_broken_links(&mut self, peers: Vec<NodeId>) {
         self.reporter.broken_links = peers;
+    }
+
+    /// Takes the latest list from the node's [`Detector`](crate::slow_nodes::Detector).
+    pub fn set_slow_nodes(&mut self, slow_nodes: Vec<(NodeId, Slowness)>) {
+        if slow_nodes.len() != self.reporter.slow_nodes.len() {
+            self.reporter.hurry();
+        }
+        self.reporter.slow_nodes = slow_nodes;
     }
 
     /// These are all the replicas that `worker` runs.

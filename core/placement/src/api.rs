@@ -136,6 +136,9 @@ pub struct Tuning {
     pub moves_per_node: usize,
     /// Requests a second below which a shard is never thought hot.
     pub busy_rate: u64,
+    /// The size of the ping that tests whether a slow node's link has bandwidth again. The default
+    /// is late on a link of less than about 140 Mbit/s.
+    pub bandwidth_test_bytes: usize,
     /// How many shards `init` gives each worker thread to lead, and the fewest that it makes.
     pub shards_per_worker: usize,
     pub min_shards: usize,
@@ -160,6 +163,7 @@ impl Default for Tuning {
             repairs_per_node: 6,
             moves_per_node: 2,
             busy_rate: 1000,
+            bandwidth_test_bytes: 512 << 10,
             shards_per_worker: 2,
             min_shards: 12,
         }

@@ -6,6 +6,7 @@
 //! them there. None of this is on the data path: without a planner nothing moves, and all serves.
 //!
 //! An idle node sends one report and gets one answer each interval, however large the cluster is.
+//! Beside the agent, a [`slow_nodes::Detector`] pings a few neighbours to find one that is slow.
 
 mod agent;
 mod api;
@@ -20,6 +21,7 @@ mod redundancy;
 mod relocation;
 mod reporter;
 mod roll_call;
+pub mod slow_nodes;
 mod status;
 
 pub use agent::Agent;

@@ -9,6 +9,7 @@ use std::{sync::Arc, time::Duration};
 use tallyport_model::{
     GroupId, Instant, NodeId, ReplicaId,
     disk::DiskUsage,
+    health::Slowness,
     placement::{Message, Profile, ReplicaReport, Report, ShardMap, StallCause},
 };
 
@@ -27,6 +28,7 @@ pub(crate) struct Reporter {
     pub disk_damaged: bool,
     /// Not durable: the damage may have been a passing fault, and a restart tries each one again.
     pub lost: Vec<(GroupId, ReplicaId)>,
+    pub slow_nodes: Vec<(NodeId, Slowness)>,
     boot_mark: u64,
     sequence: u64,
     /// Each worker's replicas.
@@ -59,6 +61,7 @@ impl Reporter {
             disk_usage: None,
             disk_damaged: false,
             lost: Vec::new(),
+            slow_nodes: Vec::new(),
             boot_mark: mark,
             sequence: 0,
             replicas: vec![Vec::new(); usize::from(workers)],
@@ -121,6 +124,7 @@ impl Reporter {
             replicas: self.replicas.concat(),
             broken_links: self.broken_links.clone(),
             lost: self.lost.clone(),
+            slow_nodes: self.slow_nodes.clone(),
         })
     }
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use tallyport_model::{
     GroupId, HashMap, HashSet, NodeId, ReplicaId,
+    health::Slowness,
     placement::{
         AdminAnswer, AdminRequest, Condition, IntentStatus, Leading, NodeStatus, Overview,
         Redundancy, Report, Role, ShardDetail, ShardMap, StalledShard, Status,
@@ -110,11 +111,27 @@ pub(crate) fn redundancy(map: &ShardMap, roll: &Roll, status: &Status) -> Redund
     }
 }
 
+/// The nodes that say they are slow. A choked link may keep a node from answering at all, and then
+/// two of its neighbours can say so for it.
+fn slow_nodes(roll: &Roll) -> HashMap<NodeId, Slowness> {
+    let (mut slow, mut suspected) = (HashMap::default(), HashSet::default());
+    for (report, _) in roll.values().flatten() {
+        for &(node, slowness) in &report.slow_nodes {
+            let is_silent = roll.get(&node).is_some_and(Option::is_none);
+            if node == report.profile.id || is_silent && !suspected.insert(node) {
+                slow.insert(node, slowness);
+            }
+        }
+    }
+    slow
+}
+
 pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
     let census = Census::take(roll.values().flatten().map(|(report, _)| report));
     let cluster = Some(format!("{:016x}", map.cluster.0));
     let mut status = Status { cluster, tolerates: usize::MAX, ..Status::default() };
 
+    let slow = slow_nodes(roll);
     let mut listed: Vec<_> = roll.iter().map(|(id, said)| (&map.members[id], said)).collect();
     // A replaced node's address now names its successor.
     listed.retain(|(member, said)| member.role != Role::Replaced || said.is_some());
@@ -136,6 +153,8 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
             disk_full: said.as_ref().is_some_and(|(report, _)| report.disk_full),
             disk_damaged: said.as_ref().is_some_and(|(report, _)| report.disk_damaged),
             damaged_replicas: said.as_ref().map_or(0, |(report, _)| report.lost.len()),
+            slow: slow.contains_key(&member.profile.id),
+            slow_reason: slow.get(&member.profile.id).map(Slowness::to_string),
         });
     }
 
@@ -237,9 +256,10 @@ fn verdict(status: &Status, map_is_whole: bool) -> String {
     let shards = &status.shards;
     let total = shards.total;
     let full = status.nodes.iter().filter(|node| node.disk_full).count();
+    let slow: Vec<_> = status.nodes.iter().filter(|node| node.slow).collect();
     let mut parts = vec![match (shards.unavailable, shards.under_replicated) {
         (0, _) if shards.stalled > 0 => format!("STALLED: {}", describe_stalls(status)),
-        (0, 0) if status.healthy => format!("HEALTHY: all {total} shards serve"),
+        (0, 0) if status.healthy && slow.is_empty() => format!("HEALTHY: all {total} shards serve"),
         (0, 0) => format!("DEGRADED: all {total} shards serve"),
         (0, short) => format!("DEGRADED: all {total} shards serve, {short} short of a replica"),
         (down, _) => {
@@ -266,6 +286,11 @@ fn verdict(status: &Status, map_is_whole: bool) -> String {
         status.nodes.iter().filter(|it| it.disk_damaged || it.damaged_replicas > 0).count();
     if damaged > 0 {
         parts.push(format!("{damaged} of {} disks damaged", status.nodes.len()));
+    }
+    match slow[..] {
+        [] => {}
+        [node] => parts.push(format!("{} is slow, and is kept from leading", node.addr)),
+        _ => parts.push(format!("{} nodes are slow, and are kept from leading", slow.len())),
     }
     if status.map.leader.is_none() {
         parts.push("the shard map's group has no leader, so nothing is repaired or moved".into());

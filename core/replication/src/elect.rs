@@ -137,7 +137,11 @@ impl Group {
     pub(crate) fn campaign_if_due(&mut self) {
         let is_quick = self.leader().is_none() && self.elector.quick_retries > 0;
         let timeout = if is_quick { self.elector.retry_timeout } else { self.elector.timeout };
-        let is_due = self.elector.at_once || self.raft.election_elapsed >= timeout;
+        // A slow node campaigns last, but it must in the end, since it may have the only full log.
+        let timeout = timeout + if self.is_slow() { self.tuning.election_ticks.end } else { 0 };
+        let is_due = self.elector.at_once
+            || self.raft.election_elapsed >= timeout
+            || self.is_time_to_depose();
         if !is_due || self.lead.is_some() || !self.may_campaign() {
             return;
         }
@@ -163,7 +167,7 @@ impl Group {
         }
         let heir = self.choose_heir(since_offer, beat);
         let patience = match (self.is_resting(), self.elector.has_resigned) {
-            _ if self.disk_full => Duration::ZERO,
+            _ if self.disk_full || self.is_slow() => Duration::ZERO,
             (true, false) => Duration::ZERO,
             (true, true) => self.tuning.rehearsal / 10,
             (false, _) => self.tuning.rehearsal,
@@ -198,6 +202,8 @@ impl Group {
             TransferReason::ShuttingDown
         } else if self.is_resting() {
             TransferReason::DiskStalled
+        } else if self.is_slow() {
+            TransferReason::NodeSlow
         } else {
             TransferReason::Preferred
         }
@@ -236,14 +242,20 @@ impl Group {
     /// The best heir, but not the one that was tried last if there is another.
     fn any_heir(&self) -> Option<ReplicaId> {
         let tried = self.elector.last_offer.map(|(heir, _)| heir);
-        let heirs = self.heirs().map(|peer| Some(peer.id));
-        heirs.max_by_key(|&heir| (heir != tried, heir == self.elector.preferred))?
+        // Ties fall differently in each group, so that a node's leaderships are shared out.
+        let lot =
+            |heir: ReplicaId| fastrand::Rng::with_seed(heir.0 ^ u64::from(self.group.0)).u64(..);
+        self.heirs().map(|peer| peer.id).max_by_key(|&heir| {
+            let is_preferred = Some(heir) == self.elector.preferred;
+            (!self.slow.hold(heir), Some(heir) != tried, is_preferred, lot(heir))
+        })
     }
 
     /// The preferred replica, asked ever more rarely if the lead keeps coming back from it.
     fn preferred_heir(&mut self, since_offer: Duration) -> Option<ReplicaId> {
         let settle = self.tuning.settle;
-        let heir = self.heirs().find(|peer| Some(peer.id) == self.elector.preferred)?;
+        let preferred = self.elector.preferred.filter(|&replica| !self.slow.hold(replica))?;
+        let heir = self.heirs().find(|peer| peer.id == preferred)?;
         let (heir, fit_for) = (heir.id, self.age - heir.unfit_at);
         if since_offer > settle * (2 << MAX_DOUBLINGS) {
             self.elector.offers = 0;

@@ -20,6 +20,7 @@ use crate::{
     log::{Log, ORIGIN},
     members,
     restart::Vetting,
+    slow::SlowNodes,
     snapshot::Incoming,
     wire::start_raft,
     write::Writer,
@@ -55,6 +56,7 @@ pub struct Group {
     pub(crate) has_spare_reserve: bool,
     /// About how many bytes this replica's rows take.
     pub(crate) stored_bytes: u64,
+    pub(crate) slow: SlowNodes,
 }
 
 impl Group {
@@ -157,6 +159,7 @@ impl Group {
             disk_full: false,
             has_spare_reserve: false,
             stored_bytes: 0,
+            slow: SlowNodes::default(),
             tuning,
             rng,
         };
@@ -267,7 +270,12 @@ impl Group {
             applied.index + usual_lag < self.committed().min(self.log().tail_start() - 1);
         if self.is_full() {
             Health::Full
-        } else if replaying || !self.is_keeping_up() || self.is_silent() || self.is_resting() {
+        } else if replaying
+            || !self.is_keeping_up()
+            || self.is_silent()
+            || self.is_resting()
+            || self.is_slow()
+        {
             Health::Busy
         } else {
             Health::Fit

@@ -263,7 +263,10 @@ impl Group {
         let Some(place) = lead.peers.iter().position(|peer| peer.id == from) else { return };
         if (lead.rounds_confirmed + 1..=lead.rounds).contains(&round) {
             lead.peers[place].round = lead.peers[place].round.max(round);
-            lead.peers[..=place].rotate_right(1);
+            // A slow node may answer one round quickly, but must not be relied on for the next.
+            if !self.slow.hold(from) {
+                lead.peers[..=place].rotate_right(1);
+            }
             self.count_rounds();
         }
     }

@@ -11,6 +11,7 @@
 //! | `apply` | committed entries on their way to the engine |
 //! | `wire` | checking what peers send, and translating for raft-rs |
 //! | `elect` | when to campaign, and when to give the lead away |
+//! | `slow` | keeping the leadership away from a slow node |
 //! | `rehearse` | following the log, so as to lead without waiting for the engine |
 //! | `lead` | proposals, heartbeats, and proving that we still lead |
 //! | `snapshot` | copying rows to a replica that the log cannot help |
@@ -29,6 +30,7 @@ mod log;
 mod members;
 mod rehearse;
 mod restart;
+mod slow;
 mod snapshot;
 mod space;
 mod wire;

@@ -90,7 +90,8 @@ impl Group {
                 let mut request = addressed(kind, from, term);
                 (request.log_term, request.index) = (last.term, last.index);
                 (request.commit_term, request.commit) = (commit.term, commit.index);
-                if invited {
+                // This makes raft-rs consider the request although its leader is alive.
+                if invited || self.has_slow_leader() {
                     request.context = raft::CAMPAIGN_TRANSFER.into();
                 }
                 self.step(request);

@@ -213,6 +213,7 @@ impl Cluster {
                 stuck_until: self.now,
                 unsent: None,
                 restless_turns: 0,
+                cpu_time: Duration::ZERO,
             }
         };
         machine.process = Some(Process {
@@ -332,6 +333,14 @@ impl Cluster {
         Ok(())
     }
 
+    /// Delivers all that is on its way, as a choked link does once it is wide again.
+    #[cfg(test)]
+    pub fn flush_network(&mut self) {
+        self.network.empty_queues();
+        let packets = std::mem::take(&mut self.packets).into_iter();
+        self.packets = packets.map(|((_, serial), packet)| ((self.now, serial), packet)).collect();
+    }
+
     fn soon(&mut self) -> Time {
         self.now + TURN + self.dice.up_to(self.setup.wake_up)
     }
@@ -376,13 +385,14 @@ impl Cluster {
         let overdue = process.overdue(self.now);
         ensure!(overdue.is_none(), Answered, "m{index} has left call {overdue:?} unanswered");
         let thread = process.threads.iter_mut().min_by_key(|thread| thread.next_turn);
-        let Thread { worker, inbox, next_turn, stuck_until, unsent, restless_turns } =
+        let Thread { worker, inbox, next_turn, stuck_until, unsent, restless_turns, cpu_time } =
             thread.expect("there is one");
         let had_input = !inbox.is_empty();
         let Some(effects) = unsent.take() else {
             let now = process.clock.read(self.now);
             self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
             worker.set_wall(now, wall_time(self.now) + process.wall_error);
+            worker.measure_load(now, || *cpu_time);
             let cost = TurnCost::begin(inbox);
             inbox.drain(..).for_each(|input| worker.handle(now, input));
             worker.turn(now, &mut |group, query| disk.try_load(group, query));
@@ -391,6 +401,7 @@ impl Cluster {
             *stuck_until = self.now + cost.end(effects, self.setup.slowdown);
             *next_turn = *stuck_until;
             self.longest_turn = self.longest_turn.max((*stuck_until - self.now, index));
+            *cpu_time += *stuck_until - self.now;
             let is_restless = !had_input && worker.deadline().is_some_and(|due| due <= now);
             *restless_turns = if is_restless { *restless_turns + 1 } else { 0 };
             ensure!(*restless_turns < MAX_RESTLESS_TURNS, Recovers, "a worker on m{index} spins");

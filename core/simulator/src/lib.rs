@@ -28,6 +28,7 @@ mod run;
 mod scenarios;
 mod sessions;
 mod setup;
+mod sickness;
 mod steps;
 mod trace;
 mod workload;

@@ -57,6 +57,8 @@ pub struct Thread {
     pub unsent: Option<Vec<Effect>>,
     /// Turns in a row after which the worker wanted another at once.
     pub restless_turns: u32,
+    /// What all its turns have cost.
+    pub cpu_time: Duration,
 }
 
 impl Machine {

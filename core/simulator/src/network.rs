@@ -1,7 +1,10 @@
 //! The network between machines. Its links have a bandwidth and bounded queues, and in a storm it
 //! also loses, delays, repeats and reorders messages.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tallyport_model::{
     Envelope, Message,
@@ -59,7 +62,7 @@ impl Kind {
             | Message::Succession(_)
             | Message::Link(_) => Kind::Routing,
             Message::Replication(_) => Kind::Replication,
-            Message::Placement(_) => Kind::Placement,
+            Message::Placement(_) | Message::Health(_) => Kind::Placement,
         }
     }
 }
@@ -101,6 +104,20 @@ impl Storm {
     }
 }
 
+/// A lasting fault of one link, in one direction.
+#[derive(Debug, Clone, Copy)]
+pub enum Impairment {
+    Delay(Duration),
+    /// This share of packets is lost, and TCP sends them again.
+    Loss(f64),
+    Narrow(Capacity),
+}
+
+/// Most lost packets are sent again at once. This share waits for Linux's shortest timeout, and so
+/// does all that follows on the connection.
+const TIMEOUT_SHARE: f64 = 0.25;
+const RETRANSMISSION_TIMEOUT: Duration = millis(200);
+
 pub struct Network {
     dice: Dice,
     latency: Duration,
@@ -115,6 +132,8 @@ pub struct Network {
     pub bytes_carried: u64,
     /// All the pings and pongs that were sent or forwarded, whether or not they arrived.
     pub link_messages: u64,
+    /// What ails the links from one machine to another, beyond the weather.
+    pub impairments: BTreeMap<(usize, usize), Impairment>,
     queues: Vec<Vec<LinkQueue>>,
     /// When the last orderly message on each link arrives.
     busy_until: Vec<Vec<Time>>,
@@ -133,10 +152,16 @@ impl Network {
             max_message: Capacity::FAST.limits.full_backlog,
             bytes_carried: 0,
             link_messages: 0,
+            impairments: BTreeMap::new(),
             queues: vec![vec![LinkQueue::default(); machines]; machines],
             busy_until: vec![vec![Time::default(); machines]; machines],
             quiet_from: Time::default(),
         }
+    }
+
+    #[cfg(test)]
+    pub fn empty_queues(&mut self) {
+        self.queues.iter_mut().for_each(|queues| queues.fill(LinkQueue::default()));
     }
 
     /// When the copies of a message arrive: usually one, in order, as over TCP.
@@ -152,7 +177,11 @@ impl Network {
             return [None; 2];
         }
         let congestion = self.storm.as_ref().and_then(|storm| storm.congestion);
-        let capacity = congestion.unwrap_or(self.capacity);
+        let impairment = self.impairments.get(&(from, to)).copied();
+        let capacity = match impairment {
+            Some(Impairment::Narrow(capacity)) => capacity,
+            _ => congestion.unwrap_or(self.capacity),
+        };
         let Some(leaves) = self.queues[from][to].enqueue(envelope, encoded, capacity, now) else {
             return [None; 2];
         };
@@ -161,8 +190,16 @@ impl Network {
         // What is sent in one turn travels in one packet.
         if *link < now + self.latency / 4 {
             *link = now + self.dice.around(self.latency);
+            if let Some(Impairment::Loss(share)) = impairment
+                && self.dice.chance(share * TIMEOUT_SHARE)
+            {
+                *link = *link + RETRANSMISSION_TIMEOUT;
+            }
         }
-        let prompt = (*link).max(leaves + self.latency / 8);
+        let mut prompt = (*link).max(leaves + self.latency / 8);
+        if let Some(Impairment::Delay(delay)) = impairment {
+            prompt = prompt + delay;
+        }
         let dice = &mut self.dice;
         let Some(storm) = &self.storm else { return [Some(prompt), None] };
         let late = dice.chance(storm.late[Kind::of(&envelope.message) as usize]);

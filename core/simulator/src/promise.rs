@@ -34,6 +34,8 @@ pub enum Promise {
     Recovers,
     /// Caches and requests take no more memory than they are given.
     WithinMemory,
+    /// A machine that is slow but not dead loses its leaders within 5 seconds. A busy one does not.
+    SlowNodeEvicted,
     /// No assertion fails.
     NoPanic,
 }

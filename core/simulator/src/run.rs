@@ -123,6 +123,10 @@ impl Run {
             self.break_links()?;
             self.recover()?;
         }
+        if self.dice.chance(0.25) {
+            self.sicken_a_machine()?;
+            self.recover()?;
+        }
         self.race_slow_logs()?;
         self.recover()?;
         if self.workload.is_large() && self.dice.chance(0.4) {

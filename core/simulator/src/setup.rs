@@ -16,7 +16,7 @@ pub struct Setup {
     pub shards: u16,
     /// Each start of a node takes one of these as its number of workers.
     pub workers: [u16; 2],
-    zones: usize,
+    pub zones: usize,
     /// How far apart wall clocks may be.
     pub skew: Duration,
     /// How many thousandths fast or slow a clock may run.
@@ -71,6 +71,8 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         };
     }
     let Tuning { shard, coordinator, replication, placement, .. } = &mut all;
+    // Some storms scale the links down, and every message must shrink with them.
+    placement.bandwidth_test_bytes = 512;
     vary! {
         shard.wound_grace => [millis(0), millis(2)];
         shard.lookup_delay => [millis(0)];

@@ -74,6 +74,11 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
         let (state, zone) = (state(node), if zone.is_empty() { "-" } else { zone });
         writeln!(out, "{addr:width$}  {state:8}  {replicas:8}  {leaders:7}  {threads:7}  {zone}")?;
     }
+    for NodeStatus { addr, slow_reason, .. } in &listed {
+        if let Some(reason) = slow_reason {
+            writeln!(out, "{addr} is slow because {reason}")?;
+        }
+    }
     if listed.len() < nodes.len() {
         writeln!(out, "and {} that are up; --json lists them", nodes.len() - listed.len())?;
     }
@@ -85,6 +90,7 @@ fn state(node: &NodeStatus) -> &'static str {
         Role::Replaced => "replaced",
         Role::Left => "left",
         Role::Lost => "lost",
+        _ if node.slow => "SLOW",
         _ if !node.up => "DOWN",
         _ if node.disk_damaged || node.damaged_replicas > 0 => "DAMAGED",
         _ if node.disk_full => "FULL",

@@ -29,7 +29,7 @@ const CHARTS = [
   ["Write latency, p99", time, [["", "violet", (r) => r.write_ms.p99], ["read p99", "moving", (r) => r.read_ms.p99]]],
   ["Errors a second", count, [["", "bad", (r) => r.errors], ["waited for a key", "warn", (r) => r.conflicts]]],
 ];
-const NODE_TONES = { down: "bad", "disk full": "bad", draining: "warn", leaving: "moving", up: "good" };
+const NODE_TONES = { down: "bad", "disk full": "bad", slow: "warn", draining: "warn", leaving: "moving", up: "good" };
 const SHARD_TONES = { unavailable: "bad", stalled: "bad", short: "warn", moving: "moving", sound: "good" };
 const SHARD_WORDS = { unavailable: "unavailable", stalled: "stalled", short: "short of a replica", moving: "moving", sound: "sound" };
 
@@ -48,7 +48,7 @@ function showStatus({ status }) {
   const margin = status.tolerates
     ? `Can lose any ${plural(status.tolerates, "node")}`
     : "One more failure could stop a shard";
-  const tone = status.healthy ? "good" : serves ? "warn" : "bad";
+  const tone = word === "HEALTHY" ? "good" : serves ? "warn" : "bad";
   showVerdict(tone, word[0] + word.slice(1).toLowerCase(), sentence, serves ? margin : "");
   $("cluster").textContent = status.cluster ? `cluster ${status.cluster}` : "";
 }
@@ -77,6 +77,7 @@ function legend(element, tones, states, words = {}) {
 }
 
 function stateOf(node, vitals) {
+  if (node.slow) return "slow";
   if (!node.up) return "down";
   if (vitals?.disk.full) return "disk full";
   if (node.draining) return "draining";
@@ -107,6 +108,8 @@ function showNodes({ status, vitals, shards }) {
       : Array(5).fill("–")),
   ];
   table($("nodes"), many && "Those in trouble, then the busiest", headings, (many ? ranked.slice(0, FEW_ROWS) : nodes).map(row));
+  const reason = ({ addr, slow_reason }) => el("p", "toned warn", `${addr} is slow because ${slow_reason}.`);
+  $("slow-nodes").replaceChildren(...nodes.filter((node) => node.slow).slice(0, FEW_ROWS).map(reason));
 }
 
 function showZones(nodes, busiest) {

@@ -122,6 +122,7 @@ impl Driver {
             self.sleeper.sleep(self.time_to_spare(), &mut events, &mut self.mail);
             let now = self.post.node.now();
             self.worker.set_wall(now, system::wall_time());
+            self.worker.measure_load(now, system::thread_cpu_time);
             self.pace.count(events.iter().count());
             for event in events.iter().filter(|event| event.token() != MAIL) {
                 if event.token().0 < peers::FIRST_TOKEN {

@@ -116,6 +116,10 @@ pub struct NodeStatus {
     pub disk_damaged: bool,
     /// How many of its replicas are stopped because they are damaged. Their data is kept.
     pub damaged_replicas: usize,
+    /// It is much slower than its neighbours, so it is kept from leading.
+    pub slow: bool,
+    /// Why it is `slow`, for a person.
+    pub slow_reason: Option<String>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

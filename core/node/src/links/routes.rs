@@ -36,9 +36,12 @@ impl PeerRoutes {
         }
     }
 
-    /// A message has arrived from `peer`, by the direct link.
-    pub fn heard_from(&mut self, peer: NodeId) {
-        self.awaited_since.remove(&peer);
+    /// A message has arrived from `peer`, by the direct link. The slow-node detector sends whether or
+    /// not it is heard, so its messages say nothing of the other direction.
+    pub fn heard_from(&mut self, peer: NodeId, message: &Message) {
+        if !matches!(message, Message::Health(_)) {
+            self.awaited_since.remove(&peer);
+        }
     }
 
     /// With no relays, the direct link is used again.
@@ -84,6 +87,8 @@ fn expects_reply(message: &Message) -> bool {
         Message::Placement(message) => {
             !matches!(**message, Changes { .. } | Present { .. } | Map(_) | Invite)
         }
+        // The slow-node detector's traffic alone is not worth a relay.
+        Message::Health(_) => false,
         _ => true,
     }
 }

@@ -59,6 +59,7 @@ pub(super) struct Node {
     pub full_since: Option<Instant>,
     pub disk_usage: Option<Arc<DiskUsage>>,
     disk_damaged: bool,
+    pub slow: bool,
     pub lost: Vec<(GroupId, ReplicaId)>,
 }
 
@@ -152,6 +153,10 @@ impl Fleet {
         if node.disk_usage != report.disk_usage {
             node.disk_usage.clone_from(&report.disk_usage);
             tidings = tidings.max(Tidings::Traffic);
+        }
+        let slow = report.slow_nodes.iter().any(|(slow, _)| *slow == report.profile.id);
+        if mem::replace(&mut node.slow, slow) != slow {
+            tidings = Tidings::Urgent;
         }
         (node.heard, node.incarnation, node.sequence) = (now, report.incarnation, report.sequence);
         (node.version, node.draining) = (report.version, report.draining);

@@ -1,6 +1,6 @@
 //! Which replica each group should prefer as its leader.
 //!
-//! A preference leaves a node that is down or going at once. Otherwise it moves only if that evens
+//! A preference leaves a node that is down, going or slow at once. Otherwise it moves only if that evens
 //! out the worker threads, by the shards' weights, and then one at a time for each node, and never
 //! while the cluster is working off the backlog of a failure.
 
@@ -27,7 +27,7 @@ pub(super) fn choose(seating: &mut Seating, ledger: &mut Ledger) -> Vec<GroupId>
         let worker = worker(seating, group, preferred(ledger.draft(), group));
         led.entry(worker).or_default().push(group);
     }
-    let open = seating.seats.iter().filter(|seat| seat.open);
+    let open = seating.seats.iter().filter(|seat| seat.open && !seat.slow);
     let workers: usize = open.map(|seat| seat.leaders.workers()).sum();
     let weight: u32 = led.values().flatten().map(|&group| seating.fleet.weight(group)).sum();
     let fair_share = weight.div_ceil(workers.max(1) as u32);
@@ -37,7 +37,7 @@ pub(super) fn choose(seating: &mut Seating, ledger: &mut Ledger) -> Vec<GroupId>
     for group in groups {
         let map = ledger.draft();
         let from = preferred(map, group);
-        let handovers = if seating.is_unfit(group, from) {
+        let handovers = if seating.is_unfit(group, from) || seating.seat(from.node()).slow {
             Vec::from_iter(successor(seating, map, group))
         } else if group == GroupId::MAP || is_shaken || involved.contains(&from.node()) {
             continue;
@@ -78,8 +78,10 @@ fn worker(seating: &Seating, group: GroupId, replica: ReplicaId) -> (NodeId, usi
 fn able(seating: &Seating, map: &ShardMap, group: GroupId) -> impl Iterator<Item = ReplicaId> {
     let leading = seating.state(group).map(|state| &state.leading);
     map.groups[&group].target[1..].iter().copied().filter(move |replica| {
-        seating.seat(replica.node()).open
-            && seating.seat(replica.node()).full_for.is_none()
+        let seat = seating.seat(replica.node());
+        seat.open
+            && !seat.slow
+            && seat.full_for.is_none()
             && leading.is_some_and(|it| {
                 it.membership.voters.contains(replica) && it.caught_up.contains(replica)
             })

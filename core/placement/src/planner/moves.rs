@@ -114,7 +114,15 @@ fn best_place<'a>(
     vacancies(seating, group, assignment, doomed).min_by_key(|seat| {
         let (worker, average) = seat.replicas.with(group, 1);
         let kinship = Reverse(seating.kinship(seat.node, assignment, doomed));
-        (seat.site.clashes(&others), !is_heir(seat), is_busy(seat), worker, kinship, average)
+        (
+            seat.site.clashes(&others),
+            !is_heir(seat),
+            seat.slow,
+            is_busy(seat),
+            worker,
+            kinship,
+            average,
+        )
     })
 }
 

@@ -21,6 +21,8 @@ pub(super) struct Seat {
     pub open: bool,
     /// Open for long enough to be given them merely for balance.
     pub steady: bool,
+    /// It may still be given a replica if no other node can, but no leadership.
+    pub slow: bool,
     /// For how long its disk has been full.
     pub full_for: Option<Duration>,
     /// The bytes that its disk said it could take.
@@ -61,7 +63,8 @@ impl<'a> Seating<'a> {
                 role: member.role,
                 silence: node.silence(now),
                 open: uptime.is_some(),
-                steady: uptime.is_some_and(|uptime| uptime >= tuning.settle_for),
+                steady: uptime.is_some_and(|uptime| uptime >= tuning.settle_for) && !node.slow,
+                slow: node.slow,
                 full_for: node.full_since.map(|since| now - since),
                 room: node.disk_usage.as_ref().map_or(u64::MAX, |usage| usage.room),
                 incoming_bytes: 0,
@@ -141,6 +144,8 @@ impl<'a> Seating<'a> {
             MoveReason::NodeLeaving
         } else if seat.silence >= self.fleet.tuning.down_after {
             MoveReason::NodeDown
+        } else if seat.slow {
+            MoveReason::NodeSlow
         } else {
             MoveReason::Balance
         }

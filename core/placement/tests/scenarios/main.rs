@@ -8,5 +8,6 @@ mod growing;
 mod healing;
 mod large;
 mod rig;
+mod slow_nodes;
 mod status;
 mod users;

@@ -8,3 +8,4 @@ mod full_disks;
 mod heirs;
 mod rig;
 mod scenarios;
+mod slow;

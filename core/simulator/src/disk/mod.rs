@@ -171,6 +171,12 @@ impl Disk {
         self.contents.engines.get(&group).map(|engine| &engine.readable)
     }
 
+    /// Replaces whatever habits were drawn for it.
+    #[cfg(test)]
+    pub fn make_healthy(&mut self) {
+        self.habits = Habits::HEALTHY;
+    }
+
     pub fn slow_down(&mut self, lane: Lane, by: Duration, until: Time) {
         let slowness = &mut self.slowness[lane as usize];
         *slowness = (by, until.max(slowness.1));

@@ -12,7 +12,7 @@ mod traffic;
 
 use std::{fmt, ops::Range, time::Duration};
 
-use tallyport_model::GroupId;
+use tallyport_model::{GroupId, event::Event};
 use tallyport_node::Tuning;
 
 use self::{
@@ -112,6 +112,9 @@ impl OverloadRun {
             Trouble::Pause | Trouble::Death => self.stall()?,
         }
         self.offer(Load::Closed(0), seconds(3))?;
+        let mut events = self.run.cluster.events.iter();
+        let evicted = events.find(|(.., event)| matches!(event, Event::NodeSlow { .. }));
+        ensure!(evicted.is_none(), SlowNodeEvicted, "a node was merely busy: {evicted:?}");
         let unserved = self.clients.all.iter().filter(|it| it.is_persistent && it.served.is_none());
         let unserved = unserved.count();
         ensure!(unserved == 0, Recovers, "{unserved} clients resent and were never served");

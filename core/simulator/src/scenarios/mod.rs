@@ -1,6 +1,7 @@
 //! Scripted faults on a whole simulated cluster, for behaviour that random storms do not check.
 
 mod links;
+mod slow_nodes;
 mod stalls;
 
 use tallyport_model::placement::{AdminAnswer, AdminRequest, Status};

@@ -1,0 +1,126 @@
+//! The messages by which neighbouring nodes measure each other, and the verdict that one is slow.
+
+use std::{fmt, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// From one node's slow-node detector to another's. Any of them may be lost, late or repeated.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Message {
+    Ping(Ping),
+    Pong(Pong),
+    Opinion(Opinion),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Ping {
+    /// The sender's monotonic clock, in nanoseconds. The answer repeats it.
+    pub sent: u64,
+    /// Meaningless bytes, which test the bandwidth towards the receiver.
+    pub padding: Bytes,
+    /// The answer should be padded, to test the bandwidth in the other direction.
+    pub pad_answer: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Pong {
+    /// Copied from the ping.
+    pub sent: u64,
+    pub load: Load,
+    pub padding: Bytes,
+}
+
+/// Sent regularly to each neighbour that the sender watches. Pings queue with requests, to measure
+/// what those meet, but this is a control message, which gets through a choked link.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Opinion {
+    /// Set while the sender suspects the receiver of being slow.
+    pub suspicion: Option<Slowness>,
+    /// Set while the sender has accepted that it is slow itself.
+    pub own_slowness: Option<Slowness>,
+    pub own_load: Load,
+    /// The sender has had an opinion from the receiver since it sent its last but one.
+    pub hears_you: bool,
+    /// The sender asks the receiver to watch it in return.
+    pub watch_me: bool,
+}
+
+/// What a worker, or a whole node, has measured of itself in the last half second or so.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// The longest that a timer was late while the thread was not running.
+    pub paused: Micros,
+    /// The longest that a timer was late because the thread had other work.
+    pub working: Micros,
+    /// A thread has used nearly all of a core.
+    pub saturated: bool,
+    /// Its shards have had requests.
+    pub serving: bool,
+    /// How long a synced write to the log took on average, if there were any.
+    pub sync: Option<Micros>,
+    /// Bytes a second that were given to the log.
+    pub log_rate: u32,
+}
+
+/// A short duration. No value that a peer could send is large enough to overflow a sum.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Micros(u32);
+
+impl Micros {
+    pub fn get(self) -> Duration {
+        Duration::from_micros(self.0.into())
+    }
+}
+
+impl From<Duration> for Micros {
+    fn from(duration: Duration) -> Micros {
+        Micros(duration.as_micros().try_into().unwrap_or(u32::MAX))
+    }
+}
+
+/// Why a node is thought slow: what was measured of it, and the same measure of its neighbours.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slowness {
+    pub cause: Cause,
+    pub measured: Micros,
+    pub others: Micros,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Cause {
+    /// Its process is stopped, or denied a processor, again and again.
+    Pauses,
+    /// Every answer is late.
+    Delay,
+    /// Some answers are late, as when packets are lost.
+    Jitter,
+    /// Large messages are late.
+    Bandwidth,
+    Disk,
+}
+
+impl Cause {
+    pub fn is_network(self) -> bool {
+        matches!(self, Cause::Delay | Cause::Jitter | Cause::Bandwidth)
+    }
+}
+
+impl fmt::Display for Slowness {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let what = match self.cause {
+            Cause::Pauses => "its process keeps pausing: a round trip takes up to",
+            Cause::Delay => "its network is delayed or congested: a round trip takes at least",
+            Cause::Jitter => "its network is lossy or congested: a round trip takes up to",
+            Cause::Bandwidth => "its network has little bandwidth: a large message takes",
+            Cause::Disk => "its disk is slow: a synced write takes",
+        };
+        let ms = |micros: Micros| micros.get().as_secs_f64() * 1e3;
+        write!(
+            f,
+            "{what} {:.0} ms, against {:.1} ms for others",
+            ms(self.measured),
+            ms(self.others)
+        )
+    }
+}

@@ -1,0 +1,174 @@
+//! What a worker measures of itself for the slow-node detector: how late its timers are and why, and
+//! how long its log takes. A node's neighbours use this to tell a slow node from a busy one.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    GroupId, Instant,
+    disk::{DiskRequest, Work},
+    health::Load,
+};
+
+/// The timer whose lateness is measured. It falls due together with Raft's tick.
+const SAMPLE_EVERY: Duration = Duration::from_millis(50);
+/// How often the measurements go to worker 0, unless there is nothing to say.
+const REPORT_EVERY: Duration = Duration::from_millis(200);
+/// How long worker 0 goes by a report. It spans two, so that one stall is seen in the next answers.
+const REPORT_TTL: Duration = Duration::from_millis(450);
+/// Any timer is a little late.
+const LEAST_STALL: Duration = Duration::from_millis(3);
+/// A stall is the thread's own work if it ran for at least this share of the time.
+const WORKING_PERCENT: u32 = 33;
+const SATURATED_PERCENT: u32 = 80;
+
+#[derive(Default)]
+pub(crate) struct LoadMeter {
+    /// The time and the thread's processor time, at the last sample and at the last report.
+    sampled: Option<(Instant, Duration)>,
+    reported: (Instant, Duration),
+    /// What has been measured since the last report.
+    load: Load,
+    log_bytes: usize,
+    sync_total: Duration,
+    syncs: u32,
+    /// One write at a time is timed: its group, its number, and when it was asked for.
+    timed_write: Option<(GroupId, u64, Instant)>,
+}
+
+impl LoadMeter {
+    pub fn note_request(&mut self) {
+        self.load.serving = true;
+    }
+
+    pub fn note_disk_request(&mut self, request: &DiskRequest, now: Instant) {
+        if let DiskRequest::Replica { group, work: Work::Append(append), .. } = request {
+            self.log_bytes += append.entries.iter().map(|entry| entry.body.len()).sum::<usize>();
+            self.timed_write.get_or_insert((*group, append.write, now));
+        }
+    }
+
+    pub fn note_appended(&mut self, group: GroupId, write: u64, now: Instant) {
+        if let Some((.., asked)) = self.timed_write.take_if(|it| it.0 == group && it.1 <= write) {
+            self.sync_total += now - asked;
+            self.syncs += 1;
+        }
+    }
+
+    /// The write that is being timed may never finish, through no slowness of the disk.
+    pub fn abandon_timed_write(&mut self) {
+        self.timed_write = None;
+    }
+
+    /// Takes a sample if one is due, and returns a report if one is due and has anything to say.
+    /// Unless the worker `has_ticks`, nothing wakes it for the sample, so it is not late.
+    pub fn sample(
+        &mut self,
+        now: Instant,
+        has_ticks: bool,
+        cpu_time: impl FnOnce() -> Duration,
+    ) -> Option<Load> {
+        if self.sampled.is_some_and(|(at, _)| now < next_sample(at)) {
+            return None;
+        }
+        let cpu = cpu_time();
+        let Some(last) = self.sampled.replace((now, cpu)).filter(|_| has_ticks) else {
+            *self = LoadMeter { reported: (now, cpu), ..LoadMeter::default() };
+            self.sampled = has_ticks.then_some((now, cpu));
+            return None;
+        };
+        let ran_for = |percent, (at, used): (Instant, Duration)| {
+            cpu.saturating_sub(used) * 100 >= (now - at) * percent
+        };
+        let stall = now - next_sample(last.0);
+        if stall >= LEAST_STALL && ran_for(WORKING_PERCENT, last) {
+            self.load.working = self.load.working.max(stall.into());
+        } else if stall >= LEAST_STALL {
+            self.load.paused = self.load.paused.max(stall.into());
+        }
+        if now - self.reported.0 < REPORT_EVERY {
+            return None;
+        }
+        self.load.saturated = ran_for(SATURATED_PERCENT, self.reported);
+        Some(self.report(now, cpu)).filter(|load| *load != Load::default())
+    }
+
+    fn report(&mut self, now: Instant, cpu: Duration) -> Load {
+        let (began, _) = std::mem::replace(&mut self.reported, (now, cpu));
+        let mean = self.sync_total.checked_div(self.syncs);
+        // A write that outlasts the whole interval has already taken that long.
+        let unfinished = self.timed_write.filter(|it| it.2 <= began).map(|it| now - it.2);
+        self.load.sync = mean.max(unfinished).map(Into::into);
+        self.load.log_rate = (self.log_bytes as f64 / (now - began).as_secs_f64()) as u32;
+        (self.log_bytes, self.sync_total, self.syncs) = Default::default();
+        std::mem::take(&mut self.load)
+    }
+}
+
+fn next_sample(after: Instant) -> Instant {
+    Instant(after.0 - after.0 % SAMPLE_EVERY.as_nanos() as u64) + SAMPLE_EVERY
+}
+
+/// Each worker's last two reports, which worker 0 keeps, and when they came.
+pub(crate) struct NodeLoad(Vec<[(Load, Instant); 2]>);
+
+impl NodeLoad {
+    pub fn new(workers: u16) -> NodeLoad {
+        NodeLoad(vec![Default::default(); usize::from(workers)])
+    }
+
+    pub fn update(&mut self, worker: u16, load: Load, now: Instant) {
+        let reports = &mut self.0[usize::from(worker)];
+        *reports = [(load, now), reports[0]];
+    }
+
+    /// The load of the whole node.
+    pub fn total(&self, now: Instant) -> Load {
+        let mut total = Load::default();
+        let is_fresh = |(_, at): &&(Load, Instant)| now - *at < REPORT_TTL;
+        for (load, _) in self.0.iter().flatten().filter(is_fresh) {
+            total.paused = total.paused.max(load.paused);
+            total.working = total.working.max(load.working);
+            total.saturated |= load.saturated;
+            total.serving |= load.serving;
+        }
+        for (load, _) in self.0.iter().map(|[latest, _]| latest).filter(is_fresh) {
+            // The workers share one log, so the quickest of them has added least to its time.
+            total.sync = total.sync.into_iter().chain(load.sync).min();
+            total.log_rate = total.log_rate.saturating_add(load.log_rate);
+        }
+        total
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The report of a worker that takes no sample for 300 ms, and runs for `ran` of that time.
+    fn after_a_stall(ran: Duration) -> Load {
+        let mut meter = LoadMeter::default();
+        assert_eq!(meter.sample(Instant(0), true, || Duration::ZERO), None);
+        meter.sample(Instant(300_000_000), true, || ran).expect("a stall is worth a report")
+    }
+
+    #[test]
+    fn a_stall_is_work_only_if_the_thread_ran() {
+        let stall = Duration::from_millis(250).into();
+        let stopped = after_a_stall(Duration::from_millis(50));
+        assert_eq!(stopped, Load { paused: stall, ..Load::default() });
+        let sharing_a_core = after_a_stall(Duration::from_millis(150));
+        assert_eq!(sharing_a_core, Load { working: stall, ..Load::default() });
+        assert!(after_a_stall(Duration::from_millis(290)).saturated);
+    }
+
+    #[test]
+    fn an_idle_worker_reports_nothing() {
+        let mut meter = LoadMeter::default();
+        for tick in 0..100 {
+            assert_eq!(meter.sample(Instant(tick * 50_000_100), true, || Duration::ZERO), None);
+        }
+        for second in 6..10 {
+            assert_eq!(meter.sample(Instant(second << 30), false, || Duration::ZERO), None);
+        }
+    }
+}

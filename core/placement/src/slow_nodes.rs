@@ -1,0 +1,378 @@
+//! Finds the node that is slow but not dead, so that its leaders can be moved elsewhere.
+//!
+//! A node is judged by its neighbours, the nodes with which it shares shards, and only in comparison
+//! with their other neighbours. A cluster that is slow or busy everywhere therefore has no slow node.
+//!
+//! 1. Each node pings a few neighbours ([`neighbours`]). The answers also say how long the
+//!    neighbour's disk takes, and whether its threads were paused or merely busy.
+//! 2. At the end of each period it notes which of them were much later than the rest ([`judge`]). It
+//!    *suspects* a neighbour that is late in most periods, and tells it so.
+//! 3. A node that most of its neighbours suspect accepts that it is *slow* ([`verdict`]). Its
+//!    replicas then give up their leaderships, and its reports tell the planner and `status`.
+//!
+//! The planner takes no part, because it may be running on the slow node. Nothing here bears on
+//! safety: a wrong verdict only moves leaders.
+
+mod judge;
+mod neighbours;
+mod verdict;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration, vec::Drain};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use judge::{History, Sample};
+use tallyport_model::{
+    Instant, NodeId,
+    event::Event,
+    health::{Load, Message, Opinion, Ping, Pong, Slowness},
+    placement::ShardMap,
+};
+use verdict::Verdict;
+
+use crate::{Tuning, View};
+
+/// Neighbours are compared once in each period. It is three of Raft's heartbeats, so that an idle
+/// node never wakes merely to ping.
+const PERIOD: Duration = Duration::from_millis(450);
+/// A node with work, or with doubts, pings every one or two of these, at random so that it cannot
+/// fall into step with a regular pause.
+const PING_UNIT: Duration = Duration::from_millis(50);
+/// It keeps up that pace for this long after it last had work.
+const ACTIVE_FOR: Duration = Duration::from_secs(2);
+/// A node watches this many neighbours of its own choice, and as many again at their request.
+const WATCHED: usize = 6;
+/// What a node said in an opinion is believed for this long.
+const MESSAGE_TTL: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Clone)]
+pub enum Effect {
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    Event(Event),
+    /// The nodes that should not lead, as far as this one knows: itself if it is slow, and the
+    /// neighbours that it suspects or that say they are slow. Each list replaces the last.
+    SlowNodes(Vec<(NodeId, Slowness)>),
+}
+
+pub struct Detector {
+    me: NodeId,
+    rng: Rng,
+    padding_bytes: usize,
+    map: Option<Arc<ShardMap>>,
+    /// The nodes that this one has chosen to watch.
+    chosen: Vec<NodeId>,
+    /// Every node that this one pings.
+    peers: BTreeMap<NodeId, Peer>,
+    /// The round trip to a healthy node of each zone that has a peer in it.
+    distances: BTreeMap<String, Duration>,
+    verdict: Verdict,
+    slow_nodes: Vec<(NodeId, Slowness)>,
+    period_ends: Instant,
+    next_ping: Instant,
+    active_until: Instant,
+    /// Whether this period's first pings were padded, and how many periods' have been.
+    padded: bool,
+    paddings: u64,
+    effects: Vec<Effect>,
+}
+
+#[derive(Default)]
+struct Peer {
+    zone: String,
+    /// Otherwise it is pinged only to learn the distance to its zone.
+    watched: bool,
+    /// Until when it is watched at its own request.
+    requested_until: Instant,
+    /// Its answers in the current period.
+    sample: Option<Sample>,
+    history: History,
+    /// When the first ping since its last answer was sent.
+    owes_since: Option<Instant>,
+    /// What it last said of itself in an opinion, and when.
+    says_slow: Option<Slowness>,
+    load: Load,
+    hears_us: bool,
+    heard: Instant,
+}
+
+impl Peer {
+    /// A link can be so choked that no answer arrives in a whole period. If opinions still pass in
+    /// both directions then the peer is alive, and its round trip is at least as long as the wait so far.
+    fn count_missing_answer(&mut self, now: Instant) {
+        let Some(since) = self.owes_since else { return };
+        let was_alive_meanwhile = self.heard >= since + PERIOD && now - self.heard <= PERIOD;
+        if self.sample.is_none() && was_alive_meanwhile && self.hears_us {
+            self.sample = Some(Sample::new(now - since, self.load));
+        }
+    }
+
+    /// A silent node is down, not slow, and starts afresh when it returns.
+    fn forget_if_silent(&mut self, now: Instant) {
+        if now - self.heard >= MESSAGE_TTL {
+            self.says_slow = None;
+            if self.owes_since.is_some_and(|since| now - since >= MESSAGE_TTL) {
+                self.history = History::default();
+            }
+        }
+    }
+}
+
+impl Detector {
+    pub fn new(me: NodeId, seed: u64, tuning: &Tuning, now: Instant) -> Detector {
+        Detector {
+            me,
+            rng: Rng::with_seed(seed),
+            padding_bytes: tuning.bandwidth_test_bytes,
+            map: None,
+            chosen: Vec::new(),
+            peers: BTreeMap::new(),
+            distances: BTreeMap::new(),
+            verdict: Verdict::default(),
+            slow_nodes: Vec::new(),
+            period_ends: now,
+            next_ping: now,
+            active_until: now,
+            padded: false,
+            paddings: 0,
+            effects: Vec::new(),
+        }
+    }
+
+    pub fn effects(&mut self) -> Drain<'_, Effect> {
+        self.effects.drain(..)
+    }
+
+    pub fn set_view(&mut self, view: &View, now: Instant) {
+        self.chosen = neighbours::choose(self.me, view, WATCHED);
+        self.map = Some(view.map.clone());
+        self.update_peers(now);
+    }
+
+    /// `load` is this node's own.
+    pub fn receive(&mut self, from: NodeId, message: Message, load: Load, now: Instant) {
+        if from == self.me || self.map.as_ref().is_none_or(|map| map.profile(from).is_none()) {
+            return;
+        }
+        match message {
+            Message::Ping(Ping { sent, pad_answer, .. }) => {
+                let message = Message::Pong(Pong { sent, load, padding: self.padding(pad_answer) });
+                self.effects.push(Effect::Send { to: from, message });
+            }
+            Message::Opinion(Opinion {
+                suspicion,
+                own_slowness,
+                own_load,
+                hears_you,
+                watch_me,
+            }) => {
+                if watch_me {
+                    self.watch_on_request(from, now);
+                }
+                if let Some(peer) = self.peers.get_mut(&from) {
+                    (peer.says_slow, peer.load, peer.heard) = (own_slowness, own_load, now);
+                    peer.hears_us = hears_you;
+                }
+                self.verdict.hear(from, suspicion, now);
+                self.reconsider(now);
+            }
+            Message::Pong(pong) => {
+                let Some(peer) = self.peers.get_mut(&from).filter(|_| pong.sent <= now.0) else {
+                    return;
+                };
+                let sample = Sample::new(now - Instant(pong.sent), pong.load);
+                peer.sample = Some(peer.sample.map_or(sample, |earlier| earlier.merge(sample)));
+                peer.owes_since = None;
+            }
+        }
+    }
+
+    /// A node with few shards may be nobody's choice, so the nodes that it chooses watch it too.
+    fn watch_on_request(&mut self, node: NodeId, now: Instant) {
+        let is_new = !self.peers.get(&node).is_some_and(|peer| peer.watched);
+        if is_new && self.watched().count() >= 2 * WATCHED {
+            return;
+        }
+        self.peers.entry(node).or_default().requested_until = now + MESSAGE_TTL;
+        if is_new {
+            self.update_peers(now);
+        }
+    }
+
+    /// There is nothing to do for a node without neighbours.
+    pub fn deadline(&self) -> Option<Instant> {
+        let has_work = !self.peers.is_empty() || !self.slow_nodes.is_empty();
+        has_work.then_some(self.next_ping)
+    }
+
+    /// `load` is this node's own.
+    pub fn tick(&mut self, load: Load, now: Instant) {
+        if self.deadline().is_none_or(|due| now < due) {
+            return;
+        }
+        let begins_period = now >= self.period_ends;
+        if begins_period {
+            self.period_ends = next_multiple(now, PERIOD);
+            self.end_period(load, now);
+            self.send_opinions(load, now);
+        }
+        self.send_pings(begins_period, now);
+
+        let has_doubts = self.watched().any(|peer| peer.history.was_late_recently());
+        if load.serving || load.sync.is_some() || has_doubts {
+            self.active_until = now + ACTIVE_FOR;
+        }
+        self.next_ping = self.period_ends;
+        if now < self.active_until {
+            let soon = next_multiple(now, PING_UNIT) + PING_UNIT * self.rng.u32(..2);
+            self.next_ping = self.next_ping.min(soon);
+        }
+    }
+
+    fn send_pings(&mut self, begins_period: bool, now: Instant) {
+        // All who are watched get the padding, so that their answers can still be compared.
+        let pads = begins_period && self.padded;
+        let pads_answer = self.paddings.is_multiple_of(2);
+        for (&to, peer) in self.peers.iter().filter(|(_, peer)| peer.watched || begins_period) {
+            let ping = Ping {
+                sent: now.0,
+                padding: self.padding(pads && peer.watched && !pads_answer),
+                pad_answer: pads && peer.watched && pads_answer,
+            };
+            self.effects.push(Effect::Send { to, message: Message::Ping(ping) });
+        }
+        self.peers.values_mut().filter(|peer| peer.watched).for_each(|peer| {
+            peer.owes_since.get_or_insert(now);
+        });
+    }
+
+    fn send_opinions(&mut self, own_load: Load, now: Instant) {
+        for (&to, peer) in self.peers.iter().filter(|(_, peer)| peer.watched) {
+            let message = Message::Opinion(Opinion {
+                suspicion: peer.history.suspicion(),
+                own_slowness: self.verdict.slowness(),
+                own_load,
+                hears_you: now - peer.heard <= 2 * PERIOD,
+                watch_me: self.chosen.contains(&to),
+            });
+            self.effects.push(Effect::Send { to, message });
+        }
+    }
+
+    fn padding(&self, wanted: bool) -> Bytes {
+        vec![0; if wanted { self.padding_bytes } else { 0 }].into()
+    }
+
+    fn end_period(&mut self, load: Load, now: Instant) {
+        self.measure_distances();
+        self.peers.values_mut().for_each(|peer| peer.count_missing_answer(now));
+        let findings = self.compare_peers(load);
+        // Only a minority can usefully be called slow, since a majority has to do the work.
+        let slow = self.watched().filter(|peer| peer.says_slow.is_some()).count();
+        let may_suspect_more = 2 * (slow + 1) <= self.watched().count();
+
+        for (node, finding) in findings {
+            let peer = self.peers.get_mut(&node).expect("findings are about peers");
+            let was_suspected = peer.history.suspicion().is_some();
+            peer.history.record(finding, self.padded, now);
+            peer.history.update_suspicion(peer.says_slow.is_some(), may_suspect_more);
+            if let Some(slowness) = peer.history.suspicion().filter(|_| !was_suspected) {
+                self.effects.push(Effect::Event(Event::NodeSuspected { node, slowness }));
+            }
+        }
+        for peer in self.peers.values_mut() {
+            peer.sample = None;
+            peer.forget_if_silent(now);
+        }
+        self.padded = self.peers.values().any(|peer| peer.history.needs_bandwidth_test(now));
+        self.paddings += u64::from(self.padded);
+
+        let has_lapsed = |(node, peer): (&NodeId, &Peer)| {
+            peer.watched && !self.chosen.contains(node) && peer.requested_until <= now
+        };
+        if self.peers.iter().any(has_lapsed) {
+            self.update_peers(now);
+        }
+        self.reconsider(now);
+    }
+
+    /// A zone is as far away as its quickest node. With only one node to go by, a longer round trip
+    /// may be that node's fault, so the shortest that was ever measured stands.
+    fn measure_distances(&mut self) {
+        for (zone, distance) in &mut self.distances {
+            let in_zone = self.peers.values().filter(|peer| peer.zone == *zone);
+            let round_trips = in_zone.filter_map(|peer| Some(peer.sample?.quickest));
+            let Some(quickest) = round_trips.clone().min() else { continue };
+            *distance = if round_trips.count() > 1 { quickest } else { quickest.min(*distance) };
+        }
+    }
+
+    /// For each watched peer that has answered in this period, why it was late, if it was.
+    fn compare_peers(&self, own_load: Load) -> Vec<(NodeId, Option<Slowness>)> {
+        let watched = self.peers.iter().filter(|(_, peer)| peer.watched);
+        let samples: Vec<_> = watched
+            .filter_map(|(&node, peer)| {
+                Some((node, peer.sample?.at(self.distances[&peer.zone].min(peer.sample?.quickest))))
+            })
+            .collect();
+        let judge = |&(node, sample): &(NodeId, Sample)| {
+            let others = samples.iter().filter(|(other, _)| *other != node);
+            let others: Vec<_> = others.map(|&(_, sample)| sample).collect();
+            // A slow node's measurements say more about itself than about its neighbours.
+            let can_judge = self.verdict.slowness().is_none();
+            (node, judge::lateness(sample, &others, own_load, self.padded).filter(|_| can_judge))
+        };
+        samples.iter().map(judge).collect()
+    }
+
+    /// Brings this node's verdict on itself up to date, and announces any change in who is slow.
+    fn reconsider(&mut self, now: Instant) {
+        if let Some(event) = self.verdict.update(now) {
+            self.peers.values_mut().for_each(|peer| peer.history = History::default());
+            self.effects.push(Effect::Event(event));
+        }
+        let peers = self.peers.iter().filter(|(_, peer)| peer.watched);
+        let peers = peers.map(|(&node, peer)| (node, peer.says_slow.or(peer.history.suspicion())));
+        let everyone = peers.chain([(self.me, self.verdict.slowness())]);
+        let slow_nodes = everyone.filter_map(|(node, slowness)| Some((node, slowness?)));
+        if !slow_nodes.clone().eq(self.slow_nodes.iter().copied()) {
+            self.slow_nodes = slow_nodes.collect();
+            self.effects.push(Effect::SlowNodes(self.slow_nodes.clone()));
+        }
+    }
+
+    fn watched(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.values().filter(|peer| peer.watched)
+    }
+
+    /// Decides whom to ping, and keeps what is known of those who were pinged before.
+    fn update_peers(&mut self, now: Instant) {
+        let Some(map) = &self.map else { return };
+        let requested = self.peers.iter().filter(|(_, peer)| now < peer.requested_until);
+        let mut watched = self.chosen.clone();
+        watched.extend(requested.map(|(&node, _)| node).filter(|it| !self.chosen.contains(it)));
+        watched.retain(|&node| map.profile(node).is_some());
+        let references = neighbours::zone_references(self.me, &watched, map);
+
+        let mut before = std::mem::take(&mut self.peers);
+        let mut distances = BTreeMap::new();
+        for &node in watched.iter().chain(&references) {
+            let mut peer = before.remove(&node).unwrap_or_default();
+            peer.zone.clone_from(&map.members[&node].profile.zone);
+            peer.watched = watched.contains(&node);
+            if !peer.watched {
+                (peer.history, peer.says_slow) = Default::default();
+            }
+            let distance = self.distances.get(&peer.zone).copied().unwrap_or(Duration::MAX);
+            distances.insert(peer.zone.clone(), distance);
+            self.peers.insert(node, peer);
+        }
+        self.distances = distances;
+    }
+}
+
+fn next_multiple(now: Instant, unit: Duration) -> Instant {
+    Instant(now.0 - now.0 % unit.as_nanos() as u64) + unit
+}

@@ -1,0 +1,187 @@
+//! Whether a neighbour was late in one period, and whether it has been so often enough to be suspected.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tallyport_model::{
+    Instant,
+    health::{Cause, Load, Micros, Slowness},
+};
+
+/// A round trip is late if it exceeds twice the other neighbours' by this much.
+const ROUND_TRIP_MARGIN: Duration = Duration::from_millis(30);
+/// A synced write is late if it exceeds three times the other neighbours' by this much.
+const SYNC_MARGIN: Duration = Duration::from_millis(10);
+/// A message may wait for this many of a busy node's turns: on its way in, between threads and out.
+const TURNS_WAITED: u32 = 4;
+/// TCP's slow start takes about this many round trips over a padded ping.
+const SLOW_START_ROUND_TRIPS: u32 = 10;
+
+/// A neighbour is suspected once it has been late in 4 of the last 6 periods, or very late in 3, so
+/// that one long pause is not enough.
+const SUSPECT_AT: (usize, usize) = (4, 6);
+const VERY_LATE: Duration = Duration::from_millis(90);
+/// It stays so while it has been late in 2 of the last 12, or once with padding.
+const KEEP_SUSPECTING_AT: (usize, usize) = (2, 12);
+/// A suspect's bandwidth is tested after this many periods in which it was neither late nor tested.
+const PERIODS_BETWEEN_TESTS: usize = 3;
+/// After this long with no other evidence, a narrow link is given work again, which it may well carry.
+const TEST_BANDWIDTH_FOR: Duration = Duration::from_secs(300);
+
+/// One neighbour's answers in one period.
+#[derive(Clone, Copy)]
+pub struct Sample {
+    pub quickest: Duration,
+    slowest: Duration,
+    /// The part of each round trip that the distance to its zone explains.
+    distance: Duration,
+    load: Load,
+}
+
+impl Sample {
+    pub fn new(round_trip: Duration, load: Load) -> Sample {
+        Sample { quickest: round_trip, slowest: round_trip, distance: Duration::ZERO, load }
+    }
+
+    pub fn merge(self, later: Sample) -> Sample {
+        let load = Load {
+            paused: self.load.paused.max(later.load.paused),
+            working: self.load.working.max(later.load.working),
+            saturated: self.load.saturated || later.load.saturated,
+            ..later.load
+        };
+        let (quickest, slowest) =
+            (self.quickest.min(later.quickest), self.slowest.max(later.slowest));
+        Sample { quickest, slowest, load, ..self }
+    }
+
+    pub fn at(self, distance: Duration) -> Sample {
+        Sample { distance, ..self }
+    }
+
+    /// The delay that its own work explains. A node that was paused has a backlog, which is no excuse.
+    fn delay_from_work(&self) -> Duration {
+        let Load { paused, working, .. } = self.load;
+        if working >= paused { working.get() * TURNS_WAITED } else { Duration::ZERO }
+    }
+}
+
+/// Why `sample` is much later than the `others`, if it is. `own` is the load of the node that took them.
+pub fn lateness(sample: Sample, others: &[Sample], own: Load, padded: bool) -> Option<Slowness> {
+    // Moving the leaders of a node that works flat out would only overload another.
+    if others.is_empty() || sample.load.saturated {
+        return None;
+    }
+    late_answers(sample, others, own, padded).or_else(|| late_syncs(sample, others, own))
+}
+
+fn late_answers(sample: Sample, others: &[Sample], own: Load, padded: bool) -> Option<Slowness> {
+    let compare = |cause, round_trip: fn(&Sample) -> Duration, allowance: Duration| {
+        let excess = |sample: &Sample| round_trip(sample).saturating_sub(sample.distance);
+        let usual = median(others.iter().map(excess))?;
+        let limit = 2 * usual + ROUND_TRIP_MARGIN + sample.delay_from_work() + allowance;
+        let (measured, others) = (round_trip(&sample).into(), (usual + sample.distance).into());
+        (excess(&sample) > limit).then_some(Slowness { cause, measured, others })
+    };
+    // A long path varies more, and a stall of this node's own may catch only one of the answers.
+    let variation = sample.distance / 2 + own.paused.max(own.working).get();
+    let slowest = |sample: &Sample| sample.slowest;
+    if 2 * sample.load.paused.get() > sample.slowest.saturating_sub(sample.distance) {
+        compare(Cause::Pauses, slowest, variation)
+    } else if padded {
+        compare(Cause::Bandwidth, slowest, variation + sample.distance * SLOW_START_ROUND_TRIPS)
+    } else {
+        compare(Cause::Delay, |sample| sample.quickest, sample.distance / 2)
+            .or_else(|| compare(Cause::Jitter, slowest, variation))
+    }
+}
+
+/// A disk is compared only with those that are given at least half as much to write.
+fn late_syncs(sample: Sample, others: &[Sample], own: Load) -> Option<Slowness> {
+    let measured = sample.load.sync?;
+    let loads = others.iter().map(|other| other.load).chain([own]);
+    let comparable = loads.filter(|load| load.log_rate >= sample.load.log_rate / 2);
+    let usual = median(comparable.filter_map(|load| load.sync).map(Micros::get))?;
+    // The write was timed by a worker, so the worker's own stalls are part of it.
+    let limit = 3 * usual + SYNC_MARGIN + sample.delay_from_work() + sample.load.paused.get();
+    (measured.get() > limit).then_some(Slowness {
+        cause: Cause::Disk,
+        measured,
+        others: usual.into(),
+    })
+}
+
+/// The higher of the two in the middle, if there are two.
+fn median(values: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}
+
+/// One neighbour's recent periods, leaving out those in which it gave no answer.
+#[derive(Default)]
+pub struct History {
+    /// The latest first.
+    periods: VecDeque<Period>,
+    /// When it was last late without padding.
+    late_at: Instant,
+    suspicion: Option<Slowness>,
+}
+
+struct Period {
+    lateness: Option<Slowness>,
+    padded: bool,
+}
+
+impl History {
+    pub fn record(&mut self, lateness: Option<Slowness>, padded: bool, now: Instant) {
+        self.periods.push_front(Period { lateness, padded });
+        self.periods.truncate(KEEP_SUSPECTING_AT.1);
+        if lateness.is_some() && !padded {
+            self.late_at = now;
+        }
+    }
+
+    /// A neighbour that `says_slow` is held to the stricter test, as one that is suspected is.
+    pub fn update_suspicion(&mut self, says_slow: bool, may_begin: bool) {
+        let is_suspect = if self.suspicion.is_some() || says_slow {
+            self.is_late(KEEP_SUSPECTING_AT)
+                || self.late(KEEP_SUSPECTING_AT.1).any(|late| late.cause == Cause::Bandwidth)
+        } else {
+            let (times, periods) = SUSPECT_AT;
+            let is_very_late = |it: &Slowness| it.measured.get() >= it.others.get() + VERY_LATE;
+            let very_late = self.late(periods).filter(is_very_late).count();
+            may_begin && (self.is_late(SUSPECT_AT) || very_late >= times - 1)
+        };
+        self.suspicion = if is_suspect { self.commonest_lateness() } else { None };
+    }
+
+    pub fn suspicion(&self) -> Option<Slowness> {
+        self.suspicion
+    }
+
+    pub fn was_late_recently(&self) -> bool {
+        self.suspicion.is_some() || self.late(SUSPECT_AT.1).next().is_some()
+    }
+
+    /// A narrow link looks well as soon as its leaders have left, and would be choked by their return.
+    pub fn needs_bandwidth_test(&self, now: Instant) -> bool {
+        let mut latest = self.periods.iter().take(PERIODS_BETWEEN_TESTS);
+        self.suspicion.is_some_and(|it| it.cause.is_network())
+            && latest.all(|period| period.lateness.is_none() && !period.padded)
+            && now - self.late_at < TEST_BANDWIDTH_FOR
+    }
+
+    fn is_late(&self, (times, periods): (usize, usize)) -> bool {
+        self.late(periods).count() >= times
+    }
+
+    fn late(&self, periods: usize) -> impl DoubleEndedIterator<Item = Slowness> {
+        self.periods.iter().take(periods).filter_map(|period| period.lateness)
+    }
+
+    /// The latest measurement of the cause that was found most often.
+    fn commonest_lateness(&self) -> Option<Slowness> {
+        let count = |cause| self.late(usize::MAX).filter(|late| late.cause == cause).count();
+        self.late(usize::MAX).rev().max_by_key(|late| count(late.cause))
+    }
+}

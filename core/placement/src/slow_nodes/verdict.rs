@@ -1,0 +1,93 @@
+//! A node's verdict on itself, from the opinions of the neighbours that watch it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyport_model::{
+    Instant, NodeId,
+    event::Event,
+    health::{Cause, Slowness},
+    probe,
+};
+
+use super::MESSAGE_TTL;
+
+/// How long a node stays slow after most of its neighbours have stopped suspecting it. The wait
+/// doubles with each relapse, so a fault that comes and goes, or shows only under load, moves the
+/// leaders ever more rarely.
+const FIRST_HOLD_DOWN: Duration = Duration::from_secs(3);
+const LONGEST_HOLD_DOWN: Duration = Duration::from_secs(300);
+/// The same kind of trouble within this time of a recovery is a relapse.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Verdict {
+    /// The latest from each neighbour, and when it came.
+    opinions: BTreeMap<NodeId, (Option<Slowness>, Instant)>,
+    slow: Option<Episode>,
+    /// The last episode that has ended, and when it did.
+    recovered: Option<(Episode, Instant)>,
+}
+
+#[derive(Clone, Copy)]
+struct Episode {
+    slowness: Slowness,
+    began: Instant,
+    /// When most neighbours last suspected this node.
+    suspected: Instant,
+    hold_down: Duration,
+}
+
+impl Verdict {
+    pub fn slowness(&self) -> Option<Slowness> {
+        self.slow.map(|episode| episode.slowness)
+    }
+
+    pub fn hear(&mut self, from: NodeId, suspicion: Option<Slowness>, now: Instant) {
+        self.opinions.insert(from, (suspicion, now));
+    }
+
+    /// Returns the event if the node has become slow, or has recovered.
+    pub fn update(&mut self, now: Instant) -> Option<Event> {
+        self.opinions.retain(|_, (_, heard)| now - *heard < MESSAGE_TTL);
+        match (self.majority_suspicion(), &mut self.slow) {
+            (Some(slowness), Some(episode)) => {
+                (episode.slowness, episode.suspected) = (slowness, now);
+                None
+            }
+            (Some(slowness), None) => {
+                probe::reached("placement: a node is found slow");
+                let hold_down = self.hold_down(slowness.cause, now);
+                self.slow = Some(Episode { slowness, began: now, suspected: now, hold_down });
+                Some(Event::NodeSlow { slowness })
+            }
+            (None, slow) => {
+                let episode = slow.take_if(|it| now - it.suspected >= it.hold_down)?;
+                self.recovered = Some((episode, now));
+                Some(Event::NodeRecovered { lasted: now - episode.began })
+            }
+        }
+    }
+
+    /// One neighbour's word is never enough, because the fault may be its own or its link's.
+    /// Two are enough about a disk, since the node measured that itself, and neighbours that write
+    /// less have nothing to compare it with.
+    fn majority_suspicion(&self) -> Option<Slowness> {
+        let suspicions = self.opinions.values().filter_map(|(suspicion, _)| *suspicion);
+        let count = suspicions.clone().count();
+        let is_majority = 2 * count > self.opinions.len();
+        let mut counted = suspicions.filter(|it| is_majority || it.cause == Cause::Disk);
+        counted.next().filter(|_| counted.next().is_some())
+    }
+
+    fn hold_down(&self, cause: Cause, now: Instant) -> Duration {
+        let is_alike = |other: Cause| other == cause || other.is_network() && cause.is_network();
+        match self.recovered {
+            Some((last, ended))
+                if now - ended < RELAPSE_WITHIN && is_alike(last.slowness.cause) =>
+            {
+                (last.hold_down * 2).min(LONGEST_HOLD_DOWN)
+            }
+            _ => FIRST_HOLD_DOWN,
+        }
+    }
+}

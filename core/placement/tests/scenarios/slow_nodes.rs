@@ -1,0 +1,225 @@
+//! Which nodes the detectors call slow, and what the planner and `status` make of that.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyport_model::{
+    GroupId, Instant, NodeId,
+    event::Event,
+    health::{Cause, Load, Message, Slowness},
+};
+use tallyport_placement::slow_nodes::{Detector, Effect};
+
+use crate::rig::{Rig, seconds, spread};
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// The detectors of a formed cluster, on a network that only delays.
+struct Detectors {
+    ids: Vec<NodeId>,
+    detectors: Vec<Detector>,
+    /// How late each node sends its messages, and what it has measured of itself.
+    delays: Vec<Duration>,
+    loads: Vec<Load>,
+    /// Further delay from one node to another.
+    link_delays: BTreeMap<(usize, usize), Duration>,
+    now: Instant,
+    network: BTreeMap<Instant, Vec<(usize, usize, Message)>>,
+    sent: Vec<usize>,
+    events: Vec<(usize, Event)>,
+}
+
+impl Detectors {
+    fn of(rig: &Rig) -> Detectors {
+        let detectors = rig.nodes.iter().zip(0..).map(|(node, seed)| {
+            let mut detector = Detector::new(node.disk.id, seed, &rig.tuning, Instant(0));
+            detector.set_view(node.view.as_ref().unwrap(), Instant(0));
+            detector
+        });
+        let nodes = rig.nodes.len();
+        Detectors {
+            ids: rig.nodes.iter().map(|node| node.disk.id).collect(),
+            detectors: detectors.collect(),
+            delays: vec![Duration::ZERO; nodes],
+            loads: vec![Load::default(); nodes],
+            link_delays: BTreeMap::new(),
+            now: Instant(0),
+            network: BTreeMap::new(),
+            sent: vec![0; nodes],
+            events: Vec::new(),
+        }
+    }
+
+    fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.now = self.now + millis(1);
+            for (from, to, message) in self.network.remove(&self.now).unwrap_or_default() {
+                self.detectors[to].receive(self.ids[from], message, self.loads[to], self.now);
+            }
+            (0..self.ids.len()).for_each(|node| self.turn(node));
+        }
+    }
+
+    fn turn(&mut self, node: usize) {
+        self.detectors[node].tick(self.loads[node], self.now);
+        for effect in self.detectors[node].effects() {
+            match effect {
+                Effect::Send { to, message } => {
+                    let to = self.ids.iter().position(|&id| id == to).unwrap();
+                    let link = self.link_delays.get(&(node, to)).copied().unwrap_or_default();
+                    let arrives = self.now + millis(1) + self.delays[node] + link;
+                    self.network.entry(arrives).or_default().push((node, to, message));
+                    self.sent[node] += 1;
+                }
+                Effect::Event(event) => self.events.push((node, event)),
+                Effect::SlowNodes(_) => {}
+            }
+        }
+    }
+
+    /// Each time that a node was found slow.
+    fn found_slow(&self) -> Vec<(usize, Cause)> {
+        let found = self.events.iter().filter_map(|(node, event)| match event {
+            Event::NodeSlow { slowness } => Some((*node, slowness.cause)),
+            _ => None,
+        });
+        found.collect()
+    }
+
+    fn recoveries(&self) -> usize {
+        self.events.iter().filter(|(_, it)| matches!(it, Event::NodeRecovered { .. })).count()
+    }
+}
+
+/// What is found in a cluster of three whose node 0 answers 200 ms late, and has this load.
+fn late_node_with(load: Load) -> Vec<(usize, Cause)> {
+    let mut cluster = Detectors::of(&Rig::formed(3));
+    (cluster.delays[0], cluster.loads[0]) = (millis(200), load);
+    cluster.run(seconds(10));
+    cluster.found_slow()
+}
+
+#[test]
+fn a_node_that_is_late_because_of_its_own_work_is_not_slow() {
+    let idle = Load::default();
+    assert_eq!(late_node_with(idle), [(0, Cause::Delay)]);
+    assert_eq!(late_node_with(Load { saturated: true, ..idle }), []);
+    assert_eq!(late_node_with(Load { working: millis(70).into(), ..idle }), []);
+    let catching_up = Load { working: millis(70).into(), paused: millis(190).into(), ..idle };
+    assert_eq!(late_node_with(catching_up), [(0, Cause::Pauses)]);
+}
+
+#[test]
+fn a_disk_is_slow_only_beside_disks_that_write_as_much() {
+    for (log_rate, expected) in [(1 << 20, vec![(0, Cause::Disk)]), (10 << 20, vec![])] {
+        let mut cluster = Detectors::of(&Rig::formed(3));
+        cluster.loads.fill(Load {
+            sync: Some(millis(1).into()),
+            log_rate: 1 << 20,
+            ..Load::default()
+        });
+        cluster.loads[0] = Load { sync: Some(millis(30).into()), log_rate, ..Load::default() };
+        cluster.run(seconds(10));
+        assert_eq!(cluster.found_slow(), expected);
+    }
+}
+
+#[test]
+fn one_slow_link_makes_neither_of_its_ends_slow() {
+    let mut cluster = Detectors::of(&Rig::formed(3));
+    cluster.link_delays.insert((0, 1), millis(200));
+    cluster.run(seconds(20));
+    assert_eq!(cluster.found_slow(), []);
+}
+
+#[test]
+fn only_one_of_three_is_ever_slow_at_once() {
+    let mut cluster = Detectors::of(&Rig::formed(3));
+    cluster.delays[0] = millis(100);
+    cluster.run(seconds(5));
+    cluster.delays[1] = millis(600);
+    cluster.run(seconds(5));
+    assert_eq!((cluster.found_slow(), cluster.recoveries()), (vec![(0, Cause::Delay)], 0));
+}
+
+#[test]
+fn a_node_alone_in_a_distant_zone_is_judged_against_its_own_past() {
+    let mut rig = Rig::new(1);
+    (0..3).for_each(|machine| rig.add_on(machine, ["a", "b", "c"][machine], 2));
+    rig.form();
+    let mut cluster = Detectors::of(&rig);
+    cluster.delays[2] = millis(80);
+    cluster.run(seconds(20));
+    assert_eq!(cluster.found_slow(), []);
+    cluster.delays[2] = millis(180);
+    cluster.run(seconds(4));
+    assert_eq!(cluster.found_slow(), [(2, Cause::Delay)]);
+}
+
+#[test]
+fn a_node_that_relapses_whenever_it_recovers_is_given_work_ever_more_rarely() {
+    let mut cluster = Detectors::of(&Rig::formed(3));
+    for _ in 0..600 {
+        let is_leading = cluster.recoveries() == cluster.found_slow().len();
+        cluster.delays[0] = millis(if is_leading { 100 } else { 0 });
+        cluster.run(seconds(1));
+    }
+    assert!((5..=8).contains(&cluster.found_slow().len()), "{:?}", cluster.found_slow());
+}
+
+#[test]
+fn a_node_sends_as_few_pings_among_a_hundred_as_among_nine() {
+    let most_sent = |nodes| {
+        let mut rig = Rig::new(1);
+        (0..nodes).for_each(|machine| rig.add_on(machine, ["a", "b", "c"][machine % 3], 2));
+        rig.form();
+        let mut cluster = Detectors::of(&rig);
+        cluster.run(seconds(9));
+        spread(cluster.sent).1
+    };
+    let (few, many) = (most_sent(9), most_sent(99));
+    assert!(few <= 9 * 25 && many <= 9 * 25, "{few} and {many} messages in 9 s");
+}
+
+fn call_slow(rig: &mut Rig, reporter: usize, slow: Option<usize>) {
+    let slowness =
+        Slowness { cause: Cause::Disk, measured: millis(50).into(), others: millis(1).into() };
+    let slow_nodes = slow.map(|node| (rig.nodes[node].disk.id, slowness));
+    rig.with_agent(reporter, |agent, _| agent.set_slow_nodes(slow_nodes.into_iter().collect()));
+}
+
+#[test]
+fn the_planner_spreads_a_slow_nodes_leaders_and_leaves_its_replicas() {
+    let mut rig = Rig::formed(9);
+    let (victim, before) = (rig.leader_of(GroupId::MAP).unwrap(), rig.status());
+    let place = before.nodes.iter().position(|it| it.addr == rig.nodes[victim].identity.client);
+    let place = place.unwrap();
+    call_slow(&mut rig, victim, Some(victim));
+    rig.run(seconds(2));
+    assert!(rig.groups.keys().all(|&group| rig.leader_of(group) != Some(victim)));
+    let status = rig.await_rest(seconds(60));
+    let node = &status.nodes[place];
+    assert_eq!((node.slow, node.leaders, node.replicas), (true, 0, before.nodes[place].replicas));
+    assert!(status.healthy && status.verdict.contains("is slow"), "{}", status.verdict);
+
+    call_slow(&mut rig, victim, None);
+    rig.run(seconds(2));
+    let status = rig.await_rest(seconds(60));
+    assert_eq!(status.nodes[place].leaders, before.nodes[place].leaders);
+    assert!(status.verdict.starts_with("HEALTHY"), "{}", status.verdict);
+}
+
+#[test]
+fn two_neighbours_can_tell_status_that_a_silent_node_is_slow() {
+    let mut rig = Rig::formed(3);
+    let slow = |rig: &mut Rig| rig.status().nodes.iter().filter(|node| node.slow).count();
+    call_slow(&mut rig, 0, Some(2));
+    call_slow(&mut rig, 1, Some(2));
+    assert_eq!(slow(&mut rig), 0, "it answers, and says that it is well");
+    rig.kill(2);
+    assert_eq!(slow(&mut rig), 1);
+    call_slow(&mut rig, 1, None);
+    assert_eq!(slow(&mut rig), 0);
+}
