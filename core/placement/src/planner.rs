@@ -56,7 +56,15 @@ impl Planner {
         tuning: Tuning,
         now: Instant,
     ) -> Result<Planner, Malformed> {
-        let (ledger, marks) = Ledger::load(rows, cached)?;
+        let (mut ledger, marks) = Ledger::load(rows, cached)?;
+        for left_behind in cached.members.values().filter(|it| it.profile.peer.is_empty()) {
+            if let Some(member) = ledger.draft().members.get(&left_behind.profile.id)
+                && !member.profile.peer.is_empty()
+            {
+                let profile = Profile { peer: String::new(), ..member.profile.clone() };
+                ledger.set_member(Member { profile, role: member.role });
+            }
+        }
         Ok(Planner {
             fleet: Fleet::new(ledger.draft(), marks, tuning.clone(), now),
             ledger,
@@ -357,7 +365,10 @@ impl Planner {
     fn invite(&self, now: Instant, out: &mut Outbox) {
         for (&node, member) in &self.ledger.draft().members {
             let is_missed = matches!(member.role, Role::Active | Role::Leaving);
-            if is_missed && self.fleet.has_fallen_silent(node, now) {
+            if is_missed
+                && !member.profile.peer.is_empty()
+                && self.fleet.has_fallen_silent(node, now)
+            {
                 out.send_to_address(&member.profile.peer, Message::Invite);
             }
         }

@@ -185,14 +185,14 @@ impl Relocation {
     }
 
     /// The map's own group still has the old addresses. The new ones let its replicas find each
-    /// other, and after that every node's reports bring it up to date.
+    /// other, and after that every node's reports bring it up to date. A member that has not moved is
+    /// left with no address, since the one that it had may belong to the original cluster.
     fn rename_cluster(&mut self, cluster: ClusterId, addresses: Vec<(NodeId, String)>) {
         let mut map = ShardMap { cluster, ..ShardMap::clone(&self.map) };
-        for (node, address) in addresses {
-            map.members.entry(node).and_modify(|it| Arc::make_mut(it).profile.peer = address);
+        let mut addresses = BTreeMap::from_iter(addresses);
+        for (node, member) in &mut map.members {
+            Arc::make_mut(member).profile.peer = addresses.remove(node).unwrap_or_default();
         }
-        // Under another ID, nodes that a recovery declared lost can do its cluster no harm.
-        self.record.declared_lost = false;
         self.record.former_cluster = Some(self.map.cluster);
         self.record.map = Some(Arc::new(map));
     }

@@ -14,7 +14,7 @@ pub struct Profile {
     pub id: NodeId,
     /// Where clients reach it, which is also its name.
     pub client: String,
-    /// Where other nodes reach it.
+    /// Where other nodes reach it. Empty if its cluster has moved without it.
     pub peer: String,
     /// Empty if none was given.
     pub zone: String,

@@ -66,8 +66,9 @@ fn an_error_while_the_files_are_opened_costs_nothing() {
     nodes.expect(0, GOLD);
     nodes.stop(&ALL, Signal::KILL);
     let reads = ["read 5 .raftlog", "read 5 .sst"];
-    let writes = ["write 5 .raftlog", "write 5 MANIFEST", "write 5 WITNESS"];
-    let syncs = ["sync 5 .raftlog", "sync 5 MANIFEST", "sync 5 /engine", "sync 5 /node"];
+    let writes = ["write 5 .raftlog", "write 5 copy.tmp", "write 5 MANIFEST", "write 5 WITNESS"];
+    let syncs =
+        ["sync 5 .raftlog", "sync 5 copy.tmp", "sync 5 MANIFEST", "sync 5 /engine", "sync 5 /node"];
     for fault in [&reads[..], &writes, &syncs, &["rename 5 CURRENT", "rename 5 SEAL"]].concat() {
         eprintln!("{fault}");
         fs::write(&switch, fault).unwrap();
@@ -77,7 +78,8 @@ fn an_error_while_the_files_are_opened_costs_nothing() {
             assert!(!nodes.log(node).contains("is damaged"), "{fault}: {}", nodes.log(node));
         }
     }
-    fs::remove_file(&switch).unwrap();
+    // A disk with no room for a copy of the log's end still opens.
+    fs::write(&switch, "write 28 copy.tmp").unwrap();
     nodes.start(&ALL);
     nodes.expect(0, GOLD);
     assert_eq!(nodes.await_healthy(0, &ALL), members);

@@ -1,6 +1,6 @@
 //! A copy of a node or of a cluster harms no original, and a move to new addresses works.
 
-use std::{fs, thread::sleep, time::Duration};
+use std::{fs, net::TcpListener, thread::sleep, time::Duration};
 
 use rustix::process::Signal;
 
@@ -51,8 +51,16 @@ fn a_copy_of_part_of_a_cluster_waits_until_it_is_named_a_new_one() {
     nodes.expect(3, "before");
     nodes.write(3, "staging");
 
+    // The new cluster must not look for its missing member, and find the original's next disk.
+    nodes.stop(&[2], Signal::KILL);
+    let listener = TcpListener::bind(nodes.peer(2)).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    sleep(Duration::from_secs(3));
+    assert!(listener.accept().is_err());
+    drop(listener);
+
     (nodes.join, nodes.flags) = (ORIGINAL.into(), String::new());
-    nodes.start(&[0, 1]);
+    nodes.start(&ORIGINAL);
     assert_eq!(nodes.await_healthy(2, &ORIGINAL), members);
     nodes.expect(2, "before");
 }

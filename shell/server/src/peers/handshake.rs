@@ -78,7 +78,8 @@ impl Roster {
     }
 
     pub fn address_of(&self, peer: NodeId) -> Option<String> {
-        Some(self.addresses.read().expect("a panic stops the node").get(&peer)?.current.clone())
+        let addresses = self.addresses.read().expect("a panic stops the node");
+        Some(addresses.get(&peer)?.current.clone()).filter(|address| !address.is_empty())
     }
 
     /// Never changes once there is one.

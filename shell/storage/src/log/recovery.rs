@@ -8,12 +8,17 @@
 //! - The headers must add up to the last stamp's digest, and their entries must all be there.
 //!
 //! After a failed sync Linux keeps the pages that it could not write, and marks them clean. They read
-//! back well, no later sync writes them, and a power cut would leave a hole where they are. So what
-//! is found at the log's end is written again, and synced, before anything is built on it.
+//! back well, no later sync writes them, and a power cut would leave a hole where they are. So the
+//! newest files are copied, and the copies synced, before anything is built on them. Writing the same
+//! bytes in place is not enough: ext4 would go on reading those blocks as zeros. See
+//! journal/failed-syncs.md.
 
 use std::{
     fs::{self, File},
-    io,
+    io::{
+        self,
+        ErrorKind::{QuotaExceeded, StorageFull},
+    },
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -49,6 +54,9 @@ pub(crate) fn recover(
     let (path, secret) = (config.dir.join(LOG), directory.secret());
     let synced = directory.witnessed().mark.max(highest_mark(&path, &secret)?.saturating_sub(1));
     let (notifier, access) = (files.notifier.clone(), files.access);
+    if access == Access::ReadWrite {
+        rewrite_ends(&path)?;
+    }
     let store =
         raft_engine::Engine::open_with_file_system(settings(config, &path)?, Arc::new(files));
     // raft-engine takes a read that failed for the log's torn end.
@@ -76,7 +84,6 @@ pub(crate) fn recover(
         return Err(OpenError::Damaged("the log has lost a record".into()));
     }
     if access == Access::ReadWrite {
-        rewrite_ends(&path)?;
         // The mark stays as it is, so that an old disk cannot restart its way up to the mark that
         // its peers remember.
         writer.commit(&log, &notifier)?;
@@ -144,11 +151,27 @@ fn recover_group(log: &Log, group: GroupId, writer: &mut Writer) -> Result<(), D
 fn rewrite_ends(path: &Path) -> io::Result<()> {
     for queue in QUEUES {
         let Some(newest) = newest_file(path, queue)? else { continue };
-        let file = File::options().write(true).open(&newest)?;
-        file.write_all_at(&fs::read(&newest)?, 0)?;
-        file.sync_all()?;
+        let (bytes, copy) = (fs::read(&newest)?, path.join("copy.tmp"));
+        match directory::write_durably(&copy, &bytes) {
+            Ok(()) => fs::rename(copy, newest)?,
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                directory::if_found(fs::remove_file(copy))?;
+                rewrite_in_place(&newest, &bytes)?;
+            }
+            Err(error) => return Err(error),
+        }
     }
     directory::sync_directory(path)
+}
+
+/// For a disk without room for a copy. The kernel forgets what it wrongly believes about the file's
+/// blocks when it drops their pages, but it may decline to drop one that another program is using.
+fn rewrite_in_place(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    file.write_all_at(bytes, 0)?;
+    file.sync_all()
 }
 
 fn newest_file(path: &Path, queue: &str) -> io::Result<Option<PathBuf>> {

@@ -82,21 +82,15 @@ fn a_torn_last_write_is_dropped() {
 }
 
 /// After a failed sync, the pages that it was for may be clean in the cache and not on the device.
-#[cfg(target_os = "linux")]
+/// `scripts/failed-writeback` shows the same on a real file system, but needs root.
 #[test]
 fn the_end_of_the_log_is_written_again_before_it_is_trusted() {
-    const SIZE: usize = 2 << 20;
-    let bytes_written = || -> usize {
-        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
-        counts.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
-    };
-    let dir = scratch();
+    let dir = crashed_after(3);
+    let newest = ["raftlog", "rewrite"].map(|queue| files(dir.path(), queue).pop().unwrap());
+    let found = newest.map(|path| fs::File::open(path).unwrap());
     let mut rig = Rig::open(dir.path());
-    rig.append(1, Discard::Nothing, vec![entry(1, 1, SIZE)]);
-    let image = rig.crash_image();
-    let before = bytes_written();
-    let _rig = Rig::open(image.path());
-    assert!(bytes_written() - before > SIZE);
+    assert!(found.iter().all(|file| file.metadata().unwrap().nlink() == 0));
+    assert_eq!(rig.fetch(1, 1, 3).len(), 3);
 }
 
 #[test]
