@@ -37,6 +37,9 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [hand-over](hand-over.md) | What a change of leader cost, and an heir that rehearses. |
 | [endurance](endurance.md) | Half an hour of `peak`, losing a node under load, and doubling the threads. |
 | [old-disks](old-disks.md) | Telling a rolled-back disk from a restart. |
+| [failed-syncs](failed-syncs.md) | What a restart may trust after a sync has failed, tried on a real file system. |
+| [damaged-disks](damaged-disks.md) | Why a node never deletes its own data, and every path that deletes any. |
+| [copies-and-moves](copies-and-moves.md) | Telling a moved node from a copy, and a copied cluster from its original. |
 | [worker](worker.md) | What is pure, and what a turn costs. |
 | [threads-and-sockets](threads-and-sockets.md) | Who owns a connection, and how few wake-ups will do. |
 
