@@ -167,6 +167,8 @@ pub struct Location {
 #[derive(Debug, Clone)]
 pub struct Report {
     pub counters: Counters,
+    /// The bytes of log entries that its replicas hold in memory.
+    pub log_memory: usize,
     pub disk_full: bool,
     /// It was told to drain, and turns requests away.
     pub draining: bool,

@@ -21,6 +21,7 @@ mod event_limiter;
 mod fence;
 mod links;
 mod load_meter;
+mod log_budget;
 mod note;
 mod office;
 mod post;

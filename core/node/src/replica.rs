@@ -135,6 +135,14 @@ impl Replica {
         self.raft.set_memory(bytes, &tuning.replication);
     }
 
+    pub fn constrain_log(&mut self, share: Option<usize>) {
+        self.raft.constrain(share);
+    }
+
+    pub fn log_memory(&self) -> usize {
+        self.raft.memory()
+    }
+
     pub fn hand_over(&mut self) {
         self.raft.hand_over();
     }

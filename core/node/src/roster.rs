@@ -10,13 +10,14 @@ use std::{
 use tallyport_model::{
     GroupId, Instant, NodeId, Place, ReplicaId,
     disk::{DiskRequest, DiskUsage, Recovered, RecoveredReplica, Work},
-    probe,
+    probe, replication,
 };
 use tallyport_placement::{Duty, View};
 use tallyport_replication::{Group, Identity};
 
 use crate::{
-    Effect, QuickLoad, note::News, post::Post, replica::Replica, surroundings::Surroundings,
+    Effect, QuickLoad, log_budget::LogBudget, note::News, post::Post, replica::Replica,
+    surroundings::Surroundings,
 };
 
 pub(crate) struct Roster {
@@ -34,6 +35,7 @@ pub(crate) struct Roster {
     has_spare_reserve: bool,
     disk_usage: Arc<DiskUsage>,
     slow_nodes: Vec<NodeId>,
+    pub log_budget: LogBudget,
 }
 
 struct Seat {
@@ -42,6 +44,8 @@ struct Seat {
     /// No later than the replica's deadline. It is not moved when that recedes, which under load
     /// it does on every turn.
     alarm: Option<Instant>,
+    /// Its part of the worker's [`LogBudget`].
+    log_bytes: usize,
 }
 
 impl Roster {
@@ -58,6 +62,7 @@ impl Roster {
             has_spare_reserve: false,
             disk_usage: Arc::default(),
             slow_nodes: Vec::new(),
+            log_budget: LogBudget::default(),
         }
     }
 
@@ -74,6 +79,13 @@ impl Roster {
         Some(self.running.get_mut(&group)?.touch(group, &mut self.touched))
     }
 
+    /// Gives a replica a message of Raft's, whose entries are charged before the next is taken.
+    pub fn replicate(&mut self, group: GroupId, from: NodeId, message: replication::Message) {
+        let Some(seat) = self.running.get_mut(&group) else { return };
+        seat.touch(group, &mut self.touched);
+        seat.within_budget(&mut self.log_budget, |replica| replica.replicate(from, message));
+    }
+
     pub fn touch_all(&mut self) -> impl Iterator<Item = &mut Replica> {
         self.running.iter_mut().map(|(&group, seat)| seat.touch(group, &mut self.touched))
     }
@@ -88,7 +100,10 @@ impl Roster {
             seat.alarm = None;
             seat.touch(group, &mut self.touched);
         }
-        self.each_touched(|replica| replica.wake(around));
+        for group in &self.touched {
+            let seat = self.running.get_mut(group).expect("only the running are touched");
+            seat.within_budget(&mut self.log_budget, |replica| replica.wake(around));
+        }
     }
 
     pub fn relay(&mut self, around: &mut Surroundings, quick_load: &mut QuickLoad) {
@@ -106,7 +121,7 @@ impl Roster {
         for group in self.touched.drain(..) {
             let seat = self.running.get_mut(&group).expect("only the running are touched");
             seat.touched = false;
-            seat.replica.flush(around, quick_load);
+            seat.within_budget(&mut self.log_budget, |replica| replica.flush(around, quick_load));
             let deadline = seat.replica.deadline();
             if seat.alarm.is_none_or(|alarm| deadline < alarm) {
                 if let Some(later) = seat.alarm.replace(deadline) {
@@ -143,7 +158,10 @@ impl Roster {
                 }
             } else if !self.damaged.contains_key(&group) {
                 let replica = Replica::new(group, self.start(duty, around), assignment.clone());
-                self.running.insert(group, Box::new(Seat { replica, touched: false, alarm: None }));
+                self.running.insert(
+                    group,
+                    Box::new(Seat { replica, touched: false, alarm: None, log_bytes: 0 }),
+                );
                 self.touch(group);
             }
         }
@@ -173,7 +191,8 @@ impl Roster {
     }
 
     fn stop(&mut self, group: GroupId, around: &mut Surroundings) -> Option<ReplicaId> {
-        let Seat { replica, alarm, .. } = *self.running.remove(&group)?;
+        let Seat { replica, alarm, mut log_bytes, .. } = *self.running.remove(&group)?;
+        self.log_budget.recharge(&mut log_bytes, 0);
         self.touched.retain(|&touched| touched != group);
         if let Some(alarm) = alarm {
             self.alarms.remove(&(alarm, group));
@@ -240,6 +259,12 @@ impl Roster {
 }
 
 impl Seat {
+    fn within_budget(&mut self, budget: &mut LogBudget, work: impl FnOnce(&mut Replica)) {
+        budget.constrain(&mut self.replica);
+        work(&mut self.replica);
+        budget.recharge(&mut self.log_bytes, self.replica.log_memory());
+    }
+
     fn touch(&mut self, group: GroupId, touched: &mut Vec<GroupId>) -> &mut Replica {
         if !std::mem::replace(&mut self.touched, true) {
             touched.push(group);

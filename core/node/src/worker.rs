@@ -33,6 +33,9 @@ const MAX_PASSES: usize = 8;
 const IN_FLIGHT_DIVISOR: usize = 6;
 const LEAST_FOR_A_LOG: usize = 2 << 20;
 const LEAST_FOR_REQUESTS: usize = 16 << 20;
+/// A leader takes no more writes while its next log entry is this fraction of the worker's cache.
+const BATCH_DIVISOR: usize = 48;
+const LEAST_FOR_A_BATCH: usize = 512 << 10;
 
 pub struct Worker {
     roster: Roster,
@@ -53,6 +56,8 @@ impl Worker {
         assert!(config.index < config.workers);
         let requests = &mut config.tuning.coordinator.max_request_bytes;
         *requests = (config.memory / IN_FLIGHT_DIVISOR).max(LEAST_FOR_REQUESTS).min(*requests);
+        let batch = &mut config.tuning.shard.max_batch_bytes;
+        *batch = (config.memory / BATCH_DIVISOR).max(LEAST_FOR_A_BATCH).min(*batch);
         let mut seeds = fastrand::Rng::with_seed(config.seed);
         let post = Post::new(&config, now);
         let desk = Desk::new(&config, seeds.u64(..));
@@ -181,6 +186,7 @@ impl Worker {
         let Surroundings { post, desk, .. } = &self.around;
         Report {
             counters: Counters { answers: desk.coordinator().counters(), ..post.counters },
+            log_memory: self.roster.log_budget.used(),
             disk_full: self.roster.is_disk_full(),
             draining: desk.is_closed(),
             requests_in_flight: desk.coordinator().in_flight(),
@@ -295,9 +301,7 @@ impl Worker {
             (Place::Group(sender), Place::Group(group), Message::Replication(message))
                 if sender == group =>
             {
-                if let Some(replica) = self.roster.touch(group) {
-                    replica.replicate(from.node, message);
-                }
+                self.roster.replicate(group, from.node, message);
             }
             (Place::Group(sender), Place::Group(shard), Message::Succession(message))
                 if sender == shard && shard != GroupId::MAP =>
@@ -373,7 +377,10 @@ impl Worker {
                 self.fence.adopt(&view.map);
                 self.around.desk.route_by(&view.map);
                 self.roster.adopt(&view, &mut self.around);
-                let each = self.memory / IN_FLIGHT_DIVISOR / self.roster.iter().count().max(1);
+                let budget = (self.memory / IN_FLIGHT_DIVISOR).max(LEAST_FOR_A_LOG);
+                let replicas = self.roster.iter().count().max(1);
+                self.roster.log_budget.set_limit(budget, replicas);
+                let each = budget / replicas;
                 for replica in self.roster.touch_all() {
                     replica.set_log_memory(each.max(LEAST_FOR_A_LOG), &self.around.tuning);
                 }

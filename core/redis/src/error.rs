@@ -16,6 +16,7 @@ pub type Result<T = ()> = std::result::Result<T, Error>;
 pub const NOT_INTEGER: &str = "ERR value is not an integer or out of range";
 pub const NOT_FLOAT: &str = "ERR value is not a valid float";
 pub const SYNTAX: &str = "ERR syntax error";
+const OUT_OF_MEMORY: &str = "OVERLOADED too many large requests are under way; this one had no effect, so back off and send it again";
 
 impl Error {
     pub fn arity(command: &str) -> Error {
@@ -69,11 +70,14 @@ pub enum Limit {
     Comparisons,
     Id,
     Listing,
+    /// The node had no memory for it in time.
+    Memory,
 }
 
 impl From<Limit> for Error {
     fn from(limit: Limit) -> Error {
         let (fault, most, unit) = match limit {
+            Limit::Memory => return OUT_OF_MEMORY.into(),
             Limit::Key => ("key too large", MAX_KEY_BYTES >> 10, "KiB"),
             Limit::Field => ("field too large", MAX_KEY_BYTES >> 10, "KiB"),
             Limit::Member => ("member too large", MAX_KEY_BYTES >> 10, "KiB"),

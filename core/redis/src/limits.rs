@@ -56,5 +56,7 @@ pub const MAX_READ_AHEAD_BYTES: usize = 64 << 10;
 /// The same, while output is stuck. Many clients send a whole pipeline before they read any
 /// reply, and would wait for us while we waited for them.
 pub const MAX_STALLED_INPUT_BYTES: usize = 32 << 20;
+/// A command of this size or more is large: the node reads it only when it has the memory.
+pub const LARGE_COMMAND_BYTES: usize = 32 << 10;
 /// An empty buffer gives back what it holds beyond this.
 pub(crate) const IDLE_BUFFER_BYTES: usize = 16 << 10;

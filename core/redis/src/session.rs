@@ -19,7 +19,7 @@ use crate::{
     client::{Awaited, Client, Stub},
     commands::{self, Command, Run, connection::FOR_STRANGERS, overlap},
     errand::Errand,
-    error::{Error, Result},
+    error::{Error, Limit, Result},
     inquiry::DEFERRED,
     limits::{
         MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_RUN_BYTES, MAX_STALLED_INPUT_BYTES,
@@ -204,6 +204,26 @@ impl Session {
     /// Describes the request that this session has just made, for the slow log.
     pub fn summarize(&self, request: &Request, address: Option<SocketAddr>) -> RequestSummary {
         RequestSummary::new(&self.client, request, address)
+    }
+
+    /// If a large command is arriving: how many of its bytes are here, and at least how many are not.
+    pub fn large_command(&self) -> Option<(usize, usize)> {
+        self.parser.large_command()
+    }
+
+    /// The bytes of the large commands that have been run or queued since this was last asked.
+    pub fn take_large_bytes(&mut self) -> usize {
+        self.parser.take_large_bytes()
+    }
+
+    /// Answers the arriving large command `OVERLOADED` without keeping it, and says whether it could.
+    /// In a block that error would read as a final abort, and for `ASYNC` it would lack its number.
+    pub fn shed_large_command(&mut self) -> bool {
+        let can = !self.client.block.open && !self.is_waiting() && !is(self.parser.name(), "async");
+        if can {
+            self.parser.refuse(Limit::Memory);
+        }
+        can
     }
 
     /// Whether a call or an `ASYNC` request is in flight.

@@ -103,6 +103,8 @@ pub struct Tuning {
 
     /// Written entries kept in memory; older ones are read back when needed.
     pub tail_bytes: usize,
+    /// Whether entries that have yet to be applied are kept beyond that, while memory lasts.
+    pub keeps_unapplied: bool,
     /// Entries on their way to the log or the engine. Beyond this a replica takes no new ones.
     pub backlog_bytes: usize,
     pub checkpoint_interval: Duration,
@@ -145,6 +147,7 @@ impl Default for Tuning {
             bytes_in_flight: 4 << 20,
             message_bytes: 256 << 10,
             tail_bytes: 2 << 20,
+            keeps_unapplied: true,
             backlog_bytes: 16 << 20,
             checkpoint_interval: Duration::from_millis(200),
             checkpoint_bytes: 2 << 20,

@@ -18,6 +18,8 @@ use crate::{Group, rehearse::Rehearsal};
 
 /// Bounds a page of entries that are too small to reach its limit in bytes.
 const MAX_PAGE_ENTRIES: u64 = 4096;
+/// The memory that a fetch is charged until its entries arrive, since their size is not known.
+const FETCH_CHARGE: usize = 1 << 20;
 /// While a group commits without them, followers catch up only this many times as fast as it does,
 /// since a flood would delay the requests that share their links, threads and disks.
 const CATCH_UP_PACE: usize = 3;
@@ -33,6 +35,8 @@ pub(crate) struct Applier {
     pending: VecDeque<Checkpoint>,
     /// In `next` and `pending` together.
     pub unstored_bytes: usize,
+    /// How many more bytes have been appended than applied, since there was last nothing to apply.
+    pub unapplied_bytes: usize,
     pub stored: u64,
     pub flushed: u64,
     /// The fetch that is under way. One at a time keeps catching up from crowding the disk.
@@ -67,6 +71,10 @@ impl Applier {
         self.ration = (applied > 0).then(|| LEAST_CATCH_UP_BYTES.max(CATCH_UP_PACE * applied));
     }
 
+    pub fn fetching_bytes(&self) -> usize {
+        self.fetching.map_or(0, |_| FETCH_CHARGE)
+    }
+
     pub fn longest_wait(&self, age: Instant) -> Duration {
         self.pending.front().map_or(Duration::ZERO, |oldest| age - oldest.asked)
     }
@@ -76,7 +84,7 @@ impl Group {
     fn next_to_apply(&self) -> Option<u64> {
         let next = self.applier.applied?.index + 1;
         let ready = next <= self.committed().min(self.raft.raft_log.persisted);
-        (ready && self.applier.unstored_bytes < self.tuning.backlog_bytes).then_some(next)
+        (ready && self.applier.unstored_bytes < self.backlog_limit()).then_some(next)
     }
 
     pub(crate) fn apply(&mut self) {
@@ -84,6 +92,10 @@ impl Group {
             let Entry { position, kind, body } = entry.clone();
             let applier = &mut self.applier;
             applier.applied = Some(position);
+            applier.unapplied_bytes = match position.index < self.raft.store().last_index {
+                true => applier.unapplied_bytes.saturating_sub(body.len()),
+                false => 0,
+            };
             let empty = Gathered { bodies: Vec::new(), bytes: 0, since: self.age };
             let next = applier.next.get_or_insert(empty);
             match kind {
@@ -104,6 +116,10 @@ impl Group {
         self.succeed_if_rehearsed();
     }
 
+    fn checkpoint_bytes(&self) -> usize {
+        self.tuning.checkpoint_bytes.min(self.backlog_limit() / 2)
+    }
+
     pub(crate) fn checkpoint_if_due(&mut self) {
         let (Some(next), Some(applied)) = (&self.applier.next, self.applier.applied) else {
             return;
@@ -111,7 +127,7 @@ impl Group {
         let is_old = self.age - next.since >= self.tuning.checkpoint_interval;
         let is_awaited =
             self.lead.as_ref().is_some_and(|lead| !lead.elected && applied.term == lead.term);
-        if next.bytes >= self.tuning.checkpoint_bytes.min(self.tuning.backlog_bytes / 2)
+        if next.bytes >= self.checkpoint_bytes()
             || is_old && self.applier.pending.is_empty()
             || is_awaited
         {
@@ -140,15 +156,6 @@ impl Group {
         self.announce_stored();
     }
 
-    /// Keeps in memory only what is yet to be applied, or sent to a follower that answers.
-    pub(crate) fn shorten_tail(&mut self) {
-        let applied = self.applier.applied.map_or(u64::MAX, |applied| applied.index);
-        let followers = self.peers().filter(|(peer, _)| peer.answers);
-        let unneeded = followers.map(|(_, progress)| progress.matched).fold(applied, u64::min);
-        let written = self.raft.raft_log.persisted;
-        self.raft.mut_store().shorten_tail(unneeded, written, self.tuning.tail_bytes);
-    }
-
     /// The followers that are ready for entries which only the disk has, and the first of those.
     fn followers_awaiting_disk(&self) -> impl Iterator<Item = (ReplicaId, u64)> {
         let on_disk = self.log().start().index + 1..self.log().tail_start();
@@ -164,11 +171,11 @@ impl Group {
 
     pub(crate) fn fetch_if_needed(&mut self) {
         let tail_start = self.log().tail_start();
-        if self.applier.fetching.is_some() {
+        if self.applier.fetching.is_some() || self.memory_share.is_some() {
             return;
         }
         let own = self.next_to_apply().filter(|&next| next < tail_start);
-        let own = own.map(|first| (first, self.tuning.checkpoint_bytes));
+        let own = own.map(|first| (first, self.checkpoint_bytes()));
         // The follower that is least behind is the likeliest to be needed for a majority.
         let nearest = || self.followers_awaiting_disk().map(|(_, first)| first).max();
         let ration = self.tuning.message_bytes.min(self.applier.ration.unwrap_or(usize::MAX));

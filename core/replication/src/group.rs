@@ -52,6 +52,8 @@ pub struct Group {
     pub(crate) lead: Option<Leadership>,
     pub(crate) incoming: Option<Incoming>,
     pub(crate) vetting: Vetting,
+    /// Set while the worker is short of memory for entries.
+    pub(crate) memory_share: Option<usize>,
     pub(crate) disk_full: bool,
     pub(crate) has_spare_reserve: bool,
     /// About how many bytes this replica's rows take.
@@ -156,6 +158,7 @@ impl Group {
             lead: None,
             incoming: None,
             vetting: Vetting::Cleared,
+            memory_share: None,
             disk_full: false,
             has_spare_reserve: false,
             stored_bytes: 0,
@@ -243,18 +246,6 @@ impl Group {
 
     pub fn leader(&self) -> Option<ReplicaId> {
         (self.raft.leader_id != raft::INVALID_ID).then_some(ReplicaId(self.raft.leader_id))
-    }
-
-    /// Whether the entries on their way to this replica's disk are within their bound.
-    pub fn is_keeping_up(&self) -> bool {
-        let unwritten = self.raft.raft_log.unstable.entries_size + self.writer.unwritten_bytes;
-        unwritten + self.applier.unstored_bytes < self.tuning.backlog_bytes
-    }
-
-    /// Keeps the entries held in memory within about `bytes`, and within what `most` allows.
-    pub fn set_memory(&mut self, bytes: usize, most: &Tuning) {
-        self.tuning.tail_bytes = most.tail_bytes.min(bytes / 4);
-        self.tuning.backlog_bytes = most.backlog_bytes.min(bytes - bytes / 4);
     }
 
     /// How long the oldest unfinished write to the log has waited, and the oldest to the engine.

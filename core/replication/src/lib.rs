@@ -28,6 +28,7 @@ mod group;
 mod lead;
 mod log;
 mod members;
+mod memory;
 mod rehearse;
 mod restart;
 mod slow;

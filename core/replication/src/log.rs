@@ -57,6 +57,10 @@ impl Log {
         (index <= self.last_index).then_some(Position { term: run.term, index })
     }
 
+    pub fn tail_bytes(&self) -> usize {
+        self.tail_bytes
+    }
+
     /// The first index whose body is in memory.
     pub fn tail_start(&self) -> u64 {
         self.last_index + 1 - self.tail.len() as u64

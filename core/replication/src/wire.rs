@@ -73,7 +73,7 @@ impl Group {
             Body::Heartbeat { commit } if self.has_forgotten(term, commit) => self.condemn_disk(),
             _ if self.is_silent() => self.note_witness(from),
 
-            Body::Append { previous, entries, commit } if self.takes_entries(health) => {
+            Body::Append { previous, entries, commit } if self.takes_entries(health, &entries) => {
                 self.step_append(from, term, previous, entries, commit);
             }
             Body::Append { .. } => self.decline_entries(from, term),
@@ -129,8 +129,9 @@ impl Group {
         }
     }
 
-    fn takes_entries(&self, leader: Health) -> bool {
-        let has_room = self.has_space_for_entries(leader);
+    fn takes_entries(&self, leader: Health, entries: &[Entry]) -> bool {
+        let bytes = entries.iter().map(|entry| entry.body.len()).sum();
+        let has_room = self.has_space_for_entries(leader) && self.has_memory_for(bytes);
         has_room && self.applier.applied.is_some() && self.is_keeping_up()
     }
 

@@ -105,6 +105,7 @@ impl Group {
             return;
         }
         for entry in &entries {
+            self.applier.unapplied_bytes += entry.body.len();
             needs_record |= raft_log.store.append(entry.clone());
             // A change of membership proves the one before it committed. Saving the commit index
             // with it keeps a restart from taking us back by two changes, whose quorums may not meet.

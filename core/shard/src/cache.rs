@@ -71,8 +71,11 @@ pub struct Cache {
     receipts: HashMap<Blob, KeyId>,
     loads: Slab<(KeyId, Part)>,
     sleepers: HashMap<(KeyId, Part), Sleepers>,
-    /// Recent commits, oldest first, each with the entries that it added to the history.
-    commits: VecDeque<(Instant, KeyId, usize)>,
+    /// Recent commits, oldest first, each with the entries that it added to the history and the
+    /// bytes that it wrote.
+    commits: VecDeque<(Instant, KeyId, usize, usize)>,
+    /// Those bytes together. A key stays in memory for as long as its commit is remembered.
+    committed_bytes: usize,
     history: History,
     /// No key that is missing from both memory and the engine was deleted later than this.
     pub vanished: Timestamp,
@@ -103,6 +106,7 @@ impl Cache {
             loads: Slab::new(),
             sleepers: HashMap::default(),
             commits: VecDeque::new(),
+            committed_bytes: 0,
             history: History::default(),
             vanished: highest_commit,
             hand: 0,
@@ -272,9 +276,12 @@ impl Cache {
         key.pins += 1;
         key.certain_after = key.certain_after.max(stamp.certain_after);
         self.key_bytes -= key.bytes();
+        let logged = outbox.size();
         key.commit(draft, stamp.at, shared, &mut self.history, outbox);
         self.key_bytes += key.bytes();
-        self.commits.push_back((stamp.now, id, self.history.len() - remembered));
+        let written = outbox.size() - logged;
+        self.committed_bytes += written;
+        self.commits.push_back((stamp.now, id, self.history.len() - remembered, written));
     }
 
     /// The key as it was at `at`, unless that is too long ago.
@@ -319,7 +326,7 @@ impl Cache {
 
     /// Each key that has a history, perhaps many times.
     pub fn recently_written(&self) -> impl Iterator<Item = KeyId> {
-        self.commits.iter().map(|(_, id, _)| *id)
+        self.commits.iter().map(|(_, id, ..)| *id)
     }
 
     /// Whether any receipt is in memory, as all are that the engine may lack.
@@ -349,14 +356,16 @@ impl Cache {
     }
 
     /// Forgets the versions that were overwritten more than `history` ago, and younger ones too
-    /// while they fill half the cache. A read that wanted them starts again.
+    /// while they and the values that replaced them fill half the cache.
+    /// A read that wanted them starts again.
     pub fn forget(&mut self, now: Instant, history: Duration) {
         let held = self.held_since.map(|(since, _)| since);
         let room = (self.budget / 2).max(LEAST_FOR_HISTORY);
-        while let Some((_, id, entries)) = self.commits.pop_front_if(|&mut (at, ..)| {
-            (at + history <= now || self.history.bytes > room)
+        while let Some((_, id, entries, written)) = self.commits.pop_front_if(|&mut (at, ..)| {
+            (at + history <= now || self.history.bytes + self.committed_bytes > room)
                 && held.is_none_or(|since| at < since)
         }) {
+            self.committed_bytes -= written;
             self.keys[id.0 as usize].forget(entries, &mut self.history);
             self.unpin(id);
         }

@@ -1,4 +1,4 @@
-//! Checks that leaders' caches and coordinators' requests stay within the memory that they are given.
+//! Checks that leaders' caches, replicas' logs and coordinators' requests stay within their memory.
 
 use tallyport_model::{
     request::Request,
@@ -19,6 +19,10 @@ use crate::{
 /// What a busy leader may hold beyond its budget: 4 MiB of old versions, and the keys that are in
 /// use or not yet stored, which at worst are all the keys of the largest workload.
 const BUSY_LEADER_ALLOWANCE: usize = 12 << 20;
+/// A worker has a sixth of its memory again for log entries, and never less than this.
+const LEAST_FOR_LOGS: usize = 2 << 20;
+/// A replica may pass its share of that by one entry, and the largest workload's are smaller.
+const LARGEST_ENTRY: usize = 4 << 20;
 /// A request with fewer bytes of values than this need not be counted against any budget.
 const LARGE_REQUEST: usize = 64 << 10;
 
@@ -59,6 +63,7 @@ impl Cluster {
                 let (bytes, most) = (shard.cached_bytes, self.setup.memory + BUSY_LEADER_ALLOWANCE);
                 ensure!(bytes <= most, WithinMemory, "a leader on m{index} caches {bytes} bytes");
             }
+            self.check_logs(index, process, LARGEST_ENTRY)?;
             // Once the turn that takes a request is over, the request is either refused or held.
             if process.threads.iter().all(|it| it.inbox.is_empty() && it.unsent.is_none()) {
                 self.check_requests(index, process)?;
@@ -74,6 +79,22 @@ impl Cluster {
             (bytes > self.setup.memory)
                 .then(|| format!("a worker on m{index} caches {bytes} bytes"))
         })
+    }
+
+    /// Once a worker's budget is spent, its replicas are held to even shares of it. So it holds at
+    /// most the budget twice, and an entry for each shard that it leads and for one that it follows.
+    /// What waits in the disk's queues is counted separately, in case a replica has miscounted.
+    pub fn check_logs(&self, index: usize, process: &Process, largest_entry: usize) -> Verdict {
+        let (budget, mut total) = ((self.setup.memory / 6).max(LEAST_FOR_LOGS), 0);
+        for report in process.threads.iter().map(|thread| thread.worker.report()) {
+            let leaders = report.replicas.iter().filter(|it| it.leading.is_some()).count();
+            let (bytes, most) = (report.log_memory, 2 * budget + (leaders + 1) * largest_entry);
+            ensure!(bytes <= most, WithinMemory, "a worker on m{index} holds {bytes} bytes of log");
+            total += most;
+        }
+        let queued = self.machines[index].disk.queued_bytes();
+        ensure!(queued <= total, WithinMemory, "m{index}'s disk has {queued} bytes queued");
+        Ok(())
     }
 
     fn check_requests(&self, index: usize, process: &Process) -> Verdict {

@@ -59,7 +59,12 @@ pub fn run(config: &Config) -> Result<()> {
     let mut door = Door::open(config)?;
     let dir = config.dir.display();
     let mut files = DataFiles::new(config);
-    while let Ending::Stopped(stop) = life::live(config, &mut files, &mut door)? {
+    loop {
+        let stop = match life::live(config, &mut files, &mut door)? {
+            Ending::Stopped(stop) => stop,
+            Ending::Reopen => continue,
+            Ending::Interrupted => break,
+        };
         match stop {
             Stop::Drained => break,
             Stop::Removed => {

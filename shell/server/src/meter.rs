@@ -29,6 +29,7 @@ pub struct Tally {
     pub lagging: u64,
     pub waiting: u64,
     pub cached_bytes: u64,
+    pub log_memory: u64,
     pub open_intents: u64,
     pub oldest_intent: Duration,
     pub disk_full: bool,
@@ -78,6 +79,7 @@ impl Meter {
             lookups: self.tally.lookups,
             in_flight: report.requests_in_flight as u64,
             disk_full: report.disk_full,
+            log_memory: report.log_memory as u64,
             draining: report.draining,
             pulse: std::mem::take(&mut self.tally.pulse),
             ..Tally::default()

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 pub(crate) const MIB: u64 = 1 << 20;
 
+const MEMORY_FOR_A_FETCHER: usize = 96 << 20;
 const USUAL_RESERVE: u64 = 1024 * MIB;
 /// The reserve holds this many write buffers: what has yet to be flushed, and one compaction.
 const BUFFERS_IN_RESERVE: u64 = 8;
@@ -16,7 +17,7 @@ pub struct Config {
     pub memory: usize,
     /// How many workers events are shared among.
     pub workers: u16,
-    /// Threads for loads that must wait for the device. Half as many more fetch log entries.
+    /// Threads for loads that must wait for the device. Up to half as many more fetch log entries.
     pub readers: usize,
     /// About the most that the log's files take. Half of it holds recent entries, from which a
     /// replica that was away catches up without a snapshot, and a restart replays no more.
@@ -58,6 +59,11 @@ impl Config {
             log_budget: self.log_budget.min(reserve.max(16 * MIB)),
             ..self.clone()
         }
+    }
+
+    /// Threads that read old log entries. Each keeps two copies of the last write that it read.
+    pub(crate) fn fetchers(&self) -> usize {
+        self.readers.div_ceil(2).min(self.memory / MEMORY_FOR_A_FETCHER).max(1)
     }
 
     pub(crate) fn reserve(&self) -> u64 {

@@ -41,6 +41,8 @@ struct Janitor<'a> {
     /// Requests to discard, and when each is to go.
     trims: VecDeque<(Instant, DiskEvent)>,
     last_stride: Instant,
+    /// Whether the log has been purged since the replicas had time to answer the last requests.
+    is_purged: bool,
 }
 
 pub(crate) fn run(shared: &Shared, chores: &Receiver<Chore>) {
@@ -52,6 +54,7 @@ pub(crate) fn run(shared: &Shared, chores: &Receiver<Chore>) {
         seal_renamed: Instant::now(),
         trims: VecDeque::new(),
         last_stride: Instant::now(),
+        is_purged: true,
     };
     if let Err(error) = janitor.work(chores) {
         shared.fail(error);
@@ -86,10 +89,17 @@ impl Janitor<'_> {
 
     fn round(&mut self) -> Result<(), DiskError> {
         let Shared { space, directory, log, engine, .. } = self.shared;
-        space.set_unflushed(engine.unflushed());
+        space.set_engine_needs(engine.space_needed());
         space.check();
         if log.size() > IN_USE {
             space.lay_ballast(log.size());
+        }
+        // A burst may end with the log over its budget, and no next stride to purge it.
+        if self.last_stride.elapsed() > LONGEST_TRIMMING + ROUND
+            && log.size() > self.shared.config.log_budget
+            && !std::mem::replace(&mut self.is_purged, true)
+        {
+            log.purge()?;
         }
         let witnessed = directory.witnessed();
         if std::mem::replace(&mut self.witness_synced, witnessed) != witnessed {
@@ -108,7 +118,7 @@ impl Janitor<'_> {
         // Half a stride, so that all have answered before the next purge.
         let span = LONGEST_TRIMMING.min(self.last_stride.elapsed() / 2);
         self.shared.notifier.notify(self.trims.drain(..).map(|(_, trim)| trim));
-        self.shared.space.set_unflushed(self.shared.engine.unflushed());
+        self.shared.space.set_engine_needs(self.shared.engine.space_needed());
         self.shared.space.check();
         // This frees what was discarded after the last time of asking.
         self.shared.log.purge()?;
@@ -121,7 +131,7 @@ impl Janitor<'_> {
             self.flush()?;
             self.report_flushes()?;
         }
-        self.last_stride = Instant::now();
+        (self.last_stride, self.is_purged) = (Instant::now(), false);
         let gap = span / wishes.len().max(1) as u32;
         for (turn, (asker, through)) in (0..).zip(wishes) {
             self.trims

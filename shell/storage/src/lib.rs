@@ -157,7 +157,7 @@ impl Disk {
         }
         let dir = config.dir.join(directory::ENGINE);
         threads.spawn("shredder", move |shared| shredder::run(&dir, &shared.space, &stop))?;
-        let fetchers = repeat_n(fetch_queue, config.readers.div_ceil(2).max(1));
+        let fetchers = repeat_n(fetch_queue, config.fetchers());
         for queue in repeat_n(read_queue, config.readers.max(1)).chain(fetchers) {
             threads.spawn("reader", move |shared| reader::run(shared, &queue))?;
         }
@@ -236,6 +236,11 @@ impl Disk {
     /// Records that the cluster has found these files old, so that they next open as suspect.
     pub fn mark_suspect(&self) -> std::io::Result<()> {
         self.shared.directory.seal.remove()
+    }
+
+    /// Whether the disk ran out of space, has space again, and will use it only once it is reopened.
+    pub fn needs_reopening(&self) -> bool {
+        self.shared.engine.needs_reopening()
     }
 
     /// What placement needs to know. The log's budget counts as used, since it soon will be.

@@ -31,8 +31,13 @@ pub(crate) fn run(dir: &Path, space: &Space, stop: &Receiver<()>) {
     let rest = |time| stop.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
     let mut held = Held::default();
     while rest(LOOK_EVERY) {
+        if space.is_scarce() {
+            // Dead files that are held here take space that the next compaction may need.
+            held = Held::default();
+            continue;
+        }
         let dead = held.update(dir);
-        shred(dead, || !space.is_full() && rest(BETWEEN_STEPS));
+        shred(dead, || !space.is_scarce() && rest(BETWEEN_STEPS));
     }
 }
 

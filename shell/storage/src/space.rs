@@ -27,6 +27,8 @@ const RETRY: Duration = Duration::from_millis(200);
 const BALLAST_STEP: u64 = 64 * MIB;
 /// However fast the disk is written, it is checked each time that this fraction of the reserve is.
 const CHECK_DIVISOR: u64 = 32;
+/// Space is scarce below this many times the reserve.
+const SCARCE_RESERVES: u64 = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Level {
@@ -42,10 +44,12 @@ pub(crate) struct Space {
     /// Enough to flush all that the engine can hold in memory.
     max_ballast: u64,
     free: AtomicU64,
-    /// What is free or in the ballast, less what the engine is about to flush.
+    /// What is free or in the ballast, less what the engine is about to need.
     usable: AtomicU64,
-    unflushed: AtomicU64,
+    engine_needs: AtomicU64,
     written_since_check: AtomicU64,
+    /// How many writers are waiting for room, whatever the file system says that it has.
+    waiting: AtomicU64,
     /// Locked while space is measured and a change is announced, so that workers hear the latest.
     level: Mutex<Level>,
     stopping: AtomicBool,
@@ -66,8 +70,9 @@ impl Space {
             max_ballast: (config.reserve() / 2).min(4 * config.write_buffer as u64),
             free: 0.into(),
             usable: 0.into(),
-            unflushed: 0.into(),
+            engine_needs: 0.into(),
             written_since_check: 0.into(),
+            waiting: 0.into(),
             level: Mutex::new(Level::Ample),
             stopping: AtomicBool::new(false),
             notifier,
@@ -88,12 +93,23 @@ impl Space {
         self.reserve.saturating_add(self.reserve / 4)
     }
 
+    /// Whether a burst of writes or a large compaction could bring the disk to its reserve.
+    pub fn is_scarce(&self) -> bool {
+        self.usable.load(Relaxed) / SCARCE_RESERVES < self.reserve
+    }
+
+    /// How much may be written in order to free more. Part of the reserve is left for the log.
+    pub fn working_space(&self) -> u64 {
+        let usable = self.usable.load(Relaxed);
+        (usable.saturating_sub(self.reserve / 2) / 2).min(self.free() / 2)
+    }
+
     pub fn is_full(&self) -> bool {
         *self.level.lock().expect("not poisoned") != Level::Ample
     }
 
-    pub fn set_unflushed(&self, bytes: u64) {
-        self.unflushed.store(bytes, Relaxed);
+    pub fn set_engine_needs(&self, bytes: u64) {
+        self.engine_needs.store(bytes, Relaxed);
     }
 
     pub fn note_written(&self, bytes: u64) {
@@ -109,9 +125,9 @@ impl Space {
         self.written_since_check.store(0, Relaxed);
         let Ok(volume) = statvfs(&self.dir) else { return };
         let (mut free, ballast) = (volume.f_bavail * volume.f_frsize, self.ballast());
-        let usable = (free + ballast).saturating_sub(self.unflushed.load(Relaxed));
+        let usable = (free + ballast).saturating_sub(self.engine_needs.load(Relaxed));
         let new_level = match *level {
-            _ if usable < self.reserve / 2 => Level::Critical,
+            _ if usable < self.reserve / 2 || self.waiting.load(Relaxed) > 0 => Level::Critical,
             Level::Ample if usable >= self.reserve => Level::Ample,
             _ if usable >= self.ample_from() => Level::Ample,
             _ => Level::Full,
@@ -158,7 +174,10 @@ impl Space {
         }
         self.announce(&mut self.level.lock().expect("not poisoned"), Level::Critical);
         if !self.drop_ballast() {
+            self.waiting.fetch_add(1, Relaxed);
             thread::sleep(RETRY);
+            self.check();
+            self.waiting.fetch_sub(1, Relaxed);
         }
         true
     }

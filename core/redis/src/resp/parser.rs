@@ -11,7 +11,10 @@ use tallyport_model::Blob;
 use super::{Arguments, Size, inline};
 use crate::{
     error::Limit,
-    limits::{IDLE_BUFFER_BYTES, MAX_INLINE_BYTES, MAX_VALUE_BYTES},
+    limits::{
+        IDLE_BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_INLINE_BYTES, MAX_REQUEST_BYTES,
+        MAX_VALUE_BYTES,
+    },
 };
 
 /// A count or length with more digits than this is taken for garbage.
@@ -61,6 +64,8 @@ pub struct Parser {
     words: Vec<u8>,
     oversized: Option<(Blob, Limit)>,
     starved: bool,
+    /// The bytes of the large commands that were consumed since this was last taken.
+    large_bytes: usize,
 }
 
 impl Parser {
@@ -90,7 +95,14 @@ impl Parser {
     }
 
     pub fn consume(&mut self) {
+        let size = self.cursor.saturating_sub(self.start);
         self.start = self.cursor;
+        if size >= LARGE_COMMAND_BYTES {
+            self.large_bytes += if self.oversized.is_none() { size } else { 0 };
+            // The command has been copied, and the next may not be read for some time.
+            self.compact();
+            self.buffer.shrink_to(self.buffer.len() * 2);
+        }
         self.state = State::Start;
         self.spans.clear();
         self.words.clear();
@@ -116,6 +128,27 @@ impl Parser {
         self.cursor = self.mark.take().expect("a rewind follows a mark");
         self.starved = false;
         self.consume();
+    }
+
+    /// If the current command is unfinished and known to be large: how many of its bytes are here,
+    /// and how many more its current argument needs.
+    pub fn large_command(&self) -> Option<(usize, usize)> {
+        let missing = match self.state {
+            _ if self.oversized.is_some() => return None,
+            State::Body { length, .. } => (self.cursor + length).saturating_sub(self.buffer.len()),
+            State::Length { .. } => 0,
+            _ => return None,
+        };
+        (self.backlog() + missing >= LARGE_COMMAND_BYTES).then_some((self.backlog(), missing))
+    }
+
+    pub fn take_large_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.large_bytes).min(MAX_REQUEST_BYTES)
+    }
+
+    /// The name of the unfinished command, or nothing if not even that is here.
+    pub fn name(&self) -> &[u8] {
+        &self.buffer[self.start..][self.spans.first().cloned().unwrap_or_default()]
     }
 
     /// Whether nothing more can be parsed without more bytes.
@@ -228,9 +261,9 @@ impl Parser {
         })
     }
 
-    fn refuse(&mut self, limit: Limit) {
-        let name = self.spans.first().cloned().unwrap_or_default();
-        self.oversized = Some((Blob::new(&self.buffer[self.start..][name]), limit));
+    /// Drops the unfinished command, and the rest of it as it arrives.
+    pub fn refuse(&mut self, limit: Limit) {
+        self.oversized = Some((Blob::new(self.name()), limit));
         self.spans.clear();
     }
 

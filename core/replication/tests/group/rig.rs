@@ -83,7 +83,12 @@ impl Rig {
             votes_granted: 0,
             rng: fastrand::Rng::with_seed(seed),
             now: Instant(0),
-            tuning: Tuning { tail_bytes: 512, backlog_bytes: 2048, ..Tuning::default() },
+            tuning: Tuning {
+                tail_bytes: 512,
+                keeps_unapplied: false,
+                backlog_bytes: 2048,
+                ..Tuning::default()
+            },
             value: b"sword".into(),
             network: Vec::new(),
             elected_terms: BTreeSet::new(),

@@ -94,7 +94,7 @@ impl Cache {
         self.change(id, |key| key.set_head(version, head, traits));
         // It is let go as a leader's own writes are, which keeps receipts from piling up.
         self.pin(id);
-        self.commits.push_back((now, id, 0));
+        self.commits.push_back((now, id, 0, 0));
         Ok(value.is_none().then_some(id))
     }
 

@@ -188,6 +188,20 @@ impl Disk {
         self.habits.cached = 0.0;
     }
 
+    /// The bytes of entries that wait to be written, to the log or to the engine.
+    pub fn queued_bytes(&self) -> usize {
+        let appends = self.log_queue.iter().filter_map(|(_, request)| match request {
+            DiskRequest::Replica { work, .. } => Some(work),
+            _ => None,
+        });
+        let bytes = |work: &Work| match work {
+            Work::Append(append) => append.entries.iter().map(|entry| entry.body.len()).sum(),
+            Work::Checkpoint { bodies, .. } => bodies.iter().map(|body| body.len()).sum(),
+            _ => 0,
+        };
+        appends.chain(self.engine_queue.iter().map(|(_, (.., work))| work)).map(bytes).sum()
+    }
+
     pub fn slow_until(&self) -> Time {
         self.slowness.iter().map(|&(_, until)| until).max().unwrap_or_default()
     }

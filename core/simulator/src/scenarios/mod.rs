@@ -1,7 +1,9 @@
 //! Scripted faults on a whole simulated cluster, for behaviour that random storms do not check.
 
+mod full_disks;
 mod links;
 mod slow_nodes;
+mod memory;
 mod stalls;
 
 use tallyport_model::placement::{AdminAnswer, AdminRequest, Status};

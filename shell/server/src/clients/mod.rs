@@ -2,11 +2,13 @@
 //!
 //! A connection gets at most one read, one write and a few calls in a turn, however much it has
 //! pipelined, and is not read at all while its replies go untaken. So no client delays another.
+//! Large commands wait in their sockets until there is memory for them; see [`large_requests`].
 //! When a node's connections together hold too much memory, the greediest are closed.
 //!
 //! A connection with many `ASYNC` requests in flight is written only now and then, so that its
 //! replies share packets.
 
+mod large_requests;
 mod timing;
 
 use std::{
@@ -26,6 +28,7 @@ use tallyport_model::{
 };
 use tallyport_redis::{Call, Policy, Response, Session, Stub};
 
+use self::large_requests::{Arriving, LargeRequests};
 use self::timing::{InputTimes, RequestTimes};
 use crate::{slowlog::SlowLog, socket::Socket};
 
@@ -40,6 +43,8 @@ const WORTH_GATHERING: usize = 8;
 /// For so long after a write, or until they fill a packet, they are gathered.
 const GATHER_FOR: Duration = Duration::from_micros(500);
 const FULL_PACKET: usize = 48 << 10;
+/// Large requests that are arriving or unanswered may take this fraction of the clients' memory.
+const LARGE_REQUESTS_DIVISOR: usize = 4;
 /// A ticket is a count of calls, then 8 bits for the worker, then these for the connection.
 const KEY_BITS: u32 = 24;
 
@@ -49,6 +54,10 @@ pub const NOBODY: Ticket = Ticket(0);
 /// The worker whose client holds `ticket`.
 pub fn worker_of(ticket: Ticket) -> u16 {
     u16::from((ticket.0 >> KEY_BITS) as u8)
+}
+
+fn key_of(ticket: Ticket) -> usize {
+    (ticket.0 % (1 << KEY_BITS)) as usize
 }
 
 /// The key in a ticket that the console holds. No node has so many connections.
@@ -103,6 +112,16 @@ struct Connection {
     ended: bool,
     /// Its part of [`Clients::buffered`].
     buffered: usize,
+    /// Set while a large command is arriving.
+    arriving: Option<Arriving>,
+}
+
+impl Connection {
+    fn may_read(&self) -> bool {
+        self.session.wants_input()
+            && !self.ended
+            && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
+    }
 }
 
 pub struct Clients {
@@ -120,6 +139,7 @@ pub struct Clients {
     gathering: Vec<(Instant, usize)>,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
     farewells: Vec<Request>,
+    large_requests: LargeRequests,
     calls: u64,
     evicted: u64,
     buffered: usize,
@@ -137,8 +157,10 @@ impl Clients {
         policy: Arc<Policy>,
         slow_log: Arc<SlowLog>,
     ) -> Clients {
+        let large_budget = load.max_buffered / LARGE_REQUESTS_DIVISOR / load.connections.len();
         Clients {
             times: RequestTimes::new(slow_log, worker.into()),
+            large_requests: LargeRequests::new(large_budget),
             registry,
             load,
             worker: worker.into(),
@@ -171,6 +193,7 @@ impl Clients {
             calls_left: CALLS_PER_TURN,
             ended: false,
             buffered: 0,
+            arriving: None,
         });
         if self.connections[key].socket.register(&self.registry, Token(key)).is_err() {
             self.close(key);
@@ -202,7 +225,7 @@ impl Clients {
         for position in 0..self.listed.len() {
             let key = self.listed[position];
             let Some(connection) = self.connections.get_mut(key) else { continue };
-            if connection.session.wants_input() && !connection.ended {
+            if connection.may_read() {
                 match connection.socket.read(&mut scratch[..READ_PER_TURN]) {
                     Ok(bytes) => {
                         connection.input_times.note_read(bytes.len(), &connection.session, now);
@@ -223,6 +246,19 @@ impl Clients {
         if let Some(request) = self.farewells.pop() {
             return Some((NOBODY, Call::Request(request)));
         }
+        let (ticket, call) = self.poll_connections(now)?;
+        let key = key_of(ticket);
+        let connection = &mut self.connections[key];
+        if let Call::Request(_) = call
+            && let bytes @ 1.. = connection.session.take_large_bytes()
+        {
+            self.large_requests.charge(ticket, bytes);
+            self.large_requests.dequeue(key, &mut connection.arriving);
+        }
+        Some((ticket, call))
+    }
+
+    fn poll_connections(&mut self, now: Instant) -> Option<(Ticket, Call)> {
         while let Some(key) = self.to_poll.pop() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             if connection.calls_left == 0 || self.closing {
@@ -268,7 +304,8 @@ impl Clients {
 
     /// If the client has gone, so must a snapshot that was pinned for it.
     pub fn respond(&mut self, ticket: Ticket, response: Response) {
-        let key = (ticket.0 % (1 << KEY_BITS)) as usize;
+        self.large_requests.release(ticket);
+        let key = key_of(ticket);
         let mut connection = self.connections.get_mut(key);
         if let Some(connection) = &mut connection
             && connection.ticket.take_if(|awaited| *awaited == ticket).is_some()
@@ -302,6 +339,7 @@ impl Clients {
         self.listed = listed;
         self.to_poll.clear();
         self.keep_within_budget();
+        self.admit_large_requests(now);
     }
 
     /// Whether some connection has more to do without any further event.
@@ -309,9 +347,9 @@ impl Clients {
         !self.listed.is_empty() || !self.farewells.is_empty()
     }
 
-    /// When some replies will have gathered for long enough.
+    /// When some replies will have gathered for long enough, or a large command will have waited.
     pub fn deadline(&self) -> Option<Instant> {
-        self.gathering.iter().map(|&(until, _)| until).min()
+        self.gathering.iter().map(|&(until, _)| until).chain(self.large_requests.recheck_at).min()
     }
 
     /// Stops taking calls, and says whether all those taken have been answered.
@@ -349,7 +387,13 @@ impl Clients {
         }
         let has_more = (connection.deferred.is_some() || session.has_async()) && !self.closing
             || session.output().len() > unsent;
-        let may_read = socket.is_readable() && session.wants_input() && !connection.ended;
+        match session.large_command() {
+            None => self.large_requests.dequeue(key, &mut connection.arriving),
+            Some(_) if connection.arriving.is_some() => {}
+            Some(_) => connection.arriving = Some(self.large_requests.enqueue(key, now)),
+        }
+        let may_read = socket.is_readable() && connection.may_read();
+        let session = &connection.session;
         let idle = !session.is_waiting() && session.output().is_empty();
         if session.is_finished() || connection.ended && idle {
             self.close(key);
@@ -393,6 +437,7 @@ impl Clients {
     }
 
     fn close(&mut self, key: usize) {
+        self.large_requests.dequeue(key, &mut self.connections[key].arriving);
         let Connection { session, deferred, buffered, .. } = self.connections.remove(key);
         self.farewells.extend(match deferred {
             Some(Call::Request(unpin @ Request::Unpin(_))) => Some(unpin),

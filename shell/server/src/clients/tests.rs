@@ -172,3 +172,74 @@ fn async_replies_gather_for_a_moment_while_many_more_are_due() {
     assert!(is_held_after(1, later));
     assert!(!is_held_after(2 * WORTH_GATHERING, later), "too few are left to wait for");
 }
+
+impl Node {
+    /// One turn, after waiting a moment for the sockets. The calls are left unanswered.
+    fn turn(&mut self, now: Instant) -> Vec<Ticket> {
+        let mut events = Events::with_capacity(64);
+        let limit = Duration::from_millis(if self.clients.is_busy() { 0 } else { 5 });
+        self.poll.poll(&mut events, Some(limit)).unwrap();
+        events.iter().for_each(|event| self.clients.note(event));
+        self.clients.read(&mut self.scratch, now);
+        let calls = std::iter::from_fn(|| Some(self.clients.next_call(now)?.0)).collect();
+        self.clients.flush(now);
+        calls
+    }
+
+    /// Turns until there is a call.
+    fn await_call(&mut self, now: Instant) -> Ticket {
+        let calls = (0..20_000).map(|_| self.turn(now)).find(|calls| !calls.is_empty());
+        let calls = calls.expect("no request was let in");
+        assert_eq!(calls.len(), 1);
+        calls[0]
+    }
+}
+
+const LARGE_VALUE: usize = 1 << 20;
+/// This leaves a budget for one large value at a time.
+const CLIENT_MEMORY: usize = LARGE_REQUESTS_DIVISOR * LARGE_VALUE;
+
+fn large_set() -> String {
+    format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${LARGE_VALUE}\r\n{}\r\n", "v".repeat(LARGE_VALUE))
+}
+
+#[test]
+fn large_requests_wait_in_their_sockets_and_nobody_is_closed() {
+    let mut node = Node::new(CLIENT_MEMORY);
+    let clients: Vec<_> =
+        (0..12).map(|_| converse(node.connect(), large_set().repeat(2))).collect();
+    for _ in 0..2 * clients.len() {
+        let ticket = node.await_call(Instant(0));
+        assert!((0..20).all(|_| node.turn(Instant(0)).is_empty()), "two were let in at once");
+        node.clients.respond(ticket, Response::Answer(Answer::Unknown));
+    }
+    node.serve_until_only(0);
+    for client in clients {
+        assert_eq!(client.join().unwrap().matches("-UNKNOWN").count(), 2);
+    }
+}
+
+#[test]
+fn a_large_request_that_waits_too_long_is_refused_and_its_connection_goes_on() {
+    let mut node = Node::new(CLIENT_MEMORY);
+    let _first = converse(node.connect(), large_set());
+    node.await_call(Instant(0));
+    let second = converse(node.connect(), large_set() + "PING\r\n");
+    for second in (0..20_000).take_while(|_| !second.is_finished()) {
+        assert!(node.turn(Instant(0) + Duration::from_secs(second)).is_empty());
+    }
+    let replies = second.join().unwrap();
+    assert!(replies.starts_with("-OVERLOADED") && replies.ends_with("\r\n+PONG\r\n"), "{replies}");
+}
+
+#[test]
+fn a_client_that_stops_in_the_middle_of_a_large_request_holds_up_no_other() {
+    let mut node = Node::new(CLIENT_MEMORY);
+    let mut stalled = node.connect();
+    stalled.write_all(&large_set().as_bytes()[..100]).unwrap();
+    while node.clients.connections[0].arriving.is_none() {
+        node.turn(Instant(0));
+    }
+    let _other = converse(node.connect(), large_set());
+    node.await_call(Instant(0) + Duration::from_secs(1));
+}

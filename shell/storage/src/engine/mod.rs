@@ -18,7 +18,11 @@ use std::{
     collections::BTreeMap,
     fs,
     path::Path,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
 };
 
 use rocksdb::{Cache, ColumnFamily, DB, ReadOptions, ReadTier, WriteBatch, properties};
@@ -38,6 +42,10 @@ use crate::{
     space::Space,
 };
 
+const BOTTOM_LEVEL: i32 = 6;
+/// RocksDB tries to resume every five seconds, so this gives it two chances.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(11);
+
 pub(crate) struct Engine {
     db: DB,
     stages: Stages,
@@ -47,6 +55,8 @@ pub(crate) struct Engine {
     without_io: ReadOptions,
     scan_luck: read::Luck,
     activity: Mutex<Activity>,
+    write_buffer: u64,
+    needs_reopening: AtomicBool,
 }
 
 impl Engine {
@@ -81,6 +91,8 @@ impl Engine {
             without_io,
             scan_luck: Default::default(),
             activity: Default::default(),
+            write_buffer: config.write_buffer as u64,
+            needs_reopening: false.into(),
         };
         let (newest, synced) = (engine.newest_table()?, directory.witnessed().table);
         if newest < synced {
@@ -167,6 +179,27 @@ impl Engine {
         self.total(properties::CUR_SIZE_ALL_MEM_TABLES) + self.stages.size() as u64
     }
 
+    /// The space that the engine will soon take, with no further writes: for its next flush, and for
+    /// a while for its next compaction of level 0, which is the one kind that cannot be done in steps.
+    pub fn space_needed(&self) -> u64 {
+        // Listing every table is too slow to do all the time.
+        let tables = self.space.is_scarce().then(|| self.db.live_files().ok()).flatten();
+        let compaction = |family: Family| {
+            let tables =
+                tables.iter().flatten().filter(|it| it.column_family_name == family.name());
+            let mut levels = BTreeMap::<i32, u64>::new();
+            tables.for_each(|table| *levels.entry(table.level).or_default() += table.size as u64);
+            levels.remove(&BOTTOM_LEVEL);
+            if levels.contains_key(&0) { levels.values().take(2).sum() } else { 0 }
+        };
+        self.unflushed() + Family::ALL.into_iter().map(compaction).max().unwrap_or(0)
+    }
+
+    /// Whether RocksDB has failed to resume after running out of space, though there is space now.
+    pub fn needs_reopening(&self) -> bool {
+        self.needs_reopening.load(Relaxed)
+    }
+
     fn total(&self, property: impl rocksdb::CStrLike + Copy) -> u64 {
         let value = |family| self.db.property_int_value_cf(self.family(family), property).ok()?;
         Family::ALL.into_iter().filter_map(value).sum()
@@ -176,17 +209,22 @@ impl Engine {
         self.db.cf_handle(family.name()).expect("opened with every family")
     }
 
-    /// Repeats a write while RocksDB is out of space. It resumes by itself when there is room, and
-    /// writes the files that failed afresh.
+    /// Repeats a write while RocksDB is out of space. It usually resumes by itself when there is
+    /// room, and writes the files that failed afresh. If not, only opening it again will help.
     fn patiently(
         &self,
         mut write: impl FnMut() -> Result<(), rocksdb::Error>,
     ) -> Result<(), DiskError> {
+        let mut has_space_since = None;
         loop {
             match write() {
-                Err(error)
-                    if error.as_ref().contains("No space left") && self.space.wait_for_room() => {}
+                Err(error) if is_out_of_space(&error) && self.space.wait_for_room() => {}
                 result => return Ok(result?),
+            }
+            let has_space = self.space.free() >= 2 * self.write_buffer;
+            has_space_since = has_space.then(|| has_space_since.unwrap_or_else(Instant::now));
+            if has_space_since.is_some_and(|since| since.elapsed() >= RESUME_TIMEOUT) {
+                self.needs_reopening.store(true, Relaxed);
             }
         }
     }
@@ -204,6 +242,11 @@ fn restore_current(path: &Path) -> Result<(), OpenError> {
         directory::write_durably(&path.join("CURRENT"), oldest)?;
     }
     Ok(())
+}
+
+fn is_out_of_space(error: &rocksdb::Error) -> bool {
+    error.as_ref().contains("No space left")
+        || error.kind() == rocksdb::ErrorKind::CompactionTooLarge
 }
 
 fn reading(tier: ReadTier) -> ReadOptions {

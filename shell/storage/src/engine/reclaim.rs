@@ -167,9 +167,9 @@ impl Reclaimer<'_> {
         garbage * 100 / self.engine.total(c"rocksdb.live-blob-file-size").max(1)
     }
 
-    /// How many blob files could be copied into half of the free space.
+    /// How many blob files could be copied into the space that there is.
     fn affordable_files(&self) -> u64 {
-        (self.engine.space.free() / 2 / options::blob_file_size(self.config)).max(1)
+        (self.engine.space.working_space() / options::blob_file_size(self.config)).max(1)
     }
 
     /// RocksDB multiplies this by the number of files, and rounds down.

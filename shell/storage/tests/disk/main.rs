@@ -3,5 +3,6 @@
 mod damage;
 mod engine;
 mod log;
+mod reclaim;
 mod rig;
 mod salvage;

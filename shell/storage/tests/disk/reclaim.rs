@@ -1,0 +1,85 @@
+//! Deleted rows give their space back, though nothing more is written.
+
+use std::time::{Duration, Instant};
+
+use tallyport_model::{
+    GroupId,
+    disk::{Discard, Done, Work},
+    rows::{Change, Query},
+};
+use tallyport_storage::Config;
+
+use crate::rig::{Rig, applied, body, config, scratch};
+
+const MIB: u64 = 1 << 20;
+/// What each test stores at first.
+const STORED: u64 = 32 * MIB;
+
+fn name(number: u64) -> Vec<u8> {
+    [&[1][..], &number.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes()].concat()
+}
+
+/// Stores rows of this size in group 0, and returns how many.
+fn fill(rig: &mut Rig, value_bytes: u64) -> u64 {
+    rig.append(0, Discard::Nothing, Vec::new());
+    let (rows, value) = (STORED / value_bytes, vec![7; value_bytes as usize]);
+    let names: Vec<_> = (0..rows).map(name).collect();
+    for (index, names) in (1..).zip(names.chunks(names.len() / 32)) {
+        let puts = names.iter().map(|row| Change::Put { row, value: &value });
+        rig.ask(0, Work::Checkpoint { bodies: vec![body(puts)], applied: applied(index) });
+    }
+    rig.ask(0, Work::Install { applied: applied(50) });
+    assert!(rig.disk.usage().engine_bytes >= STORED);
+    rows
+}
+
+fn delete(rig: &mut Rig, numbers: impl Iterator<Item = u64>) {
+    let names: Vec<_> = numbers.map(name).collect();
+    let deletes = names.iter().map(|row| Change::Delete { row });
+    rig.ask(0, Work::Checkpoint { bodies: vec![body(deletes)], applied: applied(100) });
+}
+
+#[track_caller]
+fn await_size(rig: &Rig, at_most: u64) {
+    let began = Instant::now();
+    while rig.disk.space_usage().size_of(GroupId(0)).max(rig.disk.usage().engine_bytes) > at_most {
+        let usage = rig.disk.usage();
+        assert!(began.elapsed() < Duration::from_secs(60), "the space is not freed: {usage:?}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn a_mass_deletion_frees_the_space_of_small_values_and_of_large_ones() {
+    for value_bytes in [512, 64 << 10] {
+        let dir = scratch();
+        let mut rig = Rig::open(dir.path());
+        let rows = fill(&mut rig, value_bytes);
+        delete(&mut rig, (0..rows).filter(|number| number % 4 != 0));
+        await_size(&rig, STORED / 2);
+        let kept = rig.ask(0, Work::Load { load: 1, query: Query::Row(name(4)[..].into()) });
+        assert!(matches!(kept, Done::Loaded { rows, .. } if rows.len() == 1));
+    }
+}
+
+#[test]
+fn on_a_full_disk_a_small_deletion_frees_its_space_once_no_view_needs_it() {
+    let dir = scratch();
+    let full = Config { reserve: Some(u64::MAX), ..config(dir.path()) };
+    let mut rig = Rig::try_open(&full).unwrap();
+    let rows = fill(&mut rig, 64 << 10);
+    rig.ask(0, Work::OpenSnapshot { snapshot: 1 });
+    delete(&mut rig, (0..rows).step_by(16));
+    std::thread::sleep(Duration::from_secs(3));
+    rig.tell(0, Work::CloseSnapshot { snapshot: 1 });
+    await_size(&rig, STORED - MIB);
+}
+
+#[test]
+fn a_dropped_replica_frees_its_space() {
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    fill(&mut rig, 64 << 10);
+    rig.tell(0, Work::Drop);
+    await_size(&rig, MIB);
+}
