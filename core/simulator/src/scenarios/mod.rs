@@ -2,8 +2,8 @@
 
 mod full_disks;
 mod links;
-mod slow_nodes;
 mod memory;
+mod slow_nodes;
 mod stalls;
 
 use tallyport_model::placement::{AdminAnswer, AdminRequest, Status};

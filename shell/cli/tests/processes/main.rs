@@ -5,6 +5,7 @@
 mod backups;
 mod bad_disks;
 mod bad_input;
+mod bulk_loads;
 mod client;
 mod commands;
 mod copies;

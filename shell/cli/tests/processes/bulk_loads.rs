@@ -1,0 +1,54 @@
+//! Many clients write large values as fast as they can. Memory stays within `--memory`, on a node
+//! that must catch up as well, and the clients are made to wait rather than disconnected.
+#![cfg(target_os = "linux")]
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    net::TcpStream,
+    thread,
+};
+
+use crate::rig::{Cluster, PATIENCE};
+
+const MEMORY: usize = 256 << 20;
+const CLIENTS_A_NODE: usize = 48;
+const PIPELINE: usize = 3;
+
+/// Pipelines a few values of 1 MiB, and counts those that were stored.
+fn write_large_values(host: &str, client: usize) -> usize {
+    let (key, value) = (format!("{client:04}"), "v".repeat(1 << 20));
+    let set = format!("*3\r\n$3\r\nSET\r\n$4\r\n{key}\r\n${}\r\n{value}\r\n", value.len());
+    let mut stream = TcpStream::connect(host).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    (0..PIPELINE).for_each(|_| stream.write_all(set.as_bytes()).expect("the connection is open"));
+    let replies: Vec<_> = BufReader::new(stream).lines().take(PIPELINE).flatten().collect();
+    assert_eq!(replies.len(), PIPELINE, "the connection was closed");
+    let allowed = ["+OK", "-OVERLOADED", "-UNAVAILABLE", "-UNKNOWN"];
+    assert!(replies.iter().all(|it| allowed.iter().any(|ok| it.starts_with(ok))), "{replies:?}");
+    replies.iter().filter(|reply| *reply == "+OK").count()
+}
+
+fn bulk_load(cluster: &Cluster, nodes: usize) {
+    let hosts = &cluster.hosts()[..nodes];
+    let stored: usize = thread::scope(|scope| {
+        let start = |client| scope.spawn(move || write_large_values(hosts[client % nodes], client));
+        let clients: Vec<_> = (0..nodes * CLIENTS_A_NODE).map(start).collect();
+        clients.into_iter().map(|client| client.join().unwrap()).sum()
+    });
+    assert!(stored > 0, "nothing was stored");
+}
+
+#[test]
+fn pipelines_of_large_values_stay_within_memory_while_a_follower_catches_up() {
+    let mut cluster = Cluster::start(3);
+    cluster.kill(&[2]);
+    cluster.await_status("two nodes to serve", |status| status["shards"]["unavailable"] == 0);
+    bulk_load(&cluster, 2);
+    cluster.restart(2);
+    bulk_load(&cluster, 2);
+    cluster.await_calm();
+    for node in 0..3 {
+        let peak = cluster.peak_memory(node);
+        assert!(peak < MEMORY, "node {node} grew to {peak} bytes");
+    }
+}
