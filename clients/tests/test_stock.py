@@ -28,7 +28,7 @@ TOUR = [
     ("pipe INCRBY @{ann} 100; HSET @inv{bob} sword +3 shield +1; GET @{ann}", "[100 2 100]"),
     (TRADE, "[committed [70 nil]]"),
     (TRADE, "[committed [70 nil]]"),
-    (TRADE.replace("@1", "@3"), "[aborted guard 2]"),
+    (TRADE.replace("@1", "@3").replace("@inv{ann}", "@inv{cat}"), "[aborted guard 2]"),
     (PAYMENT, "error IDREUSED"),
     ("send OUTCOME {ann}@1", "[committed [70 nil]]"),
     ("send PEEK @4", "nil"),

@@ -84,9 +84,10 @@ fn a_trade_happens_once_and_its_outcome_never_changes() {
             ("TXN order-17 SET a 1", "-IDREUSED"),
             ("MGET wallet:{ann} wallet:{bob}", "[70 30]"),
             ("HGET inv:{ann} sword", "+3"),
+            ("HDEL inv:{ann} sword", ":1"),
             // An abort is as final as a commit, even when its guard would now hold.
             (&trade("{ann}order-18"), "[aborted guard :2]"),
-            ("HDEL inv:{ann} sword; HSET inv:{bob} sword +3", ":1"),
+            ("HSET inv:{bob} sword +3", ":1"),
             (&trade("{ann}order-18"), "[aborted guard :2]"),
             ("OUTCOME {ann}order-18", "[aborted guard :2]"),
             // Asking first fences the ID.
