@@ -2,6 +2,7 @@
 
 mod chaos;
 mod disk;
+mod fencing;
 mod flow;
 mod forced;
 mod full_disks;

@@ -10,6 +10,7 @@ mod entry_sizes;
 mod failures;
 mod heir;
 mod hot;
+mod keyspace;
 mod large_values;
 mod limits;
 mod model;

@@ -111,3 +111,15 @@ fn pins_are_capped_and_lapse_with_their_coordinator() {
     rig.pass(10_100);
     assert_eq!(rig.report('a').pins, 0);
 }
+
+#[test]
+fn a_pin_waits_until_the_engine_has_every_commit_below_it() {
+    let mut rig = Rig::new();
+    rig.shard('b').stalls.engine = true;
+    assert_eq!(rig.run("ADD b 1"), "ok");
+    let pin = rig.send("PIN");
+    rig.pass(200);
+    rig.shard('b').stalls.engine = false;
+    assert_eq!([rig.wait(pin), rig.run("PINNED GET b")], ["pinned", "11"]);
+    rig.kill_coordinator();
+}

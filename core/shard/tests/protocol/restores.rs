@@ -40,3 +40,20 @@ fn a_key_that_was_known_to_be_missing_is_found_after_the_restore() {
     }
     assert_eq!(rig.run("GET d"), "7");
 }
+
+#[test]
+fn a_receipt_that_the_engine_lacks_prevents_a_claim_too() {
+    let mut rig = Rig::new();
+    rig.shard('d').stalls.engine = true;
+    assert_eq!(rig.run("OUTCOME d1"), "aborted: Fenced");
+    assert_eq!(rig.run("RESTORE d 1 CLAIM"), "[Occupied]");
+}
+
+#[test]
+fn a_shard_is_not_claimed_while_an_intent_may_yet_write_to_it() {
+    let mut rig = Rig::new();
+    let pending = rig.prepare("SET d 1, ADD a 1");
+    let claim = rig.send("RESTORE d 1 CLAIM");
+    rig.pass(100);
+    assert_eq!([rig.decide(&pending), rig.wait(claim)], ["ok", "[Occupied]"]);
+}
