@@ -22,6 +22,9 @@ use crate::{
 pub const MAX_OUTPUT_BYTES: usize = 32 << 20;
 const UNLOADED_STRING: &str = "a string is loaded before it is read";
 
+/// A string that steps are editing in place.
+pub struct Edited(pub Vec<u8>);
+
 pub struct Draft {
     pub value: Value,
     pub traits: Traits,
@@ -32,7 +35,7 @@ pub struct Draft {
     pub vast: bool,
     pub razed: bool,
     /// The string while it is being edited in place. It stands for `value` until [`Draft::finish`].
-    pub edited: Option<Vec<u8>>,
+    pub edited: Option<Box<Edited>>,
     /// Where random draws come from, if the hash or set is too large to load for them.
     pub pool: Option<Box<Pool>>,
 }
@@ -101,15 +104,20 @@ impl Draft {
     #[inline]
     pub fn finish(&mut self) {
         if let Some(text) = self.edited.take() {
-            self.value = Value::Text(Blob::new(&text));
+            self.value = Value::Text(Blob::new(&text.0));
         }
+    }
+
+    #[inline]
+    pub fn edited(&self) -> Option<&[u8]> {
+        self.edited.as_ref().map(|text| &*text.0)
     }
 
     /// The key's string, if that is what it holds.
     #[inline]
     pub fn string(&self) -> Option<Blob> {
         assert!(!matches!(self.value, Value::LongText { .. }), "{UNLOADED_STRING}");
-        self.edited.as_deref().map(Blob::new).or_else(|| self.value.text().cloned())
+        self.edited().map(Blob::new).or_else(|| self.value.text().cloned())
     }
 
     /// At least what committing this would log. Each row repeats the key's name.
@@ -167,7 +175,7 @@ impl Draft {
     ) -> Result<Option<&'a [u8]>, Reason> {
         match (&self.value, field) {
             (Value::Missing, _) => Ok(None),
-            (Value::Text(text), None) => Ok(Some(self.edited.as_deref().unwrap_or(text))),
+            (Value::Text(text), None) => Ok(Some(self.edited().unwrap_or(text))),
             (Value::LongText { .. }, None) => panic!("{UNLOADED_STRING}"),
             (Value::Hash { .. }, Some(name)) => {
                 let beneath = || key.get(field).filter(|_| !self.razed);

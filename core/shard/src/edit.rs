@@ -9,7 +9,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    draft::Draft,
+    draft::{Draft, Edited},
     fields::{self, Entry, FieldKey},
     head::Value,
     key::Key,
@@ -168,7 +168,7 @@ impl Draft {
     }
 
     fn bytes(&self) -> usize {
-        self.edited.as_ref().map_or(self.value.bytes(), Vec::len)
+        self.edited().map_or(self.value.bytes(), <[u8]>::len)
     }
 
     fn contents(&self, key: &Key) -> Result {
@@ -210,13 +210,13 @@ impl Draft {
             return Err(Reason::TooLong);
         }
         let mut text = match self.edited.take() {
-            Some(text) => text,
+            Some(text) => text.0,
             None => self.text(key)?.to_vec(),
         };
         text.resize(text.len().max(end), 0);
         text[start..end].copy_from_slice(part);
         self.set(key, None, Some(Blob::default()));
-        self.edited = Some(text);
+        self.edited = Some(Box::new(Edited(text)));
         Ok(())
     }
 

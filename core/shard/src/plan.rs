@@ -42,20 +42,21 @@ type Drafts = SmallVec<[Draft; 4]>;
 
 pub struct Plan {
     pub steps: Vec<Step>,
-    /// How `steps` differ from the order in which they came.
-    order: Order,
     /// The steps' keys, sorted and distinct.
     keys: SmallVec<[KeyId; 4]>,
     /// For each step, its key's place in `keys`.
     places: SmallVec<[u32; 8]>,
     pub receipt: Option<KeyId>,
-    /// For each key, the first step that is sure to delete or replace it. Later steps on that key
-    /// need nothing of what it holds now.
-    replaced_by: SmallVec<[u32; 4]>,
-    draws: BTreeMap<u32, Draws>,
-    progress: load::Progress,
-    /// Set if [`Plan::load`] found the plan over its limits, to the room that it would need.
-    pub excess: Option<usize>,
+    /// A plan is moved often, so what a trade has no use for is kept out of line.
+    extras: Option<Box<Extras>>,
+    progress: Option<Box<load::Progress>>,
+}
+
+struct Extras {
+    /// How the steps differ from the order in which they came.
+    order: Option<Order>,
+    /// For each key that the steps draw from, by its place, what they may draw.
+    draws: BTreeMap<usize, Draws>,
 }
 
 /// What a plan's steps would do.
@@ -81,18 +82,49 @@ impl Plan {
             *place = keys.partition_point(|key| key.0 < *place) as u32;
         }
         let receipt = id.map(|id| cache.find(Space::Receipts, id));
-        let mut replaced_by = smallvec![u32::MAX; keys.len()];
-        for (number, (step, &place)) in steps.iter().zip(&places).enumerate().rev() {
-            if matches!(step.op, Op::Set { field: None, .. } | Op::Delete { field: None }) {
-                replaced_by[place as usize] = number as u32;
-            }
+        let mut plan = Plan { steps, keys, places, receipt, extras: None, progress: None };
+        if order.is_some() || plan.steps.iter().any(|step| Draws::seed_of(&step.op).is_some()) {
+            plan.extras = Some(Box::new(Extras { order, draws: plan.find_draws() }));
         }
-        let draws = draws_of(&steps, &places, &replaced_by);
-        let (progress, excess) = Default::default();
-        let plan =
-            Plan { steps, order, keys, places, receipt, replaced_by, draws, progress, excess };
         plan.keys().for_each(|key| cache.pin(key));
         plan
+    }
+
+    /// For each key, the first step that is sure to delete or replace it. Later steps on that key
+    /// need nothing of what it holds now.
+    fn replaced_by(&self) -> SmallVec<[u32; 4]> {
+        let mut first = smallvec![u32::MAX; self.keys.len()];
+        for (number, (step, &place)) in self.steps.iter().zip(&self.places).enumerate().rev() {
+            if matches!(step.op, Op::Set { field: None, .. } | Op::Delete { field: None }) {
+                first[place as usize] = number as u32;
+            }
+        }
+        first
+    }
+
+    fn find_draws(&self) -> BTreeMap<usize, Draws> {
+        let (mut all, replaced_by) = (BTreeMap::new(), self.replaced_by());
+        let steps = || self.steps.iter().zip(self.places.iter().map(|&place| place as usize));
+        for ((step, place), number) in steps().zip(0..) {
+            if let Some(seed) = Draws::seed_of(&step.op).filter(|_| number < replaced_by[place]) {
+                all.entry(place).or_insert_with(|| Draws::new(seed));
+            }
+        }
+        for (step, place) in steps() {
+            all.get_mut(&place).into_iter().for_each(|draws| draws.include(&step.op));
+        }
+        all
+    }
+
+    fn draws(&self) -> impl Iterator<Item = (usize, &Draws)> {
+        self.extras.iter().flat_map(|extras| &extras.draws).map(|(&place, draws)| (place, draws))
+    }
+
+    #[inline]
+    fn restore_order(&self, outputs: &mut Vec<Output>) {
+        if let Some(Extras { order: Some(order), .. }) = self.extras.as_deref() {
+            order.restore(outputs);
+        }
     }
 
     pub fn finish(mut self, cache: &mut Cache) {
@@ -166,7 +198,7 @@ impl Plan {
             let field = step.op.field().filter(|_| !named_whole.contains(&key));
             locks.pending_write(key, field).is_none()
         };
-        let fault = self.excess.is_none().then(|| self.run(cache, is_settled).err())??;
+        let fault = self.excess().is_none().then(|| self.run(cache, is_settled).err())??;
         matches!(fault.reason, Reason::Guard | Reason::Watch).then_some(fault)
     }
 
@@ -175,11 +207,12 @@ impl Plan {
         let too_large = Fault { reason: Reason::TooLarge, position: 0 };
         // An intent logs the steps themselves. A few always fit.
         let is_long = self.steps.len() > FEW_STEPS;
-        if self.excess.is_some() || is_long && codec::encoded_size(&self.steps) > MAX_CHANGE_BYTES {
+        if self.excess().is_some() || is_long && codec::encoded_size(&self.steps) > MAX_CHANGE_BYTES
+        {
             return Err(too_large);
         }
         let mut trial = self.run(cache, |_, _| true)?;
-        self.order.restore(&mut trial.outputs);
+        self.restore_order(&mut trial.outputs);
         let drafts = self.keys.iter().zip(&trial.drafts).filter(|(_, draft)| draft.written);
         let changed: usize = drafts.map(|(&key, draft)| draft.logged_bytes(&cache[key])).sum();
         if changed > MAX_CHANGE_BYTES { Err(too_large) } else { Ok(trial) }
@@ -219,10 +252,13 @@ impl Plan {
         for (draft, &key) in drafts.iter_mut().zip(&self.keys) {
             draft.vast = load::is_deleted_whole(key, in_bulk, cache);
         }
-        for (&place, draws) in &self.draws {
-            let key = self.keys[place as usize];
+        if self.extras.is_none() {
+            return;
+        }
+        for (place, draws) in self.draws() {
+            let key = self.keys[place];
             let size = load::pool_size(key, draws, cache);
-            drafts[place as usize].pool =
+            drafts[place].pool =
                 size.map(|size| Box::new(Pool::of(&cache[key], draws.start, size)));
         }
     }
@@ -230,7 +266,7 @@ impl Plan {
     /// Runs the steps on the snapshot at `at`, unless that is too long ago.
     pub fn read(&self, at: Timestamp, cache: &Cache) -> Option<Vec<Output>> {
         let too_large = Output::Failed(Reason::TooLarge);
-        if self.excess.is_some() {
+        if self.excess().is_some() {
             return Some(vec![too_large; self.steps.iter().filter(|step| step.answered).count()]);
         }
         let rewound = self.keys.iter().map(|&key| cache.rewind(key, at));
@@ -251,7 +287,7 @@ impl Plan {
                 outputs.push(if size <= MAX_OUTPUT_BYTES { output } else { too_large.clone() });
             }
         }
-        self.order.restore(&mut outputs);
+        self.restore_order(&mut outputs);
         Some(outputs)
     }
 
@@ -296,24 +332,6 @@ impl Plan {
     }
 }
 
-/// For each key that the steps draw from, by its place, what they may draw.
-fn draws_of(steps: &[Step], places: &[u32], replaced_by: &[u32]) -> BTreeMap<u32, Draws> {
-    let mut all = BTreeMap::new();
-    for ((step, &place), number) in steps.iter().zip(places).zip(0..) {
-        if let Some(seed) =
-            Draws::seed_of(&step.op).filter(|_| number < replaced_by[place as usize])
-        {
-            all.entry(place).or_insert_with(|| Draws::new(seed));
-        }
-    }
-    if !all.is_empty() {
-        for (step, place) in steps.iter().zip(places) {
-            all.get_mut(place).into_iter().for_each(|draws| draws.include(&step.op));
-        }
-    }
-    all
-}
-
 /// The work that a request's steps have done so far. Everything else on the thread waits for them.
 #[derive(Default)]
 struct Spent {
@@ -334,7 +352,7 @@ impl Spent {
             return Err(Reason::TooLarge);
         }
         self.effort = self.effort.saturating_add(effort);
-        let edited = |draft: &Draft| draft.edited.as_ref().map_or(0, Vec::len);
+        let edited = |draft: &Draft| draft.edited().map_or(0, <[u8]>::len);
         let before = edited(draft);
         let output = draft.run(key, &step.op)?;
         self.built += edited(draft).saturating_sub(before);

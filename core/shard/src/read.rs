@@ -119,7 +119,7 @@ impl Leader {
             Pass::Alone | Pass::First => {}
         }
 
-        if let Some(expected) = reader.plan.excess.filter(|&it| it > room) {
+        if let Some(expected) = reader.plan.excess().filter(|&it| it > room) {
             return self.ask_for_room(reader, expected);
         }
         let outputs = reader.plan.read(reader.asking.at, &self.cache);

@@ -146,7 +146,7 @@ impl Leader {
 /// The answer to a read that has nothing more to load.
 fn report_of(plan: &Plan, cache: &Cache, room: usize) -> Report {
     let bulky = |bytes: usize| Report::Bulky { bytes: bytes.try_into().unwrap_or(u32::MAX) };
-    if let Some(bytes) = plan.excess.filter(|&bytes| bytes > room) {
+    if let Some(bytes) = plan.excess().filter(|&bytes| bytes > room) {
         return bulky(bytes);
     }
     let Some(outputs) = plan.read(Timestamp(u64::MAX), cache) else { return Report::Lost };

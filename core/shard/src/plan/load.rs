@@ -62,6 +62,9 @@ pub struct Progress {
     steps: usize,
     field_bytes: usize,
     demand: Demand,
+    /// See [`Plan::replaced_by`].
+    replaced_by: SmallVec<[u32; 4]>,
+    excess: Option<usize>,
 }
 
 /// What a plan will cost, as far as its keys' heads tell.
@@ -95,6 +98,7 @@ type Wave = SmallVec<[(KeyId, Part); 4]>;
 impl Plan {
     /// Asks for whatever the steps need that is not in memory. Returns how many times `sleeper`
     /// will be woken; none means that the plan can run, or else has an [excess](Plan::excess).
+    #[inline]
     pub fn load(
         &mut self,
         sleeper: Sleeper,
@@ -102,16 +106,95 @@ impl Plan {
         cache: &mut Cache,
         outbox: &mut Outbox,
     ) -> usize {
-        self.excess = None;
+        if self.progress.is_none() && self.is_small_and_loaded(cache) {
+            return 0;
+        }
+        let mut progress = self.progress.take().unwrap_or_default();
+        let loads =
+            Loader { plan: self, progress: &mut progress }.load(sleeper, limits, cache, outbox);
+        self.progress = (loads > 0 || progress.excess.is_some()).then_some(progress);
+        loads
+    }
+
+    /// If the last [`Plan::load`] found the plan over its limits, the room that it would need.
+    #[inline]
+    pub fn excess(&self) -> Option<usize> {
+        self.progress.as_ref()?.excess
+    }
+
+    /// The memory that is set aside for its loads.
+    pub fn reserved(&self) -> usize {
+        self.progress.as_ref().and_then(|progress| progress.reserved).unwrap_or(0)
+    }
+
+    #[inline]
+    pub(super) fn stop_loading(&mut self, cache: &mut Cache) {
+        if let Some(mut progress) = self.progress.take() {
+            Loader { plan: self, progress: &mut progress }.stop(cache);
+        }
+    }
+
+    /// The common case, which needs no limit checked: a trade or a read of small keys in memory.
+    #[inline]
+    fn is_small_and_loaded(&self, cache: &Cache) -> bool {
+        let mut bytes = 0;
+        self.steps.len() <= WAVE_LOADS
+            && self.keys().all(|id| cache[id].has(&Part::Head))
+            && self.steps_with_keys().all(|(step, id)| {
+                let key = &cache[id];
+                match Need::of(&step.op) {
+                    Need::Nothing => true,
+                    Need::Field(name) => key.fields.knows(name),
+                    Need::String | Need::StringInside | Need::AllFields | Need::Deletion => {
+                        bytes += need::memory_for_all(&key.value);
+                        key.has(&Part::LongText) && key.fields.is_complete()
+                    }
+                    _ => false,
+                }
+            })
+            && bytes <= LARGE_READ_BYTES
+    }
+
+    /// Whether the steps delete or replace so much that all but the smallest hashes should go
+    /// [whole](is_deleted_whole). The heads of those keys cannot change while an intent holds them.
+    #[inline]
+    pub(super) fn deletes_in_bulk(&self, cache: &Cache) -> bool {
+        // No few keys that are loaded to be deleted come to so much.
+        if self.steps.len() < 8 {
+            return false;
+        }
+        let deleted = self.steps_with_keys().filter(|(step, id)| {
+            matches!(Need::of(&step.op), Need::Deletion) && !cache.is_vast(*id)
+        });
+        let memory = deleted.map(|(_, id)| need::memory_for_all(&cache[id].value));
+        memory.sum::<usize>() > BULK_DELETION_BYTES
+    }
+}
+
+/// A plan that has something to load, or may be over its limits.
+struct Loader<'a> {
+    plan: &'a Plan,
+    progress: &'a mut Progress,
+}
+
+impl Loader<'_> {
+    fn load(
+        &mut self,
+        sleeper: Sleeper,
+        limits: Limits,
+        cache: &mut Cache,
+        outbox: &mut Outbox,
+    ) -> usize {
+        self.progress.excess = None;
         let mut wave = self.missing_heads(limits, cache);
-        if wave.is_empty() && self.excess.is_none() {
+        if wave.is_empty() && self.progress.excess.is_none() {
             wave = self.missing_contents(limits, cache);
             if !wave.is_empty() && !self.reserve(sleeper, limits, cache) {
                 return 1;
             }
         }
         if wave.is_empty() {
-            self.stop_loading(cache);
+            self.stop(cache);
             return 0;
         }
         self.set_loading(true, cache);
@@ -119,21 +202,16 @@ impl Plan {
         asked.filter(|&is_missing| is_missing).count()
     }
 
-    /// The memory that is set aside for its loads.
-    pub fn reserved(&self) -> usize {
-        self.progress.reserved.unwrap_or(0)
-    }
-
-    pub(super) fn stop_loading(&mut self, cache: &mut Cache) {
+    fn stop(&mut self, cache: &mut Cache) {
         self.set_loading(false, cache);
-        cache.release(self.reserved());
-        self.progress = Progress::default();
+        cache.release(self.progress.reserved.unwrap_or(0));
+        *self.progress = Progress { excess: self.progress.excess, ..Progress::default() };
     }
 
     /// Otherwise a full cache could shed each of two large hashes to make room for the other.
     fn set_loading(&mut self, loading: bool, cache: &mut Cache) {
         if std::mem::replace(&mut self.progress.is_loading, loading) != loading {
-            for &key in &self.keys {
+            for &key in &self.plan.keys {
                 cache[key].loads = cache[key].loads.strict_add_signed(if loading { 1 } else { -1 });
             }
         }
@@ -148,11 +226,11 @@ impl Plan {
         let bytes = (memory + guessed_memory).min(cache.max_request_memory);
         self.set_loading(false, cache);
         let may_pass = self.progress.has_queued || matches!(limits, Limits::Replay);
-        if !may_pass && !cache.admit(bytes, &self.keys, sleeper) {
-            self.progress = Progress { has_queued: true, ..Progress::default() };
+        if !may_pass && !cache.admit(bytes, &self.plan.keys, sleeper) {
+            *self.progress = Progress { has_queued: true, ..Progress::default() };
             return false;
         }
-        self.progress.reserved = Some(cache.reserve(bytes, &self.keys));
+        self.progress.reserved = Some(cache.reserve(bytes, &self.plan.keys));
         true
     }
 
@@ -162,12 +240,12 @@ impl Plan {
         let Demand { memory, reply, .. } = demand;
         let exceeds = match limits {
             Limits::Replay => false,
-            _ if self.steps.len() > MAX_STEPS => true,
+            _ if self.plan.steps.len() > MAX_STEPS => true,
             _ if memory > cache.max_request_memory || demand.drawn_fields > MAX_DRAWN => true,
             Limits::Write => reply > MAX_WRITE_REPLY_BYTES,
             Limits::Read { room } => reply > MAX_OUTPUT_BYTES || demand.room() > room,
         };
-        self.excess = exceeds.then(|| demand.room());
+        self.progress.excess = exceeds.then(|| demand.room());
         exceeds
     }
 
@@ -175,14 +253,14 @@ impl Plan {
     fn missing_heads(&mut self, limits: Limits, cache: &Cache) -> Wave {
         let is_missing = |id: &KeyId| !cache[*id].has(&Part::Head);
         let mut wave: Wave =
-            self.receipt.filter(is_missing).map(|id| (id, Part::Head)).into_iter().collect();
-        while let Some(&id) = self.keys.get(self.progress.heads).filter(|id| !is_missing(id)) {
+            self.plan.receipt.filter(is_missing).map(|id| (id, Part::Head)).into_iter().collect();
+        while let Some(&id) = self.plan.keys.get(self.progress.heads).filter(|id| !is_missing(id)) {
             let is_inline = !cache[id].value.is_long_text(cache[id].space);
             self.progress.heads += 1;
             self.progress.head_bytes +=
                 cache[id].value.text().filter(|_| is_inline).map_or(0, |it| it.len());
         }
-        let rest = &self.keys[self.progress.heads..];
+        let rest = &self.plan.keys[self.progress.heads..];
         if !rest.is_empty() {
             let missing = rest.iter().copied().filter(is_missing).take(WAVE_LOADS);
             let missing: Wave = missing.map(|id| (id, Part::Head)).collect();
@@ -197,12 +275,13 @@ impl Plan {
     fn missing_contents(&mut self, limits: Limits, cache: &Cache) -> Wave {
         if self.progress.steps > 0 {
             let wave = self.next_wave(limits, cache);
-            if !wave.is_empty() || self.excess.is_some() {
+            if !wave.is_empty() || self.progress.excess.is_some() {
                 return wave;
             }
             // The keys may have been written since the first steps were looked at.
             (self.progress.steps, self.progress.field_bytes) = (0, 0);
         }
+        self.progress.replaced_by = self.plan.replaced_by();
         let demand = self.demand(cache);
         self.progress.demand = demand;
         if self.exceeds(demand, limits, cache) {
@@ -215,7 +294,7 @@ impl Plan {
         let (mut wave, mut bytes, demand) = (Wave::new(), 0, self.progress.demand);
         let (mut passed, mut field_bytes) = (self.progress.steps, self.progress.field_bytes);
         for (step, place, need) in self.needs_from(passed) {
-            let id = self.keys[place];
+            let id = self.plan.keys[place];
             let is_run = step.op.writes() || !matches!(limits, Limits::Replay);
             match missing_part(need, id, demand.deletes_in_bulk, cache).filter(|_| is_run) {
                 Some(part) => {
@@ -236,8 +315,8 @@ impl Plan {
         }
         (self.progress.steps, self.progress.field_bytes) = (passed, field_bytes);
         if wave.is_empty() {
-            let pools = self.draws.iter().filter_map(|(&place, draws)| {
-                let id = self.keys[place as usize];
+            let pools = self.plan.draws().filter_map(|(place, draws)| {
+                let id = self.plan.keys[place];
                 Some((id, missing_from_pool(id, draws, cache)?))
             });
             wave.extend(pools.take(WAVE_LOADS));
@@ -252,20 +331,20 @@ impl Plan {
     /// The steps from this one on, each with its key's place and what it needs of that key.
     #[inline]
     fn needs_from(&self, first: usize) -> impl Iterator<Item = (&Step, usize, Need<'_>)> {
-        (first..self.steps.len()).map(|number| {
-            let (step, place) = (&self.steps[number], self.places[number] as usize);
-            let is_replaced = number > self.replaced_by[place] as usize;
+        (first..self.plan.steps.len()).map(|number| {
+            let (step, place) = (&self.plan.steps[number], self.plan.places[number] as usize);
+            let is_replaced = number > self.progress.replaced_by[place] as usize;
             (step, place, if is_replaced { Need::Nothing } else { Need::of(&step.op) })
         })
     }
 
     fn demand(&self, cache: &Cache) -> Demand {
         let mut demand =
-            Demand { deletes_in_bulk: self.deletes_in_bulk(cache), ..Demand::default() };
+            Demand { deletes_in_bulk: self.plan.deletes_in_bulk(cache), ..Demand::default() };
         // For each key, the memory to read it and the memory to edit it.
-        let mut by_key: SmallVec<[(usize, usize); 4]> = smallvec![(0, 0); self.keys.len()];
+        let mut by_key: SmallVec<[(usize, usize); 4]> = smallvec![(0, 0); self.plan.keys.len()];
         for (step, place, need) in self.needs_from(0) {
-            let id = self.keys[place];
+            let id = self.plan.keys[place];
             let (value, (read, edited)) = (&cache[id].value, &mut by_key[place]);
             if step.answered {
                 demand.outputs += 1;
@@ -282,32 +361,17 @@ impl Plan {
                 need => *read += memory_for(need, id, demand.deletes_in_bulk, cache),
             }
         }
-        for (&place, draws) in &self.draws {
-            let id = self.keys[place as usize];
+        for (place, draws) in self.plan.draws() {
+            let id = self.plan.keys[place];
             let fields = pool_size(id, draws, cache).unwrap_or(usize::MAX);
             demand.drawn_fields += cache[id].value.fields().min(draws.count as usize);
-            by_key[place as usize].0 += need::memory_for_fields(&cache[id].value, fields);
+            by_key[place].0 += need::memory_for_fields(&cache[id].value, fields);
         }
-        for (&id, (read, edited)) in self.keys.iter().zip(by_key) {
+        for (&id, (read, edited)) in self.plan.keys.iter().zip(by_key) {
             demand.memory += read.min(need::memory_for_all(&cache[id].value));
             demand.memory += COPIES_OF_AN_EDIT * edited;
         }
         demand
-    }
-
-    /// Whether the steps delete or replace so much that all but the smallest hashes should go
-    /// [whole](is_deleted_whole). The heads of those keys cannot change while an intent holds them.
-    #[inline]
-    pub(super) fn deletes_in_bulk(&self, cache: &Cache) -> bool {
-        // No few keys that are loaded to be deleted come to so much.
-        if self.steps.len() < 8 {
-            return false;
-        }
-        let deleted = self.steps_with_keys().filter(|(step, id)| {
-            matches!(Need::of(&step.op), Need::Deletion) && !cache.is_vast(*id)
-        });
-        let memory = deleted.map(|(_, id)| need::memory_for_all(&cache[id].value));
-        memory.sum::<usize>() > BULK_DELETION_BYTES
     }
 }
 

@@ -12,16 +12,15 @@ use super::{MAX_STEPS, need::Need};
 /// A command with fewer fields than this is left as it is.
 const MANY_FIELDS: usize = 256;
 
-/// For each output in the order in which the steps run, its place in the reply. Empty if no step
-/// was moved.
-#[derive(Default)]
+/// For each output in the order in which the steps run, its place in the reply.
 pub struct Order(Vec<u32>);
 
 impl Order {
+    /// Sorts the steps, if there are enough of them.
     #[inline]
-    pub fn sort(steps: &mut Vec<Step>) -> Order {
+    pub fn sort(steps: &mut Vec<Step>) -> Option<Order> {
         let is_worth_it = (MANY_FIELDS..=MAX_STEPS).contains(&steps.len());
-        if is_worth_it { Order::sort_many(steps) } else { Order::default() }
+        is_worth_it.then(|| Order::sort_many(steps))
     }
 
     fn sort_many(steps: &mut Vec<Step>) -> Order {
@@ -45,13 +44,10 @@ impl Order {
     }
 
     /// Puts the outputs of all the steps in the order in which the steps came.
-    #[inline]
     pub fn restore(&self, outputs: &mut Vec<Output>) {
-        if !self.0.is_empty() {
-            let sorted = std::mem::replace(outputs, vec![Output::Nil; self.0.len()]);
-            for (output, &place) in sorted.into_iter().zip(&self.0) {
-                outputs[place as usize] = output;
-            }
+        let sorted = std::mem::replace(outputs, vec![Output::Nil; self.0.len()]);
+        for (output, &place) in sorted.into_iter().zip(&self.0) {
+            outputs[place as usize] = output;
         }
     }
 }

@@ -192,7 +192,8 @@ fn long_strings_are_not_loaded_to_be_found_measured_timed_or_deleted() {
 #[test]
 fn a_snapshot_from_before_an_unloaded_string_was_replaced_starts_again() {
     let mut rig = Rig::new();
-    set_long(&mut rig, "d", 1);
+    assert_eq!(rig.run(&format!("SET d0 {}", "x".repeat(5000))), "ok");
+    start_cold(&mut rig);
     rig.delay(rig::Kind::Read);
     let read = rig.send("GET a, GET d0");
     let first_pass = rig.intercept(rig::Kind::Read);
