@@ -35,6 +35,8 @@ const LIMIT_BYTES: usize = MAX_ENTRY_BYTES - RESERVE_BYTES;
 const _: () = assert!(MAX_FULL_BYTES + MAX_CHANGE_BYTES + MAX_OUTCOME_BYTES < LIMIT_BYTES);
 /// Replies up to this size are bounded well enough by their number.
 const SMALL_REPLY_BYTES: usize = 1 << 10;
+/// However small the cache, the replies in status records may take this much.
+const LEAST_FOR_RECORDS: usize = 4 << 20;
 
 impl Leader {
     /// Whether large changes must wait for the next batch.
@@ -73,6 +75,14 @@ impl Leader {
             self.count_reply(bytes);
         }
         plan.stored_receipt(&self.cache).map(|receipt| Refusal::Settled(Box::new(receipt)))
+    }
+
+    /// Records stay in memory for a few seconds, so those with sizeable replies may together take no
+    /// more than the cache does.
+    #[inline]
+    pub(crate) fn has_room_for_record(&self, reply_bytes: usize) -> bool {
+        !(SMALL_REPLY_BYTES..=MAX_RECEIPT_BYTES).contains(&reply_bytes)
+            || self.ledger.output_bytes <= self.cache.budget.max(LEAST_FOR_RECORDS)
     }
 
     /// What a status record keeps of a commit's answer, in case the `Decide` is sent again. Only a

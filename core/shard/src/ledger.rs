@@ -20,6 +20,7 @@ use tallyport_model::{
     protocol::{Attempt, Commit, Done, Refusal, ToShard},
     request::{Outcome, Receipt},
     rows::Change,
+    step::Output,
 };
 
 use crate::{
@@ -66,6 +67,10 @@ impl Record {
             small => small.clone(),
         };
         Record { result: Err(refusal), anchor: Slot(0), unresolved: SmallVec::new(), receipt: None }
+    }
+
+    fn output_bytes(&self) -> usize {
+        self.result.as_ref().map_or(0, |done| done.outputs.iter().map(Output::size).sum())
     }
 
     /// What to tell `participant`, if the attempt committed.
@@ -136,6 +141,8 @@ pub struct Ledger {
     old_ceiling: (Timestamp, u64),
     ceiling_batch: u64,
     records: HashMap<Attempt, Filed>,
+    /// The size of the outputs in `records`.
+    pub output_bytes: usize,
     resolved: HashSet<Attempt>,
     pages: HashMap<u64, Page>,
     open_page: u64,
@@ -247,6 +254,7 @@ impl Ledger {
             return;
         };
         page.decided.push(attempt);
+        self.output_bytes += record.output_bytes();
         page.owing += usize::from(!record.unresolved.is_empty());
         let earlier = self.records.insert(attempt, Filed { record, page: self.open_page, batch });
         assert!(earlier.is_none(), "{attempt:?} was decided twice");
@@ -356,7 +364,9 @@ impl Ledger {
 
     fn unfile(&mut self, number: u64) -> Page {
         let page = self.pages.remove(&number).unwrap_or_default();
-        page.decided.iter().for_each(|attempt| drop(self.records.remove(attempt)));
+        for filed in page.decided.iter().filter_map(|attempt| self.records.remove(attempt)) {
+            self.output_bytes -= filed.record.output_bytes();
+        }
         page.resolved.iter().for_each(|attempt| _ = self.resolved.remove(attempt));
         page
     }

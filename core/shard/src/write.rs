@@ -309,6 +309,9 @@ impl Leader {
             let refusal = Refusal::Failed(Fault { reason: Reason::TooLarge, position: 0 });
             return Err(self.record_refusal(&decide, plan, refusal, clock));
         }
+        if !self.has_room_for_record(reply_bytes) {
+            return Err(self.record_refusal(&decide, plan, Refusal::Busy, clock));
+        }
 
         clock.observe(decide.above);
         let stamp = self.stamp(clock);

@@ -76,3 +76,15 @@ fn a_resend_whose_refusal_is_lost_still_gets_the_first_reply() {
     rig.intercept(Decided);
     assert_eq!([rig.wait(copy), rig.run("GET d")], ["ok", "1"]);
 }
+
+#[test]
+fn replies_that_status_records_keep_take_only_so_much_memory() {
+    let mut rig = Rig::new();
+    rig.shard('d').leader.set_memory(0);
+    set_long(&mut rig, "d1", 60_000);
+    let orders: Vec<_> = (0..100).map(|_| rig.send("ADD d 1, GET d1")).collect();
+    assert_eq!(orders.iter().filter(|&&order| rig.answer(order) == "ok").count(), 70);
+    assert_eq!(rig.run("ADD d 1"), "ok");
+    rig.pass(4000);
+    assert_eq!(rig.run("ADD d 1, GET d1"), "ok");
+}
