@@ -73,7 +73,7 @@ impl PeerRoutes {
 /// Whether a working peer soon sends something back. A lost reply is noticed by the node that waits
 /// for it, so replies start no timer, and a node that only answers never pings.
 fn expects_reply(message: &Message) -> bool {
-    use placement::Message::{Changes, Invite, Map, Present};
+    use placement::Message::{Changes, DeclaredLost, Inspected, Invite, Map, Present, Started};
     match message {
         Message::Coordinator(_) => false,
         Message::Shard(message) => !matches!(
@@ -84,9 +84,16 @@ fn expects_reply(message: &Message) -> bool {
             message.body,
             Body::Accepted { .. } | Body::Rejected { .. } | Body::Alive | Body::Confirmed { .. }
         ),
-        Message::Placement(message) => {
-            !matches!(**message, Changes { .. } | Present { .. } | Map(_) | Invite)
-        }
+        Message::Placement(message) => !matches!(
+            **message,
+            Changes { .. }
+                | Present { .. }
+                | Map(_)
+                | Invite
+                | Started
+                | Inspected { .. }
+                | DeclaredLost { .. }
+        ),
         // The slow-node detector's traffic alone is not worth a relay.
         Message::Health(_) => false,
         _ => true,

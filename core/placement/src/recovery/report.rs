@@ -1,6 +1,6 @@
 //! Turning a plan and the shards' audits into what the operator is told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
     GroupId, NodeId, ReplicaId, Timestamp,
@@ -92,13 +92,17 @@ fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
 /// A transaction record does not say which attempt came first. But a retry comes from the same
 /// coordinator, and writes the same keys.
 fn is_retry((shard, new): &(GroupId, &Finding), (old_shard, old): &(GroupId, &Finding)) -> bool {
-    let key = |write: &String| write.split(' ').nth(1).map(str::to_owned);
-    let shares_key = new.writes.iter().any(|it| old.writes.iter().any(|old| key(old) == key(it)));
+    let keys = |finding: &Finding| -> BTreeSet<String> {
+        finding.writes.iter().filter_map(|write| write.split(' ').nth(1)).map(Into::into).collect()
+    };
+    // Unrelated transactions often add to the same counters and do nothing else on a shard.
+    let only_adds = old.writes.iter().all(|it| it.starts_with("ADD ") || it.starts_with("HADD "));
+    let shares_keys = !only_adds && keys(old) == keys(new);
     let shares_id = new.id.is_some() && new.id == old.id;
     shard == old_shard
         && new.attempt.incarnation == old.attempt.incarnation
         && new.attempt > old.attempt
-        && (shares_key || shares_id)
+        && (shares_keys || shares_id)
 }
 
 /// Missing if no shard has found that the attempt is affected.
