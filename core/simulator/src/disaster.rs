@@ -247,6 +247,9 @@ impl Disaster<'_> {
         if matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))) {
             let may_be_lost = !losses.is_empty() && !was_replicated;
             ensure!(is_whole || may_be_lost, Durable, "{id:?} has {present} of its parts");
+            if !is_whole {
+                probe::reached("disaster: an acknowledged commit is lost");
+            }
         }
 
         let listed = self.reports.iter().flat_map(|report| &report.transactions);
