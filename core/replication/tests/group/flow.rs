@@ -49,3 +49,18 @@ fn a_lost_append_is_sent_again_once_however_slow_the_probe() {
     rig.within(5000, |rig| rig.is_settled());
     assert_eq!((rig.entry_bytes_sent - bytes) / LARGE, 1);
 }
+
+#[test]
+fn a_snapshot_whose_chunks_take_seconds_asks_for_few_of_them_twice() {
+    let mut rig = Rig::new();
+    rig.kill(2);
+    rig.write(160);
+    rig.run(500);
+    rig.trim(0);
+    rig.run(100);
+    rig.chunk_delay_ms = 2000;
+    rig.restart(2);
+    rig.within(60_000, |rig| rig.is_settled());
+    // The rig's disk puts eight rows in a chunk.
+    assert!((20..=23).contains(&rig.chunks_sent), "{} chunks", rig.chunks_sent);
+}

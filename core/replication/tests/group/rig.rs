@@ -50,6 +50,9 @@ pub struct Rig {
     pub entry_bytes_sent: usize,
     /// How much longer appends take than other messages, as they do on a slow link.
     pub append_delay_ms: u64,
+    /// Likewise for the chunks of snapshots.
+    pub chunk_delay_ms: u64,
+    pub chunks_sent: u64,
     pub votes_granted: u64,
     pub rng: fastrand::Rng,
     now: Instant,
@@ -80,6 +83,8 @@ impl Rig {
             messages_sent: 0,
             entry_bytes_sent: 0,
             append_delay_ms: 0,
+            chunk_delay_ms: 0,
+            chunks_sent: 0,
             votes_granted: 0,
             rng: fastrand::Rng::with_seed(seed),
             now: Instant(0),
@@ -304,6 +309,9 @@ impl Rig {
         if let Body::Append { entries, .. } = &message.body {
             self.entry_bytes_sent += entries.iter().map(|entry| entry.body.len()).sum::<usize>();
             delay_ms += self.append_delay_ms;
+        } else if let Body::Chunk { .. } = message.body {
+            self.chunks_sent += 1;
+            delay_ms += self.chunk_delay_ms;
         }
         self.votes_granted +=
             u64::from(matches!(message.body, Body::Vote { trial: false, granted: true, .. }));
