@@ -103,6 +103,9 @@ fn a_new_node_joins_although_it_cannot_reach_the_planner() {
     run.cluster.start(5);
     run.pass(seconds(5)).unwrap();
     assert_all_serve(&mut run, 0..6);
+    run.pass(seconds(20)).unwrap();
+    let status = run.status_through(5).unwrap();
+    assert!(status.healthy && status.nodes.iter().all(|it| it.up && it.replicas > 0), "{status:?}");
 }
 
 #[test]
