@@ -47,6 +47,8 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 |---|---|
 | [placement](placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
 | [fleet](fleet.md) | Packets between machines, `ASYNC`, crews against spreading, a choked network, and idle nodes. |
+| [broken-links](broken-links.md) | Relaying around a link that has failed, at no cost while links work. |
+| [slow-links](slow-links.md) | Keeping large transfers from delaying heartbeats, and from being sent twice. |
 | [security](security.md) | TLS and users that cost nothing when unused. |
 | [slow-log](slow-log.md) | Where a slow request's time went, in a reply that Redis clients can parse. |
 | [console](console.md) | The whole cluster on one page, from any node. |

@@ -525,3 +525,17 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Such commands read first and then write, and the write checks that nothing which was read has changed. But a shard checks only its own keys. One shard failed a step that had been worked out from a key on another, which had changed. Under an ID that wrong failure would have been final.
 - **Fix.** A failure of such steps stands only once a read has found every consulted key unchanged. Otherwise the block starts again. The same goes for a command that fails while its steps are being worked out.
 - **Test.** `steps_worked_out_from_a_key_that_has_changed_since_do_not_fail_but_are_outdated`.
+
+## One broken link blocked committed keys
+
+- **Symptom.** With only the link between two of three nodes cut, a committed trade's keys answered `UNAVAILABLE` until it mended.
+- **Cause.** Shards' leaders sent Resolve, lookups and pushes straight to each other, and nothing relayed them.
+- **Fix.** Every message is [relayed](broken-links.md) around a broken link.
+- **Test.** The simulator's drill of broken links, `any_link_may_break_in_either_direction_without_an_election`, and the scenario *broken-links*.
+
+## One large entry on a slow link caused elections without end
+
+- **Symptom.** A commit of 30 MB, on links of 100 Mbit/s.
+- **Cause.** Heartbeats waited behind the entry, and every new leader sent it again.
+- **Fix.** Heartbeats have [their own connection](slow-links.md), and no timer resends a large entry.
+- **Test.** `an_entry_that_takes_seconds_to_arrive_is_sent_once_and_delays_no_other_shard`, `a_heartbeat_overtakes_data_that_has_already_been_written`.
