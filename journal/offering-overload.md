@@ -47,4 +47,7 @@ The generator knows when every copy was refused. It then puts a traded item back
 So every hot counter only falls, by one, and whoever takes a unit notes it in a tally of their own. A read may then never show more than was seen before it was sent, serial numbers must be unique, and the tallies must add up.
 The price is that a blind `SET` goes to a key beside the counter and not to the counter itself, and its value is not checked. The simulator's sequential model covers that case.
 
+It reproduces the collapses that were first seen with other tools. On commit `779f5c6`, with three cores for everything, 4,096 clients adding to two fields of one hash committed 26,352 a second, and 227 when 2% also read a sum.
+When 200 clients raced for a key and wrote two shared keys too, the last refusal took 420 ms.
+
 Bystanders have their own thread and connections. If they shared the others', they would wait in the generator, and the cluster would get the blame.
