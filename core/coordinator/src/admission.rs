@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use slab::Slab;
 use smallvec::SmallVec;
-use tallyport_model::{Blob, GroupId, HashMap, Instant, event::Event};
+use tallyport_model::{Blob, GroupId, HashMap, Instant, event::Event, protocol::Contention};
 
 pub use self::queue::Queued;
 use self::{popularity::Popularity, queue::AdmissionQueue, window::Window};
@@ -27,6 +27,8 @@ use crate::Tuning;
 /// Each shard's window is at least this large, however many shards share `Tuning::window_floor`.
 const LEAST_SHARD_WINDOW: usize = 4;
 const CONTENDED_KEY_WINDOW: usize = 4;
+/// A key that serves its waiters in groups takes each anchor in turn, so a fair wait for it is long.
+const GROUP_HORIZON: Duration = Duration::from_millis(250);
 /// No request starts while one of its limiters has this many times its limit in flight.
 const MAX_OVERDRAFT: f32 = 1.5;
 /// A key keeps its limiter for this long after a shard last said that requests were waiting for it.
@@ -171,12 +173,15 @@ impl Admission {
     pub fn note_contention(
         &mut self,
         shard: GroupId,
-        (key, waiting): (Blob, u32),
+        Contention { key, waiting, is_served_in_groups }: Contention,
         is_read: bool,
         now: Instant,
     ) -> (LimiterId, Option<Event>) {
         // Its permits are held through all of a transaction's rounds, and a shard's through one.
-        let horizon = 2 * self[Admission::shard(shard)].window.horizon();
+        let mut horizon = 2 * self[Admission::shard(shard)].window.horizon();
+        if is_served_in_groups {
+            horizon = horizon.max(GROUP_HORIZON);
+        }
         let resource = Resource::ContendedKey { key: key.clone(), is_read };
         let known = self.others.get(&resource).copied();
         let id =

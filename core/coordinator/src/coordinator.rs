@@ -9,7 +9,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use tallyport_model::{
     Address, Blob, Clock, GroupId, HashMap, Instant, NodeId, Place, Slot, probe,
-    protocol::{Attempt, ToCoordinator},
+    protocol::{Attempt, Contention, ToCoordinator},
     request::{Answer, Request, Ticket},
     stages::{Stage, StageTimer},
     work::Work,
@@ -307,7 +307,7 @@ impl Coordinator {
         &mut self,
         name: Attempt,
         shard: GroupId,
-        key: Option<(Blob, u32)>,
+        key: Option<Contention>,
         now: Instant,
     ) {
         self.note_reply(name, shard, now);

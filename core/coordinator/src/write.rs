@@ -263,9 +263,12 @@ impl Write {
         }
         let held = hot.iter().filter(|it| it.place != anchor).max_by_key(|it| it.heat)?;
         let (key, field) = (&held.step.key, held.step.op.field());
-        let writes = |it: &Step| it.op.writes() && it.key == *key && it.op.field() == field;
-        let steps = &self.parts.parts[held.place].steps;
-        steps.iter().any(writes).then(|| (Resource::ExclusiveKey(key.clone(), field.cloned()), 1))
+        let steps = self.parts.parts[held.place].steps.iter();
+        let steps = steps.filter(|it| it.key == *key && it.op.field() == field);
+        // Steps on a counter are granted it in groups, which need a long queue and not a short one.
+        let is_exclusive = steps.clone().any(|it| it.op.writes())
+            && !steps.clone().all(Step::is_counter_operation);
+        is_exclusive.then(|| (Resource::ExclusiveKey(key.clone(), field.cloned()), 1))
     }
 
     fn prepare(&mut self, anchor: usize, world: &mut World, clock: &mut Clock) {
@@ -276,7 +279,8 @@ impl Write {
         let contender = Contender {
             attempt,
             first_birth: *self.first_birth.get_or_insert(attempt.birth),
-            anchor: self.parts.parts[anchor].slot,
+            // Attempts that name their anchor alike can share a counter that they read back.
+            anchor: Slot::first_of(self.parts.parts[anchor].shard, world.routes.shards()),
         };
         for (place, part) in self.parts.parts.iter_mut().enumerate() {
             if place != anchor {

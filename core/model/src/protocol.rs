@@ -213,16 +213,25 @@ pub enum ToCoordinator {
         report: Box<Report>,
     },
     /// The request has arrived, and is waiting for another transaction. If several requests are
-    /// waiting for the same key, this names it and says how many.
+    /// waiting for the same key, it says which.
     Waiting {
         call: Attempt,
-        contended: Option<(Blob, u32)>,
+        contended: Option<Contention>,
     },
     /// An older transaction is waiting for a lock that this attempt holds. The attempt may finish,
     /// but it must not wait for a lock itself, since that could be a deadlock.
     Wound {
         attempt: Attempt,
     },
+}
+
+/// A key for which several requests are waiting.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contention {
+    pub key: Blob,
+    pub waiting: u32,
+    /// Whether they are served in groups, so that a longer queue is a more productive one.
+    pub is_served_in_groups: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

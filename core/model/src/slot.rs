@@ -20,6 +20,11 @@ impl Slot {
         let slot = u32::from(self.0 % Slot::COUNT);
         GroupId((slot * u32::from(shards) / u32::from(Slot::COUNT)) as u16)
     }
+
+    /// The lowest slot that a shard owns.
+    pub fn first_of(shard: GroupId, shards: u16) -> Slot {
+        Slot((u32::from(shard.0) * u32::from(Slot::COUNT)).div_ceil(shards.into()) as u16)
+    }
 }
 
 /// What stands between the first `{` and the next `}`, if anything does.

@@ -32,6 +32,11 @@ impl Step {
         }
     }
 
+    /// Whether this step, if its key holds an integer, only adds to it, bounds it or returns it.
+    pub fn is_counter_operation(&self) -> bool {
+        self.commutes() || matches!(self.op, Op::Add { .. } | Op::Get { .. })
+    }
+
     /// Whether this step does nothing but let its transaction go ahead or fail it.
     pub fn is_condition(&self) -> bool {
         matches!(self.op, Op::Guard { .. } | Op::Watch { .. })
@@ -149,6 +154,29 @@ pub enum Output {
     Fields(Pairs),
     /// Only in a read, whose steps fail one by one. A transaction fails as a whole.
     Failed(Reason),
+    /// Only on the way from a participant to the anchor, which works out the true value.
+    Delegated(Box<DelegatedValue>),
+}
+
+/// A counter's value as a step would see it if its attempt were the first of those to which the
+/// counter is delegated. The anchor adds the amounts of the ones that it commits before this one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DelegatedValue {
+    pub delegation: DelegationId,
+    pub value: i64,
+    /// Whether the step returns a string, as a read does, and not an integer.
+    pub is_text: bool,
+    /// All that the attempt adds to the counter. Only its first output on that counter has this.
+    pub amount: i64,
+}
+
+/// Names one stretch of time during which a counter is held only by attempts with one anchor.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DelegationId {
+    /// The participant's clock when it began. Every attempt in it commits above this.
+    pub began: Timestamp,
+    /// Tells it from any other that began at the same timestamp.
+    pub serial: u64,
 }
 
 impl Output {
@@ -156,6 +184,7 @@ impl Output {
     pub fn size(&self) -> usize {
         match self {
             Output::Nil | Output::Integer(_) | Output::Failed(_) => 0,
+            Output::Delegated(_) => 0,
             Output::Text(text) => text.len(),
             Output::Fields(pairs) => pairs.size(),
         }

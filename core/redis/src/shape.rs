@@ -271,6 +271,7 @@ fn value(output: &Output, replies: &mut Replies) {
             replies.map(pairs.len());
             pairs.iter().for_each(|(name, value)| replies.entry(name, value));
         }
+        Output::Delegated(_) => replies.error("ERR a shard gave an unfinished value"),
     }
 }
 

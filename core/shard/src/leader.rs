@@ -15,6 +15,7 @@ use tallyport_model::{
 use crate::{
     Counters, Effect, Report, Tuning, Understudy,
     cache::{self, Cache, Sleeper, Sleepers},
+    delegation::DelegatedSums,
     expiry,
     layout::{self, LedgerRow},
     ledger::Ledger,
@@ -48,6 +49,7 @@ pub struct Leader {
     pub(crate) restoration: Restoration,
     pub(crate) archivist: Archivist,
     pub(crate) locks: LockTable,
+    pub(crate) delegated_sums: DelegatedSums,
     /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
     pub(crate) unlogged_intents: VecDeque<(u64, Attempt, Timestamp)>,
     /// Jobs whose grace towards younger holders ends then.
@@ -56,7 +58,7 @@ pub struct Leader {
     pub(crate) lookups_due: VecDeque<(Instant, Attempt)>,
     /// Committed intents whose writes wait for room in a log entry. Each is here at most once.
     pub(crate) postponed: VecDeque<Attempt>,
-    /// Numbers lookups. It starts at random, so no other leader's lookup matches ours.
+    /// Numbers lookups and delegations. It starts at random, so no other leader's lookup matches ours.
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
     pub(crate) counters: Counters,
@@ -95,6 +97,7 @@ impl Leader {
         ledger.take_office();
         clock.observe(ledger.start());
         let mut leader = Leader {
+            delegated_sums: DelegatedSums::new(ledger.marks().highest_commit),
             tuning,
             cache,
             ledger,
@@ -235,6 +238,7 @@ impl Leader {
             self.sweep_jobs(clock);
             self.sweep_readers(now);
             self.sweep_pins(now);
+            self.delegated_sums.sweep(now, &self.tuning);
             self.ledger.sweep(now, &self.tuning, &mut self.outbox);
             self.cache.forget(now, self.tuning.history);
             self.cache.trim(cache::SWEEP_STEPS);
@@ -250,6 +254,7 @@ impl Leader {
     pub fn deadline(&self) -> Option<Instant> {
         let idle = self.intents.is_empty()
             && self.locks.is_empty()
+            && self.delegated_sums.is_empty()
             && self.jobs.is_empty()
             && self.readers.is_empty()
             && self.pins.is_empty()

@@ -11,6 +11,7 @@
 //! | `settle` | how an intent ends: Resolve, Release, Push and Lookup |
 //! | `read` | snapshots, and readers that meet intents |
 //! | `locks` | the lock table: who conflicts with whom, and which adds may share a counter |
+//! | `delegation` | how transactions that read a counter back can share it too |
 //! | `ledger` | status records, resolved attempts, the floor and the ceiling |
 //! | `understudy` | a leader in waiting, which follows the log |
 //! | `expiry`, `calendar`, `survey` | keys whose time has passed; listing and counting keys |
@@ -26,6 +27,7 @@ mod audit;
 mod batch_limit;
 mod cache;
 mod calendar;
+mod delegation;
 mod draft;
 mod edit;
 mod expiry;
@@ -107,6 +109,9 @@ pub struct Tuning {
     /// How long a write waits for a lock before its coordinator is told, and before it wounds the
     /// younger holders. Every deadlock lasts this long.
     pub wound_grace: Duration,
+    /// For how long a delegation takes new members, and for how long they are safe from wounds.
+    pub delegation_interval: Duration,
+    pub delegation_grace: Duration,
     /// How long a reader hopes for a Resolve before the status record is looked up.
     pub lookup_delay: Duration,
     /// How long an intent may stand before its coordinator is presumed dead.
@@ -156,6 +161,8 @@ impl Default for Tuning {
         let ms = Duration::from_millis;
         Tuning {
             wound_grace: ms(1),
+            delegation_interval: ms(10),
+            delegation_grace: ms(30),
             lookup_delay: ms(1),
             suspicion: ms(1000),
             resend: ms(200),

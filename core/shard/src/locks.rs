@@ -17,10 +17,14 @@ mod heat;
 mod lock;
 mod mode;
 
-use tallyport_model::{Blob, HashMap, Timestamp, protocol::Attempt, step::Fault};
+use tallyport_model::{Blob, HashMap, Instant, Slot, Timestamp, protocol::Attempt, step::Fault};
 
 use self::escrow::Escrow;
-pub use self::{heat::Heat, lock::Lock, mode::Mode};
+pub use self::{
+    heat::Heat,
+    lock::{Delegation, Lock},
+    mode::Mode,
+};
 use crate::cache::KeyId;
 
 /// What a lock protects: a whole key, or one field of a hash.
@@ -41,7 +45,7 @@ impl LockId {
 pub struct LockRequest {
     pub lock: LockId,
     pub mode: Mode,
-    /// The amount and the bounds, in the two modes that share a counter.
+    /// The amount and the bounds, if its steps are all operations on a counter.
     pub escrow: Option<Escrow>,
     /// Set once its guards have been found to depend on how pending adds end. Younger adds must
     /// then queue behind it, so that the counter's range can narrow.
@@ -51,6 +55,18 @@ pub struct LockRequest {
 impl LockRequest {
     pub fn new(lock: LockId, mode: Mode) -> LockRequest {
         LockRequest { lock, mode, escrow: None, needs_exact_value: false }
+    }
+
+    /// Whether its steps could share their counter if they did not return its value.
+    pub fn can_be_delegated(&self) -> bool {
+        self.mode == Mode::Exclusive && self.escrow.is_some()
+    }
+
+    /// Its part of the counter's pool, if it holds the counter together with others.
+    fn shared_escrow(&self) -> Option<&Escrow> {
+        self.escrow
+            .as_ref()
+            .filter(|_| matches!(self.mode, Mode::Bound | Mode::Add | Mode::Delegated))
     }
 
     /// The mode in which it waits, which is what younger requests must yield to.
@@ -86,6 +102,9 @@ pub struct LockWaiter {
     pub owner: Owner,
     /// Whether it will keep its locks after it has run, for two rounds of consensus.
     pub holds: bool,
+    /// For one that will, its anchor.
+    pub anchor: Option<Slot>,
+    pub arrived: Instant,
 }
 
 /// What the table knows about an intent. Change it only through [`LockTable::update`].
@@ -178,6 +197,18 @@ impl LockTable {
         for request in requests {
             self.change(&request.lock, |lock| lock.dequeue(waiter, request));
         }
+    }
+
+    /// Begins a delegation, and wakes those that were waiting to be part of one with that anchor.
+    pub fn delegate(&mut self, id: &LockId, delegation: Delegation) {
+        self.change(id, |lock| lock.delegate(delegation));
+    }
+
+    /// Whether this holder is part of a delegation for which an older request is waiting.
+    pub fn delegation_blocks_older(&self, holder: &LockHolder, requests: &[LockRequest]) -> bool {
+        let delegated = requests.iter().filter(|request| request.mode == Mode::Delegated);
+        let mut oldest = delegated.filter_map(|request| self.get(&request.lock)?.oldest_waiter());
+        oldest.any(|waiter| waiter.priority <= holder.owner.priority)
     }
 
     /// Forgets a reader that has given up. The lock may have let it go already.

@@ -170,7 +170,8 @@ impl Plan {
             for steps in by_field {
                 let lock = LockId { key, field: steps[0].0.op.field().cloned() };
                 let escrow = Escrow::of(steps.iter().map(|(step, _)| *step));
-                let mode = if escrow.is_some() { Mode::on_counter } else { Mode::unshared };
+                let commutes = steps.iter().all(|(step, _)| step.commutes());
+                let mode = if commutes { Mode::on_counter } else { Mode::unshared };
                 requests
                     .push(LockRequest { escrow, ..LockRequest::new(lock, mode(writes(steps))) });
             }

@@ -374,7 +374,7 @@ impl Leader {
     /// Pushes the attempts that have stood too long, whether or not anyone wants their keys.
     pub(crate) fn sweep_intents(&mut self, clock: &Clock) {
         let now = clock.now();
-        let (mut overdue, mut awaited) = (Vec::new(), Vec::new());
+        let (mut overdue, mut awaited, mut to_wound) = (Vec::new(), Vec::new(), Vec::new());
         for (&attempt, intent) in &mut self.intents {
             let is_stuck = intent.pushed.is_some_and(|(first, _)| first + self.tuning.stuck <= now);
             if is_stuck && intent.holder.status != HolderStatus::Stuck {
@@ -387,6 +387,11 @@ impl Leader {
                 let harmless = locks.all(|lock| lock.queue_length() == 0);
                 overdue.push((last_push, harmless, attempt));
             }
+            if intent.arrived + self.tuning.delegation_grace <= now
+                && self.locks.delegation_blocks_older(&intent.holder, &intent.requests)
+            {
+                to_wound.push(attempt);
+            }
             if intent.lookup.is_some() {
                 awaited.push(attempt);
             }
@@ -396,6 +401,9 @@ impl Leader {
         for (.., attempt) in overdue.into_iter().take(self.tuning.cleanup_budget) {
             probe::reached("an overdue intent is pushed");
             self.push(attempt, now);
+        }
+        for attempt in to_wound {
+            self.wound(attempt, now);
         }
         for attempt in awaited {
             self.look_up(attempt, clock);

@@ -15,6 +15,7 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     cache::{Sleeper, Stamp},
+    delegation,
     ledger::{OwedReceipt, Record},
     locks::{LockRequest, LockWaiter, Mode, Owner},
     plan::{Limits, Plan, Trial},
@@ -84,7 +85,11 @@ impl Job {
 
     fn waiter(&self) -> LockWaiter {
         let owner = Owner { priority: self.priority, attempt: self.attempt };
-        LockWaiter { owner, holds: self.holds() }
+        let anchor = match &self.task {
+            Task::Prepare(contender, _) => Some(contender.anchor),
+            _ => None,
+        };
+        LockWaiter { owner, holds: self.holds(), anchor, arrived: self.arrived }
     }
 }
 
@@ -184,7 +189,8 @@ impl Leader {
         }
         for LockRequest { lock, mode, .. } in &job.requests {
             let key = &mut self.cache[lock.key];
-            let counts = *mode == Mode::Exclusive || *mode == Mode::Read && key.has_history();
+            let counts = matches!(mode, Mode::Exclusive | Mode::Delegated)
+                || *mode == Mode::Read && key.has_history();
             if !counts || Some(lock.key) == job.plan.receipt {
                 continue;
             }
@@ -253,14 +259,16 @@ impl Leader {
         !matches!(job.task, Task::Seal(_) | Task::Expire) && self.ledger.is_forgotten(job.attempt)
     }
 
-    fn run(&mut self, mut job: Job, trial: Trial, clock: &mut Clock) {
+    fn run(&mut self, mut job: Job, mut trial: Trial, clock: &mut Clock) {
         self.report_heat(&job);
         self.leave_queues(&mut job);
         let Job { from, attempt, task, plan, requests, .. } = job;
         let message = match task {
             Task::Prepare(contender, participant) => {
                 self.counters.prepares += 1;
+                let delegated = delegation::delegated_counters(&plan, &requests);
                 self.log_intent(from, contender, participant, plan, requests, clock);
+                self.join_delegations(contender.anchor, delegated, &mut trial.outputs, clock);
                 self.count_reply(trial.outputs.iter().map(Output::size).sum());
                 let done = Done { at: clock.reading(), outputs: trial.outputs };
                 ToCoordinator::Prepared {
@@ -303,7 +311,11 @@ impl Leader {
     ) -> Result<Done, Refusal> {
         let mut own = std::mem::take(&mut trial.outputs).into_iter();
         let gaps = std::mem::take(&mut decide.outputs).into_iter();
-        let outputs: Vec<Output> = gaps.filter_map(|known| known.or_else(|| own.next())).collect();
+        let mut outputs: Vec<_> = gaps.filter_map(|known| known.or_else(|| own.next())).collect();
+        let Some(delegated) = self.delegated_sums.evaluate(&mut outputs) else {
+            probe::reached("an anchor does not know a delegation's sum");
+            return Err(self.record_refusal(&decide, plan, Refusal::Wounded, clock));
+        };
         let reply_bytes: usize = outputs.iter().map(Output::size).sum();
         if reply_bytes > max_reply_bytes(decide.label.as_ref()) {
             let refusal = Refusal::Failed(Fault { reason: Reason::TooLarge, position: 0 });
@@ -317,6 +329,7 @@ impl Leader {
         let stamp = self.stamp(clock);
         self.ledger.note_commit(stamp.at);
         self.counters.commits += 1;
+        self.delegated_sums.add(delegated, clock.now());
         plan.commit(trial, requests, stamp, &mut self.cache, &mut self.outbox);
         self.note_emptied(plan);
         let receipt = match (decide.label, decide.receipt_at) {

@@ -75,6 +75,8 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
     placement.bandwidth_test_bytes = 512;
     vary! {
         shard.wound_grace => [millis(0), millis(2)];
+        shard.delegation_interval => [millis(0), millis(100)];
+        shard.delegation_grace => [millis(0)];
         shard.lookup_delay => [millis(0)];
         shard.suspicion => [millis(200), millis(500)];
         shard.resend => [millis(20), millis(100)];

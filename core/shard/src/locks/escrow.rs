@@ -98,11 +98,12 @@ pub enum Verdict {
 }
 
 impl Escrow {
-    /// None unless all of the steps commute.
+    /// None unless all of the steps are operations on a counter.
     pub fn of<'a>(steps: impl Iterator<Item = &'a Step>) -> Option<Escrow> {
         let mut escrow = Escrow { amount: 0, least: MIN, most: MAX, too_low: None, too_high: None };
         for step in steps {
-            let (least, most, reason) = match step.commutes().then_some(&step.op)? {
+            let (least, most, reason) = match step.is_counter_operation().then_some(&step.op)? {
+                Op::Get { .. } => continue,
                 Op::Add { amount, .. } => {
                     escrow.amount += i128::from(*amount);
                     (MIN, MAX, Reason::Overflow)
@@ -125,6 +126,11 @@ impl Escrow {
             }
         }
         Some(escrow)
+    }
+
+    /// All that the steps add. If they can succeed at all, this is exact modulo 2^64.
+    pub fn amount(&self) -> i64 {
+        self.amount as i64
     }
 
     /// May this attempt join those `pending` on a counter whose settled value is `value`?

@@ -8,7 +8,7 @@ use std::{
     ops::Bound::{Excluded, Unbounded},
 };
 
-use tallyport_model::{Timestamp, protocol::Attempt, work::Work};
+use tallyport_model::{Instant, Slot, Timestamp, protocol::Attempt, step::DelegationId, work::Work};
 
 use super::{
     HolderStatus, LockHolder, LockRequest, LockResult, LockWaiter, Mode, Owner,
@@ -23,6 +23,16 @@ const LAST_OWNER: Owner = Owner { priority: LAST_ATTEMPT, attempt: LAST_ATTEMPT 
 /// so must all of the others. Those that will hold nothing sort first, and so are woken first.
 pub type WaiterClass = (bool, Mode);
 
+/// The attempts that hold a counter in [`Mode::Delegated`].
+#[derive(Debug, Clone, Copy)]
+pub struct Delegation {
+    pub id: DelegationId,
+    pub anchor: Slot,
+    /// The counter's value when the first of them was granted it, and the time then.
+    pub base: i64,
+    pub began: Instant,
+}
+
 /// The state of one key or field that is held or waited for.
 #[derive(Default)]
 pub struct Lock {
@@ -31,6 +41,7 @@ pub struct Lock {
     held: [u32; Mode::ALL.len()],
     /// What the holders that share a counter add up to.
     pool: Pool,
+    delegation: Option<Delegation>,
     /// The holders that will write, by the timestamp that each will commit above.
     writers: BTreeSet<(Timestamp, Attempt)>,
 
@@ -38,6 +49,10 @@ pub struct Lock {
     waiters: BTreeSet<(WaiterClass, Owner)>,
     /// Those of them that are woken by this lock. Each waiter sleeps on only one of its locks.
     sleepers: BTreeSet<(WaiterClass, Owner)>,
+    /// The sleepers that could be part of a delegation, by their anchors.
+    sleepers_by_anchor: BTreeSet<(Slot, Owner)>,
+    /// Whether a delegation has begun, and the sleepers with its anchor have yet to be woken.
+    has_new_delegation: bool,
     /// How many waiters would go on to hold it exclusively.
     exclusive_waiters: usize,
 
@@ -76,9 +91,20 @@ impl Lock {
         self.holders_in_the_way(HolderStatus::Stuck, mode, Attempt::default()).next().is_some()
     }
 
-    /// The holders that an older request in this mode should wound, and that nobody has yet.
+    /// The holders that an older request in this mode should wound, and that nobody has yet. The
+    /// members of a delegation are given longer, so they are left to the sweep.
     pub fn holders_to_wound(&self, mode: Mode, priority: Attempt) -> impl Iterator<Item = Attempt> {
+        let is_delegated = self.delegation.is_some();
         self.holders_in_the_way(HolderStatus::Running, mode, priority)
+            .take_while(move |_| !is_delegated)
+    }
+
+    pub fn delegation(&self) -> Option<&Delegation> {
+        self.delegation.as_ref()
+    }
+
+    pub(super) fn delegate(&mut self, delegation: Delegation) {
+        (self.delegation, self.has_new_delegation) = (Some(delegation), true);
     }
 
     fn holders_in_the_way(
@@ -100,7 +126,7 @@ impl Lock {
 
     pub(super) fn add_holder(&mut self, holder: &LockHolder, request: &LockRequest) {
         self.held[request.mode as usize] += 1;
-        if let Some(escrow) = &request.escrow {
+        if let Some(escrow) = request.shared_escrow() {
             self.pool.add(escrow);
         }
         let is_new = self.holders.insert((holder.status, request.mode, holder.owner));
@@ -112,7 +138,10 @@ impl Lock {
         let was_held = self.holders.remove(&(holder.status, request.mode, holder.owner));
         assert!(was_held, "{holder:?} released a lock that it did not hold");
         self.held[request.mode as usize] -= 1;
-        if let Some(escrow) = &request.escrow {
+        if !self.is_held_in(Mode::Delegated) {
+            self.delegation = None;
+        }
+        if let Some(escrow) = request.shared_escrow() {
             self.pool.remove(escrow);
         }
         if let Some(writer) = as_writer(holder, request) {
@@ -151,15 +180,19 @@ impl Lock {
         counter: impl FnOnce() -> Option<i64>,
         tuning: &Tuning,
     ) -> LockResult {
-        if self.has_older_waiter(waiter, request.mode) {
+        // Those that were waiting when a delegation began join it, however many are older.
+        let was_waiting = |delegation: &Delegation| waiter.arrived <= delegation.began;
+        let joins = self.delegation_open_to(waiter, request, tuning).is_some_and(was_waiting);
+        if !joins && self.has_older_waiter(waiter, request.mode) {
             return LockResult::Waits;
         }
-        self.check_holders(request, counter, tuning)
+        self.check_holders(waiter, request, counter, tuning)
     }
 
     /// As [`Lock::check`], as if nobody else were waiting.
     pub fn check_holders(
         &self,
+        waiter: LockWaiter,
         request: &LockRequest,
         counter: impl FnOnce() -> Option<i64>,
         tuning: &Tuning,
@@ -167,7 +200,8 @@ impl Lock {
         if !self.held_modes().any(|held| request.mode.interferes_with(held)) {
             return LockResult::Granted;
         }
-        if self.held_modes().any(|held| request.mode.conflicts_with(held)) {
+        let conflicts = self.held_modes().any(|held| request.mode.conflicts_with(held));
+        if conflicts && self.delegation_open_to(waiter, request, tuning).is_none() {
             return LockResult::Waits;
         }
         let escrow = request.escrow.as_ref().expect("only modes on a counter come this far");
@@ -180,6 +214,31 @@ impl Lock {
             Some(Verdict::Refused(fault)) => LockResult::Fails(fault),
             Some(Verdict::Uncertain) => LockResult::Uncertain,
         }
+    }
+
+    /// A delegation takes no members that come long after its start, so that it always ends.
+    fn delegation_open_to(
+        &self,
+        waiter: LockWaiter,
+        request: &LockRequest,
+        tuning: &Tuning,
+    ) -> Option<&Delegation> {
+        self.delegation.as_ref().filter(|delegation| {
+            request.mode == Mode::Delegated
+                && waiter.anchor == Some(delegation.anchor)
+                && waiter.arrived <= delegation.began + tuning.delegation_interval
+        })
+    }
+
+    /// The sleepers that may be able to join a delegation that has just begun.
+    pub fn take_new_delegates(&mut self) -> Vec<Attempt> {
+        let is_new = std::mem::take(&mut self.has_new_delegation);
+        let Some(Delegation { anchor, .. }) = self.delegation.filter(|_| is_new) else {
+            return Vec::new();
+        };
+        let sleepers =
+            self.sleepers_by_anchor.range((anchor, Owner::default())..=(anchor, LAST_OWNER));
+        sleepers.map(|(_, owner)| owner.attempt).collect()
     }
 
     fn has_older_waiter(&self, waiter: LockWaiter, mode: Mode) -> bool {
@@ -224,11 +283,19 @@ impl Lock {
 
     pub fn sleep(&mut self, waiter: LockWaiter, request: &LockRequest) {
         self.sleepers.insert(entry(waiter, request));
+        self.sleepers_by_anchor.extend(as_delegate(waiter, request));
     }
 
     pub fn stop_sleeping(&mut self, waiter: LockWaiter, request: &LockRequest) {
         self.sleepers.remove(&entry(waiter, request));
+        if let Some(delegate) = as_delegate(waiter, request) {
+            self.sleepers_by_anchor.remove(&delegate);
+        }
     }
+}
+
+fn as_delegate(waiter: LockWaiter, request: &LockRequest) -> Option<(Slot, Owner)> {
+    Some((waiter.anchor.filter(|_| request.mode == Mode::Delegated)?, waiter.owner))
 }
 
 fn entry(waiter: LockWaiter, request: &LockRequest) -> (WaiterClass, Owner) {

@@ -13,12 +13,22 @@ pub enum Mode {
     Bound,
     /// A counter is added to, and perhaps must stay within bounds too.
     Add,
+    /// A counter is added to and its value returned, by attempts that all have the same anchor.
+    /// See [`delegation`](crate::delegation).
+    Delegated,
     Exclusive,
 }
 
 impl Mode {
-    pub const ALL: [Mode; 6] =
-        [Mode::ReadField, Mode::WriteField, Mode::Read, Mode::Bound, Mode::Add, Mode::Exclusive];
+    pub const ALL: [Mode; 7] = [
+        Mode::ReadField,
+        Mode::WriteField,
+        Mode::Read,
+        Mode::Bound,
+        Mode::Add,
+        Mode::Delegated,
+        Mode::Exclusive,
+    ];
 
     /// The mode for steps that need the exact value.
     pub fn unshared(writes: bool) -> Mode {
@@ -36,10 +46,10 @@ impl Mode {
     }
 
     pub fn writes(self) -> bool {
-        matches!(self, Mode::WriteField | Mode::Add | Mode::Exclusive)
+        matches!(self, Mode::WriteField | Mode::Add | Mode::Delegated | Mode::Exclusive)
     }
 
-    /// Whether the two can never be held together.
+    /// Whether the two cannot be held together, unless both belong to one delegation.
     pub fn conflicts_with(self, other: Mode) -> bool {
         self.interferes_with(other) && !(self.is_on_counter() && other.is_on_counter())
     }
@@ -71,7 +81,8 @@ mod tests {
                 .map(|&other| if mode.conflicts_with(other) { 'x' } else { '.' })
                 .collect()
         };
-        let expected = ["....xx", "..xxxx", ".x..xx", ".x...x", "xxx..x", "xxxxxx"];
+        let expected =
+            ["....xxx", "..xxxxx", ".x..xxx", ".x...xx", "xxx..xx", "xxxxxxx", "xxxxxxx"];
         assert_eq!(Mode::ALL.map(row), expected);
     }
 }

@@ -7,15 +7,15 @@
 //! left to finish. That matters when one write waits for thousands of adds.
 
 use tallyport_model::{
-    Blob, Clock, Instant, probe,
-    protocol::{Attempt, Refusal, ToCoordinator},
+    Clock, Instant, probe,
+    protocol::{Attempt, Contention, Refusal, ToCoordinator},
     work::Work,
 };
 
 use super::{Job, Task};
 use crate::{
     Effect, Leader,
-    locks::{HolderStatus, Lock, LockHolder, LockId, LockRequest, LockResult},
+    locks::{HolderStatus, Lock, LockHolder, LockId, LockRequest, LockResult, Mode},
 };
 
 /// With this many requests waiting for a key, coordinators are told which key it is.
@@ -34,7 +34,10 @@ impl Leader {
     pub(super) fn choose_locks(&mut self, job: &mut Job) {
         // A hash's expiry ends with its last field, so while it has one, writes to different fields
         // do not commute.
-        let requests = job.plan.lock_requests(|key| self.cache[key].traits.expires.is_some());
+        let mut requests = job.plan.lock_requests(|key| self.cache[key].traits.expires.is_some());
+        if job.holds() {
+            self.prefer_delegation(&mut requests);
+        }
         if !job.is_queued {
             job.requests = requests;
             return;
@@ -83,7 +86,7 @@ impl Leader {
         }
     }
 
-    fn counter(&self, lock: &LockId) -> Option<i64> {
+    pub(crate) fn counter(&self, lock: &LockId) -> Option<i64> {
         self.cache[lock.key].integer(lock.field.as_ref())
     }
 
@@ -137,7 +140,12 @@ impl Leader {
     ) -> impl Iterator<Item = (&'a Lock, &'a LockRequest)> {
         job.requests.iter().filter_map(|request| {
             let lock = self.locks.get(&request.lock)?;
-            let result = lock.check_holders(request, || self.counter(&request.lock), &self.tuning);
+            let result = lock.check_holders(
+                job.waiter(),
+                request,
+                || self.counter(&request.lock),
+                &self.tuning,
+            );
             (!matches!(result, LockResult::Granted | LockResult::Crowded))
                 .then_some((lock, request))
         })
@@ -149,18 +157,22 @@ impl Leader {
         job.wounds = true;
         self.wound_younger_holders(&job, now);
         if !matches!(job.task, Task::Expire) {
-            let lock = job.sleeps_on.map(|place| &job.requests[place].lock);
-            let contended = lock.and_then(|lock| self.contention(lock));
+            let request = job.sleeps_on.map(|place| &job.requests[place]);
+            let contended = request.and_then(|it| self.contention(&it.lock, it.mode));
             let message = ToCoordinator::Waiting { call: attempt, contended };
             self.outbox.send(Effect::Reply { to: job.from, message });
         }
         self.jobs.insert(attempt, job);
     }
 
-    /// The lock's key and the length of its queue, if that is long enough to speak of.
-    pub(crate) fn contention(&self, id: &LockId) -> Option<(Blob, u32)> {
-        let waiting = self.locks.get(id)?.queue_length();
-        (waiting >= CONTENDED_QUEUE).then(|| (self.cache[id.key].name.clone(), waiting as u32))
+    /// What to tell one that waits for a lock in this mode, if its queue is long enough to speak of.
+    pub(crate) fn contention(&self, id: &LockId, mode: Mode) -> Option<Contention> {
+        let lock = self.locks.get(id).filter(|lock| lock.queue_length() >= CONTENDED_QUEUE)?;
+        Some(Contention {
+            key: self.cache[id.key].name.clone(),
+            waiting: lock.queue_length() as u32,
+            is_served_in_groups: mode == Mode::Delegated || lock.delegation().is_some(),
+        })
     }
 
     fn wound_younger_holders(&mut self, job: &Job, now: Instant) {
@@ -171,7 +183,7 @@ impl Leader {
         }
     }
 
-    fn wound(&mut self, attempt: Attempt, now: Instant) {
+    pub(crate) fn wound(&mut self, attempt: Attempt, now: Instant) {
         Work::EntryVisited.count();
         let intent = self.intents.get_mut(&attempt).expect("a lock goes with its intent");
         if intent.holder.status != HolderStatus::Running {
@@ -217,6 +229,14 @@ impl Leader {
                 self.unblock_reader(call, position, clock);
             }
             self.wake_sleepers(&id, clock);
+            self.wake_delegates(&id, clock);
+        }
+    }
+
+    fn wake_delegates(&mut self, id: &LockId, clock: &mut Clock) {
+        for attempt in self.locks.get_mut(id).map(Lock::take_new_delegates).unwrap_or_default() {
+            let job = self.jobs.remove(&attempt).expect("a sleeper is parked");
+            self.advance(job, clock);
         }
     }
 

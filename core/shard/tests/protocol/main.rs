@@ -6,6 +6,7 @@
 
 mod cache;
 mod conflicts;
+mod delegation;
 mod entry_sizes;
 mod failures;
 mod heir;

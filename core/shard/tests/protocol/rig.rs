@@ -15,7 +15,7 @@ use tallyport_model::{
     Address, Clock, GroupId, Instant, Message, NodeId, Place, ReplicaId, Timestamp,
     order::Pin,
     protocol::{ToCoordinator, ToShard, Voucher},
-    request::{Answer, Request, Ticket},
+    request::{Answer, Outcome, Request, Ticket},
 };
 use tallyport_shard::{self as shard, Effect};
 
@@ -237,6 +237,16 @@ impl Rig {
         self.answers[ticket.0 as usize].clone().expect("an answer comes in time")
     }
 
+    /// The values that a committed transaction returned.
+    pub fn outputs(&self, ticket: Ticket) -> String {
+        match &self.answers[ticket.0 as usize] {
+            Some(Answer::Final(Outcome::Committed { outputs, .. })) => {
+                script::describe(&Answer::Snapshot { at: Timestamp(0), outputs: outputs.clone() })
+            }
+            _ => self.answer(ticket),
+        }
+    }
+
     pub fn run(&mut self, line: &str) -> String {
         let ticket = self.send(line);
         self.wait(ticket)
@@ -248,6 +258,13 @@ impl Rig {
         let decide = self.intercept(Kind::Decide);
         assert_eq!(decide.len(), 1, "{line:?} has not prepared");
         Pending { ticket, decide }
+    }
+
+    /// Delivers a transaction's last `Prepared`, and holds back the Decide that follows.
+    pub fn hold_decide(&mut self, ticket: Ticket, prepared: Letter) -> Pending {
+        self.delay(Kind::Decide);
+        self.deliver(&[prepared]);
+        Pending { ticket, decide: self.intercept(Kind::Decide) }
     }
 
     pub fn decide(&mut self, pending: &Pending) -> String {

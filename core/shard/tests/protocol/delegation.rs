@@ -1,0 +1,130 @@
+//! Transactions that read back a counter on a participant share it, if they have the same anchor.
+
+use tallyport_model::request::Ticket;
+
+use crate::rig::{Kind::*, Pending, Rig, WAITING};
+
+/// Its anchor is `a`. It returns a serial number from each of two shards.
+const PAIR: &str = "ADD a 1, GET a, ADD b 1, GET b";
+/// Its anchor is `c`.
+const ELSEWHERE: &str = "SET c a-value-long-enough-to-make-this-the-anchor, ADD b 1, GET b";
+
+/// No key counts as hot, so none becomes an anchor for that reason.
+fn with_fixed_anchors() -> Rig {
+    Rig::tuned(|tuning| tuning.shard.hot = u32::MAX)
+}
+
+/// Lets `lines` queue behind a holder of `b`, so that they are all granted it at the same moment.
+fn queue_for_b(rig: &mut Rig, lines: &[&str]) -> Vec<Ticket> {
+    let holder = rig.prepare("SET a2 1, SET b 10");
+    let tickets = lines.iter().map(|line| rig.send(line)).collect();
+    rig.delay(Prepared);
+    assert_eq!(rig.decide(&holder), "ok");
+    tickets
+}
+
+/// Three members of one delegation, whose Decides are on their way.
+fn three_members(rig: &mut Rig) -> Vec<Pending> {
+    let tickets = queue_for_b(rig, &[PAIR; 3]);
+    let prepared = rig.intercept(Prepared);
+    assert_eq!(prepared.len(), 3);
+    tickets.into_iter().zip(prepared).map(|(ticket, it)| rig.hold_decide(ticket, it)).collect()
+}
+
+fn sorted_outputs(rig: &mut Rig, tickets: impl Iterator<Item = Ticket>) -> Vec<String> {
+    let mut outputs: Vec<_> = tickets.map(|it| (rig.wait(it), rig.outputs(it)).1).collect();
+    outputs.sort();
+    outputs
+}
+
+#[test]
+fn members_read_the_counter_in_the_order_in_which_their_anchor_commits_them() {
+    let mut rig = with_fixed_anchors();
+    let members = three_members(&mut rig);
+    for place in [2, 0, 1] {
+        assert_eq!(rig.decide(&members[place]), "ok");
+    }
+    let outputs = [2, 0, 1].map(|place| rig.outputs(members[place].ticket));
+    assert_eq!(outputs, ["11 11", "12 12", "13 13"]);
+}
+
+#[test]
+fn a_member_that_aborts_leaves_no_gap() {
+    let mut rig = with_fixed_anchors();
+    let tickets = queue_for_b(&mut rig, &[PAIR, "IF a GE 99, ADD b 1, GET b", PAIR]);
+    rig.allow(Prepared);
+    let outputs: Vec<_> = tickets.iter().map(|&ticket| rig.outputs(ticket)).collect();
+    assert_eq!(outputs, ["11 11", "aborted: Guard", "12 12"]);
+}
+
+#[test]
+fn one_that_joins_after_others_were_resolved_counts_them_once() {
+    let mut rig = with_fixed_anchors();
+    let members = three_members(&mut rig);
+    assert_eq!(rig.decide(&members[0]), "ok");
+    let late = rig.send(PAIR);
+    assert_eq!(rig.outputs(late), "12 12");
+    assert_eq!([rig.decide(&members[1]), rig.decide(&members[2])], ["ok", "ok"]);
+    assert_eq!(rig.outputs(members[2].ticket), "14 14");
+}
+
+#[test]
+fn nobody_else_changes_the_counter_meanwhile() {
+    let mut rig = with_fixed_anchors();
+    let members = three_members(&mut rig);
+    let others = [ELSEWHERE, "ADD b 100", "ADD a2 1, ADD b 100"].map(|line| rig.send(line));
+    assert_eq!(others.map(|ticket| rig.answer(ticket)), [WAITING; 3]);
+    members.iter().for_each(|member| assert_eq!(rig.decide(member), "ok"));
+    assert_eq!(others.map(|ticket| rig.wait(ticket)), ["ok"; 3]);
+    assert_eq!([rig.outputs(members[2].ticket), rig.run("GET b")], ["13 13", "214"]);
+}
+
+#[test]
+fn an_anchors_new_leader_sends_the_remaining_members_back() {
+    let mut rig = with_fixed_anchors();
+    let members = three_members(&mut rig);
+    assert_eq!(rig.decide(&members[0]), "ok");
+    rig.fail_over('a');
+    members[1..].iter().for_each(|member| drop(rig.decide(member)));
+    let outputs = sorted_outputs(&mut rig, members.iter().map(|it| it.ticket));
+    assert_eq!(outputs, ["11 11", "12 12", "13 13"]);
+}
+
+#[test]
+fn a_participants_new_leader_keeps_the_counter_for_the_members_in_any_order() {
+    let mut rig = with_fixed_anchors();
+    let members = three_members(&mut rig);
+    rig.fail_over('b');
+    let late = rig.send(PAIR);
+    rig.delay(Resolve);
+    members.iter().for_each(|member| assert_eq!(rig.decide(member), "ok"));
+    let mut resolves = rig.intercept(Resolve);
+    assert_eq!(rig.answer(late), WAITING);
+    resolves.reverse();
+    rig.deliver(&resolves);
+    assert_eq!([rig.wait(late), rig.outputs(late)], ["ok", "14 14"]);
+}
+
+#[test]
+fn a_delegation_sells_no_more_than_there_is() {
+    let mut rig = with_fixed_anchors();
+    let buyers = queue_for_b(&mut rig, &["IF b GE 1, ADD b -1, GET b, ADD a 1"; 12]);
+    rig.allow(Prepared);
+    let outputs = sorted_outputs(&mut rig, buyers.into_iter());
+    assert_eq!(outputs[..10].concat(), "0123456789");
+    assert_eq!(outputs[10..], ["aborted: Guard"; 2]);
+}
+
+#[test]
+fn a_member_that_waits_at_its_anchor_for_an_older_attempt_gives_way_to_it() {
+    let mut rig = with_fixed_anchors();
+    rig.delay(Prepare);
+    let older = rig.send("SET a3 1, SET c 5, SET b 5");
+    let prepares = rig.intercept(Prepare);
+    let member = queue_for_b(&mut rig, &[ELSEWHERE])[0];
+    rig.deliver(&prepares);
+    rig.allow(Prepared);
+    assert_eq!([rig.answer(older), rig.answer(member)], [WAITING; 2]);
+    rig.pass(100);
+    assert_eq!([rig.answer(older), rig.outputs(member)], ["ok", "6"]);
+}
