@@ -14,7 +14,7 @@ mod popularity;
 mod queue;
 mod window;
 
-use std::time::Duration;
+use std::{hash::BuildHasher, time::Duration};
 
 use slab::Slab;
 use smallvec::SmallVec;
@@ -41,13 +41,20 @@ const HUGE_WEIGHT: usize = 16 << 20;
 const PAUSE_FACTOR: u32 = 3;
 const MAX_PAUSE: Duration = Duration::from_millis(600);
 
+/// Stands for a key. Two keys with one hash would only share a limit.
+type KeyHash = u64;
+
+fn hash_of(key: &Blob) -> KeyHash {
+    HashMap::<(), ()>::default().hasher().hash_one(key)
+}
+
 /// Something that only so many requests should use at once.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Resource {
     Shard(GroupId),
     /// A key for which requests are waiting in its shard. Reads and writes are limited apart.
     ContendedKey {
-        key: Blob,
+        key: KeyHash,
         is_read: bool,
     },
     /// A hot key, or a field of one, that each attempt must hold alone for two rounds of consensus.
@@ -106,6 +113,8 @@ pub struct Admission {
     pausing: Vec<(Instant, Permit)>,
     popularity: Popularity,
     queued: usize,
+    /// Until when some queue may be overloaded.
+    overloaded_until: Instant,
 }
 
 impl Admission {
@@ -149,11 +158,43 @@ impl Admission {
         if !self.others.is_empty() {
             let first_key = limiters.len();
             for key in keys {
-                let id = self.others.get(&Resource::ContendedKey { key: key.clone(), is_read });
+                let id = self.others.get(&Resource::ContendedKey { key: hash_of(key), is_read });
                 limiters.extend(id.copied().filter(|id| !limiters[first_key..].contains(id)));
             }
         }
         limiters
+    }
+
+    /// Whether any queue is refusing requests on arrival.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overloaded_until
+    }
+
+    /// Whether a request that would have to wait for this limiter is to be refused instead.
+    pub fn refuses<'a>(
+        &mut self,
+        id: LimiterId,
+        keys: impl Iterator<Item = &'a Blob>,
+        tuning: &Tuning,
+        now: Instant,
+    ) -> bool {
+        if !self[id].queue.is_overloaded(now) {
+            return false;
+        }
+        let flow = self.shard_of(id).and_then(|_| self.classify(keys));
+        let Limiter { window, queue, .. } = &mut self[id];
+        // A window's worth is served in about one horizon, and a fixed window's at an unknown pace.
+        let capacity = window.limit().max(tuning.short_queue / 4);
+        let is_full = queue.is_full_for(flow, capacity);
+        if is_full {
+            queue.note_refusal(tuning, now);
+            self.overloaded_until = now + tuning.burst_interval;
+        }
+        is_full
+    }
+
+    fn classify<'a>(&mut self, keys: impl Iterator<Item = &'a Blob>) -> queue::Flow {
+        self.popularity.classify(keys.map(hash_of))
     }
 
     /// The limiter for a resource whose limit does not adapt.
@@ -182,7 +223,7 @@ impl Admission {
         if is_served_in_groups {
             horizon = horizon.max(GROUP_HORIZON);
         }
-        let resource = Resource::ContendedKey { key: key.clone(), is_read };
+        let resource = Resource::ContendedKey { key: hash_of(&key), is_read };
         let known = self.others.get(&resource).copied();
         let id =
             known.unwrap_or_else(|| self.insert(resource, Window::fixed(CONTENDED_KEY_WINDOW)));
@@ -273,7 +314,7 @@ impl Admission {
         tuning: &Tuning,
         now: Instant,
     ) -> Option<QueuePlace> {
-        let flow = self.shard_of(limiter).and_then(|_| self.popularity.classify(keys));
+        let flow = self.shard_of(limiter).and_then(|_| self.classify(keys));
         if self.queued >= tuning.max_requests
             && self[limiter].queue.len_of(flow) >= tuning.short_queue
         {
@@ -323,7 +364,14 @@ impl Admission {
             let outage = self.shard_of(id).and_then(&outage);
             let queue = &mut self[id].queue;
             let timeout = queue.timeout(outage, is_crowded, tuning, now);
+            let before = expired.len();
             queue.expire(timeout, now, |request| expired.push((id, request)));
+            if expired.len() > before {
+                queue.note_refusal(tuning, now);
+            }
+            if queue.is_overloaded(now) {
+                self.overloaded_until = now + tuning.burst_interval;
+            }
             self.list_or_forget(id, now);
         }
         self.queued -= expired.len();

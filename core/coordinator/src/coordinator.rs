@@ -126,6 +126,9 @@ impl Coordinator {
         if self.world.routes.shards() == 0 {
             return self.world.answer(ticket, Answer::Unavailable);
         }
+        if self.refuses_on_arrival(&request, submitted, clock.now()) {
+            return self.world.answer(ticket, Answer::Overloaded);
+        }
         let bulk = bulk_of(&request);
         if !self.has_memory_for(bulk) {
             return self.world.answer(ticket, Answer::Overloaded);
@@ -483,7 +486,10 @@ impl Coordinator {
         }
         probe::reached("a call queues for a hot key or for room");
         self.release_shard_permits(place, |_, _| true);
-        let is_queued = self.enqueue(place, limiter, weight, QueuedFor::TaskPermit, now);
+        let is_refused =
+            self.admission.refuses(limiter, std::iter::empty(), &self.world.tuning, now);
+        let is_queued =
+            !is_refused && self.enqueue(place, limiter, weight, QueuedFor::TaskPermit, now);
         (!is_queued).then(|| self.calls[place].task.shed(Answer::Overloaded, &self.world))
     }
 

@@ -43,7 +43,7 @@ pub const MAX_STRANGER_BYTES: usize = 16 << 10;
 /// Pipelined reads stop joining one request when it has this many steps.
 pub const MAX_MERGED_STEPS: usize = 128;
 /// With this many `ASYNC` commands unanswered, the next waits its turn.
-pub const MAX_ASYNC: usize = 4096;
+pub const MAX_ASYNC: usize = 16_384;
 /// It also waits while their replies would come to this much, judging by the last few.
 pub const MAX_ASYNC_REPLY_BYTES: usize = 4 << 20;
 /// With this much output unsent, a session runs no more commands.

@@ -18,6 +18,7 @@ use crate::{
     admin,
     clients::{self, Clients},
     inquiries::Heard,
+    intake::IntakeBudget,
     mail::{Mail, Notice},
     mailbox::{MAIL, Sleeper},
     meter::Meter,
@@ -36,6 +37,8 @@ const EVENTS_PER_TURN: usize = 1024;
 /// envelope is. All other mail is bounded by its senders.
 const BUSY_MAILBOX: usize = 1 << 16;
 const FULL_MAILBOX: usize = 1 << 18;
+/// The clock is read, and the turn's budget for new requests checked, after this many.
+const CALLS_PER_CHECK: usize = 16;
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 pub struct Driver {
@@ -46,6 +49,7 @@ pub struct Driver {
     scratch: Vec<u8>,
     mail: Vec<Mail>,
     pace: Pace,
+    intake: IntakeBudget,
     winding_down: bool,
     exiting: bool,
     meter: Meter,
@@ -104,6 +108,7 @@ impl Driver {
             scratch: vec![0; SCRATCH],
             mail: Vec::new(),
             pace: Pace::default(),
+            intake: IntakeBudget::default(),
             winding_down: false,
             exiting: false,
             meter: Meter::default(),
@@ -133,7 +138,9 @@ impl Driver {
             }
             self.open_mail(now);
             self.turn(now);
-            if let Some(nap) = self.pace.nap(now, self.post.node.now()) {
+            let ended = self.post.node.now();
+            self.intake.end_turn(ended - now);
+            if let Some(nap) = self.pace.nap(now, ended) {
                 std::thread::sleep(nap);
             }
         }
@@ -157,7 +164,6 @@ impl Driver {
         self.worker.set_slow_threshold(self.post.node.slow_log.threshold());
         self.read_peers(now);
         self.trade_mail(now);
-        self.clients.read(&mut self.scratch, now);
         self.take_calls(now);
         self.trade_mail(now);
         self.work(now);
@@ -232,10 +238,24 @@ impl Driver {
         }
     }
 
-    /// Says whether the worker was given anything.
+    /// Reads clients and starts their requests, while the turn's budget lasts. Says whether the
+    /// worker was given anything.
     fn take_calls(&mut self, now: Instant) -> bool {
         let mut given = false;
-        while let Some((ticket, call)) = self.clients.next_call(now) {
+        while self.clients.may_have_calls() && !self.intake.is_spent() {
+            let began = self.post.node.now();
+            given |= self.take_a_few_calls(now);
+            self.intake.spend(self.post.node.now() - began);
+        }
+        given
+    }
+
+    fn take_a_few_calls(&mut self, now: Instant) -> bool {
+        let mut given = false;
+        for _ in 0..CALLS_PER_CHECK {
+            let Some((ticket, call)) = self.clients.next_call(&mut self.scratch, now) else {
+                continue;
+            };
             let response = match call {
                 Call::Request(request) => {
                     self.worker.handle(now, Input::Request(ticket, request));

@@ -19,6 +19,7 @@ mod door;
 mod driver;
 mod files;
 mod inquiries;
+mod intake;
 mod life;
 mod mail;
 mod mailbox;

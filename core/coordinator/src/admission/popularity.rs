@@ -3,11 +3,7 @@
 //! This is a count-min sketch with two rows, whose counts are halved at intervals. Only requests
 //! that queue are counted, so it costs nothing while there is room for everybody.
 
-use std::hash::BuildHasher;
-
-use tallyport_model::{Blob, HashSet};
-
-use super::queue::Flow;
+use super::{KeyHash, queue::Flow};
 
 const COLUMNS: usize = 1 << 14;
 /// With this many keys between halvings, a column that no popular key falls in holds about four.
@@ -26,11 +22,9 @@ pub struct Popularity {
 
 impl Popularity {
     /// Counts a request's keys, and returns the flow that it belongs to.
-    pub fn classify<'a>(&mut self, keys: impl Iterator<Item = &'a Blob>) -> Flow {
+    pub fn classify(&mut self, keys: impl Iterator<Item = KeyHash>) -> Flow {
         self.counts.resize(2 * COLUMNS, 0);
-        let hasher = HashSet::<()>::default().hasher().clone();
-        let hashes = keys.take(MAX_KEYS).map(|key| hasher.hash_one(key));
-        let (count, hash) = hashes.map(|hash| (self.count(hash), hash)).max()?;
+        let (count, hash) = keys.take(MAX_KEYS).map(|key| (self.count(key), key)).max()?;
         (count >= POPULAR).then_some(hash)
     }
 

@@ -6,9 +6,8 @@
 //! request goes first.
 //!
 //! A burst is waited out. A queue that has not emptied for `Tuning::burst_interval` is overloaded,
-//! and until it does empty, a request that has waited for `Tuning::overload_timeout` is refused.
-//! The refusal is not made sooner because a refusal costs something too: a client that waits is not
-//! sending its request again.
+//! and stays so until it has refused nobody for as long. An overloaded queue takes only as many
+//! requests as will soon be served, and refuses the others on arrival, when that costs least.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -39,7 +38,7 @@ pub struct AdmissionQueue {
     len: usize,
     /// Since when no request has been admitted without waiting.
     standing_since: Option<Instant>,
-    is_overloaded: bool,
+    overloaded_until: Instant,
 }
 
 impl AdmissionQueue {
@@ -111,7 +110,24 @@ impl AdmissionQueue {
 
     /// A request has been admitted, and none is left waiting.
     pub fn note_drained(&mut self) {
-        (self.standing_since, self.is_overloaded) = (None, false);
+        self.standing_since = None;
+    }
+
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overloaded_until
+    }
+
+    /// Whether a request is to be refused on arrival, if the queue should hold about `capacity`.
+    /// The popular flows share that many places, and the ordinary flow has as many of its own.
+    pub fn is_full_for(&self, flow: Flow, capacity: usize) -> bool {
+        let share = if flow.is_some() { capacity / self.popular.len().max(1) } else { capacity };
+        self.len_of(flow) > share
+    }
+
+    pub fn note_refusal(&mut self, tuning: &Tuning, now: Instant) {
+        if self.is_overloaded(now) {
+            self.overloaded_until = now + tuning.burst_interval;
+        }
     }
 
     /// How long a request may wait here. `outage` is how long the destination has had no leader, and
@@ -125,7 +141,7 @@ impl AdmissionQueue {
     ) -> Duration {
         if let Some(outage) = outage {
             // An election is not overload, and its backlog gets the same chance as a burst.
-            (self.standing_since, self.is_overloaded) = (Some(now), false);
+            (self.standing_since, self.overloaded_until) = (Some(now), now);
             return if outage >= tuning.leaderless {
                 3 * tuning.sweep
             } else {
@@ -133,8 +149,10 @@ impl AdmissionQueue {
             };
         }
         let stands = self.standing_since.is_some_and(|since| now - since >= tuning.burst_interval);
-        self.is_overloaded |= stands && is_crowded;
-        if self.is_overloaded { tuning.overload_timeout } else { tuning.queue_timeout }
+        if stands && is_crowded && !self.is_overloaded(now) {
+            self.overloaded_until = now + tuning.burst_interval;
+        }
+        if self.is_overloaded(now) { tuning.overload_timeout } else { tuning.queue_timeout }
     }
 
     /// Takes out every request that has waited for `timeout`.

@@ -64,7 +64,12 @@ impl Window {
             return true;
         }
         self.fade(now);
-        wanted <= self.floor + self.recent as usize
+        wanted <= self.limit()
+    }
+
+    /// How much may be in flight, as of the last look at whether there was room.
+    pub fn limit(&self) -> usize {
+        self.floor + self.recent as usize
     }
 
     /// The share of the limit that is in use.

@@ -2,7 +2,13 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Clock, GroupId, Instant, event::Event, probe, request::Answer};
+use smallvec::SmallVec;
+use tallyport_model::{
+    Clock, GroupId, Instant, Slot,
+    event::Event,
+    probe,
+    request::{Answer, Request},
+};
 
 use super::Coordinator;
 use crate::{Effect, admission::LimiterId, routes::Routes};
@@ -18,6 +24,39 @@ pub struct SheddingEpisode {
 }
 
 impl Coordinator {
+    /// Whether a new request would have to wait in a queue that is overloaded and full. During an
+    /// overload most requests end here, so this spends as little on one as it can.
+    pub(super) fn refuses_on_arrival(
+        &mut self,
+        request: &Request,
+        submitted: Instant,
+        now: Instant,
+    ) -> bool {
+        // A command that has already made one request has been admitted, and should finish.
+        if !self.admission.is_overloaded(now) || submitted < now {
+            return false;
+        }
+        let (steps, is_read) = match request {
+            Request::Read(steps) | Request::MergedRead(steps) => (steps, true),
+            Request::Write { steps, .. } => (steps, false),
+            _ => return false,
+        };
+        let keys = || steps.chunk_by(|a, b| a.key == b.key).map(|run| &run[0].key);
+        let count = self.world.routes.shards();
+        let mut shards: SmallVec<[GroupId; 8]> =
+            keys().map(|key| Slot::of(key).shard(count)).collect();
+        shards.dedup();
+        let limiters = self.admission.limiters_for(shards.into_iter(), keys(), is_read);
+        let fullest = self.admission.fullest(&limiters, 1, now);
+        let is_refused =
+            fullest.is_some_and(|it| self.admission.refuses(it, keys(), &self.world.tuning, now));
+        if is_refused {
+            probe::reached("a request is refused on arrival");
+            self.note_shed(Duration::ZERO, now);
+        }
+        is_refused
+    }
+
     pub(super) fn shed_expired(&mut self, clock: &mut Clock) {
         let (now, world) = (clock.now(), &self.world);
         let outage = |shard| outage(&world.routes, shard, world.tuning.quiet, now);

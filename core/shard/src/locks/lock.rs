@@ -8,7 +8,9 @@ use std::{
     ops::Bound::{Excluded, Unbounded},
 };
 
-use tallyport_model::{Instant, Slot, Timestamp, protocol::Attempt, step::DelegationId, work::Work};
+use tallyport_model::{
+    Instant, Slot, Timestamp, protocol::Attempt, step::DelegationId, work::Work,
+};
 
 use super::{
     HolderStatus, LockHolder, LockRequest, LockResult, LockWaiter, Mode, Owner,
@@ -216,15 +218,18 @@ impl Lock {
         }
     }
 
-    /// A delegation takes no members that come long after its start, so that it always ends.
+    /// A delegation takes no members that come long after its start, so that it always ends. Nor does
+    /// it take a later attempt that was born after its start, whose anchor may have just refused it.
     fn delegation_open_to(
         &self,
         waiter: LockWaiter,
         request: &LockRequest,
         tuning: &Tuning,
     ) -> Option<&Delegation> {
+        let Owner { priority, attempt } = waiter.owner;
         self.delegation.as_ref().filter(|delegation| {
             request.mode == Mode::Delegated
+                && (attempt == priority || attempt.birth <= delegation.id.began)
                 && waiter.anchor == Some(delegation.anchor)
                 && waiter.arrived <= delegation.began + tuning.delegation_interval
         })

@@ -1,7 +1,8 @@
 //! One worker's client connections.
 //!
 //! A connection gets at most one read, one write and a few calls in a turn, however much it has
-//! pipelined, and is not read at all while its replies go untaken. So no client delays another.
+//! pipelined, and is not read at all while its replies go untaken. Connections are served in
+//! rotation, so no client delays another even when a turn has no time for all of them.
 //! Large commands wait in their sockets until there is memory for them; see [`large_requests`].
 //! When a node's connections together hold too much memory, the greediest are closed.
 //!
@@ -12,6 +13,7 @@ mod large_requests;
 mod timing;
 
 use std::{
+    collections::VecDeque,
     io::ErrorKind,
     sync::{
         Arc,
@@ -36,6 +38,12 @@ use crate::{slowlog::SlowLog, socket::Socket};
 const READ_PER_TURN: usize = 64 << 10;
 /// The most calls that one connection may make in a turn, when they are answered at once.
 const CALLS_PER_TURN: u8 = 8;
+/// A connection goes to the back of the rotation after this many `ASYNC` requests.
+const ASYNC_PER_VISIT: u8 = 32;
+/// A request that is refused on arrival hears so only after this long, unless more are behind it.
+/// Reading and answering one request costs as much as serving it, and an overloaded node could
+/// otherwise spend all of its time refusing the same few thousand clients.
+const REFUSAL_DELAY: Duration = Duration::from_millis(50);
 /// What a second try adds to a request's deadline, which leaves it short of the promised 3 seconds.
 const SECOND_TRY: Duration = Duration::from_millis(250);
 /// While this many `ASYNC` requests are in flight, more replies will soon be ready.
@@ -105,8 +113,13 @@ struct Connection {
     gathering: bool,
     /// When the last call was made.
     called: Instant,
-    /// It is on the list of connections to attend to in this turn.
+    /// Until when a refusal is held back.
+    refusal_due: Instant,
+    /// Whether it is in `Clients::listed`, and in `Clients::rotation`.
     listed: bool,
+    in_rotation: bool,
+    /// Whether it has been read in this turn.
+    was_read: bool,
     calls_left: u8,
     /// The client will send no more, but may still be waiting for replies.
     ended: bool,
@@ -122,6 +135,23 @@ impl Connection {
             && !self.ended
             && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
     }
+
+    /// The session's next call that is not `ASYNC`, if it has one.
+    fn start_call(&mut self, ticket: Ticket, now: Instant) -> Option<Call> {
+        let call = self.deferred.take().or_else(|| self.session.poll())?;
+        (self.ticket, self.refusal_due) = (Some(ticket), Instant(0));
+        self.calls_left -= 1;
+        let begun = now.min(std::mem::replace(&mut self.called, now) + SECOND_TRY);
+        Some(match call {
+            Call::Request(request @ Request::Read(_)) if self.session.is_retrying() => {
+                Call::Request(Request::Sequel { begun, request: Box::new(request) })
+            }
+            Call::Request(Request::Read(steps)) if self.session.is_merging() => {
+                Call::Request(Request::MergedRead(steps))
+            }
+            call => call,
+        })
+    }
 }
 
 pub struct Clients {
@@ -131,10 +161,14 @@ pub struct Clients {
     worker: usize,
     policy: Arc<Policy>,
     connections: Slab<Connection>,
-    /// Connections to read, and then to flush, in this turn.
+    /// Connections to flush at the end of this turn.
     listed: Vec<usize>,
-    /// Connections that may have a call to make.
-    to_poll: Vec<usize>,
+    /// Connections that may have input to read or a call to make, with the next at the front.
+    rotation: VecDeque<usize>,
+    /// How many `ASYNC` requests the one at the front has made since it got there.
+    visit_length: u8,
+    /// Connections whose refusals are held back, and until when.
+    refusals: VecDeque<(Instant, usize)>,
     /// Connections whose replies are gathering, and until when.
     gathering: Vec<(Instant, usize)>,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
@@ -167,7 +201,9 @@ impl Clients {
             policy,
             connections: Slab::new(),
             listed: Vec::new(),
-            to_poll: Vec::new(),
+            rotation: VecDeque::new(),
+            visit_length: 0,
+            refusals: VecDeque::new(),
             gathering: Vec::new(),
             farewells: Vec::new(),
             calls: 0,
@@ -189,7 +225,10 @@ impl Clients {
             write_at: Instant(0),
             gathering: false,
             called: Instant(0),
+            refusal_due: Instant(0),
             listed: false,
+            in_rotation: false,
+            was_read: false,
             calls_left: CALLS_PER_TURN,
             ended: false,
             buffered: 0,
@@ -216,90 +255,81 @@ impl Clients {
     pub fn note(&mut self, event: &Event) {
         if let Some(connection) = self.connections.get_mut(event.token().0) {
             connection.socket.note(event);
-            self.list(event.token().0);
+            self.add_to_rotation(event.token().0);
         }
     }
 
-    /// Reads once from each connection that has something, and has room for it.
-    pub fn read(&mut self, scratch: &mut [u8], now: Instant) {
-        for position in 0..self.listed.len() {
-            let key = self.listed[position];
-            let Some(connection) = self.connections.get_mut(key) else { continue };
-            if connection.may_read() {
-                match connection.socket.read(&mut scratch[..READ_PER_TURN]) {
-                    Ok(bytes) => {
-                        connection.input_times.note_read(bytes.len(), &connection.session, now);
-                        connection.session.receive(bytes);
-                    }
-                    Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-                        connection.ended = true;
-                    }
-                    Err(_) => self.close(key),
-                }
-            }
-            self.to_poll.push(key);
-        }
+    /// Whether [`Clients::next_call`] has any connection left to try.
+    pub fn may_have_calls(&self) -> bool {
+        !self.rotation.is_empty() || !self.farewells.is_empty()
     }
 
-    /// The next call that a client has for the node. It must be given one [`Clients::respond`].
-    pub fn next_call(&mut self, now: Instant) -> Option<(Ticket, Call)> {
+    /// Gives the next connection its turn, and returns its call if it makes one. The call must be
+    /// given one [`Clients::respond`].
+    pub fn next_call(&mut self, scratch: &mut [u8], now: Instant) -> Option<(Ticket, Call)> {
         if let Some(request) = self.farewells.pop() {
             return Some((NOBODY, Call::Request(request)));
         }
-        let (ticket, call) = self.poll_connections(now)?;
-        let key = key_of(ticket);
+        let key = self.rotation.pop_front()?;
+        self.connections.get_mut(key)?.in_rotation = false;
+        self.list(key);
+        self.read(key, scratch, now)?;
+        let visit_length = std::mem::take(&mut self.visit_length) + 1;
         let connection = &mut self.connections[key];
-        if let Call::Request(_) = call
-            && let bytes @ 1.. = connection.session.take_large_bytes()
-        {
+        if connection.calls_left == 0 || self.closing {
+            return None;
+        }
+        self.calls += 1;
+        let ticket = Ticket((self.calls << 8 | self.worker as u64) << KEY_BITS | key as u64);
+        if let Some(call) = connection.start_call(ticket, now) {
+            if let Call::Request(request) = &call {
+                let source = (&connection.session, &mut connection.input_times);
+                self.times.start((ticket, request), source, now);
+                self.charge_if_large(key, ticket);
+            }
+            return Some((ticket, call));
+        }
+        let (stub, request) = connection.session.take_async()?;
+        connection.stubs.insert(ticket, stub);
+        let source = (&connection.session, &mut connection.input_times);
+        self.times.start((ticket, &request), source, now);
+        connection.in_rotation = true;
+        self.charge_if_large(key, ticket);
+        if visit_length < ASYNC_PER_VISIT {
+            self.visit_length = visit_length;
+            self.rotation.push_front(key);
+        } else {
+            self.rotation.push_back(key);
+        }
+        Some((ticket, Call::Request(request)))
+    }
+
+    fn charge_if_large(&mut self, key: usize, ticket: Ticket) {
+        let connection = &mut self.connections[key];
+        if let bytes @ 1.. = connection.session.take_large_bytes() {
             self.large_requests.charge(ticket, bytes);
             self.large_requests.dequeue(key, &mut connection.arriving);
         }
-        Some((ticket, call))
     }
 
-    fn poll_connections(&mut self, now: Instant) -> Option<(Ticket, Call)> {
-        while let Some(key) = self.to_poll.pop() {
-            let Some(connection) = self.connections.get_mut(key) else { continue };
-            if connection.calls_left == 0 || self.closing {
-                continue;
-            }
-            let mut new_ticket = || {
-                self.calls += 1;
-                Ticket((self.calls << 8 | self.worker as u64) << KEY_BITS | key as u64)
-            };
-            if let Some(call) = connection.deferred.take().or_else(|| connection.session.poll()) {
-                let ticket = new_ticket();
-                connection.ticket = Some(ticket);
-                connection.calls_left -= 1;
-                let begun = now.min(std::mem::replace(&mut connection.called, now) + SECOND_TRY);
-                let call = match call {
-                    Call::Request(request @ Request::Read(_))
-                        if connection.session.is_retrying() =>
-                    {
-                        Call::Request(Request::Sequel { begun, request: Box::new(request) })
-                    }
-                    Call::Request(Request::Read(steps)) if connection.session.is_merging() => {
-                        Call::Request(Request::MergedRead(steps))
-                    }
-                    call => call,
-                };
-                if let Call::Request(request) = &call {
-                    let source = (&connection.session, &mut connection.input_times);
-                    self.times.start((ticket, request), source, now);
+    /// Reads a connection, if it has room for input and has not been read in this turn. Returns
+    /// nothing if it had to be closed.
+    fn read(&mut self, key: usize, scratch: &mut [u8], now: Instant) -> Option<()> {
+        let connection = &mut self.connections[key];
+        if connection.may_read() && !std::mem::replace(&mut connection.was_read, true) {
+            match connection.socket.read(&mut scratch[..READ_PER_TURN]) {
+                Ok(bytes) => {
+                    connection.input_times.note_read(bytes.len(), &connection.session, now);
+                    connection.session.receive(bytes);
                 }
-                return Some((ticket, call));
-            }
-            if let Some((stub, request)) = connection.session.take_async() {
-                let ticket = new_ticket();
-                connection.stubs.insert(ticket, stub);
-                let source = (&connection.session, &mut connection.input_times);
-                self.times.start((ticket, &request), source, now);
-                self.to_poll.push(key);
-                return Some((ticket, Call::Request(request)));
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => connection.ended = true,
+                Err(_) => {
+                    self.close(key);
+                    return None;
+                }
             }
         }
-        None
+        Some(())
     }
 
     /// If the client has gone, so must a snapshot that was pinned for it.
@@ -310,6 +340,11 @@ impl Clients {
         if let Some(connection) = &mut connection
             && connection.ticket.take_if(|awaited| *awaited == ticket).is_some()
         {
+            let is_refusal = response == Response::Answer(Answer::Overloaded);
+            if is_refusal && connection.calls_left < CALLS_PER_TURN {
+                connection.refusal_due = connection.called + REFUSAL_DELAY;
+                self.refusals.push_back((connection.refusal_due, key));
+            }
             connection.session.respond(response);
         } else if let Some(connection) = connection
             && let Some(stub) = connection.stubs.remove(&ticket)
@@ -321,7 +356,7 @@ impl Clients {
             }
             return;
         }
-        self.to_poll.push(key);
+        self.add_to_rotation(key);
         self.list(key);
     }
 
@@ -334,22 +369,26 @@ impl Clients {
                 self.list(key);
             }
         }
+        while let Some((_, key)) = self.refusals.pop_front_if(|(due, _)| *due <= now) {
+            if self.connections.contains(key) {
+                self.list(key);
+            }
+        }
         let mut listed = std::mem::take(&mut self.listed);
-        listed.retain(|&key| self.flush_one(key, now));
+        listed.drain(..).for_each(|key| self.flush_one(key, now));
         self.listed = listed;
-        self.to_poll.clear();
         self.keep_within_budget();
         self.admit_large_requests(now);
     }
 
     /// Whether some connection has more to do without any further event.
     pub fn is_busy(&self) -> bool {
-        !self.listed.is_empty() || !self.farewells.is_empty()
+        !self.listed.is_empty() || self.may_have_calls()
     }
 
-    /// When some replies will have gathered for long enough, or a large command will have waited.
+    /// When some replies will have waited for long enough, or a large command will have waited.
     pub fn deadline(&self) -> Option<Instant> {
-        self.gathering.iter().map(|&(until, _)| until).chain(self.large_requests.recheck_at).min()
+        self.gathering.iter().chain(self.refusals.front()).map(|&(until, _)| until).chain(self.large_requests.recheck_at).min()
     }
 
     /// Stops taking calls, and says whether all those taken have been answered.
@@ -360,18 +399,16 @@ impl Clients {
             .all(|(_, connection)| connection.ticket.is_none() && connection.stubs.is_empty())
     }
 
-    /// Says whether the connection stays listed for the next turn.
-    fn flush_one(&mut self, key: usize, now: Instant) -> bool {
-        let Some(connection) = self.connections.get_mut(key) else { return false };
+    fn flush_one(&mut self, key: usize, now: Instant) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
         let Connection { socket, session, .. } = connection;
         let gathers = connection.stubs.len() >= WORTH_GATHERING
             && now < connection.write_at
             && (1..FULL_PACKET).contains(&session.output().len());
-        if !gathers {
-            let Ok(written) = socket.write(session.output()) else {
-                self.close(key);
-                return false;
-            };
+        if now < connection.refusal_due && !self.closing {
+            // It is listed again when the refusal is due.
+        } else if !gathers {
+            let Ok(written) = socket.write(session.output()) else { return self.close(key) };
             session.written(written);
             if written > 0 {
                 connection.write_at = now + GATHER_FOR;
@@ -396,14 +433,15 @@ impl Clients {
         let session = &connection.session;
         let idle = !session.is_waiting() && session.output().is_empty();
         if session.is_finished() || connection.ended && idle {
-            self.close(key);
-            return false;
+            return self.close(key);
         }
         self.buffered = self.buffered - connection.buffered + session.buffered_bytes();
         connection.buffered = session.buffered_bytes();
         connection.calls_left = CALLS_PER_TURN;
-        connection.listed = has_more || may_read;
-        connection.listed
+        (connection.listed, connection.was_read) = (false, false);
+        if has_more || may_read {
+            self.add_to_rotation(key);
+        }
     }
 
     /// While the node is over its budget, closes connections that hold more than an even share.
@@ -427,6 +465,12 @@ impl Clients {
                 tracing::warn!(bytes, so_far, "closed a client: buffers are full; raise --memory");
             }
             self.close(key);
+        }
+    }
+
+    fn add_to_rotation(&mut self, key: usize) {
+        if !std::mem::replace(&mut self.connections[key].in_rotation, true) {
+            self.rotation.push_back(key);
         }
     }
 

@@ -46,6 +46,15 @@ impl Node {
         client
     }
 
+    fn next_call(&mut self, now: Instant) -> Option<(Ticket, Call)> {
+        while self.clients.may_have_calls() {
+            if let Some(call) = self.clients.next_call(&mut self.scratch, now) {
+                return Some(call);
+            }
+        }
+        None
+    }
+
     /// Like the real driver, it sleeps until an event unless a connection says that it is busy.
     fn serve_until_only(&mut self, connections: usize) {
         let mut events = Events::with_capacity(16);
@@ -54,8 +63,7 @@ impl Node {
             self.poll.poll(&mut events, Some(limit)).unwrap();
             assert!(limit.is_zero() || !events.is_empty(), "a connection was forgotten");
             events.iter().for_each(|event| self.clients.note(event));
-            self.clients.read(&mut self.scratch, Instant(0));
-            while let Some((ticket, call)) = self.clients.next_call(Instant(0)) {
+            while let Some((ticket, call)) = self.next_call(Instant(0)) {
                 let Call::Request(Request::Read(steps) | Request::MergedRead(steps)) = call else {
                     panic!("{call:?}")
                 };
@@ -115,17 +123,16 @@ fn a_read_that_is_retried_alone_does_not_get_its_time_over_again() {
     let (first, _) = loop {
         node.poll.poll(&mut events, None).unwrap();
         events.iter().for_each(|event| node.clients.note(event));
-        node.clients.read(&mut node.scratch, Instant(0));
-        if let Some(call) = node.clients.next_call(at(1)) {
+        if let Some(call) = node.next_call(at(1)) {
             break call;
         }
     };
     let snapshot = Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil] };
     node.clients.respond(first, Response::Answer(snapshot));
-    let (mut ticket, _) = node.clients.next_call(at(1)).expect("the other two, together");
+    let (mut ticket, _) = node.next_call(at(1)).expect("the other two, together");
     let mut refuse = |now| {
         node.clients.respond(ticket, Response::Answer(Answer::Unavailable));
-        let (next, Call::Request(request)) = node.clients.next_call(now).unwrap() else { panic!() };
+        let (next, Call::Request(request)) = node.next_call(now).unwrap() else { panic!() };
         ticket = next;
         request
     };
@@ -155,8 +162,7 @@ fn async_replies_gather_for_a_moment_while_many_more_are_due() {
     while tickets.len() < 3 * WORTH_GATHERING {
         node.poll.poll(&mut events, None).unwrap();
         events.iter().for_each(|event| node.clients.note(event));
-        node.clients.read(&mut node.scratch, Instant(0));
-        tickets.extend(std::iter::from_fn(|| Some(node.clients.next_call(Instant(0))?.0)));
+        tickets.extend(std::iter::from_fn(|| Some(node.next_call(Instant(0))?.0)));
     }
     let mut is_held_after = |answers: usize, now| {
         for ticket in tickets.drain(..answers) {

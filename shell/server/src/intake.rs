@@ -1,0 +1,65 @@
+//! How much of a turn a worker spends on taking in new requests.
+//!
+//! Even refusing a request takes time, so clients could keep a worker from all else by sending
+//! enough of them. Each turn therefore gives them a share of the time that its other work took:
+//! Raft, the shards and the requests that are already under way. What does not fit stays in the
+//! sockets, where it costs nothing, and the connections take their turns in rotation.
+
+use std::time::Duration;
+
+/// A turn may spend this long on new requests however little else it has to do.
+const LEAST: Duration = Duration::from_micros(250);
+/// Otherwise it may spend this fraction of the time that other work has lately taken.
+const OTHER_WORK_DIVISOR: u32 = 2;
+/// But never longer than this, since everything else waits meanwhile.
+const MOST: Duration = Duration::from_millis(4);
+
+/// The time that this turn may still spend on new requests.
+pub struct IntakeBudget {
+    allowance: Duration,
+    spent: Duration,
+}
+
+impl Default for IntakeBudget {
+    fn default() -> IntakeBudget {
+        IntakeBudget { allowance: LEAST, spent: Duration::ZERO }
+    }
+}
+
+impl IntakeBudget {
+    pub fn spend(&mut self, time: Duration) {
+        self.spent += time;
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.spent >= self.allowance
+    }
+
+    /// Sets the next turn's allowance, given how long this one took in all.
+    pub fn end_turn(&mut self, length: Duration) {
+        let other_work = length.saturating_sub(std::mem::take(&mut self.spent));
+        // Turns vary, and what a long one did not use should not be lost to the short ones after it.
+        let smoothed = (self.allowance * 3 + other_work / OTHER_WORK_DIVISOR) / 4;
+        self.allowance = smoothed.clamp(LEAST, MOST);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn endless_requests_take_a_third_of_a_busy_worker() {
+        let (mut budget, mut intake) = (IntakeBudget::default(), Duration::ZERO);
+        let other_work = Duration::from_millis(2);
+        for _ in 0..100 {
+            intake = Duration::ZERO;
+            while !budget.is_spent() {
+                budget.spend(Duration::from_micros(10));
+                intake += Duration::from_micros(10);
+            }
+            budget.end_turn(intake + other_work);
+        }
+        assert!(intake.abs_diff(other_work / 2) <= Duration::from_micros(10), "{intake:?}");
+    }
+}
