@@ -13,6 +13,11 @@ use tallyport_model::Instant;
 /// However slow a destination is when it is not loaded, the horizon is no longer than this.
 const LONGEST_HORIZON: Duration = Duration::from_millis(250);
 
+/// A network that has become slower is believed after one or two of these.
+const LATENCY_PERIOD: Duration = Duration::from_secs(2);
+/// The quickest work is a read of one round trip, and a transaction's anchor waits for about four.
+const ROUND_TRIPS_PER_PERMIT: u32 = 4;
+
 pub struct Window {
     in_flight: usize,
     floor: usize,
@@ -23,8 +28,28 @@ pub struct Window {
     horizon: Duration,
     /// Set if the horizon follows the destination's latency.
     target_delay: Option<Duration>,
-    /// The smoothed latency of work that had little else in front of it.
-    bare_latency: Duration,
+    bare_latency: BareLatency,
+}
+
+/// How long the destination takes when nothing is queued: the least recent latency of work that had
+/// little else of ours in front of it. An average would rise with the very queue that it is to limit.
+#[derive(Default)]
+struct BareLatency {
+    /// The least in the current period and in the one before. A period without samples is skipped.
+    current: Option<Duration>,
+    previous: Option<Duration>,
+    period_began: Instant,
+}
+
+impl BareLatency {
+    /// Takes a sample, and returns the estimate.
+    fn update(&mut self, sample: Duration, now: Instant) -> Duration {
+        if now - self.period_began >= LATENCY_PERIOD {
+            (self.previous, self.period_began) = (self.current.take(), now);
+        }
+        let least = *self.current.insert(self.current.map_or(sample, |least| least.min(sample)));
+        self.previous.map_or(least, |previous| previous.min(least))
+    }
 }
 
 impl Window {
@@ -36,7 +61,7 @@ impl Window {
             faded_at: Instant(0),
             horizon: Duration::ZERO,
             target_delay: None,
-            bare_latency: Duration::ZERO,
+            bare_latency: BareLatency::default(),
         }
     }
 
@@ -80,7 +105,7 @@ impl Window {
     /// Returns whether so little is in flight that this work's latency will be the bare one.
     pub fn acquire(&mut self, weight: usize) -> bool {
         self.in_flight += weight;
-        self.in_flight <= 2 * self.floor
+        self.in_flight <= self.floor
     }
 
     pub fn release(&mut self, weight: usize) {
@@ -94,10 +119,8 @@ impl Window {
         self.fade(now);
         self.recent += 1.0;
         if let (Some(sample), Some(target)) = (bare_latency, self.target_delay) {
-            // One stall must not pass for a slow network, so a sample counts for only so much.
-            let sample = sample.min(2 * self.bare_latency + target / 2);
-            self.bare_latency = (self.bare_latency * 15 + sample) / 16;
-            self.horizon = (target + 2 * self.bare_latency).min(LONGEST_HORIZON);
+            let distance = ROUND_TRIPS_PER_PERMIT * self.bare_latency.update(sample, now);
+            self.horizon = (target + distance).min(LONGEST_HORIZON);
         }
     }
 
@@ -153,6 +176,6 @@ mod tests {
     #[test]
     fn distance_is_not_taken_for_overload() {
         let (rate, latency) = saturate(100, 60);
-        assert!(rate == 100 && latency < 180, "{rate} at {latency} ms");
+        assert!(rate == 100 && latency < 300, "{rate} at {latency} ms");
     }
 }
