@@ -44,7 +44,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(600);
 /// Stands for a key. Two keys with one hash would only share a limit.
 type KeyHash = u64;
 
-fn hash_of(key: &Blob) -> KeyHash {
+fn hash_of(key: &[u8]) -> KeyHash {
     HashMap::<(), ()>::default().hasher().hash_one(key)
 }
 
@@ -151,7 +151,7 @@ impl Admission {
     pub fn limiters_for<'a>(
         &self,
         shards: impl Iterator<Item = GroupId>,
-        keys: impl Iterator<Item = &'a Blob>,
+        keys: impl Iterator<Item = &'a [u8]>,
         is_read: bool,
     ) -> Limiters {
         let mut limiters: Limiters = shards.map(Admission::shard).collect();
@@ -174,7 +174,7 @@ impl Admission {
     pub fn refuses<'a>(
         &mut self,
         id: LimiterId,
-        keys: impl Iterator<Item = &'a Blob>,
+        keys: impl Iterator<Item = &'a [u8]>,
         tuning: &Tuning,
         now: Instant,
     ) -> bool {
@@ -193,7 +193,7 @@ impl Admission {
         is_full
     }
 
-    fn classify<'a>(&mut self, keys: impl Iterator<Item = &'a Blob>) -> queue::Flow {
+    fn classify<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>) -> queue::Flow {
         self.popularity.classify(keys.map(hash_of))
     }
 
@@ -310,7 +310,7 @@ impl Admission {
         &mut self,
         limiter: LimiterId,
         request: Queued,
-        keys: impl Iterator<Item = &'a Blob>,
+        keys: impl Iterator<Item = &'a [u8]>,
         tuning: &Tuning,
         now: Instant,
     ) -> Option<QueuePlace> {

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Blob, GroupId, Slot,
+    GroupId, Slot,
     step::{Output, Step},
 };
 
@@ -65,9 +65,9 @@ impl Parts {
     }
 
     /// The keys that the steps name. One that several steps in a row name is given once.
-    pub fn keys(&self) -> impl Iterator<Item = &Blob> {
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
         let runs = self.parts.iter().flat_map(|part| part.steps.chunk_by(|a, b| a.key == b.key));
-        runs.map(|run| &run[0].key)
+        runs.map(|run| &*run[0].key)
     }
 
     /// How many outputs the whole request has.

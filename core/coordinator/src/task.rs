@@ -1,7 +1,7 @@
 //! The kinds of work that a request can be. Each takes replies, is polled, and says where it stands.
 
 use tallyport_model::{
-    Blob, Clock, GroupId, Instant,
+    Clock, GroupId, Instant,
     protocol::{Attempt, ToCoordinator},
     request::{Answer, Request},
 };
@@ -138,7 +138,7 @@ impl Task {
         }
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = &Blob> {
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
         self.parts().into_iter().flat_map(Parts::keys)
     }
 

@@ -134,6 +134,10 @@ impl Desk {
         self.coordinator.set_slow_threshold(threshold);
     }
 
+    pub fn coordinator_mut(&mut self) -> &mut Coordinator {
+        &mut self.coordinator
+    }
+
     pub fn coordinator(&self) -> &Coordinator {
         &self.coordinator
     }

@@ -170,6 +170,17 @@ impl Worker {
         self.around.desk.set_slow_threshold(threshold);
     }
 
+    /// Whether it is worth asking [`Worker::refuses`] about new requests.
+    pub fn is_shedding(&self, now: Instant) -> bool {
+        self.around.desk.coordinator().is_shedding(now)
+    }
+
+    /// Whether the driver should answer `OVERLOADED` to a request for these keys, and spare itself
+    /// the cost of making it. Calling it is optional.
+    pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
+        self.around.desk.coordinator_mut().refuses(keys, is_read, now)
+    }
+
     /// Changes what the leaders' caches may hold between them, which at first is `Config::memory`.
     pub fn allow_cache(&mut self, bytes: usize) {
         self.cache_allowance = bytes;

@@ -40,6 +40,7 @@ mod shape;
 pub use access::Policy;
 pub use call::{Call, Fact, Location, Moment, Response};
 pub use client::Stub;
+pub use commands::overlap::LoadShedder;
 pub use commands::slowlog::{RequestSummary, SlowLogCall, SlowLogResponse, SlowRequest};
 pub use outcome::explain;
 pub use rules::{Hasher, Password, Rule, UserEdit};

@@ -46,9 +46,7 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
         Answer::Survey(_) | Answer::Pinned(_) | Answer::Reports(_) => {
             panic!("{answer:?} is no outcome")
         }
-        Answer::Overloaded | Answer::Outdated => {
-            "OVERLOADED this request had no effect; back off and send it again"
-        }
+        Answer::Overloaded | Answer::Outdated => OVERLOADED,
         Answer::Unknown => {
             "UNKNOWN this request may or may not take effect; if it has an ID, send it again or ask OUTCOME"
         }
@@ -155,3 +153,5 @@ fn reply_to_each(shapes: &[Shape], outputs: &[Output], replies: &mut Replies) {
     replies.array(shapes.len());
     shape::deal(shapes, outputs).for_each(|(shape, own)| shape.reply(own, replies));
 }
+
+pub const OVERLOADED: &str = "OVERLOADED this request had no effect; back off and send it again";

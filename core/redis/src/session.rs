@@ -13,7 +13,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    Call, Policy, RequestSummary, Response,
+    Call, LoadShedder, Policy, RequestSummary, Response,
     access::{Access, NOT_LOGGED_IN},
     block::Block,
     client::{Awaited, Client, Stub},
@@ -162,6 +162,27 @@ impl Session {
         }
         self.client.reads.clear();
         self.parser.unmark();
+    }
+
+    /// Answers `OVERLOADED` to up to `most` of the next `ASYNC` commands, for as long as `refuses`
+    /// says so, and returns how many. Calling it is optional, and only makes those answers cheaper.
+    pub fn shed_async(&mut self, most: usize, refuses: &mut LoadShedder) -> usize {
+        let client = &self.client;
+        let is_busy = client.awaited.is_some() || client.overlap.uncollected.is_some();
+        if is_busy || client.closing || client.block.open || client.access.user_name().is_none() {
+            return 0;
+        }
+        let mut refused = 0;
+        while refused < most
+            && !self.is_output_full()
+            && let Some(Frame::Command(words)) = self.parser.peek()
+            && is(&words[0], "async")
+            && overlap::refuse_if_overloaded(&mut self.client, words.skip(1), refuses)
+        {
+            self.parser.consume();
+            refused += 1;
+        }
+        refused
     }
 
     /// The `ASYNC` request that [`Session::poll`] has stopped at. Poll again after taking it.

@@ -12,7 +12,7 @@ use tallyport_model::{
     Envelope, HashMap, Instant, NodeId, disk::DiskRequest, placement::ShardMap, request::Ticket,
 };
 use tallyport_node::{Effect, Input, Worker};
-use tallyport_redis::{Call, Location, Moment, Response};
+use tallyport_redis::{Call, LoadShedder, Location, Moment, Response};
 
 use crate::{
     admin,
@@ -253,7 +253,11 @@ impl Driver {
     fn take_a_few_calls(&mut self, now: Instant) -> bool {
         let mut given = false;
         for _ in 0..CALLS_PER_CHECK {
-            let Some((ticket, call)) = self.clients.next_call(&mut self.scratch, now) else {
+            let is_shedding = self.worker.is_shedding(now);
+            let mut refuses = |keys: &[&[u8]], is_read| self.worker.refuses(keys, is_read, now);
+            let shedder = is_shedding.then_some(&mut refuses as &mut LoadShedder);
+            let Some((ticket, call)) = self.clients.next_call(&mut self.scratch, shedder, now)
+            else {
                 continue;
             };
             let response = match call {

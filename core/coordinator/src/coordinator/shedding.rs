@@ -24,8 +24,19 @@ pub struct SheddingEpisode {
 }
 
 impl Coordinator {
-    /// Whether a new request would have to wait in a queue that is overloaded and full. During an
-    /// overload most requests end here, so this spends as little on one as it can.
+    /// Whether any requests are being refused on arrival.
+    pub fn is_shedding(&self, now: Instant) -> bool {
+        self.admission.is_overloaded(now)
+    }
+
+    /// Whether a request for these keys is to be answered `OVERLOADED` by the caller, without being
+    /// submitted. It is counted as if it had been.
+    pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
+        let is_refused = self.has_no_room_for(|| keys.iter().copied(), is_read, now);
+        self.world.counters.overloaded += u64::from(is_refused);
+        is_refused
+    }
+
     pub(super) fn refuses_on_arrival(
         &mut self,
         request: &Request,
@@ -33,7 +44,7 @@ impl Coordinator {
         now: Instant,
     ) -> bool {
         // A command that has already made one request has been admitted, and should finish.
-        if !self.admission.is_overloaded(now) || submitted < now {
+        if !self.is_shedding(now) || submitted < now {
             return false;
         }
         let (steps, is_read) = match request {
@@ -41,7 +52,18 @@ impl Coordinator {
             Request::Write { steps, .. } => (steps, false),
             _ => return false,
         };
-        let keys = || steps.chunk_by(|a, b| a.key == b.key).map(|run| &run[0].key);
+        let keys = || steps.chunk_by(|a, b| a.key == b.key).map(|run| &*run[0].key);
+        self.has_no_room_for(keys, is_read, now)
+    }
+
+    /// Whether a new request would have to wait in a queue that is overloaded and full. During an
+    /// overload most requests end here, so this spends as little on one as it can.
+    fn has_no_room_for<'a, Keys: Iterator<Item = &'a [u8]>>(
+        &mut self,
+        keys: impl Fn() -> Keys,
+        is_read: bool,
+        now: Instant,
+    ) -> bool {
         let count = self.world.routes.shards();
         let mut shards: SmallVec<[GroupId; 8]> =
             keys().map(|key| Slot::of(key).shard(count)).collect();

@@ -7,12 +7,13 @@
 
 use tallyport_model::request::Request;
 
-use super::{Run, resolve};
+use super::{Keys, Run, resolve, txn};
 use crate::{
     Call, Response,
     client::{Awaited, Client, Stub},
     error::Result,
     inquiry::DEFERRED,
+    outcome::OVERLOADED,
     plan::Plan,
     resp::{Arguments, integer},
 };
@@ -34,6 +35,41 @@ pub fn begin(client: &mut Client, arguments: Arguments) -> Result {
         }
     }
     Ok(())
+}
+
+/// Answers `OVERLOADED` if the node would, without the cost of compiling the command. `arguments`
+/// are those of `ASYNC`. Returns whether it did; if not, the command must be run as usual.
+pub fn refuse_if_overloaded(
+    client: &mut Client,
+    arguments: Arguments,
+    refuses: &mut LoadShedder,
+) -> bool {
+    let is_refused = arguments.len() > 2 && would_be_refused(arguments.skip(1), refuses);
+    let Some(number) = is_refused.then(|| integer(&arguments[0]).ok()).flatten() else {
+        return false;
+    };
+    head_reply(client, number);
+    client.replies.fixed_error(OVERLOADED);
+    true
+}
+
+/// Given a request's keys and whether it only reads, says whether the node has no room for it.
+pub type LoadShedder<'a> = dyn FnMut(&[&[u8]], bool) -> bool + 'a;
+
+fn would_be_refused(words: Arguments, refuses: &mut LoadShedder) -> bool {
+    let (Ok(command), arguments) = (resolve(words), words.skip(1)) else { return false };
+    let is_read = matches!(command.run, Run::Read(_));
+    if command.keys == Keys::First {
+        return refuses(&[&arguments[0]], is_read);
+    }
+    let mut keys = Vec::with_capacity(8);
+    match command.keys {
+        Keys::All => keys.extend(arguments.iter()),
+        Keys::EveryOther => keys.extend(arguments.iter().step_by(2)),
+        Keys::Clauses if txn::find_keys(arguments, &mut keys).is_some() => {}
+        _ => return false,
+    }
+    refuses(&keys, is_read)
 }
 
 pub fn finish(client: &mut Client, Stub(place): Stub, response: Response) {

@@ -74,6 +74,27 @@ pub fn compile(arguments: Arguments) -> Result<(Vec<Step>, Label)> {
     Ok((plan.steps, Label { id, fingerprint: words.fingerprint.0, memo: Blob::default() }))
 }
 
+/// Finds the keys that the clauses name, without compiling them. It stops at a malformed clause.
+pub fn find_keys<'a>(arguments: Arguments<'a>, keys: &mut Vec<&'a [u8]>) -> Option<()> {
+    let mut place = 1;
+    while let Some(word) = arguments.get(place) {
+        let &(_, (verb, on_field)) =
+            CLAUSES.iter().find(|(name, _)| word.eq_ignore_ascii_case(name.as_bytes()))?;
+        let key = arguments.get(place + 1)?;
+        if keys.last() != Some(&key) {
+            keys.push(key);
+        }
+        place += 2 + usize::from(on_field);
+        place += match verb {
+            Verb::Get | Verb::Delete => 0,
+            Verb::Add | Verb::Set => 1,
+            // Every comparison's name has two letters, and the other tests take no operand.
+            Verb::If => 1 + usize::from(arguments.get(place)?.len() == 2),
+        };
+    }
+    Some(())
+}
+
 fn clause(words: &mut Words, plan: &mut Plan) -> Result {
     let (verb, on_field) = words.keyword(&CLAUSES)?;
     let key = words.operand()?;

@@ -45,6 +45,11 @@ impl Replies {
         self.line(b'+', status.as_bytes());
     }
 
+    /// An error whose text is known to have no line break.
+    pub fn fixed_error(&mut self, error: &'static str) {
+        self.line(b'-', error.as_bytes());
+    }
+
     pub fn error(&mut self, error: impl Into<Error>) {
         // A line break would let the rest of the text pass for another reply.
         self.line(b'-', error.into().0.replace(['\r', '\n'], " ").as_bytes());

@@ -28,7 +28,7 @@ use tallyport_model::{
     HashMap, Instant,
     request::{Answer, Request, Ticket},
 };
-use tallyport_redis::{Call, Policy, Response, Session, Stub};
+use tallyport_redis::{Call, LoadShedder, Policy, Response, Session, Stub};
 
 use self::large_requests::{Arriving, LargeRequests};
 use self::timing::{InputTimes, RequestTimes};
@@ -266,7 +266,12 @@ impl Clients {
 
     /// Gives the next connection its turn, and returns its call if it makes one. The call must be
     /// given one [`Clients::respond`].
-    pub fn next_call(&mut self, scratch: &mut [u8], now: Instant) -> Option<(Ticket, Call)> {
+    pub fn next_call(
+        &mut self,
+        scratch: &mut [u8],
+        shedder: Option<&mut LoadShedder>,
+        now: Instant,
+    ) -> Option<(Ticket, Call)> {
         if let Some(request) = self.farewells.pop() {
             return Some((NOBODY, Call::Request(request)));
         }
@@ -278,6 +283,13 @@ impl Clients {
         let connection = &mut self.connections[key];
         if connection.calls_left == 0 || self.closing {
             return None;
+        }
+        if let Some(refuses) = shedder.filter(|_| connection.deferred.is_none()) {
+            let most = ASYNC_PER_VISIT.into();
+            if connection.session.shed_async(most, refuses) == most {
+                self.add_to_rotation(key);
+                return None;
+            }
         }
         self.calls += 1;
         let ticket = Ticket((self.calls << 8 | self.worker as u64) << KEY_BITS | key as u64);

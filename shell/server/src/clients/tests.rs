@@ -48,7 +48,7 @@ impl Node {
 
     fn next_call(&mut self, now: Instant) -> Option<(Ticket, Call)> {
         while self.clients.may_have_calls() {
-            if let Some(call) = self.clients.next_call(&mut self.scratch, now) {
+            if let Some(call) = self.clients.next_call(&mut self.scratch, None, now) {
                 return Some(call);
             }
         }
