@@ -219,7 +219,7 @@ impl Admission {
         now: Instant,
     ) -> (LimiterId, Option<Event>) {
         // Its permits are held through all of a transaction's rounds, and a shard's through one.
-        let mut horizon = 2 * self[Admission::shard(shard)].window.horizon();
+        let mut horizon = 6 * self[Admission::shard(shard)].window.horizon();
         if is_served_in_groups {
             horizon = horizon.max(GROUP_HORIZON);
         }

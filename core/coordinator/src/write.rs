@@ -146,13 +146,17 @@ impl Write {
         }
         if let Phase::Preparing { .. } = self.phase {
             // Never wait for a shard that may have no leader while holding keys on the others.
+            let is_unanswered = |part: &Part| part.sent.is_some() && part.outputs.is_none();
             let lost =
-                |part: &Part| part.outputs.is_none() && world.is_due(part.shard, part.sent, now);
+                |part: &Part| is_unanswered(part) && world.is_due(part.shard, part.sent, now);
             if late || self.participants().any(lost) {
                 probe::reached("a Prepare goes unanswered");
                 self.abandon(world, now);
-            } else if self.participants().any(|part| part.is_waiting) {
-                self.check_guards(world, clock);
+            } else {
+                self.send_prepares(world, now);
+                if self.participants().any(|part| part.is_waiting) {
+                    self.check_guards(world, clock);
+                }
             }
         }
         if let Phase::Resting { until } = self.phase {
@@ -240,6 +244,12 @@ impl Write {
     /// differently deadlock, so close rivals are ranked by shard, on which everybody agrees.
     fn choose_anchor(&self, hot: &[Hot], world: &World) -> usize {
         let parts = &self.parts.parts;
+        // Counters that are read back on several shards are held by groups of attempts, and a
+        // deadlock between groups is dear. Taking them in order of shard avoids it, whatever the heat.
+        let counters = (0..parts.len()).filter(|&place| reads_back_counter(&parts[place].steps));
+        if counters.clone().nth(1).is_some() {
+            return counters.max_by_key(|&place| parts[place].shard).expect("there are two");
+        }
         let bar = hot.iter().map(|it| it.heat * u64::from(world.tuning.rivalry)).max();
         let rivals = hot.iter().filter(|it| Some(it.heat * 100) >= bar).map(|it| it.place);
         let cost = |&place: &usize| {
@@ -282,14 +292,6 @@ impl Write {
             // Attempts that name their anchor alike can share a counter that they read back.
             anchor: Slot::first_of(self.parts.parts[anchor].shard, world.routes.shards()),
         };
-        for (place, part) in self.parts.parts.iter_mut().enumerate() {
-            if place != anchor {
-                let label = self.label.as_ref().filter(|_| self.receipt == Some(place));
-                let (steps, id) = (part.steps.clone(), label.map(|label| label.id.clone()));
-                let message = ToShard::Prepare { contender, participant: part.slot, steps, id };
-                part.sent = world.send(part.shard, message, now);
-            }
-        }
         if self.parts.parts.len() > 1 {
             // Asked for now, the answer will be here by the time that the Prepares are.
             let since = earlier(now, world.tuning.majority_ttl);
@@ -297,6 +299,27 @@ impl Write {
         }
         (self.is_wounded, self.guard_check) = (false, None);
         self.phase = Phase::Preparing { contender, above: attempt.birth, since: now };
+        self.send_prepares(world, now);
+    }
+
+    /// Sends the Prepares that are due. They all leave together, except that counters which are read
+    /// back are taken one after another, in order of shard. See [`Write::choose_anchor`].
+    fn send_prepares(&mut self, world: &mut World, now: Instant) {
+        let Phase::Preparing { contender, .. } = self.phase else { return };
+        if self.participants().all(|part| part.sent.is_some()) {
+            return;
+        }
+        let counters = self.participants().filter(|part| reads_back_counter(&part.steps));
+        let next_counter = counters.filter(|part| part.outputs.is_none()).map(|it| it.shard).min();
+        for (place, part) in self.parts.parts.iter_mut().enumerate() {
+            let is_due = || next_counter == Some(part.shard) || !reads_back_counter(&part.steps);
+            if place != self.anchor && part.sent.is_none() && is_due() {
+                let label = self.label.as_ref().filter(|_| self.receipt == Some(place));
+                let (steps, id) = (part.steps.clone(), label.map(|label| label.id.clone()));
+                let message = ToShard::Prepare { contender, participant: part.slot, steps, id };
+                part.sent = world.send(part.shard, message, now);
+            }
+        }
     }
 
     pub fn has_conditions(&self) -> bool {
@@ -563,6 +586,14 @@ impl Write {
         seal.doubt = self.doubt;
         Progress::Sealing(Box::new(seal))
     }
+}
+
+/// Whether a step returns the value of a counter to which it, or the step before it, adds.
+fn reads_back_counter(steps: &[Step]) -> bool {
+    let is_add = |step: &Step| matches!(step.op, Op::Add { .. });
+    let reads = |step: &Step| step.answered && step.is_counter_operation();
+    let after_add = |it: &[Step]| is_add(&it[0]) && it[0].key == it[1].key && reads(&it[1]);
+    steps.iter().any(|step| is_add(step) && step.answered) || steps.windows(2).any(after_add)
 }
 
 fn earlier(instant: Instant, by: Duration) -> Instant {

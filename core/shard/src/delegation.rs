@@ -137,7 +137,7 @@ impl Leader {
         }
         self.serial += 1;
         let name = DelegationId { began: clock.reading(), serial: self.serial };
-        let delegation = Delegation { id: name, anchor, base, began: clock.now() };
+        let delegation = Delegation { id: name, anchor, base };
         self.locks.delegate(id, delegation);
         delegation
     }

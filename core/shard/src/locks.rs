@@ -4,9 +4,10 @@
 //! locks the key in an intention mode, so every lock can be judged by itself from a small matrix of
 //! [modes](Mode). Adds share a counter by [escrow].
 //!
-//! A request yields to every holder and to every *older* waiter, so the oldest never starves. The
-//! exception is a request that will hold nothing, such as an anchor's: it passes those that will,
-//! because it is done in an instant and delays none of them.
+//! A request yields to every holder and to every *older* waiter, so the oldest never starves. There
+//! are two exceptions. A request that will hold nothing, such as an anchor's, passes those that will,
+//! because it is done in an instant and delays none of them. And when a lock is granted, everybody
+//! who is waiting for it in the same mode joins in, as in a phase-fair reader-writer lock.
 //!
 //! No operation here looks at more than a few holders or waiters, unless it ends the wait of each
 //! one that it looks at. A key with thousands of them therefore costs no more for each request than
@@ -105,6 +106,14 @@ pub struct LockWaiter {
     /// For one that will, its anchor.
     pub anchor: Option<Slot>,
     pub arrived: Instant,
+    /// Whether it has had to wait yet.
+    pub is_queued: bool,
+}
+
+impl LockWaiter {
+    fn queued_before(&self, time: Instant) -> bool {
+        self.is_queued && self.arrived <= time
+    }
 }
 
 /// What the table knows about an intent. Change it only through [`LockTable::update`].
@@ -160,9 +169,9 @@ impl LockTable {
         self.get(&id).is_some_and(Lock::has_writer).then_some(id)
     }
 
-    pub fn grant(&mut self, holder: &LockHolder, requests: &[LockRequest]) {
+    pub fn grant(&mut self, holder: &LockHolder, requests: &[LockRequest], now: Instant) {
         for request in requests {
-            self.locks.entry(request.lock.clone()).or_default().add_holder(holder, request);
+            self.locks.entry(request.lock.clone()).or_default().add_holder(holder, request, now);
         }
     }
 

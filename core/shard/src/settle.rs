@@ -135,7 +135,7 @@ impl Leader {
         let commits_above = (logged_in == 0).then_some(Timestamp(0));
         let owner = Owner { priority, attempt };
         let holder = LockHolder { owner, status: HolderStatus::Running, commits_above };
-        self.locks.grant(&holder, &requests);
+        self.locks.grant(&holder, &requests, arrived);
         // An inherited intent has already stood through an election.
         let suspect_at = arrived + self.tuning.suspicion / if logged_in == 0 { 4 } else { 1 };
         let intent = Intent {

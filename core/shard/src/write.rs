@@ -17,7 +17,7 @@ use crate::{
     cache::{Sleeper, Stamp},
     delegation,
     ledger::{OwedReceipt, Record},
-    locks::{LockRequest, LockWaiter, Mode, Owner},
+    locks::{Lock, LockRequest, LockWaiter, Mode, Owner},
     plan::{Limits, Plan, Trial},
 };
 
@@ -89,7 +89,13 @@ impl Job {
             Task::Prepare(contender, _) => Some(contender.anchor),
             _ => None,
         };
-        LockWaiter { owner, holds: self.holds(), anchor, arrived: self.arrived }
+        LockWaiter {
+            owner,
+            holds: self.holds(),
+            anchor,
+            arrived: self.arrived,
+            is_queued: self.is_queued,
+        }
     }
 }
 
@@ -196,7 +202,10 @@ impl Leader {
             }
             let (number, heat) = key.heat.count(job.arrived);
             let anchored = matches!(job.task, Task::Decide(_));
-            if heat >= self.tuning.hot && (!anchored || number.is_multiple_of(HOT_REMINDER)) {
+            // However few want it exclusively, they hold up all the rest if they are not anchored.
+            let is_hot =
+                heat >= self.tuning.hot || self.locks.get(lock).is_some_and(Lock::is_crowded);
+            if is_hot && (!anchored || number.is_multiple_of(HOT_REMINDER)) {
                 let message = ToCoordinator::Hot { key: key.name.clone(), heat };
                 self.outbox.send(Effect::Reply { to: job.from, message });
             }

@@ -18,6 +18,7 @@ use super::{
 };
 use crate::Tuning;
 
+const CROWD: usize = 16;
 const LAST_ATTEMPT: Attempt = Attempt { birth: Timestamp(u64::MAX), incarnation: u64::MAX };
 const LAST_OWNER: Owner = Owner { priority: LAST_ATTEMPT, attempt: LAST_ATTEMPT };
 
@@ -30,15 +31,16 @@ pub type WaiterClass = (bool, Mode);
 pub struct Delegation {
     pub id: DelegationId,
     pub anchor: Slot,
-    /// The counter's value when the first of them was granted it, and the time then.
+    /// The counter's value when the first of them was granted it.
     pub base: i64,
-    pub began: Instant,
 }
 
 /// The state of one key or field that is held or waited for.
 #[derive(Default)]
 pub struct Lock {
     holders: BTreeSet<(HolderStatus, Mode, Owner)>,
+    /// When it last went from being free to being held.
+    held_since: Instant,
     /// How many holders there are in each mode.
     held: [u32; Mode::ALL.len()],
     /// What the holders that share a counter add up to.
@@ -126,7 +128,10 @@ impl Lock {
         Mode::ALL.into_iter().filter(|&mode| self.is_held_in(mode))
     }
 
-    pub(super) fn add_holder(&mut self, holder: &LockHolder, request: &LockRequest) {
+    pub(super) fn add_holder(&mut self, holder: &LockHolder, request: &LockRequest, now: Instant) {
+        if !self.is_held() {
+            self.held_since = now;
+        }
         self.held[request.mode as usize] += 1;
         if let Some(escrow) = request.shared_escrow() {
             self.pool.add(escrow);
@@ -182,9 +187,9 @@ impl Lock {
         counter: impl FnOnce() -> Option<i64>,
         tuning: &Tuning,
     ) -> LockResult {
-        // Those that were waiting when a delegation began join it, however many are older.
-        let was_waiting = |delegation: &Delegation| waiter.arrived <= delegation.began;
-        let joins = self.delegation_open_to(waiter, request, tuning).is_some_and(was_waiting);
+        // All that were waiting when the lock was taken may share it, however many others are older.
+        // So the longer the queue is, the more are served in each turn of the lock.
+        let joins = self.is_held_in(request.mode) && waiter.queued_before(self.held_since);
         if !joins && self.has_older_waiter(waiter, request.mode) {
             return LockResult::Waits;
         }
@@ -231,7 +236,7 @@ impl Lock {
             request.mode == Mode::Delegated
                 && (attempt == priority || attempt.birth <= delegation.id.began)
                 && waiter.anchor == Some(delegation.anchor)
-                && waiter.arrived <= delegation.began + tuning.delegation_interval
+                && waiter.arrived <= self.held_since + tuning.delegation_interval
         })
     }
 
@@ -261,6 +266,11 @@ impl Lock {
     /// The oldest sleeper of the first class that comes after `done`.
     pub fn next_sleeper(&self, done: Option<WaiterClass>) -> Option<(WaiterClass, Owner)> {
         first_after(&self.sleepers, done)
+    }
+
+    /// Whether many transactions are holding it or waiting for it at once.
+    pub fn is_crowded(&self) -> bool {
+        self.holders.len() + self.waiters.len() >= CROWD
     }
 
     /// How many writers and readers are waiting.

@@ -222,14 +222,23 @@ impl Leader {
         }
     }
 
-    /// Lets whoever waits for a lock that has changed go on, readers first.
+    /// Lets whoever waits for a lock that has changed go on. Readers and jobs that will hold nothing
+    /// go first, on all of those locks, since any other job may lock them out again.
     pub(crate) fn wake_waiters(&mut self, clock: &mut Clock) {
-        while let Some(id) = self.locks.take_lock_to_wake() {
-            for (position, call) in self.locks.take_unblocked_readers(&id) {
-                self.unblock_reader(call, position, clock);
+        let mut for_holders = Vec::new();
+        loop {
+            if let Some(id) = self.locks.take_lock_to_wake() {
+                for (position, call) in self.locks.take_unblocked_readers(&id) {
+                    self.unblock_reader(call, position, clock);
+                }
+                self.wake_sleepers(&id, false, clock);
+                for_holders.push(id);
+            } else if let Some(id) = for_holders.pop() {
+                self.wake_sleepers(&id, true, clock);
+                self.wake_delegates(&id, clock);
+            } else {
+                return;
             }
-            self.wake_sleepers(&id, clock);
-            self.wake_delegates(&id, clock);
         }
     }
 
@@ -241,9 +250,11 @@ impl Leader {
     }
 
     /// Takes each class of sleepers in order of priority, as far as the first that must sleep on.
-    fn wake_sleepers(&mut self, id: &LockId, clock: &mut Clock) {
-        let mut done = None;
-        while let Some((class, owner)) = self.locks.get(id).and_then(|it| it.next_sleeper(done)) {
+    fn wake_sleepers(&mut self, id: &LockId, holds: bool, clock: &mut Clock) {
+        let mut done = holds.then_some((false, Mode::Exclusive));
+        while let Some((class, owner)) = self.locks.get(id).and_then(|it| it.next_sleeper(done))
+            && class.0 == holds
+        {
             let job = &self.jobs[&owner.attempt];
             let request = &job.requests[job.sleeps_on.expect("it is among the sleepers")];
             let sleeps_on = match self.check_lock(job, request) {

@@ -4,10 +4,10 @@ use tallyport_model::request::Ticket;
 
 use crate::rig::{Kind::*, Pending, Rig, WAITING};
 
-/// Its anchor is `a`. It returns a serial number from each of two shards.
-const PAIR: &str = "ADD a 1, GET a, ADD b 1, GET b";
-/// Its anchor is `c`.
-const ELSEWHERE: &str = "SET c a-value-long-enough-to-make-this-the-anchor, ADD b 1, GET b";
+/// Its anchor is `c`. It returns a serial number from each of two shards.
+const PAIR: &str = "ADD c 1, GET c, ADD b 1, GET b";
+/// Its anchor is `d`.
+const ELSEWHERE: &str = "SET d a-value-long-enough-to-make-this-the-anchor, ADD b 1, GET b";
 
 /// No key counts as hot, so none becomes an anchor for that reason.
 fn with_fixed_anchors() -> Rig {
@@ -51,7 +51,8 @@ fn members_read_the_counter_in_the_order_in_which_their_anchor_commits_them() {
 #[test]
 fn a_member_that_aborts_leaves_no_gap() {
     let mut rig = with_fixed_anchors();
-    let tickets = queue_for_b(&mut rig, &[PAIR, "IF a GE 99, ADD b 1, GET b", PAIR]);
+    let tickets =
+        queue_for_b(&mut rig, &[PAIR, "IF c GE 99, ADD c 1, GET c, ADD b 1, GET b", PAIR]);
     rig.allow(Prepared);
     let outputs: Vec<_> = tickets.iter().map(|&ticket| rig.outputs(ticket)).collect();
     assert_eq!(outputs, ["11 11", "aborted: Guard", "12 12"]);
@@ -84,7 +85,7 @@ fn an_anchors_new_leader_sends_the_remaining_members_back() {
     let mut rig = with_fixed_anchors();
     let members = three_members(&mut rig);
     assert_eq!(rig.decide(&members[0]), "ok");
-    rig.fail_over('a');
+    rig.fail_over('c');
     members[1..].iter().for_each(|member| drop(rig.decide(member)));
     let outputs = sorted_outputs(&mut rig, members.iter().map(|it| it.ticket));
     assert_eq!(outputs, ["11 11", "12 12", "13 13"]);
@@ -106,6 +107,16 @@ fn a_participants_new_leader_keeps_the_counter_for_the_members_in_any_order() {
 }
 
 #[test]
+fn counters_on_several_shards_are_taken_in_order_of_shard() {
+    let mut rig = with_fixed_anchors();
+    let holder = rig.prepare("SET a 1, SET b 10");
+    let triple = rig.send("ADD d 1, GET d, ADD c 1, GET c, ADD b 1, GET b");
+    assert_eq!((rig.report('b').waiting, rig.report('c').open_intents), (1, 0));
+    assert_eq!([rig.decide(&holder), rig.outputs(triple)], ["ok", "1 11 11"]);
+    assert_eq!(rig.report('d').counters.prepares, 0);
+}
+
+#[test]
 fn a_delegation_sells_no_more_than_there_is() {
     let mut rig = with_fixed_anchors();
     let buyers = queue_for_b(&mut rig, &["IF b GE 1, ADD b -1, GET b, ADD a 1"; 12]);
@@ -119,7 +130,7 @@ fn a_delegation_sells_no_more_than_there_is() {
 fn a_member_that_waits_at_its_anchor_for_an_older_attempt_gives_way_to_it() {
     let mut rig = with_fixed_anchors();
     rig.delay(Prepare);
-    let older = rig.send("SET a3 1, SET c 5, SET b 5");
+    let older = rig.send("SET a3 1, SET d 5, SET b 5");
     let prepares = rig.intercept(Prepare);
     let member = queue_for_b(&mut rig, &[ELSEWHERE])[0];
     rig.deliver(&prepares);

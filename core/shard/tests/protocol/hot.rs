@@ -71,6 +71,23 @@ fn the_losers_of_a_race_do_not_wait_their_turn_for_its_other_hot_keys() {
 }
 
 #[test]
+fn when_a_counter_is_granted_to_adds_all_that_are_waiting_share_it() {
+    let mut rig = Rig::tuned(|it| it.shard.hot = u32::MAX);
+    let holder = rig.prepare("SET a 1, SET b 1");
+    let lines = ["ADD a 1, ADD b 1", "SET a2 1, SET b 5", "ADD a 1, ADD b 1", "ADD a 1, ADD b 1"];
+    let tickets = lines.map(|line| rig.send(line));
+    rig.delay(Prepared);
+    assert_eq!(rig.decide(&holder), "ok");
+    // One that comes later waits its turn, so the writer does not starve.
+    rig.pass(1);
+    let late = rig.send(lines[0]);
+    assert_eq!((rig.report('b').open_intents, rig.report('b').waiting), (3, 2));
+    rig.allow(Prepared);
+    assert!(tickets.into_iter().chain([late]).all(|ticket| rig.answer(ticket) == "ok"));
+    assert_eq!(rig.run("GET b"), "6");
+}
+
+#[test]
 fn a_write_that_will_hold_nothing_passes_those_that_will() {
     let mut rig = Rig::new();
     let holder = rig.prepare("SET a 1, SET b 1");
