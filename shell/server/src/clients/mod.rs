@@ -400,7 +400,12 @@ impl Clients {
 
     /// When some replies will have waited for long enough, or a large command will have waited.
     pub fn deadline(&self) -> Option<Instant> {
-        self.gathering.iter().chain(self.refusals.front()).map(|&(until, _)| until).chain(self.large_requests.recheck_at).min()
+        self.gathering
+            .iter()
+            .chain(self.refusals.front())
+            .map(|&(until, _)| until)
+            .chain(self.large_requests.recheck_at)
+            .min()
     }
 
     /// Stops taking calls, and says whether all those taken have been answered.

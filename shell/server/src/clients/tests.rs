@@ -186,8 +186,7 @@ impl Node {
         let limit = Duration::from_millis(if self.clients.is_busy() { 0 } else { 5 });
         self.poll.poll(&mut events, Some(limit)).unwrap();
         events.iter().for_each(|event| self.clients.note(event));
-        self.clients.read(&mut self.scratch, now);
-        let calls = std::iter::from_fn(|| Some(self.clients.next_call(now)?.0)).collect();
+        let calls = std::iter::from_fn(|| Some(self.next_call(now)?.0)).collect();
         self.clients.flush(now);
         calls
     }
