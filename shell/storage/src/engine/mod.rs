@@ -230,6 +230,15 @@ impl Engine {
     }
 }
 
+/// A sync that finds no space is a failed sync like any other. RocksDB tells us only in words.
+fn is_out_of_space(error: &rocksdb::Error) -> bool {
+    let text = error.as_ref();
+    let is_sync =
+        ["While fsync", "While fdatasync", "While sync"].iter().any(|it| text.contains(it));
+    (text.contains("No space left") && !is_sync)
+        || error.kind() == rocksdb::ErrorKind::CompactionTooLarge
+}
+
 /// `CURRENT` only names the manifest. If it names none that exists, it is pointed at the oldest: a
 /// newer one may be unfinished. The checks that follow show whether that was right.
 fn restore_current(path: &Path) -> Result<(), OpenError> {
@@ -242,11 +251,6 @@ fn restore_current(path: &Path) -> Result<(), OpenError> {
         directory::write_durably(&path.join("CURRENT"), oldest)?;
     }
     Ok(())
-}
-
-fn is_out_of_space(error: &rocksdb::Error) -> bool {
-    error.as_ref().contains("No space left")
-        || error.kind() == rocksdb::ErrorKind::CompactionTooLarge
 }
 
 fn reading(tier: ReadTier) -> ReadOptions {
