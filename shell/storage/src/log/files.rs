@@ -36,6 +36,8 @@ pub(crate) struct LogFile {
     files: Files,
     /// Where the file would end, if it had been cut although it is read-only.
     cut_at: AtomicU64,
+    /// It was synced and closed, so it cannot have a torn end.
+    is_finished: bool,
 }
 
 /// A place in a file that others are reading too.
@@ -73,9 +75,10 @@ impl FileSystem for Files {
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        let writable = permission == Permission::ReadWrite && self.access == Access::ReadWrite;
+        let is_finished = permission == Permission::ReadOnly;
+        let writable = !is_finished && self.access == Access::ReadWrite;
         let file = File::options().read(true).write(writable).open(path)?;
-        Ok(LogFile { file, files: self.clone(), cut_at: u64::MAX.into() })
+        Ok(LogFile { file, files: self.clone(), cut_at: u64::MAX.into(), is_finished })
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -97,6 +100,11 @@ impl FileSystem for Files {
 
 impl Handle for LogFile {
     fn truncate(&self, offset: usize) -> io::Result<()> {
+        if self.is_finished {
+            // raft-engine would cut off the bad write, and then panic at the gap before the next.
+            let detail = "log: the last write of an earlier file fails its checksum";
+            self.files.notifier.stop(DiskError::Damaged(detail.into()));
+        }
         if self.files.access == Access::ReadOnly {
             self.cut_at.store(offset as u64, Relaxed);
         }

@@ -127,6 +127,21 @@ fn no_flipped_bit_in_the_log_goes_unnoticed() {
 }
 
 #[test]
+fn a_bad_last_write_in_an_earlier_file_is_damage() {
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    for index in 1..=3 {
+        rig.append(1, Discard::Nothing, vec![entry(1, index, 70 << 10)]);
+    }
+    drop(rig);
+    let path = files(dir.path(), "raftlog").remove(1);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_damaged(dir.path());
+}
+
+#[test]
 fn a_missing_log_file_is_damage() {
     for missing in 0..3 {
         let dir = scratch();
