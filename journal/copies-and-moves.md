@@ -1,0 +1,48 @@
+# Telling a copy from a move
+
+## The problem
+
+A node's name and its cluster's ID are in its files, so a copy has them too. A staging cluster that was made by copying three directories dialled the
+addresses in its stored map, was believed, found its disks old, and joined the original. A copy of one running node took over that node's address and
+its links. Yet a node must be able to move to a new address, and so must a whole cluster, and the files cannot say which has happened.
+
+## Options
+
+These were argued, and only the last was built.
+
+| option | verdict |
+|---|---|
+| Refuse a greeting while the node of that name is connected. | It does nothing while the original is restarting, and each worker knows only its own links. |
+| Refuse every change of address without a flag. | Safe, but a node whose address changes at each restart could not run. |
+| Dial only `--join` until the map has the node's new address. | The copy's own map soon has it, and still holds the original's addresses for the rest. |
+| Give each cluster a name that the operator must change for a copy. | A copied configuration file defeats it. |
+| **Run under a temporary name until `--join` has shown which it is.** | Built. |
+
+## What a node does at a new address
+
+Its record holds the peer address at which it last ran. If that has changed, it greets as a stranger, runs no replica, and asks only its `--join`. So it
+can take nobody's links, and the handshake needed no new rule.
+
+- **A member answers.** The member passes the question on to the node of that name, and the newcomer also asks its former address. If that node answers,
+  the newcomer records that it is a duplicate, and exits. The record matters, since a supervisor would restart it until the original happened to be down.
+  If nobody claims the name for 2 seconds, it has moved. Files that look copied wait for 8, in case their original is restarting.
+- **All the members have moved.** The cluster takes a new ID, which every frame carries, so it and any original refuse each other for ever. The ID is a
+  hash of the old ID and one member's new address, so that nodes which decide at the same time agree.
+- **Only some have moved.** They wait. A majority would be enough for the copy to work, but then a rolling move could split from its last node.
+  `--new-cluster NAME` is the operator's word that there are no more.
+
+A clone that advertises its original's address has not moved at all. So before a node opens its port it greets its own advertised address, unless that is
+the port itself, and it exits if a node answers.
+
+## What went wrong
+
+- A cluster made with `--new-cluster` never served. Its files were copies, so they waited for the missing member to vouch for them. The flag now vouches.
+- Its planner went on inviting the missing member, at the original's address, where an empty replacement might have accepted. A member that is left
+  behind now has no address.
+- An old copy that is let in while its original is down announces its address before it is found old, and peers would have gone on dialling that. They
+  now go back to the map's address when a dial fails.
+
+## What is not solved
+
+A copy whose `--join` names the original cluster, while its own original is silent and has written nothing since, is a move by all the evidence. It takes
+the node's place, and the original rejoins as a new node.

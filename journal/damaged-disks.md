@@ -1,0 +1,76 @@
+# A node never deletes data on its own judgment
+
+## The problem
+
+A node that found its disk damaged or old erased it, and rejoined as a new member. Its only guard was that `--join` named some other address. That is
+right if faults are independent, and they are not. An outside review lost whole clusters to one second of failing syncs and to one missing 16-byte file
+on each node, and lost the last copy to one flipped bit. Any error that was not on a short list counted as damage. The simulator missed all of this,
+because it harmed only one disk at a time.
+
+## What happens now
+
+| the node finds | it does |
+|---|---|
+| an error that is not a failed check of stored bytes | It exits and keeps its files. See [failed-syncs](failed-syncs.md). |
+| one replica damaged | It stops that replica and keeps its data. |
+| the engine damaged, or a replica old | It starts again with compaction off, and runs the replicas that are sound. |
+| nothing usable | It runs on a temporary empty disk, under a temporary name, only to ask the others. |
+
+In the last two cases it asks every second for a roll call. When every group has a leader and a caught-up majority on nodes that report no damage, it moves
+its files to `quarantine/` and rejoins as a new node. It deletes them when the cluster is healthy. None of these states is stored, so a restart tries the files afresh.
+
+## Options
+
+These were argued, and only the last was built.
+
+| option | verdict |
+|---|---|
+| Exit, and wait for an operator. | Safe, but one bad disk among healthy peers must heal with no operator step. |
+| Set the files aside at once, and rejoin. | Nothing is deleted, but a fault on two nodes turns both into new members, and an operator must put their files back by hand. |
+| Erase once a majority answers. | That majority may have damage that nothing has read yet. Copying from it is what reads it. |
+| **Ask first, set aside on a majority's word, and delete when all is rebuilt.** | A fault on several nodes moves nothing. It needs room for two copies for a while, so a full disk deletes on the majority's word. |
+
+Only the files' own cluster may answer, and a set in quarantine is named for it. Otherwise a slip in `--join` would let any healthy cluster release them.
+
+## Every path that deletes data
+
+| path | whose judgment |
+|---|---|
+| a directory without `IDENTITY` was cleared | It was the node's own. Now there are two copies of that file, and a directory is cleared only if `IDENTITY.draft` shows that it never served. |
+| a damaged or old directory was erased | It was the node's own, or one leader's. Now it is a roll call's, as above. |
+| a damaged replica was dropped at once | It was the node's own. Now it stays until the map drops it. The planner replaces it on the same node only after its leader has noticed its silence and still has a sound majority. |
+| raft-engine cut its log at the first bad write | It was the library's, before any check had run. Now the log is first opened read-only, and is cut only if what goes was never acknowledged. |
+| RocksDB deleted the tables that a short manifest did not list | The same. It is first opened read-only, and `WITNESS` now records its newest table too. |
+| a replica that the map no longer lists is dropped | The map's group, after the shard's leader has committed a membership without it. Unchanged. |
+| rows without a record in the log are deleted at the start | This finishes such a drop, and the log has just been proved whole. Unchanged. |
+| a follower's rows are wiped to take a snapshot | Its leader's, which holds later committed rows. Unchanged. Until the copy ends, the follower is of no use to `tallyport recover`. |
+| log entries are trimmed | Only those that the engine has flushed. Unchanged. |
+
+## The last copy
+
+A damaged table stops only the replicas that read it. But a compaction that meets it stops all of RocksDB's writes, which is why compaction is turned off.
+
+All shards share the log, and raft-engine reads nothing after a bad write. Keeping the part before the damage was argued: one flipped bit would then cost
+every shard its latest entries. `tallyport salvage` instead reads the files itself and keeps every write whose checksum passes. In its test a flipped
+bit costs at most the one replica whose write it is in. In real use one write often holds entries of several shards, and each of those loses what
+follows, unless its rows already have it. The command is never run by the node, since it gives up acknowledged entries.
+
+## `chown`
+
+Restored files were recognised by their change time, which `chown` and `chmod` also set. The seal now records inodes and birth times, which they leave
+alone. A restore that overwrites files in place keeps those too, and its times look exactly like a `chown`'s. So the seal is also renamed, at each
+start and stop and every 5 seconds of writing, and such a restore brings back an earlier name. A copy that is fresher than that goes unnoticed, which the
+change time would have caught. Renaming more often was argued: a tool that copies a running node would keep finding that a file had vanished.
+
+## What went wrong
+
+- Opening read-only pretends that each change succeeds. raft-engine also cuts off a bad last write in an *earlier* file, and it then panicked at the gap.
+  Flipping bits near the ends of a real node's log files aborted it in 16 of 60 starts. That cut is now reported as damage.
+- Once a damaged replica could run again after a restart, a restored disk could be vouched for while that replica was stopped and had not been checked.
+  This was found by reading. The disk now stays suspect while any replica is stopped.
+- The first seed to fail was the simulator's own mistake: it gave a new node an empty `--join` while all the members ran under temporary names.
+
+## Tests
+
+The simulator has two new faults. `FailingSyncs` strikes several disks or all of them. `PassingDamage` makes several seem damaged, in any of three ways,
+and then restarts their nodes. It never takes files out of quarantine, so a node that gives its files up too soon fails the final audit.
