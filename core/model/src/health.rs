@@ -109,7 +109,7 @@ impl Cause {
 impl fmt::Display for Slowness {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let what = match self.cause {
-            Cause::Pauses => "its process keeps pausing: a round trip takes up to",
+            Cause::Pauses => "its process keeps pausing: it is held up for as much as",
             Cause::Delay => "its network is delayed or congested: a round trip takes at least",
             Cause::Jitter => "its network is lossy or congested: a round trip takes up to",
             Cause::Bandwidth => "its network has little bandwidth: a large message takes",

@@ -170,6 +170,8 @@ pub struct Report {
     /// The bytes of log entries that its replicas hold in memory.
     pub log_memory: usize,
     pub disk_full: bool,
+    /// Its neighbours find this node slow, so it is kept from leading.
+    pub slow: bool,
     /// It was told to drain, and turns requests away.
     pub draining: bool,
     pub requests_in_flight: usize,

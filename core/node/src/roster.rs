@@ -242,6 +242,10 @@ impl Roster {
         self.disk_usage = usage;
     }
 
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.slow_nodes.contains(&node)
+    }
+
     pub fn set_slow_nodes(&mut self, nodes: Vec<NodeId>) {
         self.touch_all().for_each(|replica| replica.set_slow_nodes(&nodes));
         self.slow_nodes = nodes;

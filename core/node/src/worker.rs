@@ -199,6 +199,7 @@ impl Worker {
             counters: Counters { answers: desk.coordinator().counters(), ..post.counters },
             log_memory: self.roster.log_budget.used(),
             disk_full: self.roster.is_disk_full(),
+            slow: self.roster.is_slow(post.node),
             draining: desk.is_closed(),
             requests_in_flight: desk.coordinator().in_flight(),
             hot_keys: desk.coordinator().hot_keys(post.now()),

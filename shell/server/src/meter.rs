@@ -33,6 +33,7 @@ pub struct Tally {
     pub open_intents: u64,
     pub oldest_intent: Duration,
     pub disk_full: bool,
+    pub slow: bool,
     pub draining: bool,
     pub pulse: Pulse,
 }
@@ -80,6 +81,7 @@ impl Meter {
             in_flight: report.requests_in_flight as u64,
             disk_full: report.disk_full,
             log_memory: report.log_memory as u64,
+            slow: report.slow,
             draining: report.draining,
             pulse: std::mem::take(&mut self.tally.pulse),
             ..Tally::default()

@@ -71,7 +71,22 @@ pub fn lateness(sample: Sample, others: &[Sample], own: Load, padded: bool) -> O
     if others.is_empty() || sample.load.saturated {
         return None;
     }
-    late_answers(sample, others, own, padded).or_else(|| late_syncs(sample, others, own))
+    long_pauses(sample, others, own)
+        .or_else(|| late_answers(sample, others, own, padded))
+        .or_else(|| late_syncs(sample, others, own))
+}
+
+/// A node's own measure of its pauses stays clear when load makes every round trip long.
+fn long_pauses(sample: Sample, others: &[Sample], own: Load) -> Option<Slowness> {
+    let loads = others.iter().map(|other| other.load).chain([own]);
+    let usual = median(loads.map(|load| load.paused.get()))?;
+    let measured = sample.load.paused;
+    let limit = 2 * usual + ROUND_TRIP_MARGIN + sample.delay_from_work();
+    (measured.get() > limit).then_some(Slowness {
+        cause: Cause::Pauses,
+        measured,
+        others: usual.into(),
+    })
 }
 
 fn late_answers(sample: Sample, others: &[Sample], own: Load, padded: bool) -> Option<Slowness> {

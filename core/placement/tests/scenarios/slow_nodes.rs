@@ -112,6 +112,16 @@ fn a_node_that_is_late_because_of_its_own_work_is_not_slow() {
 }
 
 #[test]
+fn a_node_that_keeps_pausing_is_found_although_load_makes_every_answer_late() {
+    let mut cluster = Detectors::of(&Rig::formed(3));
+    cluster.loads.fill(Load { working: millis(150).into(), ..Load::default() });
+    cluster.loads[0] = Load { paused: millis(190).into(), ..Load::default() };
+    cluster.delays = vec![millis(300), millis(150), millis(150)];
+    cluster.run(seconds(4));
+    assert_eq!(cluster.found_slow(), [(0, Cause::Pauses)]);
+}
+
+#[test]
 fn a_disk_is_slow_only_beside_disks_that_write_as_much() {
     for (log_rate, expected) in [(1 << 20, vec![(0, Cause::Disk)]), (10 << 20, vec![])] {
         let mut cluster = Detectors::of(&Rig::formed(3));

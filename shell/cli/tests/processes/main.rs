@@ -21,6 +21,7 @@ mod recovery;
 mod rig;
 mod session;
 mod settings;
+mod slow_nodes;
 mod slowlog;
 mod tls;
 mod users;

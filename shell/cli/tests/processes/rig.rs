@@ -120,6 +120,15 @@ impl Cluster {
         }
     }
 
+    pub fn signal(&self, node: usize, signal: Signal) {
+        kill_process(self.nodes[node].pid.expect("it is up"), signal).unwrap();
+    }
+
+    pub fn http_address(&self, node: usize) -> &str {
+        let mut words = self.nodes[node].command.split(' ').skip_while(|word| *word != "--http");
+        words.nth(1).expect("`dev` gives every node one")
+    }
+
     /// Sends SIGTERM, and returns when the node is gone.
     pub fn stop(&mut self, node: usize) {
         kill_process(self.nodes[node].pid.expect("it is up"), Signal::TERM).unwrap();

@@ -33,6 +33,7 @@ pub enum Promise {
     NoEffect,
     Answered,
     Recovers,
+    SlowNodeEvicted,
     NoPanic,
 }
 

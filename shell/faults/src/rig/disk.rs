@@ -78,6 +78,15 @@ impl Volume {
         run(Command::new("fsfreeze").arg("--freeze").arg(&self.path))
     }
 
+    /// Freezes the volume, or with `false` thaws it, from any thread.
+    pub fn freezer(&self) -> impl Fn(bool) + Send + use<> {
+        let path = self.path.clone();
+        move |freeze| {
+            let action = if freeze { "--freeze" } else { "--unfreeze" };
+            _ = run(Command::new("fsfreeze").arg(action).arg(&path));
+        }
+    }
+
     pub fn thaw(&self) -> Result<()> {
         run(Command::new("fsfreeze").arg("--unfreeze").arg(&self.path))
     }

@@ -23,6 +23,7 @@ use crate::{
     history::{Absence, Moment},
 };
 use disk::Volume;
+pub use network::Impairment;
 use network::Network;
 
 pub const MEMORY_MIB: u64 = 512;
@@ -168,6 +169,12 @@ impl Cluster {
             Pid::from_child(self.processes[node].as_ref().context("it is down")?),
             signal,
         )?)
+    }
+
+    /// Sends signals to the node's present process, from any thread.
+    pub fn signaller(&self, node: usize) -> impl Fn(Signal) + Send + use<> {
+        let pid = self.processes[node].as_ref().map(Pid::from_child);
+        move |signal| _ = pid.map(|pid| kill_process(pid, signal))
     }
 
     pub fn decommission(&mut self, node: usize) -> Result<()> {

@@ -14,6 +14,20 @@ use std::{
     time::Duration,
 };
 
+/// What ails all the links of one node.
+#[derive(Clone, Copy)]
+pub enum Impairment {
+    /// What it sends is held for between once and twice this long.
+    Delay(Duration),
+    /// This share of the packets to and from it is lost. A proxy cannot lose a packet, so it does
+    /// what TCP then does: it stalls the connection, one time in four for a whole timeout.
+    Loss(f64),
+    /// Each of its connections carries this many bytes a second in each direction.
+    Narrow(u32),
+}
+
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+
 #[derive(Default)]
 pub struct Network {
     /// Each node's advertised address, in order.
@@ -23,6 +37,7 @@ pub struct Network {
     /// New connections from the first node of a pair to the second are closed at once.
     refusals: RwLock<HashSet<(usize, usize)>>,
     delay: RwLock<Duration>,
+    impaired: RwLock<Option<(usize, Impairment)>>,
     closed: AtomicBool,
 }
 
@@ -64,7 +79,25 @@ impl Network {
         *self.delay.write().unwrap() = delay;
     }
 
+    pub fn impair(&self, node: usize, impairment: Impairment) {
+        *self.impaired.write().unwrap() = Some((node, impairment));
+    }
+
+    /// How long the impairment holds up these bytes on their way from one node to another.
+    fn hindrance(&self, (from, to): (usize, usize), bytes: usize) -> Duration {
+        let impaired = self.impaired.read().unwrap().filter(|&(it, _)| it == from || it == to);
+        match impaired {
+            Some((node, Impairment::Delay(delay))) if node == from => delay,
+            Some((_, Impairment::Loss(share))) if fastrand::f64() < share / 4.0 => {
+                RETRANSMISSION_TIMEOUT
+            }
+            Some((_, Impairment::Narrow(rate))) => Duration::from_secs(bytes as u64) / rate,
+            _ => Duration::ZERO,
+        }
+    }
+
     pub fn heal(&self) {
+        *self.impaired.write().unwrap() = None;
         self.cuts.write().unwrap().clear();
         self.refusals.write().unwrap().clear();
         self.slow(Duration::ZERO);
@@ -106,7 +139,7 @@ impl Network {
         loop {
             let length = source.read(&mut buffer).unwrap_or(0);
             let delay = *self.delay.read().unwrap();
-            sleep(delay);
+            sleep(delay + self.hindrance(way, length));
             while self.cuts.read().unwrap().contains(&way) {
                 sleep(Duration::from_millis(10));
             }

@@ -9,6 +9,7 @@ mod links;
 mod lost_majority;
 mod mixed;
 mod pauses;
+mod sick;
 mod storm;
 
 use anyhow::Result;
@@ -38,6 +39,8 @@ pub const ALL: &[Scenario] = &[
     plain("partitions", mixed::partitions),
     Scenario { name: "large-hashes", extra: Extra::LittleMemory, play: large_hashes::play },
     plain("broken-links", links::play),
+    plain("sick-machines", sick::machines),
+    Scenario { name: "slow-disk", extra: Extra::Volumes, play: sick::slow_disk },
     plain("moves", mixed::moves),
     Scenario { name: "clock-jumps", extra: Extra::FalseClocks, play: pauses::clock_jumps },
 ];

@@ -96,6 +96,8 @@ fn unready(node: &Shared) -> Option<&'static str> {
         Some("not in a cluster yet")
     } else if tallies.iter().any(|tally| tally.draining) {
         Some("shutting down")
+    } else if tallies.iter().any(|tally| tally.slow) {
+        Some("much slower than its neighbours")
     } else if holds_replicas && tallies.iter().all(|tally| tally.leaderless == tally.replicas) {
         Some("in touch with no leader")
     } else {
