@@ -48,7 +48,7 @@ pub enum Event {
 
     /// This node finds a neighbour much slower than its other neighbours.
     NodeSuspected { node: NodeId, slowness: Slowness },
-    /// Most of this node's neighbours suspect it, so it gives up its leaderships.
+    /// Enough of this node's neighbours suspect it, so it gives up its leaderships.
     NodeSlow { slowness: Slowness },
     /// This node is no longer slow, and may lead again.
     NodeRecovered { lasted: Duration },

@@ -7,7 +7,7 @@
 //!    neighbour's disk takes, and whether its threads were paused or merely busy.
 //! 2. At the end of each period it notes which of them were much later than the rest ([`judge`]). It
 //!    *suspects* a neighbour that is late in most periods, and tells it so.
-//! 3. A node that most of its neighbours suspect accepts that it is *slow* ([`verdict`]). Its
+//! 3. A node that half of its neighbours suspect, and at least two, accepts that it is *slow* ([`verdict`]). Its
 //!    replicas then give up their leaderships, and its reports tell the planner and `status`.
 //!
 //! The planner takes no part, because it may be running on the slow node. Nothing here bears on

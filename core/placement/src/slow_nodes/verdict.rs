@@ -11,7 +11,7 @@ use tallyport_model::{
 
 use super::MESSAGE_TTL;
 
-/// How long a node stays slow after most of its neighbours have stopped suspecting it. The wait
+/// How long a node stays slow after its neighbours have stopped suspecting it. The wait
 /// doubles with each relapse, so a fault that comes and goes, or shows only under load, moves the
 /// leaders ever more rarely.
 const FIRST_HOLD_DOWN: Duration = Duration::from_secs(3);
@@ -32,7 +32,7 @@ pub struct Verdict {
 struct Episode {
     slowness: Slowness,
     began: Instant,
-    /// When most neighbours last suspected this node.
+    /// When enough neighbours last suspected this node.
     suspected: Instant,
     hold_down: Duration,
 }
@@ -49,7 +49,7 @@ impl Verdict {
     /// Returns the event if the node has become slow, or has recovered.
     pub fn update(&mut self, now: Instant) -> Option<Event> {
         self.opinions.retain(|_, (_, heard)| now - *heard < MESSAGE_TTL);
-        match (self.majority_suspicion(), &mut self.slow) {
+        match (self.shared_suspicion(), &mut self.slow) {
             (Some(slowness), Some(episode)) => {
                 (episode.slowness, episode.suspected) = (slowness, now);
                 None
@@ -68,14 +68,15 @@ impl Verdict {
         }
     }
 
+    /// It takes half of the neighbours, since a link may be choked only towards the busiest of them.
     /// One neighbour's word is never enough, because the fault may be its own or its link's.
     /// Two are enough about a disk, since the node measured that itself, and neighbours that write
     /// less have nothing to compare it with.
-    fn majority_suspicion(&self) -> Option<Slowness> {
+    fn shared_suspicion(&self) -> Option<Slowness> {
         let suspicions = self.opinions.values().filter_map(|(suspicion, _)| *suspicion);
         let count = suspicions.clone().count();
-        let is_majority = 2 * count > self.opinions.len();
-        let mut counted = suspicions.filter(|it| is_majority || it.cause == Cause::Disk);
+        let is_widespread = 2 * count >= self.opinions.len();
+        let mut counted = suspicions.filter(|it| is_widespread || it.cause == Cause::Disk);
         counted.next().filter(|_| counted.next().is_some())
     }
 

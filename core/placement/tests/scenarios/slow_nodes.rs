@@ -145,6 +145,14 @@ fn one_slow_link_makes_neither_of_its_ends_slow() {
 }
 
 #[test]
+fn a_node_whose_links_to_half_of_its_neighbours_are_choked_is_slow() {
+    let mut cluster = Detectors::of(&Rig::formed(5));
+    cluster.link_delays.extend([((0, 1), millis(200)), ((0, 2), millis(200))]);
+    cluster.run(seconds(4));
+    assert_eq!(cluster.found_slow(), [(0, Cause::Delay)]);
+}
+
+#[test]
 fn only_one_of_three_is_ever_slow_at_once() {
     let mut cluster = Detectors::of(&Rig::formed(3));
     cluster.delays[0] = millis(100);

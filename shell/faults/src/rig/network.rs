@@ -7,11 +7,11 @@ use std::{
     io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
     sync::{
-        Arc, RwLock,
+        Arc, Mutex, RwLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread::{self, sleep},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 /// What ails all the links of one node.
@@ -22,7 +22,7 @@ pub enum Impairment {
     /// This share of the packets to and from it is lost. A proxy cannot lose a packet, so it does
     /// what TCP then does: it stalls the connection, one time in four for a whole timeout.
     Loss(f64),
-    /// Each of its connections carries this many bytes a second in each direction.
+    /// Its connections together carry this many bytes a second in each direction.
     Narrow(u32),
 }
 
@@ -38,6 +38,8 @@ pub struct Network {
     refusals: RwLock<HashSet<(usize, usize)>>,
     delay: RwLock<Duration>,
     impaired: RwLock<Option<(usize, Impairment)>>,
+    /// Until when a narrow link is in use, inbound and outbound.
+    narrow_until: Mutex<[Option<Instant>; 2]>,
     closed: AtomicBool,
 }
 
@@ -91,7 +93,12 @@ impl Network {
             Some((_, Impairment::Loss(share))) if fastrand::f64() < share / 4.0 => {
                 RETRANSMISSION_TIMEOUT
             }
-            Some((_, Impairment::Narrow(rate))) => Duration::from_secs(bytes as u64) / rate,
+            Some((node, Impairment::Narrow(rate))) => {
+                let until = &mut self.narrow_until.lock().unwrap()[usize::from(node == from)];
+                let now = Instant::now();
+                let begins = until.map_or(now, |until| until.max(now));
+                *until.insert(begins + Duration::from_secs(bytes as u64) / rate) - now
+            }
             _ => Duration::ZERO,
         }
     }

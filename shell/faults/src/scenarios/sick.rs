@@ -38,7 +38,7 @@ pub fn machines(stage: &mut Stage) -> Result<()> {
         impair(cluster, node, Impairment::Loss(0.05))
     })?;
     // The harness's load is light, so it takes a narrow link to choke a node.
-    suffer(stage, "has links of 1 Mbit/s", |cluster, node| {
+    suffer(stage, "has a link of 1 Mbit/s", |cluster, node| {
         impair(cluster, node, Impairment::Narrow(125_000))
     })
 }
