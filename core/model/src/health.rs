@@ -57,7 +57,7 @@ pub struct Load {
     pub saturated: bool,
     /// Its shards have had requests.
     pub serving: bool,
-    /// How long a synced write to the log took on average, if there were any.
+    /// How long a synced write to the log took, on average over time, if there were any.
     pub sync: Option<Micros>,
     /// Bytes a second that were given to the log.
     pub log_rate: u32,

@@ -29,8 +29,8 @@ pub(crate) struct LoadMeter {
     /// What has been measured since the last report.
     load: Load,
     log_bytes: usize,
-    sync_total: Duration,
-    syncs: u32,
+    /// The sum of the timed writes' seconds, and the sum of their squares.
+    sync_seconds: (f64, f64),
     /// One write at a time is timed: its group, its number, and when it was asked for.
     timed_write: Option<(GroupId, u64, Instant)>,
 }
@@ -49,8 +49,9 @@ impl LoadMeter {
 
     pub fn note_appended(&mut self, group: GroupId, write: u64, now: Instant) {
         if let Some((.., asked)) = self.timed_write.take_if(|it| it.0 == group && it.1 <= write) {
-            self.sync_total += now - asked;
-            self.syncs += 1;
+            let seconds = (now - asked).as_secs_f64();
+            self.sync_seconds.0 += seconds;
+            self.sync_seconds.1 += seconds * seconds;
         }
     }
 
@@ -94,12 +95,15 @@ impl LoadMeter {
 
     fn report(&mut self, now: Instant, cpu: Duration) -> Load {
         let (began, _) = std::mem::replace(&mut self.reported, (now, cpu));
-        let mean = self.sync_total.checked_div(self.syncs);
+        // Writes are timed one after another, so a stall of any length is only one of them. Weighing
+        // each by its length gives what a write that arrives at a random moment would meet.
+        let (sum, squares) = std::mem::take(&mut self.sync_seconds);
+        let mean = (sum > 0.0).then(|| Duration::from_secs_f64(squares / sum));
         // A write that outlasts the whole interval has already taken that long.
         let unfinished = self.timed_write.filter(|it| it.2 <= began).map(|it| now - it.2);
         self.load.sync = mean.max(unfinished).map(Into::into);
         self.load.log_rate = (self.log_bytes as f64 / (now - began).as_secs_f64()) as u32;
-        (self.log_bytes, self.sync_total, self.syncs) = Default::default();
+        self.log_bytes = 0;
         std::mem::take(&mut self.load)
     }
 }
@@ -159,6 +163,19 @@ mod tests {
         let sharing_a_core = after_a_stall(Duration::from_millis(150));
         assert_eq!(sharing_a_core, Load { working: stall, ..Load::default() });
         assert!(after_a_stall(Duration::from_millis(290)).saturated);
+    }
+
+    #[test]
+    fn one_long_write_is_not_hidden_by_many_short_ones() {
+        let (mut meter, mut now) = (LoadMeter::default(), Instant(0));
+        meter.sample(now, true, || Duration::ZERO);
+        for (write, millis) in (0..).zip([1; 50].into_iter().chain([200])) {
+            meter.timed_write = Some((GroupId(0), write, now));
+            now = now + Duration::from_millis(millis);
+            meter.note_appended(GroupId(0), write, now);
+        }
+        let load = meter.sample(now, true, || Duration::ZERO).expect("there were writes");
+        assert!(load.sync > Some(Duration::from_millis(150).into()), "{load:?}");
     }
 
     #[test]
