@@ -40,7 +40,7 @@ impl Group {
         if self.is_silent() && is_starting {
             return None;
         }
-        let written = self.raft.raft_log.persisted.min(self.committed());
+        let written = self.raft.raft_log.persisted;
         let committed = self.committed().min(written);
         let in_flight = self.tuning.proposals_in_flight as u64 + EMPTY_ENTRIES;
         Some(LogState {
@@ -69,12 +69,11 @@ impl Group {
         self.raft.become_follower(term, raft::INVALID_ID);
         self.observe_raft();
 
-        let last_index = self.committed();
+        let last_index = self.raft.raft_log.last_index();
         self.effects.push(Effect::Event(Event::Rebuilt { group: self.group, last_index }));
         let index = last_index + 1;
         let entry = eraftpb::Entry { term, index, ..members::reset_entry(self.replica) };
         self.raft.raft_log.append(&[entry]);
-        self.raft.raft_log.persisted = self.raft.raft_log.persisted.min(last_index);
         self.raft.raft_log.commit_to(index);
         self.write(Discard::Nothing);
         self.elector.campaign_soon();
