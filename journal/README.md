@@ -45,6 +45,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 
 | clusters | |
 |---|---|
+| [lost-majority](lost-majority.md) | Rebuilding shards from one survivor, naming the transactions that this breaks, and keeping the lost nodes out. |
 | [placement](placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
 | [fleet](fleet.md) | Packets between machines, `ASYNC`, crews against spreading, a choked network, and idle nodes. |
 | [broken-links](broken-links.md) | Relaying around a link that has failed, at no cost while links work. |
