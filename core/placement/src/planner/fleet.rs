@@ -61,6 +61,8 @@ pub(super) struct Node {
     disk_damaged: bool,
     pub slow: bool,
     pub lost: Vec<(GroupId, ReplicaId)>,
+    /// When it last reported a change to `lost`.
+    lost_changed: Instant,
 }
 
 pub(super) struct Group {
@@ -161,7 +163,9 @@ impl Fleet {
         (node.heard, node.incarnation, node.sequence) = (now, report.incarnation, report.sequence);
         (node.version, node.draining) = (report.version, report.draining);
         node.disk_damaged = report.disk_damaged;
-        node.lost.clone_from(&report.lost);
+        if node.lost != report.lost {
+            (node.lost, node.lost_changed) = (report.lost.clone(), now);
+        }
         for replica in &report.replicas {
             if let Some(leading) = &replica.leading {
                 tidings =
@@ -279,6 +283,11 @@ impl Fleet {
     pub fn is_sound(&self, group: GroupId, replica: ReplicaId) -> bool {
         let node = self.nodes.get(&replica.node());
         node.is_some_and(|node| !node.disk_damaged && !node.lost.contains(&(group, replica)))
+    }
+
+    /// Whether the leader's last report of a group must describe a time after this replica was lost.
+    pub fn is_report_after_loss(&self, state: &Group, lost: ReplicaId) -> bool {
+        state.heard - self.node(lost.node()).lost_changed >= self.tuning.report_every * 2
     }
 
     /// The version of the map on a node that is up.

@@ -200,7 +200,13 @@ fn is_doomed(
         || seat.silence >= tuning.dead_after
         || (is_newcomer && seat.silence >= tuning.down_after * STALLED_AFTER)
         || (is_newcomer && seat.full_for.is_some())
-        || seating.is_lost(group, replica)
+        || (seating.is_lost(group, replica) && is_role_known(seating, state, replica))
+}
+
+/// A report that does not list a damaged replica as a voter may be from just before it became one.
+fn is_role_known(seating: &Seating, state: &Group, lost: ReplicaId) -> bool {
+    state.leading.membership.voters.contains(&lost)
+        || seating.fleet.is_report_after_loss(state, lost)
 }
 
 /// Whether the group's leader has noticed that a damaged replica has stopped, and has heard from a
@@ -213,7 +219,8 @@ fn is_held_without(seating: &Seating, group: GroupId, lost: ReplicaId) -> bool {
     let has_majority = |voters: &[ReplicaId]| {
         voters.is_empty() || voters.iter().filter(is_sound).count() > voters.len() / 2
     };
-    !caught_up.contains(&lost)
+    is_role_known(seating, state, lost)
+        && !caught_up.contains(&lost)
         && has_majority(&membership.voters)
         && has_majority(&membership.outgoing)
 }

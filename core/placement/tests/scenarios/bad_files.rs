@@ -1,6 +1,6 @@
 //! Damaged, old and copied files are acted on only at the cluster's word.
 
-use tallyport_model::{ClusterId, disk::DiskCondition};
+use tallyport_model::{ClusterId, GroupId, disk::DiskCondition, placement::AdminRequest};
 use tallyport_placement::Stop;
 
 use crate::rig::{Disk, Rig, seconds};
@@ -109,4 +109,32 @@ fn a_copy_whose_join_names_no_member_runs_nothing() {
     rig.run(seconds(20));
     assert!(rig.nodes[copy].view.is_none() && rig.nodes[copy].stops.is_empty());
     assert_eq!(rig.sent[copy], sent);
+}
+
+#[test]
+fn a_damaged_newcomer_is_kept_if_it_may_have_become_a_voter_that_the_majority_needs() {
+    let mut rig = Rig::formed(4);
+    let holds = |rig: &Rig, group, node| rig.voters_of(group).contains(&node);
+    let leaver = (0..4).find(|&node| !holds(&rig, GroupId::MAP, node)).unwrap();
+    let group = (0..).map(GroupId).find(|&group| holds(&rig, group, leaver)).unwrap();
+    let (old, node) =
+        (rig.groups[&group].voters.clone(), rig.nodes[leaver].identity.client.clone());
+    rig.submit(leaver, AdminRequest::Decommission { node });
+    while rig.groups[&group].voters == old {
+        let is_due =
+            rig.groups[&group].learners.values().any(|&at| at <= rig.now + seconds(1) / 10);
+        rig.loss_percent = if is_due { 100 } else { 0 };
+        rig.step();
+    }
+    // The report of the promotion is lost, and two of the three voters fail.
+    rig.run(seconds(1) / 10);
+    rig.loss_percent = 0;
+    let newcomer = *rig.groups[&group].voters.iter().find(|it| !old.contains(it)).unwrap();
+    let home = (0..4).find(|&node| rig.nodes[node].disk.id == newcomer.node()).unwrap();
+    let planner = rig.leader_of(GroupId::MAP).unwrap();
+    let other = rig.voters_of(group).into_iter().find(|&node| node != home && node != planner);
+    rig.damage(home, group, newcomer);
+    rig.kill(other.unwrap());
+    rig.run(seconds(3));
+    assert!(rig.map().groups[&group].target.contains(&newcomer));
 }
