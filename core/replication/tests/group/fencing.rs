@@ -61,3 +61,16 @@ fn a_replica_does_not_campaign_with_entries_that_it_has_not_written() {
     rig.run(100);
     assert_eq!(term_after(&mut rig, replica(2), term, Body::TakeOver), term + 1);
 }
+
+#[test]
+fn rows_that_an_earlier_replica_left_in_the_engine_are_not_taken_for_this_ones() {
+    let mut rig = Rig::new();
+    rig.write(5);
+    rig.run(1000);
+    let engine = &mut rig.nodes[2].disk.engine;
+    engine.applied.as_mut().expect("it has stored them").replica = ReplicaId::new(NodeId(3), 0);
+    engine.rows.clear();
+    rig.nodes[2].disk.flush_and_trim();
+    rig.restart(2);
+    rig.within(3000, |rig| rig.has_everything(2));
+}

@@ -163,3 +163,12 @@ fn or_a_missing_hash_to_which_one_transaction_added_a_field_and_took_it_away() {
     let answer = watch_across_an_election(&mut rig, "SET a 1, SET d.sword 1", meanwhile);
     assert_eq!(answer, "aborted: Watch");
 }
+
+#[test]
+fn an_outcome_whose_fence_may_have_been_logged_does_not_claim_to_have_had_no_effect() {
+    let mut rig = Rig::new();
+    let outcome = rig.send("OUTCOME d1");
+    rig.pass(20);
+    rig.shard('d').stalls.log = true;
+    assert_eq!(rig.wait(outcome), "Unknown");
+}
