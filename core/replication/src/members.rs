@@ -202,3 +202,16 @@ impl Group {
         self.track_members();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn those_who_are_leaving_are_still_voters() {
+        let ids = |ids: [u64; 3]| ids.map(ReplicaId).to_vec();
+        let joint =
+            Membership { voters: ids([2, 3, 4]), outgoing: ids([1, 2, 3]), learners: vec![] };
+        assert!(voters(&joint).eq([2, 3, 4, 1].map(ReplicaId)));
+    }
+}

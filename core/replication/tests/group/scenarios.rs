@@ -389,6 +389,16 @@ fn a_restored_disk_waits_for_the_only_witness() {
     rig.within(3000, |rig| rig.is_settled());
 }
 
+#[test]
+fn a_restored_disk_holds_out_for_a_better_log_though_its_witness_has_died_since() {
+    let mut rig = rig_with_one_dead_witness(true);
+    rig.restart(0);
+    rig.within(3000, |rig| !rig.report(2).silent);
+    rig.kill(0);
+    rig.run(20_000);
+    assert!(rig.nodes.iter().all(|node| node.leads.is_none()));
+}
+
 /// As above, but the dead witness is node 3, which joined after node 2's disk was copied.
 fn rig_with_a_dead_newcomer(mut rig: Rig, copy: Disk) -> Rig {
     rig.set_target(&[1, 2, 3], Some(3));
