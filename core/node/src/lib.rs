@@ -19,6 +19,7 @@ mod bulletin;
 mod desk;
 mod event_limiter;
 mod fence;
+mod intake;
 mod links;
 mod load_meter;
 mod log_budget;
@@ -35,6 +36,7 @@ mod worker;
 pub use api::{
     Config, Counters, Effect, Input, Location, QuickLoad, ReplicaState, Report, Stop, Tuning,
 };
+pub use intake::IntakeBudget;
 pub use links::LinkTuning;
 pub use note::Note;
 pub use tallyport_coordinator::Latency;

@@ -65,7 +65,7 @@ impl Cluster {
             }
             self.check_logs(index, process, LARGEST_ENTRY)?;
             // Once the turn that takes a request is over, the request is either refused or held.
-            if process.threads.iter().all(|it| it.inbox.is_empty() && it.unsent.is_none()) {
+            if process.threads.iter().all(|it| !it.has_input() && it.unsent.is_none()) {
                 self.check_requests(index, process)?;
             }
         }

@@ -209,6 +209,8 @@ impl Cluster {
             Thread {
                 worker,
                 inbox: Vec::new(),
+                requests: VecDeque::new(),
+                intake: Default::default(),
                 next_turn: self.now,
                 stuck_until: self.now,
                 unsent: None,
@@ -385,30 +387,30 @@ impl Cluster {
         let overdue = process.overdue(self.now);
         ensure!(overdue.is_none(), Answered, "m{index} has left call {overdue:?} unanswered");
         let thread = process.threads.iter_mut().min_by_key(|thread| thread.next_turn);
-        let Thread { worker, inbox, next_turn, stuck_until, unsent, restless_turns, cpu_time } =
-            thread.expect("there is one");
-        let had_input = !inbox.is_empty();
-        let Some(effects) = unsent.take() else {
+        let thread = thread.expect("there is one");
+        let had_input = thread.has_input();
+        let Some(effects) = thread.unsent.take() else {
             let now = process.clock.read(self.now);
             self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
-            worker.set_wall(now, wall_time(self.now) + process.wall_error);
-            worker.measure_load(now, || *cpu_time);
-            let cost = TurnCost::begin(inbox);
-            inbox.drain(..).for_each(|input| worker.handle(now, input));
+            thread.worker.set_wall(now, wall_time(self.now) + process.wall_error);
+            thread.worker.measure_load(now, || thread.cpu_time);
+            let mut cost = TurnCost::begin(self.setup.slowdown);
+            thread.hand_over_inputs(now, &mut cost);
+            let Thread { worker, intake, unsent, restless_turns, .. } = thread;
             worker.turn(now, &mut |group, query| disk.try_load(group, query));
             self.history.saw_clock(worker.clock(now));
-            let effects = unsent.insert(worker.effects().collect());
-            *stuck_until = self.now + cost.end(effects, self.setup.slowdown);
-            *next_turn = *stuck_until;
-            self.longest_turn = self.longest_turn.max((*stuck_until - self.now, index));
-            *cpu_time += *stuck_until - self.now;
+            let length = cost.end(unsent.insert(worker.effects().collect()));
+            intake.end_turn(length);
+            self.longest_turn = self.longest_turn.max((length, index));
+            thread.cpu_time += length;
             let is_restless = !had_input && worker.deadline().is_some_and(|due| due <= now);
             *restless_turns = if is_restless { *restless_turns + 1 } else { 0 };
             ensure!(*restless_turns < MAX_RESTLESS_TURNS, Recovers, "a worker on m{index} spins");
+            (thread.stuck_until, thread.next_turn) = (self.now + length, self.now + length);
             return Ok(());
         };
-        let deadline = worker.deadline().map_or(Time::NEVER, |due| process.clock.when(due));
-        *next_turn = (if had_input { self.now } else { deadline }).max(self.now + TURN);
+        let deadline = thread.worker.deadline().map_or(Time::NEVER, |due| process.clock.when(due));
+        thread.next_turn = (if had_input { self.now } else { deadline }).max(self.now + TURN);
         for effect in effects {
             if self.machines[index].process.is_some() {
                 self.carry_out(index, effect)?;

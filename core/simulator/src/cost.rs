@@ -15,21 +15,42 @@ const DISK_REQUEST: u64 = 3000;
 const ANYTHING_ELSE: u64 = 1000;
 
 /// Adds up the cost of one turn.
-pub struct TurnCost(u64);
+pub struct TurnCost {
+    total: Duration,
+    slowdown: u32,
+}
 
 impl TurnCost {
-    pub fn begin(inputs: &[Input]) -> TurnCost {
+    /// Begins a turn on a core that is `slowdown` times slower than a real one.
+    pub fn begin(slowdown: u32) -> TurnCost {
         // What was counted outside a turn, by the checker for example, is nobody's cost.
-        Work::ALL.into_iter().for_each(|work| _ = work.take());
-        TurnCost(inputs.iter().map(price_of_input).sum())
+        price_of_counted_work();
+        TurnCost { total: Duration::ZERO, slowdown }
     }
 
-    /// The turn's length on a core that is `slowdown` times slower than a real one.
-    pub fn end(self, effects: &[Effect], slowdown: u32) -> Duration {
-        let counted: u64 = Work::ALL.into_iter().map(|work| work.take() * price_of(work)).sum();
-        let emitted: u64 = effects.iter().map(price_of_effect).sum();
-        Duration::from_nanos(self.0 + counted + emitted) * slowdown
+    /// Has an input handled, and returns how long that took.
+    pub fn charge(&mut self, input: Input, handle: impl FnOnce(Input)) -> Duration {
+        let price = price_of_input(&input);
+        handle(input);
+        self.add(price)
     }
+
+    /// The length of the whole turn.
+    pub fn end(mut self, effects: &[Effect]) -> Duration {
+        self.add(effects.iter().map(price_of_effect).sum());
+        self.total
+    }
+
+    fn add(&mut self, price: u64) -> Duration {
+        let time = Duration::from_nanos(price + price_of_counted_work()) * self.slowdown;
+        self.total += time;
+        time
+    }
+}
+
+/// Of what the core has counted since this was last called.
+fn price_of_counted_work() -> u64 {
+    Work::ALL.into_iter().map(|work| work.take() * price_of(work)).sum()
 }
 
 fn price_of(work: Work) -> u64 {

@@ -1,7 +1,7 @@
 //! One computer: a disk, a clock of its own, and perhaps a running node.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -11,9 +11,10 @@ use tallyport_model::{
     disk::{DiskCondition, DiskEvent, Recovered},
     placement::ShardMap,
 };
-use tallyport_node::{Effect, Input, Worker};
+use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 
 use crate::{
+    cost::TurnCost,
     dice::{Time, seconds},
     disk::{Contents, Disk},
 };
@@ -50,6 +51,9 @@ pub struct Process {
 pub struct Thread {
     pub worker: Worker,
     pub inbox: Vec<Input>,
+    /// Clients' requests wait here, as if in their sockets, until a turn has time for them.
+    pub requests: VecDeque<Input>,
+    pub intake: IntakeBudget,
     pub next_turn: Time,
     /// It takes no turn before this, though the rest of its process runs.
     pub stuck_until: Time,
@@ -59,6 +63,23 @@ pub struct Thread {
     pub restless_turns: u32,
     /// What all its turns have cost.
     pub cpu_time: Duration,
+}
+
+impl Thread {
+    pub fn has_input(&self) -> bool {
+        !self.inbox.is_empty() || !self.requests.is_empty()
+    }
+
+    /// Gives the worker its inputs as the server's driver does: new requests last, and only while
+    /// the turn's budget for them lasts.
+    pub fn hand_over_inputs(&mut self, now: Instant, cost: &mut TurnCost) {
+        for input in self.inbox.drain(..) {
+            cost.charge(input, |input| self.worker.handle(now, input));
+        }
+        while let Some(request) = self.requests.pop_front_if(|_| !self.intake.is_spent()) {
+            self.intake.spend(cost.charge(request, |request| self.worker.handle(now, request)));
+        }
+    }
 }
 
 impl Machine {
@@ -108,7 +129,10 @@ impl Process {
     /// Queues an input for a worker, which takes it at `turn` or sooner.
     pub fn post(&mut self, worker: u16, input: Input, turn: Time) {
         let thread = &mut self.threads[usize::from(worker)];
-        thread.inbox.push(input);
+        match input {
+            Input::Request(..) => thread.requests.push_back(input),
+            _ => thread.inbox.push(input),
+        }
         thread.next_turn = thread.next_turn.min(turn.max(thread.stuck_until));
     }
 

@@ -11,14 +11,13 @@ use mio::Events;
 use tallyport_model::{
     Envelope, HashMap, Instant, NodeId, disk::DiskRequest, placement::ShardMap, request::Ticket,
 };
-use tallyport_node::{Effect, Input, Worker};
+use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 use tallyport_redis::{Call, LoadShedder, Location, Moment, Response};
 
 use crate::{
     admin,
     clients::{self, Clients},
     inquiries::Heard,
-    intake::IntakeBudget,
     mail::{Mail, Notice},
     mailbox::{MAIL, Sleeper},
     meter::Meter,

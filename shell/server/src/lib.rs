@@ -19,7 +19,6 @@ mod door;
 mod driver;
 mod files;
 mod inquiries;
-mod intake;
 mod life;
 mod mail;
 mod mailbox;
