@@ -106,7 +106,7 @@ pub struct History {
     /// The most that any worker's clock has shown, and what that was at each answer.
     fastest_clock: Timestamp,
     fastest_at_answers: Vec<(Time, Timestamp)>,
-    /// Set by a run that makes millions of calls, none of which has this many steps.
+    /// A tighter limit than usual on each call's steps, which leaves positions for more calls.
     pub steps_per_call: Option<u32>,
     pub shards: u16,
     /// The most that any wall clock is ahead.

@@ -19,6 +19,8 @@ struct Story {
 impl Story {
     fn new() -> Story {
         let mut story = Story { history: History::default(), now: 0 };
+        // The stories spell out positions, such as 3001 for the first step of call 3.
+        story.history.steps_per_call = Some(1000);
         story.tell(change(vec![add(1)], None), Some(10), committed(None));
         story
     }
