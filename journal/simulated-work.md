@@ -30,8 +30,24 @@ To test the check, the counts were also added, for the experiment only, to the l
 | the same, surges only, with a closed loop of 128 | 1 | 7 of 12 | Cold keys and races held, and hot keys collapsed, much as on real processes. |
 | "Admit work by each destination's measured rate, and wake lock waiters in order" | 4 | 7 of 24 | No request went unanswered. Four surges kept 49 to 74%. Cold traffic stayed slow after a stall, with turns of over 100 ms. |
 | the same | 1 | 4 of 24 | Three of them on cold keys. |
+| "Keep large commands' memory charged under the new rotation of connections", with the budget for new requests simulated | 4 | 8 of 24 | Cold traffic passes all four troubles, with 91% at five times capacity. See below. |
 
 The first two rows were measured before the second correction below.
+
+The server bounds the time that a turn gives to new requests, and at first the simulator still handed a worker all of them at once. Both now use the same [`IntakeBudget`](../core/node/src/intake.rs).
+
+## What still fails
+
+`make test` runs the four seeds with cold traffic. The others are run by hand, because in the last row above these failed, and the limits were left as they are. No answer was wrong in any seed that reached its final check.
+
+| seeds | traffic | failure |
+|---|---|---|
+| 1, 2, 3, 4 | hot keys and races, at five times capacity | Goodput of 67%, 66%, 62% and 79%. All recover in time. |
+| 8, 9 | shared sums with readers, and two numbered keys, at twice capacity | Goodput of 55% and 73%. Both recover in time. |
+| 11, 23 | mixed steps on four hot keys | Afterwards, 90% and 98% of requests are served within 100 ms. |
+
+Two were traced, one commit earlier. In seed 1, refusals did not fit in the budget for new requests, so requests waited unread for up to 2 seconds and were resent.
+In seed 3, hundreds of attempts were wounded every half second. The causes of the others were not established.
 
 ## Wrong guesses about capacity
 
