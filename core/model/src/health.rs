@@ -55,6 +55,8 @@ pub struct Load {
     pub working: Micros,
     /// A thread has used nearly all of a core.
     pub saturated: bool,
+    /// It is sending large values or a snapshot, which may fill even a healthy link.
+    pub sending_bulk: bool,
     /// Its shards have had requests.
     pub serving: bool,
     /// How long a synced write to the log took, on average over time, if there were any.

@@ -15,6 +15,9 @@ use crate::{
     replication::Body,
 };
 
+/// Twice the size at which a leader cuts an append.
+const BULK_MESSAGE: usize = 512 << 10;
+
 /// How much may wait to be sent on one connection. Small and large messages are counted apart, so
 /// a queue that is full of large messages still takes acknowledgements.
 #[derive(Debug, Clone, Copy)]
@@ -80,6 +83,14 @@ impl Envelope {
         let Message::Replication(message) = &self.message else { return None };
         let Place::Group(group) = self.to.place else { return None };
         matches!(message.body, Body::Append { .. }).then_some(group)
+    }
+
+    /// Whether this envelope, of so many encoded bytes, is part of a transfer that may fill a healthy
+    /// link: a large value or a snapshot, as opposed to a batch of ordinary requests.
+    pub fn is_bulk(&self, bytes: usize) -> bool {
+        let is_chunk = matches!(&self.message, Message::Replication(message)
+            if matches!(message.body, Body::Chunk { .. }));
+        bytes > if is_chunk { QueueLimits::SERVER.large_message } else { BULK_MESSAGE }
     }
 
     /// A hash of everything but the sender's clock, which a message shares with its resends.

@@ -20,6 +20,8 @@ const LEAST_STALL: Duration = Duration::from_millis(3);
 /// A stall is the thread's own work if it ran for at least this share of the time.
 const WORKING_PERCENT: u32 = 33;
 const SATURATED_PERCENT: u32 = 80;
+/// How long a bulk transfer may go on filling the network's queues after its last write.
+const BULK_TTL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct LoadMeter {
@@ -28,6 +30,7 @@ pub(crate) struct LoadMeter {
     reported: (Instant, Duration),
     /// What has been measured since the last report.
     load: Load,
+    sending_bulk_until: Instant,
     log_bytes: usize,
     /// The sum of the timed writes' seconds, and the sum of their squares.
     sync_seconds: (f64, f64),
@@ -38,6 +41,10 @@ pub(crate) struct LoadMeter {
 impl LoadMeter {
     pub fn note_request(&mut self) {
         self.load.serving = true;
+    }
+
+    pub fn note_bulk_transfer(&mut self, now: Instant) {
+        self.sending_bulk_until = now + BULK_TTL;
     }
 
     pub fn note_disk_request(&mut self, request: &DiskRequest, now: Instant) {
@@ -95,6 +102,7 @@ impl LoadMeter {
 
     fn report(&mut self, now: Instant, cpu: Duration) -> Load {
         let (began, _) = std::mem::replace(&mut self.reported, (now, cpu));
+        self.load.sending_bulk = now < self.sending_bulk_until;
         // Writes are timed one after another, so a stall of any length is only one of them. Weighing
         // each by its length gives what a write that arrives at a random moment would meet.
         let (sum, squares) = std::mem::take(&mut self.sync_seconds);
@@ -133,6 +141,7 @@ impl NodeLoad {
             total.paused = total.paused.max(load.paused);
             total.working = total.working.max(load.working);
             total.saturated |= load.saturated;
+            total.sending_bulk |= load.sending_bulk;
             total.serving |= load.serving;
         }
         for (load, _) in self.0.iter().map(|[latest, _]| latest).filter(is_fresh) {

@@ -181,6 +181,12 @@ impl Worker {
         self.around.desk.coordinator_mut().refuses(keys, is_read, now)
     }
 
+    /// The driver has just written part of a [bulk](Envelope::is_bulk) message. Its neighbours will
+    /// not take this node for slow because that fills its link.
+    pub fn note_bulk_transfer(&mut self) {
+        self.around.load_meter.note_bulk_transfer(self.around.post.now());
+    }
+
     /// Changes what the leaders' caches may hold between them, which at first is `Config::memory`.
     pub fn allow_cache(&mut self, bytes: usize) {
         self.cache_allowance = bytes;

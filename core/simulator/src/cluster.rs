@@ -554,6 +554,12 @@ impl Cluster {
         let bytes = codec::encode(envelope);
         let size = bytes.len();
         ensure!(size <= self.network.max_message, Recovers, "m{from} sends {size} bytes: {kind:?}");
+        if let Some(process) =
+            self.machines[from].process.as_mut().filter(|_| envelope.is_bulk(size))
+        {
+            let owner = usize::from(process.owner(envelope.from.place));
+            process.threads[owner].worker.note_bulk_transfer();
+        }
         let arrivals = self.network.carry((from, to), envelope, &bytes, self.now);
         for arrival in arrivals.into_iter().flatten() {
             self.serial += 1;

@@ -170,6 +170,9 @@ impl Driver {
             self.work(now);
         }
         self.post.flush(&self.worker, now);
+        if self.post.peers.take_sent_bulk() {
+            self.worker.note_bulk_transfer();
+        }
         self.clients.flush(now);
 
         if self.winding_down && self.clients.wind_down() {

@@ -47,6 +47,7 @@ impl Sample {
             paused: self.load.paused.max(later.load.paused),
             working: self.load.working.max(later.load.working),
             saturated: self.load.saturated || later.load.saturated,
+            sending_bulk: self.load.sending_bulk || later.load.sending_bulk,
             ..later.load
         };
         let (quickest, slowest) =
@@ -102,6 +103,9 @@ fn late_answers(sample: Sample, others: &[Sample], own: Load, padded: bool) -> O
     let slowest = |sample: &Sample| sample.slowest;
     if 2 * sample.load.paused.get() > sample.slowest.saturating_sub(sample.distance) {
         compare(Cause::Pauses, slowest, variation)
+    } else if sample.load.sending_bulk {
+        // The transfer would follow its leaders to another node, and fill that node's link instead.
+        None
     } else if padded {
         compare(Cause::Bandwidth, slowest, variation + sample.distance * SLOW_START_ROUND_TRIPS)
     } else {

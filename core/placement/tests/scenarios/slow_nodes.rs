@@ -241,3 +241,8 @@ fn two_neighbours_can_tell_status_that_a_silent_node_is_slow() {
     call_slow(&mut rig, 1, None);
     assert_eq!(slow(&mut rig), 0);
 }
+
+#[test]
+fn a_node_that_fills_its_link_with_large_values_is_not_slow() {
+    assert_eq!(late_node_with(Load { sending_bulk: true, ..Load::default() }), []);
+}

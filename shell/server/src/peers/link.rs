@@ -120,6 +120,10 @@ impl Link {
         Ok(self.outbound.flush(roster.cluster(), |bytes| socket.write(bytes))?)
     }
 
+    pub fn take_sent_bulk(&mut self) -> bool {
+        std::mem::take(&mut self.outbound.sent_bulk)
+    }
+
     pub fn has_backlog(&self) -> bool {
         !self.outbound.is_empty()
     }

@@ -110,6 +110,7 @@ pub struct Peers {
     resolving: Vec<String>,
     /// Nodes to which a dial has failed or is slow, since [`Peers::take_failed_dial`] was last asked.
     failed_dials: Vec<NodeId>,
+    sent_bulk: bool,
     to_read: Vec<usize>,
     to_flush: Vec<usize>,
     next_check: Instant,
@@ -132,6 +133,7 @@ impl Peers {
             backoffs: HashMap::default(),
             resolving: Vec::new(),
             failed_dials: Vec::new(),
+            sent_bulk: false,
             to_read: Vec::new(),
             to_flush: Vec::new(),
             next_check: Instant(0),
@@ -169,6 +171,11 @@ impl Peers {
     /// the core would not notice that some lanes carry nothing.
     pub fn take_failed_dial(&mut self) -> Option<NodeId> {
         self.failed_dials.pop()
+    }
+
+    /// Whether part of a [bulk](Envelope::is_bulk) message has been written since this was last asked.
+    pub fn take_sent_bulk(&mut self) -> bool {
+        std::mem::take(&mut self.sent_bulk)
     }
 
     /// Makes the next ping to `peer` dial afresh, since an old connection can outlive a firewall's
@@ -231,7 +238,9 @@ impl Peers {
             let key = self.to_flush.swap_remove(position);
             let Some(link) = self.links.get_mut(key) else { continue };
             link.listed_to_flush = false;
-            match link.flush(&self.roster) {
+            let flushed = link.flush(&self.roster);
+            self.sent_bulk |= link.take_sent_bulk();
+            match flushed {
                 Ok(false) => {}
                 Ok(true) => self.list_to_flush(key),
                 Err(fault) => self.close(key, fault, now),

@@ -21,6 +21,8 @@ pub struct SendQueue {
     large_backlog: usize,
     /// How many more bytes must be written before the last fragment has been.
     until_last_fragment: usize,
+    /// Whether part of a [bulk](Envelope::is_bulk) message has been framed since this was last taken.
+    pub sent_bulk: bool,
 }
 
 /// A large message, or a small append that must stay behind one.
@@ -28,6 +30,7 @@ struct LargeMessage {
     encoded: Vec<u8>,
     /// How much of it is in frames.
     framed: usize,
+    is_bulk: bool,
     fingerprint: u64,
     append_stream: Option<GroupId>,
 }
@@ -36,7 +39,7 @@ impl SendQueue {
     /// A queue whose first frames are `greeting`.
     pub fn new(greeting: Outbound) -> SendQueue {
         let (large, large_backlog, until_last_fragment) = Default::default();
-        SendQueue { frames: greeting, large, large_backlog, until_last_fragment }
+        SendQueue { frames: greeting, large, large_backlog, until_last_fragment, sent_bulk: false }
     }
 
     /// Queues `envelope`, unless its queue is full or already holds a copy of it.
@@ -99,7 +102,14 @@ impl SendQueue {
         if self.large.iter().all(|queued| queued.fingerprint != fingerprint) {
             self.large_backlog += encoded.len();
             let append_stream = envelope.append_stream();
-            self.large.push_back(LargeMessage { encoded, framed: 0, fingerprint, append_stream });
+            let is_bulk = envelope.is_bulk(encoded.len());
+            self.large.push_back(LargeMessage {
+                encoded,
+                framed: 0,
+                is_bulk,
+                fingerprint,
+                append_stream,
+            });
         }
     }
 
@@ -115,6 +125,7 @@ impl SendQueue {
             let (length, is_last) = (rest.len().min(FRAGMENT), rest.len() <= FRAGMENT);
             self.frames.push_fragment(&rest[..length], is_last, cluster);
             message.framed += length;
+            self.sent_bulk |= message.is_bulk;
             cut += length;
             if is_last {
                 self.large.pop_front();

@@ -238,6 +238,7 @@ fn small_messages_overtake_a_large_one_but_its_groups_appends_do_not() {
     a.send(2, 4);
     run_until(&mut a, &mut b, |_, b| b.received.len() == 5);
     assert_eq!(b.received, [0, 3, 4, 1, 2]);
+    assert!(a.peers.take_sent_bulk() && !b.peers.take_sent_bulk());
 }
 
 #[test]
