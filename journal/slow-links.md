@@ -49,10 +49,21 @@ links were taken for broken and relayed around, 16 times in each of the two runs
 So heartbeats, votes and their answers have a connection of their own. It exists only between nodes that share a shard. A leader sends no heartbeat to a follower that has
 accepted a new entry since the last one, so a busy node sends no more packets than before.
 
+## A full link is not a sick node
+
+When the detection of slow nodes arrived, the 1 MiB values at 100 Mbit/s caused 7 elections again in one run of two, and at 10 Mbit/s there were 4 to 10 in each of four runs. All
+of them, or nearly all, were transfers of leadership. A leader whose link is full answers pings late, so it gave up its shards, and the load followed them to the next node.
+
+A node now says when it is sending a snapshot or a message over 512 KiB, and its neighbours then do not blame its network. The same loads caused no election, at either speed.
+The price is that a node whose link really is narrow is not found out while it sends such messages.
+
 ## What it does not do
 
 - A request is answered within 3 s whatever its size. One that needs longer to cross the link gets `UNKNOWN` and then commits, as the 30 MB block did in every run of the new code.
   Its own shard waits until it has: 2.7 s behind proxies of 100 Mbit/s, and 5.3 s where both followers shared 100 Mbit/s.
+- At 10 Mbit/s, eight clients that set 1 MiB values are far past capacity. Only 3 of their writes were acknowledged in 15 s, and the bystanders had 164 errors. What a kernel and a link already hold cannot be overtaken,
+  and at that speed it is most of a request's deadline. There was no election.
+- A full queue in the network can lose a ping, and a good link is then relayed around for a moment. That happened in 3 of the 24 shaped runs with two connections.
 - Large messages on one connection go in order, so a large write waits for another shard's.
 - A coordinator still sends an unanswered request again, and only a copy that finds the original in the queue is dropped. Three requests of 8 MB, which need 64 MB of traffic, took 92 MB. Before, they took 144 MB.
 
