@@ -50,6 +50,8 @@ pub struct Write {
     doubt: bool,
     /// Whether an older transaction is waiting for this attempt's locks.
     is_wounded: bool,
+    /// Whether it has committed, and only its outputs are still to come.
+    awaits_first_answer: bool,
     /// The name of the last check of its guards between attempts, and when the next is due.
     guard_check: Option<Attempt>,
     next_guard_check: Instant,
@@ -108,6 +110,7 @@ impl Write {
             retries: 0,
             doubt: false,
             is_wounded: false,
+            awaits_first_answer: false,
             guard_check: None,
             next_guard_check: now,
             unproven_failure: None,
@@ -209,7 +212,8 @@ impl Write {
             if late {
                 return Progress::Done(Answer::Unknown);
             }
-            if world.is_due(anchor.shard, anchor.sent, now) && world.reach(anchor.shard, now) {
+            let is_due = !self.awaits_first_answer && world.is_due(anchor.shard, anchor.sent, now);
+            if is_due && world.reach(anchor.shard, now) {
                 let decide = Box::new(Decide { steps: anchor.steps.clone(), ..(**decide).clone() });
                 anchor.sent = world.send(anchor.shard, ToShard::Decide(decide), now);
             }
@@ -297,7 +301,7 @@ impl Write {
             let since = earlier(now, world.tuning.majority_ttl);
             world.confirm_majority(self.parts.parts[anchor].shard, since, now);
         }
-        (self.is_wounded, self.guard_check) = (false, None);
+        (self.is_wounded, self.awaits_first_answer, self.guard_check) = (false, false, None);
         self.phase = Phase::Preparing { contender, above: attempt.birth, since: now };
         self.send_prepares(world, now);
     }
@@ -464,6 +468,12 @@ impl Write {
             }
             (ToCoordinator::Decided { result, .. }, Phase::Deciding(_)) if place == self.anchor => {
                 match result {
+                    Ok(Done { outputs, .. }) if outputs.len() != self.parts.answered() => {
+                        // The outputs were too large for the record, and so for this answer to a
+                        // repeated Decide. The first answer has them, and may only be slower.
+                        self.awaits_first_answer = true;
+                        return None;
+                    }
                     Ok(Done { at, outputs }) => {
                         clock.observe(at);
                         return Some(self.committed(outputs));
@@ -479,10 +489,6 @@ impl Write {
     }
 
     fn committed(&mut self, outputs: Vec<Output>) -> Progress {
-        if outputs.len() != self.parts.answered() && self.label.is_none() {
-            // The anchor's first answer was lost, and was too large for its record to keep.
-            return Progress::Done(Answer::Unknown);
-        }
         let memo = self.label.take().map(|label| label.memo).unwrap_or_default();
         Progress::Done(Answer::Final(Outcome::Committed { outputs, memo }))
     }

@@ -88,3 +88,15 @@ fn replies_that_status_records_keep_take_only_so_much_memory() {
     rig.pass(4000);
     assert_eq!(rig.run("ADD d 1, GET d1"), "ok");
 }
+
+#[test]
+fn a_large_reply_that_is_overtaken_by_the_answer_to_a_resend_is_still_waited_for() {
+    let mut rig = Rig::new();
+    set_long(&mut rig, "b1", MEGABYTE);
+    rig.delay(Decided);
+    let write = rig.send("ADD a 1, GET b1");
+    let slow = rig.intercept(Decided);
+    rig.pass(1500);
+    rig.deliver(&slow);
+    assert_eq!([rig.answer(write), rig.run("GET a")], ["ok", "11"]);
+}
