@@ -18,7 +18,7 @@ A hash's fields follow its head in the engine, so the range query seeks past the
 
 Fields are *not* named by hash, because `HGETALL` is on the main path and returns them in order. `HSCAN` and `SSCAN`
 therefore pass over the whole hash for each page and keep one range of hashes. To keep that from being quadratic there are at
-most 64 pages, whatever `COUNT` says.
+most 64 pages, whatever `COUNT` says. That stalled workers, and was [later reversed](large-values.md).
 
 ## Seeing what the engine lacks
 
