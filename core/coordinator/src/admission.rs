@@ -184,7 +184,7 @@ impl Admission {
         let flow = self.shard_of(id).and_then(|_| self.classify(keys));
         let Limiter { window, queue, .. } = &mut self[id];
         // A window's worth is served in about one horizon, and a fixed window's at an unknown pace.
-        let capacity = window.limit().max(tuning.short_queue / 4);
+        let capacity = window.limit().max(tuning.short_queue / 16);
         let is_full = queue.is_full_for(flow, capacity);
         if is_full {
             queue.note_refusal(tuning, now);
@@ -362,7 +362,11 @@ impl Admission {
         let (is_crowded, mut expired) = (self.queued >= tuning.short_queue, Vec::new());
         for id in std::mem::take(&mut self.busy) {
             let outage = self.shard_of(id).and_then(&outage);
-            let queue = &mut self[id].queue;
+            let Limiter { resource, queue, .. } = &mut self[id];
+            // A key may serve only a few hundred requests a second, so even a few are a long wait.
+            let is_for_key =
+                matches!(resource, Resource::ContendedKey { .. } | Resource::ExclusiveKey(..));
+            let is_crowded = is_crowded || is_for_key && queue.len() >= tuning.short_queue / 8;
             let timeout = queue.timeout(outage, is_crowded, tuning, now);
             let before = expired.len();
             queue.expire(timeout, now, |request| expired.push((id, request)));

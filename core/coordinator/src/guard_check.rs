@@ -1,7 +1,7 @@
 //! Refusing a waiting transaction as soon as one of its guards is false.
 //!
 //! A transaction may wait long for contended keys, only to fail on a guard that was false all along.
-//! So while it waits, its guards are tried by an ordinary read, at first at once and then each time
+//! So while it waits, its guards are tried by a read that waits for no lock, at first at once and then each time
 //! that its age has doubled. A guard that fails in a read fails the transaction, which is then
 //! ordered at the moment of that read. A guard that passes proves nothing, and is tried again when
 //! the transaction runs.

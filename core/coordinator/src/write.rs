@@ -346,7 +346,7 @@ impl Write {
                 let name = || *self.guard_check.get_or_insert_with(|| world.name(clock));
                 let call = self.phase.attempt().unwrap_or_else(name);
                 let (at, steps) = (clock.reading(), guard_check::conditions(&part.steps));
-                let (pass, bulky, voucher) = (Pass::Alone, false, None);
+                let (pass, bulky, voucher) = (Pass::GuardCheck, false, None);
                 world.send(
                     part.shard,
                     ToShard::Read { call, at, pass, bulky, voucher, steps },

@@ -123,6 +123,9 @@ pub enum Pass {
     First,
     /// That is known, and all that is wanted is the values at one timestamp.
     Second,
+    /// Not a snapshot, but a look for a guard that is false now. It waits for no intent, and each
+    /// step on a key that an intent may change gives nil.
+    GuardCheck,
 }
 
 /// A follower's word, given as a read passes through its node, that it knows of no later term.

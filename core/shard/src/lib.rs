@@ -162,7 +162,7 @@ impl Default for Tuning {
         Tuning {
             wound_grace: ms(1),
             delegation_interval: ms(10),
-            delegation_grace: ms(30),
+            delegation_grace: ms(50),
             lookup_delay: ms(1),
             suspicion: ms(1000),
             resend: ms(200),

@@ -86,11 +86,12 @@ impl Leader {
         }
         if reader.loads == 0 && reader.position.is_none() {
             clock.observe(reader.asking.at);
-            if reader.asking.pass == Pass::Alone {
+            if matches!(reader.asking.pass, Pass::Alone | Pass::GuardCheck) {
                 reader.asking.at = clock.reading();
             }
             let position = match reader.asking.pass {
                 Pass::Second => reader.asking.at,
+                Pass::GuardCheck => Timestamp(0),
                 Pass::Alone | Pass::First => clock.issue(),
             };
             self.outbox.note_read(position);
@@ -116,13 +117,16 @@ impl Leader {
                 return self.serve(reader, clock);
             }
             Pass::Second => newest = newest.min(reader.asking.at),
-            Pass::Alone | Pass::First => {}
+            Pass::Alone | Pass::First | Pass::GuardCheck => {}
         }
 
         if let Some(expected) = reader.plan.excess().filter(|&it| it > room) {
             return self.ask_for_room(reader, expected);
         }
-        let outputs = reader.plan.read(reader.asking.at, &self.cache);
+        let mut outputs = reader.plan.read(reader.asking.at, &self.cache);
+        if let (Pass::GuardCheck, Some(outputs)) = (reader.asking.pass, &mut outputs) {
+            self.hide_unsettled(&reader.plan, outputs);
+        }
         let bytes: usize = outputs.iter().flatten().map(Output::size).sum();
         if bytes > room {
             return self.ask_for_room(reader, bytes);
@@ -139,6 +143,16 @@ impl Leader {
     fn ask_for_room(&mut self, reader: Reader, bytes: usize) {
         probe::reached("a reply needs room");
         self.turn_away(reader, Refusal::Bulky { bytes: bytes.try_into().unwrap_or(u32::MAX) });
+    }
+
+    /// Hides what a guard check found on the keys that an intent may have changed already.
+    fn hide_unsettled(&self, plan: &Plan, outputs: &mut [Output]) {
+        let answered = plan.steps_with_keys().filter(|(step, _)| step.answered);
+        for ((step, key), output) in answered.zip(outputs) {
+            if self.locks.pending_write(key, step.op.field()).is_some() {
+                *output = Output::Nil;
+            }
+        }
     }
 
     /// The locks on what the plan reads whose holders could commit at or below `position`. An

@@ -150,6 +150,20 @@ fn a_guard_on_a_locked_key_waits_for_the_write_that_may_make_it_true() {
 }
 
 #[test]
+fn trying_a_guard_early_proves_nothing_while_an_intent_may_have_made_it_true() {
+    let mut rig = Rig::new();
+    let holder = rig.prepare("SET a2 1, SET c 1");
+    rig.delay(Resolve);
+    assert_eq!(rig.run("SET a 1, SET d 1"), "ok");
+    // Its anchor is `d`.
+    let waiter = rig.send("IF d EQ 1, SET d a-value-long-enough-to-make-this-the-anchor, SET c 2");
+    rig.pass(50);
+    assert_eq!((&*rig.answer(waiter), rig.sent(Read) > 0, rig.sent(Lookup)), (WAITING, true, 0));
+    rig.allow(Resolve);
+    assert_eq!([rig.decide(&holder), rig.wait(waiter)], ["ok", "ok"]);
+}
+
+#[test]
 fn a_guard_that_its_own_transaction_makes_true_is_not_tried_early() {
     let mut rig = Rig::new();
     let holder = rig.prepare("SET a2 1, SET b 1");
