@@ -312,7 +312,6 @@ impl Admission {
         request: Queued,
         keys: impl Iterator<Item = &'a [u8]>,
         tuning: &Tuning,
-        now: Instant,
     ) -> Option<QueuePlace> {
         let flow = self.shard_of(limiter).and_then(|_| self.classify(keys));
         if self.queued >= tuning.max_requests
@@ -321,7 +320,7 @@ impl Admission {
             return None;
         }
         self.queued += 1;
-        self[limiter].queue.push(flow, request, now);
+        self[limiter].queue.push(flow, request);
         self.list(limiter);
         Some(QueuePlace { limiter, flow })
     }

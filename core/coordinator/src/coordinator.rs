@@ -191,7 +191,7 @@ impl Coordinator {
                 call.admitted = now;
                 call.permits.extend(limiters.iter().map(|&it| self.admission.acquire(it, 1, now)));
             }
-            Some(limiter) if self.enqueue(place, limiter, 1, QueuedFor::Admission, now) => {
+            Some(limiter) if self.enqueue(place, limiter, 1, QueuedFor::Admission) => {
                 probe::reached("a request queues for admission");
                 // Trying its guards would only add to the load of a shard that is already full.
                 if self.admission.shard_of(limiter).is_some() {
@@ -210,11 +210,10 @@ impl Coordinator {
         limiter: LimiterId,
         weight: usize,
         reason: QueuedFor,
-        now: Instant,
     ) -> bool {
         let (call, tuning) = (&mut self.calls[place], &self.world.tuning);
         let request = Queued { call: place, weight, submitted: call.submitted };
-        let queued = self.admission.enqueue(limiter, request, call.task.keys(), tuning, now);
+        let queued = self.admission.enqueue(limiter, request, call.task.keys(), tuning);
         call.queued = queued.map(|queued| (queued, reason));
         queued.is_some()
     }
@@ -488,8 +487,7 @@ impl Coordinator {
         self.release_shard_permits(place, |_, _| true);
         let is_refused =
             self.admission.refuses(limiter, std::iter::empty(), &self.world.tuning, now);
-        let is_queued =
-            !is_refused && self.enqueue(place, limiter, weight, QueuedFor::TaskPermit, now);
+        let is_queued = !is_refused && self.enqueue(place, limiter, weight, QueuedFor::TaskPermit);
         (!is_queued).then(|| self.calls[place].task.shed(Answer::Overloaded, &self.world))
     }
 

@@ -114,7 +114,7 @@ pub struct Tuning {
     pub target_delay: Duration,
     /// How long a request waits for admission at most.
     pub queue_timeout: Duration,
-    /// A queue that has not emptied for this long is overloaded.
+    /// A queue that has hardly shrunk in this long is overloaded.
     pub burst_interval: Duration,
     /// How long a request waits in a queue that is overloaded.
     pub overload_timeout: Duration,

@@ -5,7 +5,7 @@
 //! A flood of requests for a few keys therefore cannot delay the rest. Within a flow, the oldest
 //! request goes first.
 //!
-//! A burst is waited out. A queue that has not emptied for `Tuning::burst_interval` is overloaded,
+//! A burst is waited out. A queue that hardly shrinks in a `Tuning::burst_interval` is overloaded,
 //! and stays so until it has refused nobody for as long. An overloaded queue takes only as many
 //! requests as will soon be served, and refuses the others on arrival, when that costs least.
 
@@ -36,8 +36,8 @@ pub struct AdmissionQueue {
     rotation: VecDeque<u64>,
     is_popular_turn: bool,
     len: usize,
-    /// Since when no request has been admitted without waiting.
-    standing_since: Option<Instant>,
+    /// While no request is admitted without waiting: a recent time, and the queue's length then.
+    standing: Option<(Instant, usize)>,
     overloaded_until: Instant,
 }
 
@@ -54,8 +54,7 @@ impl AdmissionQueue {
         flow.map_or(Some(&self.ordinary), |key| self.popular.get(&key)).map_or(0, VecDeque::len)
     }
 
-    pub fn push(&mut self, flow: Flow, request: Queued, now: Instant) {
-        self.standing_since.get_or_insert(now);
+    pub fn push(&mut self, flow: Flow, request: Queued) {
         self.len += 1;
         let requests = match flow {
             None => &mut self.ordinary,
@@ -110,7 +109,7 @@ impl AdmissionQueue {
 
     /// A request has been admitted, and none is left waiting.
     pub fn note_drained(&mut self) {
-        self.standing_since = None;
+        self.standing = None;
     }
 
     pub fn is_overloaded(&self, now: Instant) -> bool {
@@ -141,16 +140,20 @@ impl AdmissionQueue {
     ) -> Duration {
         if let Some(outage) = outage {
             // An election is not overload, and its backlog gets the same chance as a burst.
-            (self.standing_since, self.overloaded_until) = (Some(now), now);
+            (self.standing, self.overloaded_until) = (None, now);
             return if outage >= tuning.leaderless {
                 3 * tuning.sweep
             } else {
                 tuning.queue_timeout
             };
         }
-        let stands = self.standing_since.is_some_and(|since| now - since >= tuning.burst_interval);
-        if stands && is_crowded && !self.is_overloaded(now) {
-            self.overloaded_until = now + tuning.burst_interval;
+        let (since, length) = *self.standing.get_or_insert((now, self.len));
+        if now - since >= tuning.burst_interval {
+            self.standing = Some((now, self.len));
+            let is_draining = self.len < length - length / 8;
+            if is_crowded && !is_draining && !self.is_overloaded(now) {
+                self.overloaded_until = now + tuning.burst_interval;
+            }
         }
         if self.is_overloaded(now) { tuning.overload_timeout } else { tuning.queue_timeout }
     }
