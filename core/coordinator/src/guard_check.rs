@@ -14,7 +14,7 @@ use tallyport_model::{
 };
 
 /// Checks that find nothing wrong are wasted, so only this many are made in a second, or in a burst.
-const WASTED_PER_SECOND: u32 = 1000;
+const WASTED_PER_SECOND: u32 = 250;
 const WASTED_IN_A_BURST: u32 = 512;
 
 /// A token bucket that bounds the checks of one coordinator.

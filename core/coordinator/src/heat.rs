@@ -1,6 +1,6 @@
 //! The keys that shards have reported as hot.
 //!
-//! An attempt's anchor holds no intents, so anchoring on its hottest key means that this key is
+//! An attempt's anchor holds no intents, so anchoring on a hot key means that this key is
 //! never locked across a round of consensus.
 
 use std::time::Duration;
@@ -39,6 +39,13 @@ impl Heat {
         let reports = exclusive.filter_map(|step| Some((step, *self.keys.get(&step.key)?)));
         let current = reports.filter(|(_, (_, said))| now - *said < lasts);
         current.map(|(step, (heat, _))| (step, heat)).max_by_key(|(_, heat)| *heat)
+    }
+
+    /// Whether these steps name a hot key at all, even if only to share it.
+    pub fn includes_any(&self, steps: &[Step], now: Instant, lasts: Duration) -> bool {
+        let is_hot =
+            |step: &Step| self.keys.get(&step.key).is_some_and(|(_, said)| now - *said < lasts);
+        !self.keys.is_empty() && steps.iter().any(is_hot)
     }
 
     /// The hottest keys first.

@@ -100,8 +100,6 @@ pub struct Tuning {
     pub renewal: Duration,
     /// How often all of the above are looked at.
     pub sweep: Duration,
-    /// Keys with at least this percentage of the hottest one's heat are its rivals as the anchor.
-    pub rivalry: u32,
     /// How many attempts may be under way for one hot key that each must hold alone.
     pub exclusive_key_limit: usize,
     /// A write that is larger than this is bulky.
@@ -146,7 +144,6 @@ impl Default for Tuning {
             heat: ms(3000),
             renewal: ms(1000),
             sweep: ms(10),
-            rivalry: 70,
             exclusive_key_limit: 2,
             bulky: 128 << 10,
             large_bytes_limit: 2 << 20,

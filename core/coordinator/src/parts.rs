@@ -18,6 +18,8 @@ pub struct Part {
     pub outputs: Option<Vec<Output>>,
     /// Whether the shard has said that this message is waiting for a lock.
     pub is_waiting: bool,
+    /// Whether it is among those of a write that take their locks in order of shard.
+    pub is_ordered: bool,
 }
 
 pub struct Parts {
@@ -55,6 +57,7 @@ impl Parts {
                 sent: None,
                 outputs: None,
                 is_waiting: false,
+                is_ordered: false,
             });
             self.parts.len() - 1
         })

@@ -178,8 +178,9 @@ impl Write {
                 return self.give_up(Answer::Overloaded, world);
             }
             if now >= until {
+                self.choose_lock_order(world, now);
                 let hot = self.hot_steps(world, now);
-                let anchor = self.choose_anchor(&hot, world);
+                let anchor = self.choose_anchor(&hot);
                 if !admitted
                     && let Some((resource, weight)) = self.permit_needed(anchor, &hot, world)
                 {
@@ -243,25 +244,32 @@ impl Write {
         hot.collect()
     }
 
-    /// The anchor takes no intents, so it is the shard with the hottest key, or failing that the
-    /// one whose intents would cost most to log. Two attempts that rank the same two keys
-    /// differently deadlock, so close rivals are ranked by shard, on which everybody agrees.
-    fn choose_anchor(&self, hot: &[Hot], world: &World) -> usize {
-        let parts = &self.parts.parts;
-        // Counters that are read back on several shards are held by groups of attempts, and a
-        // deadlock between groups is dear. Taking them in order of shard avoids it, whatever the heat.
-        let counters = (0..parts.len()).filter(|&place| reads_back_counter(&parts[place].steps));
-        if counters.clone().nth(1).is_some() {
-            return counters.max_by_key(|&place| parts[place].shard).expect("there are two");
+    /// Marks the parts that others are likely to want too, if there are several. Those take their
+    /// locks one after another in order of shard, so attempts that agree on which they are cannot
+    /// deadlock. A deadlock is dear on a hot key, because a whole queue stands behind it.
+    fn choose_lock_order(&mut self, world: &World, now: Instant) {
+        let parts = &mut self.parts.parts;
+        for part in parts.iter_mut() {
+            let is_hot = world.heat.includes_any(&part.steps, now, world.tuning.heat);
+            part.is_ordered = is_hot || reads_back_counter(&part.steps);
         }
-        let bar = hot.iter().map(|it| it.heat * u64::from(world.tuning.rivalry)).max();
-        let rivals = hot.iter().filter(|it| Some(it.heat * 100) >= bar).map(|it| it.place);
+        if parts.iter().filter(|part| part.is_ordered).count() == 1 {
+            parts.iter_mut().for_each(|part| part.is_ordered = false);
+        }
+    }
+
+    /// The anchor takes its locks last and holds none. So it is the last of the ordered parts, or
+    /// else the one with a hot key, or else the one whose intents would cost most to log.
+    fn choose_anchor(&self, hot: &[Hot]) -> usize {
+        let (parts, places) = (&self.parts.parts, 0..self.parts.parts.len());
         let cost = |&place: &usize| {
             let receipt = if self.receipt == Some(place) { RECEIPT_WEIGHT } else { 0 };
             receipt + weigh(&parts[place].steps)
         };
-        let hottest = rivals.max_by_key(|&place| parts[place].shard);
-        hottest.or_else(|| (0..parts.len()).max_by_key(cost)).expect("a write has a part")
+        let ordered = places.clone().filter(|&place| parts[place].is_ordered);
+        let last = ordered.max_by_key(|&place| parts[place].shard);
+        let contended = last.or(hot.first().map(|it| it.place));
+        contended.or_else(|| places.max_by_key(cost)).expect("a write has a part")
     }
 
     /// What to wait for, holding nothing, before an attempt begins. Attempts that all write a hot
@@ -306,18 +314,18 @@ impl Write {
         self.send_prepares(world, now);
     }
 
-    /// Sends the Prepares that are due. They all leave together, except that counters which are read
-    /// back are taken one after another, in order of shard. See [`Write::choose_anchor`].
+    /// Sends the Prepares that are due. They all leave together, except that each ordered part waits
+    /// for the one before. See [`Write::choose_lock_order`].
     fn send_prepares(&mut self, world: &mut World, now: Instant) {
         let Phase::Preparing { contender, .. } = self.phase else { return };
         if self.participants().all(|part| part.sent.is_some()) {
             return;
         }
-        let counters = self.participants().filter(|part| reads_back_counter(&part.steps));
-        let next_counter = counters.filter(|part| part.outputs.is_none()).map(|it| it.shard).min();
+        let ordered = self.participants().filter(|part| part.is_ordered && part.outputs.is_none());
+        let next = ordered.map(|part| part.shard).min();
         for (place, part) in self.parts.parts.iter_mut().enumerate() {
-            let is_due = || next_counter == Some(part.shard) || !reads_back_counter(&part.steps);
-            if place != self.anchor && part.sent.is_none() && is_due() {
+            let is_due = !part.is_ordered || next == Some(part.shard);
+            if place != self.anchor && part.sent.is_none() && is_due {
                 let label = self.label.as_ref().filter(|_| self.receipt == Some(place));
                 let (steps, id) = (part.steps.clone(), label.map(|label| label.id.clone()));
                 let message = ToShard::Prepare { contender, participant: part.slot, steps, id };

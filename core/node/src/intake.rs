@@ -11,8 +11,6 @@ use std::time::Duration;
 const LEAST: Duration = Duration::from_micros(250);
 /// Otherwise it may spend this fraction of the time that other work has lately taken.
 const OTHER_WORK_DIVISOR: u32 = 2;
-/// But never longer than this, since everything else waits meanwhile.
-const MOST: Duration = Duration::from_millis(4);
 
 /// The time that this turn may still spend on new requests.
 pub struct IntakeBudget {
@@ -40,7 +38,7 @@ impl IntakeBudget {
         let other_work = length.saturating_sub(std::mem::take(&mut self.spent));
         // Turns vary, and what a long one did not use should not be lost to the short ones after it.
         let smoothed = (self.allowance * 3 + other_work / OTHER_WORK_DIVISOR) / 4;
-        self.allowance = smoothed.clamp(LEAST, MOST);
+        self.allowance = smoothed.max(LEAST);
     }
 }
 

@@ -99,13 +99,13 @@ fn a_write_that_will_hold_nothing_passes_those_that_will() {
 }
 
 #[test]
-fn a_much_hotter_key_is_the_anchor_but_close_rivals_go_by_shard() {
-    for (times, intents) in [(100, [1, 0]), (350, [0, 1])] {
+fn of_two_hot_keys_the_one_on_the_later_shard_is_the_anchor_however_hot_each_is() {
+    for times in [100, 350] {
         let mut rig = Rig::new();
         heat_up(&mut rig);
         (0..times).for_each(|_| assert_eq!(rig.run("SET d 1"), "ok"));
         let both = rig.prepare("SET c 1, SET d 1");
-        assert_eq!(['d', 'c'].map(|shard| rig.report(shard).open_intents), intents);
+        assert_eq!(['d', 'c'].map(|shard| rig.report(shard).open_intents), [0, 1]);
         assert_eq!(rig.decide(&both), "ok");
     }
 }
