@@ -70,6 +70,8 @@ struct Call {
     /// From a limiter that its task asked for, such as the room for large replies.
     task_permit: Option<Permit>,
     queued: Option<(QueuePlace, QueuedFor)>,
+    /// In how many queues it has waited for admission, once it has reached the front of each.
+    queues_joined: u8,
     /// The shard in whose `awaiting_leader` it is listed.
     awaits_leader: Option<GroupId>,
     is_to_poll: bool,
@@ -161,13 +163,14 @@ impl Coordinator {
             permits: SmallVec::new(),
             task_permit: None,
             queued: None,
+            queues_joined: 0,
             awaits_leader: None,
             is_to_poll: false,
             locked_on: None,
             timer: StageTimer::start(Stage::Admission, clock.now()),
             bulk,
         });
-        self.admit(place, false, clock);
+        self.admit(place, clock);
         self.start_admitted(clock);
     }
 
@@ -179,13 +182,16 @@ impl Coordinator {
     }
 
     /// Starts a call, or queues it if one of its shards or keys has all the work that it should.
-    fn admit(&mut self, place: usize, has_queued: bool, clock: &mut Clock) {
+    fn admit(&mut self, place: usize, clock: &mut Clock) {
         let (call, now) = (&mut self.calls[place], clock.now());
         let limiters = call.task.limiters(&self.admission);
-        let full = match has_queued {
-            true => self.admission.overdrawn(&limiters, now),
-            false => self.admission.fullest(&limiters, 1, now),
+        // With no limit on its queues, a whole backlog could move to and fro between two of them.
+        let full = match call.queues_joined {
+            0 => self.admission.fullest(&limiters, 1, now),
+            1 => self.admission.overdrawn(&limiters, now),
+            _ => None,
         };
+        call.queues_joined += 1;
         match full {
             None => {
                 call.admitted = now;
@@ -224,7 +230,7 @@ impl Coordinator {
         while let Some((limiter, request)) = self.admission.next_admitted(now) {
             let call = &mut self.calls[request.call];
             match call.queued.take().expect("it was in a queue") {
-                (_, QueuedFor::Admission) => self.admit(request.call, true, clock),
+                (_, QueuedFor::Admission) => self.admit(request.call, clock),
                 (_, QueuedFor::TaskPermit) => {
                     call.task_permit = Some(self.admission.acquire(limiter, request.weight, now));
                     self.drive(request.call, None, clock);
