@@ -21,6 +21,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | commands | |
 |---|---|
 | [client-protocol](client-protocol.md) | Why Redis's protocol, and why the ID travels inside the request. |
+| [patterns](patterns.md) | Matching patterns in linear time, and other requests that cost more than their size. |
 | [retry-budgets](retry-budgets.md) | Keeping the project's own clients from prolonging an overload. |
 | [commands-that-read-first](commands-that-read-first.md) | `RENAME` and its kind, across shards. |
 | [expiry](expiry.md) | Keys that expire and never come back, whatever the clocks do. |
@@ -59,6 +60,8 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | knowing that it works | |
 |---|---|
 | [simulator](simulator.md) | Whole clusters from a seed. |
+| [larger-workloads](larger-workloads.md) | Large values, restores and commands that read first, in the simulator and on real processes. |
+| [cargo-mutants](cargo-mutants.md) | Every operator changed in turn, and the tests that were missing. |
 | [invariants](invariants.md) | Each rule taken out in turn, to see that a test fails. |
 | [independent-check](independent-check.md) | The promises, checked from outside by people who had not written the code. |
 | [baseline](baseline.md) | The first complete commit, and its figures on the three workloads. |

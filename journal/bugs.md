@@ -453,7 +453,7 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 
 - **Symptom.** Found by reading, and then tried: a block of 1,000 `SRANDMEMBER s -2000000000` on a set of one member was answered after 34 s, and cost an election. So did 1,000 `HRANDFIELD` on 100,000 fields, after 5 s. 1,000 `LCS` took 4 s.
 - **Cause.** What a request returns was limited, but not what it went through to find that.
-- **Fix.** A request's steps may pass over about a million fields in a shard, and a block may have 8 `LCS`. A crafted pattern against crafted keys is still slow: see [security.md](../docs/security.md#what-is-not-defended).
+- **Fix.** A request's steps may pass over about a million fields in a shard, and a block may have 8 `LCS`. A crafted pattern against crafted keys was still slow, until [patterns were compiled](patterns.md).
 - **Test.** `a_request_may_go_through_only_so_many_fields_that_it_does_not_return`, `a_request_holds_only_a_few_comparisons`.
 
 ## One `MGET` could ask for 32 MiB from every shard
@@ -539,3 +539,44 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Heartbeats waited behind the entry, and every new leader sent it again.
 - **Fix.** Heartbeats have [their own connection](slow-links.md), and no timer resends a large entry.
 - **Test.** `an_entry_that_takes_seconds_to_arrive_is_sent_once_and_delays_no_other_shard`, `a_heartbeat_overtakes_data_that_has_already_been_written`.
+
+## A resent block with `nx` for `NX` got `IDREUSED`
+
+- **Symptom.** An outside check. The documents say that the case of keywords does not matter.
+- **Cause.** A block's fingerprint took its commands' names in one case, but their arguments as they were sent.
+- **Fix.** Every keyword in a command's usage line is hashed in upper case. An outcome that an earlier build stored for a block with a keyword in lower case no longer matches that block.
+- **Test.** `a_fingerprint_ignores_the_case_of_keywords_and_of_nothing_else`, with another that demands an example of every keyword.
+
+## The example trade forged items
+
+- **Symptom.** An outside check. The trade in the README gave Ann a +3 sword whichever sword Bob had, and destroyed any that she had.
+- **Fix.** It guards Bob's sword by its value, and Ann's by its absence. The tutorial says why.
+- **Test.** The tutorial, which `make test` types.
+
+## An idle leader kept its cache when its budget shrank
+
+- **Symptom.** The simulator's new check of memory failed 37 of 2,500 seeds.
+- **Cause.** A cache is trimmed by the sweep and after a load. An idle shard has neither, so it held what it had when the node lowered its budget.
+- **Fix.** A leader that is over its budget is not idle.
+- **Test.** `an_idle_leader_gives_memory_back_when_its_budget_shrinks`.
+
+## A restarted node did not know its peers
+
+- **Symptom.** One seed in 3,000. A node restarted with one link broken, and five seconds later still believed that it was the whole cluster.
+- **Cause.** It had founded the cluster alone. Later maps left its own replicas as they were, so they were saved at leisure, and it crashed each time before that. It needs a map to find a relay.
+- **Fix.** A map is saved at once if it changes which nodes share this node's groups.
+- **Test.** `a_node_that_restarts_knows_the_nodes_that_have_just_come_to_share_its_shards`.
+
+## A transfer of leadership stopped writes for a third of a second
+
+- **Symptom.** One seed in 3,000. A write in fair weather waited 270 ms, which in that seed's shrunken tuning made it too old, and it got `UNKNOWN`.
+- **Cause.** The transferee ignored the call to campaign, because it was still fetching entries to apply. The leader took no proposals until it gave the transfer up.
+- **Fix.** The leader repeats the call at every tick.
+- **Test.** `a_transfer_goes_ahead_soon_though_the_first_call_to_campaign_is_missed`.
+
+## A damaged newcomer was deleted although the majority needed it
+
+- **Symptom.** One seed. Two disks were damaged in the same moment during a move, and the shard map's group lost its majority for good, though one of them recovered.
+- **Cause.** A damaged replica is replaced only if its group has a sound majority without it. The planner judged that from a report made just before the replica was promoted, which still listed the voter that had since left.
+- **Fix.** A damaged replica that is not listed as a voter is left alone until the leader has reported a second after the damage was.
+- **Test.** `a_damaged_newcomer_is_kept_if_it_may_have_become_a_voter_that_the_majority_needs`. The seed passes on the commit where it failed.

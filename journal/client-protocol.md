@@ -41,6 +41,9 @@ The **fingerprint**, which tells a resend from a reused ID, chains xxh3 over the
 would be shorter to write, but an upgrade that compiled a command differently would answer honest resends with `IDREUSED`.
 It guards against mistakes, not against a client that forges collisions with its own IDs.
 
+Keywords are hashed in upper case. Which arguments of a queued command are keywords comes from its usage line, so a key or a pattern that is spelt like one keeps its case.
+Having each parser report its keywords was the other choice (*argued*), but a command that must ask something first may stop before it has read them all.
+
 Watches stay out of it, since a client that reconnects has lost them. And a block with an ID whose `WATCH` failed
 is not refused locally. An earlier copy may have committed, and nil would say that it had not. It asks the receipt's shard instead.
 

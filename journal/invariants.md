@@ -14,7 +14,7 @@ scratch copy, runs that crate's tests and the simulator, and counts what fails. 
 |---|---|
 | Take rules out by hand | Done first, in [simulator.md](simulator.md) and [old-disks.md](old-disks.md). It cannot be repeated after a change. |
 | A switch in the code for each rule | Argued. It needs no rebuild, but ships the means to lose money, and clutters the lines that matter most. |
-| Mutate every operator, as `cargo-mutants` does | Argued. It would make thousands of builds, and its results would name lines and not rules. |
+| Mutate every operator, as `cargo-mutants` does | Argued. It would make thousands of builds, and its results would name lines and not rules. It was [run later](cargo-mutants.md), and found rules that nobody had listed. |
 | **One named substitution for each rule** | Built. It ignores spacing, and stops with an error unless it matches exactly once. |
 
 ## What it showed

@@ -145,7 +145,7 @@ Six marked paths were reached by none of the 100,000 that all passed, and two mo
 
 | path | why not | what is meant to cover it |
 |---|---|---|
-| an errand starts again; merged reads are retried singly | in sessions, which the simulator does not run | `errands.txt` and `pipelines.txt` among the transcripts |
+| an errand starts again; merged reads are retried singly | in sessions, which the simulator did not then run | `errands.txt` and `pipelines.txt` among the transcripts |
 | a claim is denied | needs two `init`s that both get as far as claiming | placement's `racing_inits_crashes_and_lost_messages_never_make_two_clusters` |
 | a founder has forgotten its claim | no disk is copied before `init` | `a_disk_from_before_init_does_not_found_its_groups_again` |
 | a node is too far behind for deltas | needs 128 changes of the map during one absence | `a_node_that_has_missed_more_changes_than_are_kept_is_sent_the_whole_map` |
@@ -159,5 +159,5 @@ shrunk to 32 or 2. In one, repairs were going steadily, one at a time for each n
 
 ## What it does not cover
 
-RESP and the shell's threads, sockets and real disks; values near the size limits; hashes of more than a few fields; as a rule, more than
+The shell's threads, sockets and real disks; most of RESP; `SPOP`; hashes of more than [1,500 fields](larger-workloads.md); as a rule, more than
 nine machines; and faults during `init` other than bad weather and a rival, which placement's own scenarios have.
