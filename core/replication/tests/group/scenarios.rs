@@ -399,6 +399,16 @@ fn a_restored_disk_holds_out_for_a_better_log_though_its_witness_has_died_since(
     assert!(rig.nodes.iter().all(|node| node.leads.is_none()));
 }
 
+#[test]
+fn a_disk_that_looks_right_holds_out_for_a_better_log_while_its_witness_answers() {
+    let mut rig = rig_with_one_dead_witness(false);
+    rig.restart(0);
+    // Node 0 cannot save a vote for itself, so only node 1's shorter log could win.
+    rig.nodes[0].disk.log_stalled = true;
+    rig.run(2500);
+    assert!(!rig.report(2).silent && rig.nodes.iter().all(|node| node.leads.is_none()));
+}
+
 /// As above, but the dead witness is node 3, which joined after node 2's disk was copied.
 fn rig_with_a_dead_newcomer(mut rig: Rig, copy: Disk) -> Rig {
     rig.set_target(&[1, 2, 3], Some(3));
