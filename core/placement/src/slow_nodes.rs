@@ -40,6 +40,8 @@ const PERIOD: Duration = Duration::from_millis(450);
 const PING_UNIT: Duration = Duration::from_millis(50);
 /// It keeps up that pace for this long after it last had work.
 const ACTIVE_FOR: Duration = Duration::from_secs(2);
+/// A follower has work if it logs this many bytes a second. An idle shard map logs far fewer.
+const ACTIVE_LOG_RATE: u32 = 4096;
 /// A node watches this many neighbours of its own choice, and as many again at their request.
 const WATCHED: usize = 6;
 /// What a node said in an opinion is believed for this long.
@@ -221,7 +223,7 @@ impl Detector {
         self.send_pings(begins_period, now);
 
         let has_doubts = self.watched().any(|peer| peer.history.was_late_recently());
-        if load.serving || load.sync.is_some() || has_doubts {
+        if load.serving || load.log_rate >= ACTIVE_LOG_RATE || has_doubts {
             self.active_until = now + ACTIVE_FOR;
         }
         self.next_ping = self.period_ends;

@@ -76,3 +76,14 @@ fn a_slow_follower_with_the_only_full_log_is_elected_and_then_hands_over() {
     rig.within(3000, |rig| rig.leader() == Some(1));
     rig.within(1000, |rig| rig.leader() == Some(2));
 }
+
+#[test]
+fn reads_do_not_come_to_rely_on_a_slow_follower_that_once_answered_first() {
+    let mut rig = settled();
+    thinks_slow(&mut rig, &[0], 1);
+    for (round, silent, within) in [(1, 1, 30), (2, 2, 30), (3, 1, 8)] {
+        rig.cuts = [(silent, 0)].into();
+        rig.confirm(0);
+        rig.within(within, |rig| rig.nodes[0].confirmed == round);
+    }
+}
