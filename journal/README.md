@@ -53,6 +53,8 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [fleet](fleet.md) | Packets between machines, `ASYNC`, crews against spreading, a choked network, and idle nodes. |
 | [broken-links](broken-links.md) | Relaying around a link that has failed, at no cost while links work. |
 | [slow-links](slow-links.md) | Keeping large transfers from delaying heartbeats, and from being sent twice. |
+| [slow-nodes](slow-nodes.md) | Moving leaders off a machine that is slow but not dead, and off no other. |
+| [events](events.md) | Letting a core that cannot log say what it does, and why. |
 | [security](security.md) | TLS and users that cost nothing when unused. |
 | [slow-log](slow-log.md) | Where a slow request's time went, in a reply that Redis clients can parse. |
 | [console](console.md) | The whole cluster on one page, from any node. |
