@@ -74,3 +74,9 @@ change time would have caught. Renaming more often was argued: a tool that copie
 
 The simulator has two new faults. `FailingSyncs` strikes several disks or all of them. `PassingDamage` makes several seem damaged, in any of three ways,
 and then restarts their nodes. It never takes files out of quarantine, so a node that gives its files up too soon fails the final audit.
+With the rule about a majority taken out, 6 of 200 seeds failed.
+
+Two more checks were run by hand on three real nodes. Under load, 42 rounds of failing syncs, writes, reads and renames, each on one to three nodes, lost
+no acknowledged write and replaced no node. In 30 rounds, one kind of file had a bit flipped, was cut short or was removed, on one to three stopped
+nodes. Each time the cluster served, or it waited and then served once the files were put back. An earlier run of the first check left one node behind
+for 40 seconds, after the sync of RocksDB's manifest had found no space. That did not recur, and its cause was not established. Such a sync now stops the node.

@@ -29,6 +29,9 @@ log. The node is restarted and acknowledges another write. Then the file system 
 The copy was chosen, because dropping pages is only advice, which the kernel ignores for a page that is in use. It is made at every start, of the newest
 file of each of raft-engine's two sequences, which is about 32 MiB at most. A disk with no room for the copy falls back on the third way.
 
+With the copy and the read-only checks, a node with 300 MB of data took 0.49 to 0.60 s to start, in four starts, where it had taken 0.18 to 0.26 s.
+Those figures are rough: the machine was busy, and the new build was less optimised than the old.
+
 ## What went wrong
 
 Writing in place was built first, in "Never delete data on one node's judgment, and keep copies apart", and passed every test that used the preloaded

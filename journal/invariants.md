@@ -131,7 +131,7 @@ The figures are from before sets and expiry were added. A dash means that the si
 
 | name | rule | a test that fails | tests | seeds of 300 |
 |---|---|---|--:|--:|
-| `failed_sync` | a failed sync is never answered | `after_a_failed_sync_nothing_is_acknowledged_and_the_disk_never_opens_again` | 1 | – |
+| `failed_sync` | a failed sync is never answered | `after_a_failed_sync_nothing_is_acknowledged_or_changed_until_the_disk_is_opened_again` | 1 | – |
 | `torn_tail` | damage to acknowledged writes is not taken for a torn tail | `a_bad_write_with_a_good_one_after_it_is_damage` | 5 | – |
 
 **10. A load replaces nothing newer.**
