@@ -106,6 +106,12 @@ fn half_a_transfer_is_read() {
 }
 
 #[test]
+fn a_count_gets_another_requests_reply() {
+    let story = Story::two_transfers().then(30, Deed::Count { item: 0 }, values(&[]), &[]);
+    assert_eq!(story.breaks(), [WholeReads]);
+}
+
+#[test]
 fn a_guild_does_not_sum_to_zero() {
     let story =
         Story::two_transfers().then(30, transfer(&[0, 1], 1, None), Answer::Unknown, &[1, 1]);
