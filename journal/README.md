@@ -39,6 +39,8 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [larger-than-memory](larger-than-memory.md) | Five times more data than memory, and making `--memory` a bound. |
 | [hand-over](hand-over.md) | What a change of leader cost, and an heir that rehearses. |
 | [endurance](endurance.md) | Half an hour of `peak`, losing a node under load, and doubling the threads. |
+| [memory-bound](memory-bound.md) | Where memory went in a bulk load, and the back-pressure that bounds it. |
+| [full-disks](full-disks.md) | Curing full disks by deleting keys or adding nodes, and what ate the reserve. |
 | [old-disks](old-disks.md) | Telling a rolled-back disk from a restart. |
 | [failed-syncs](failed-syncs.md) | What a restart may trust after a sync has failed, tried on a real file system. |
 | [damaged-disks](damaged-disks.md) | Why a node never deletes its own data, and every path that deletes any. |
@@ -57,6 +59,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [events](events.md) | Letting a core that cannot log say what it does, and why. |
 | [security](security.md) | TLS and users that cost nothing when unused. |
 | [slow-log](slow-log.md) | Where a slow request's time went, in a reply that Redis clients can parse. |
+| [stalled-shards](stalled-shards.md) | Making `status` measure progress, and not only leaders. |
 | [console](console.md) | The whole cluster on one page, from any node. |
 
 | knowing that it works | |

@@ -50,6 +50,8 @@ Over 100 MiB more was the allocator's freed pages. So a node now looks more ofte
 The node that overshoots is the one whose engine has fallen furthest behind its log, and what it holds then was not found. Nothing slows the leaders for such a follower,
 so its log also passes its budget (1.2 to 1.5 GiB for 192 MiB, before these changes as after) until later writes trim it.
 
+Both were found later: see [memory-bound](memory-bound.md).
+
 ## The rate within budget
 
 Measured later, on a quiet machine: three nodes of two workers on four cores each, loaded with 2 GiB and restarted confined as above, with the page cache emptied. One run of 25 s a point, in turn.

@@ -9,6 +9,8 @@
 //! | `log` | the log as raft-rs sees it: a short tail in memory, the rest on disk |
 //! | `write` | one synced write a turn, and the messages that wait for it |
 //! | `apply` | committed entries on their way to the engine |
+//! | `memory` | how many entries stay in memory, and when to take no more |
+//! | `space` | what to do about full disks |
 //! | `wire` | checking what peers send, and translating for raft-rs |
 //! | `elect` | when to campaign, and when to give the lead away |
 //! | `slow` | keeping the leadership away from a slow node |
