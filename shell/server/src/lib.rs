@@ -59,12 +59,7 @@ pub fn run(config: &Config) -> Result<()> {
     let mut door = Door::open(config)?;
     let dir = config.dir.display();
     let mut files = DataFiles::new(config);
-    loop {
-        let stop = match life::live(config, &mut files, &mut door)? {
-            Ending::Stopped(stop) => stop,
-            Ending::Reopen => continue,
-            Ending::Interrupted => break,
-        };
+    while let Ending::Stopped(stop) = life::live(config, &mut files, &mut door)? {
         match stop {
             Stop::Drained => break,
             Stop::Removed => {

@@ -38,8 +38,6 @@ pub enum Ending {
     Stopped(Stop),
     /// A signal that does not wait.
     Interrupted,
-    /// The disk must be closed and opened again.
-    Reopen,
 }
 
 pub fn live(config: &Config, files: &mut DataFiles, door: &mut Door) -> Result<Ending> {
@@ -176,12 +174,6 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
             Some(Notice::Event(event)) => shared.events.record(event),
             Some(Notice::Dispose(garbage)) => drop(garbage),
             Some(Notice::Terminate | Notice::WoundDown) => {}
-            None if shared.disk.needs_reopening() && !draining => {
-                tracing::warn!(
-                    "the storage engine has not resumed since it ran out of space; reopening it"
-                );
-                return Ending::Reopen;
-            }
             None => {
                 let (now, resident) = (Instant::now(), memory::resident().unwrap_or(0));
                 let wait = lookout.look(resident, || shared.relieve_memory());

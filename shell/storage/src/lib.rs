@@ -238,11 +238,6 @@ impl Disk {
         self.shared.directory.seal.remove()
     }
 
-    /// Whether the disk ran out of space, has space again, and will use it only once it is reopened.
-    pub fn needs_reopening(&self) -> bool {
-        self.shared.engine.needs_reopening()
-    }
-
     /// What placement needs to know. The log's budget counts as used, since it soon will be.
     pub fn space_usage(&self) -> DiskUsage {
         let Shared { config, log, engine, space, .. } = &*self.shared;

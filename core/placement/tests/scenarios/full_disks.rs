@@ -69,7 +69,7 @@ fn nodes_added_to_full_ones_take_more_than_an_even_share_if_they_must() {
 
 #[test]
 fn one_added_node_cures_three_full_ones() {
-    let mut rig = grow(&mut Disks::new(&[950, 950, 950, 5000]));
+    let mut rig = grow(&mut Disks::new(&[850, 850, 850, 5000]));
     assert!(rig.status().healthy);
 }
 

@@ -18,10 +18,7 @@ use std::{
     collections::BTreeMap,
     fs,
     path::Path,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -43,8 +40,9 @@ use crate::{
 };
 
 const BOTTOM_LEVEL: i32 = 6;
-/// RocksDB tries to resume every five seconds, so this gives it two chances.
-const RESUME_TIMEOUT: Duration = Duration::from_secs(11);
+/// A flush that fails keeps RocksDB's flushing thread for a second, and RocksDB resumes only once
+/// that thread is idle. Retries that came any faster would keep it from ever resuming.
+const FLUSH_RETRY_DELAY: Duration = Duration::from_millis(2500);
 
 pub(crate) struct Engine {
     db: DB,
@@ -55,8 +53,8 @@ pub(crate) struct Engine {
     without_io: ReadOptions,
     scan_luck: read::Luck,
     activity: Mutex<Activity>,
-    write_buffer: u64,
-    needs_reopening: AtomicBool,
+    /// Held for the whole of a flush, so that only one thread retries one.
+    flushing: Mutex<()>,
 }
 
 impl Engine {
@@ -91,8 +89,7 @@ impl Engine {
             without_io,
             scan_luck: Default::default(),
             activity: Default::default(),
-            write_buffer: config.write_buffer as u64,
-            needs_reopening: false.into(),
+            flushing: Mutex::default(),
         };
         let (newest, synced) = (engine.newest_table()?, directory.witnessed().table);
         if newest < synced {
@@ -153,7 +150,12 @@ impl Engine {
     /// Makes every finished write durable.
     pub fn flush(&self) -> Result<(), DiskError> {
         self.stages.groups().into_iter().try_for_each(|group| self.spill(group))?;
-        self.patiently(|| self.try_flush())
+        let _alone = self.flushing.lock().expect("not poisoned");
+        let mut retry_at = Instant::now();
+        self.patiently(|| {
+            while Instant::now() < retry_at && self.space.wait_for_room() {}
+            self.try_flush().inspect_err(|_| retry_at = Instant::now() + FLUSH_RETRY_DELAY)
+        })
     }
 
     fn try_flush(&self) -> Result<(), rocksdb::Error> {
@@ -195,11 +197,6 @@ impl Engine {
         self.unflushed() + Family::ALL.into_iter().map(compaction).max().unwrap_or(0)
     }
 
-    /// Whether RocksDB has failed to resume after running out of space, though there is space now.
-    pub fn needs_reopening(&self) -> bool {
-        self.needs_reopening.load(Relaxed)
-    }
-
     fn total(&self, property: impl rocksdb::CStrLike + Copy) -> u64 {
         let value = |family| self.db.property_int_value_cf(self.family(family), property).ok()?;
         Family::ALL.into_iter().filter_map(value).sum()
@@ -209,22 +206,16 @@ impl Engine {
         self.db.cf_handle(family.name()).expect("opened with every family")
     }
 
-    /// Repeats a write while RocksDB is out of space. It usually resumes by itself when there is
-    /// room, and writes the files that failed afresh. If not, only opening it again will help.
+    /// Repeats a write while RocksDB is out of space. It resumes by itself when there is room, and
+    /// writes the files that failed afresh.
     fn patiently(
         &self,
         mut write: impl FnMut() -> Result<(), rocksdb::Error>,
     ) -> Result<(), DiskError> {
-        let mut has_space_since = None;
         loop {
             match write() {
                 Err(error) if is_out_of_space(&error) && self.space.wait_for_room() => {}
                 result => return Ok(result?),
-            }
-            let has_space = self.space.free() >= 2 * self.write_buffer;
-            has_space_since = has_space.then(|| has_space_since.unwrap_or_else(Instant::now));
-            if has_space_since.is_some_and(|since| since.elapsed() >= RESUME_TIMEOUT) {
-                self.needs_reopening.store(true, Relaxed);
             }
         }
     }
