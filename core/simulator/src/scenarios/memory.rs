@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Blob, GroupId, request::Request};
+use tallyport_model::{
+    Blob, GroupId,
+    request::{Answer, Request},
+};
 
 use super::cluster_with;
 use crate::{
@@ -18,15 +21,16 @@ const MEMORY: usize = 12 << 20;
 const LAGGARD: usize = 2;
 
 fn cluster() -> Run {
-    cluster_with(3, |setup| (setup.shards, setup.memory) = (SHARDS, MEMORY))
+    cluster_with(3, |setup| (setup.shards, setup.memory, setup.slowdown) = (SHARDS, MEMORY, 0))
 }
 
 /// Writes 20 MB a second over all shards, and checks every node after each request.
 fn bulk_load(run: &mut Run, length: Duration) {
-    let (value, end) = (Blob::new(&[7; VALUE_BYTES]), run.cluster.now + length);
+    let end = run.cluster.now + length;
     let keys: Vec<_> = (0..SHARDS).map(|shard| run.unused_key(GroupId(shard))).collect();
-    for key in keys.iter().cycle() {
-        let steps = vec![set(key, None, value.clone())];
+    for (nth, key) in keys.iter().cycle().enumerate() {
+        // A value that has not changed is not logged again.
+        let steps = vec![set(key, None, Blob::new(&[nth as u8; VALUE_BYTES]))];
         run.cluster.request(0, Request::Write { steps, label: None });
         run.pass(millis(5)).unwrap();
         for (index, machine) in run.cluster.machines.iter().enumerate() {
@@ -34,9 +38,12 @@ fn bulk_load(run: &mut Run, length: Duration) {
             run.cluster.check_logs(index, process, 4 * VALUE_BYTES).unwrap();
         }
         if run.cluster.now >= end {
-            return;
+            break;
         }
     }
+    let answers = run.cluster.history.calls.iter().filter_map(|call| call.answer());
+    let committed = answers.filter(|answer| matches!(answer, Answer::Final(_))).count();
+    assert!(committed as u128 > length.as_millis() / 10, "only {committed} writes committed");
 }
 
 #[test]

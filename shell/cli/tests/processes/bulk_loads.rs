@@ -5,6 +5,7 @@
 use std::{
     io::{BufRead, BufReader, Write},
     net::TcpStream,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread,
 };
 
@@ -14,13 +15,18 @@ const MEMORY: usize = 256 << 20;
 const CLIENTS_A_NODE: usize = 48;
 const PIPELINE: usize = 3;
 
+static WRITES: AtomicUsize = AtomicUsize::new(0);
+
 /// Pipelines a few values of 1 MiB, and counts those that were stored.
 fn write_large_values(host: &str, client: usize) -> usize {
-    let (key, value) = (format!("{client:04}"), "v".repeat(1 << 20));
-    let set = format!("*3\r\n$3\r\nSET\r\n$4\r\n{key}\r\n${}\r\n{value}\r\n", value.len());
     let mut stream = TcpStream::connect(host).unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
-    (0..PIPELINE).for_each(|_| stream.write_all(set.as_bytes()).expect("the connection is open"));
+    for _ in 0..PIPELINE {
+        // A value that has not changed is not logged again.
+        let value = format!("{:08}", WRITES.fetch_add(1, Relaxed)).repeat(1 << 17);
+        let set = format!("*3\r\n$3\r\nSET\r\n$4\r\n{client:04}\r\n$1048576\r\n{value}\r\n");
+        stream.write_all(set.as_bytes()).expect("the connection is open");
+    }
     let replies: Vec<_> = BufReader::new(stream).lines().take(PIPELINE).flatten().collect();
     assert_eq!(replies.len(), PIPELINE, "the connection was closed");
     let allowed = ["+OK", "-OVERLOADED", "-UNAVAILABLE", "-UNKNOWN"];
