@@ -31,6 +31,8 @@ pub(crate) struct Leadership {
     /// Those that last confirmed a round come first.
     pub peers: Vec<Peer>,
     committed_at_beat: u64,
+    /// For how many heartbeats in a row there have been entries to commit, and none has been.
+    pub beats_without_commit: u32,
     last_index_at_beat: u64,
     /// The joint membership that has just been left, until a majority has saved that it has.
     pub left_joint: Option<Membership>,
@@ -114,6 +116,7 @@ impl Group {
                     elected: false,
                     peers: Vec::new(),
                     committed_at_beat: first_index,
+                    beats_without_commit: 0,
                     last_index_at_beat: first_index,
                     left_joint: None,
                     proposals: 0,
@@ -340,6 +343,9 @@ impl Group {
                 quiet.push((peer.id, matched.min(committed)));
             }
         }
+        let is_waiting =
+            committed <= lead.committed_at_beat && committed < self.raft.raft_log.last_index();
+        lead.beats_without_commit = if is_waiting { lead.beats_without_commit + 1 } else { 0 };
         lead.committed_at_beat = committed.max(lead.first_index);
         lead.last_index_at_beat = self.raft.raft_log.last_index();
         for (id, commit) in quiet {

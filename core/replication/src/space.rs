@@ -13,6 +13,8 @@ use crate::{Group, lead::Peer, members};
 
 /// A snapshot must be smaller by this fraction to be worth copying to a full disk.
 const WORTHWHILE_DIVISOR: u64 = 16;
+/// After this many heartbeats without a commit, every follower is needed.
+const STALLED_BEATS: u32 = 3;
 
 impl Group {
     pub fn set_disk_full(&mut self, full: bool) {
@@ -47,7 +49,8 @@ impl Group {
         !self.disk_full || self.has_spare_reserve || leader == Health::Full
     }
 
-    /// Whether we lead, the follower lags, and a majority is up to date without it.
+    /// Whether we lead, the follower lags, and a majority commits without it. A follower whose log
+    /// has stopped looks up to date for as long as nothing commits, so that is checked too.
     pub(crate) fn can_leave_behind(&self, follower: ReplicaId) -> bool {
         let is_current = |id| {
             let peer = self.peers().find(|(peer, _)| peer.id == id);
@@ -55,7 +58,7 @@ impl Group {
                 peer.caught_up || peer.answers && progress.matched >= self.committed()
             })
         };
-        self.lead.is_some()
+        self.lead.as_ref().is_some_and(|lead| lead.beats_without_commit < STALLED_BEATS)
             && !is_current(follower)
             && members::is_quorum(&self.membership, |id| id == self.replica || is_current(id))
     }

@@ -17,7 +17,10 @@ use std::{
     io::{self, ErrorKind, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Mutex,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use serde::{Deserialize, Serialize};
@@ -60,6 +63,8 @@ pub(crate) struct Directory {
     identity: Identity,
     witness_file: File,
     witness: Mutex<Witness>,
+    /// A copy of the witness's mark, since its lock is held while a write hangs.
+    mark: AtomicU64,
     pub seal: Seal,
     new: bool,
     _lock: File,
@@ -94,6 +99,7 @@ impl Directory {
             path: path.into(),
             identity,
             witness_file: File::options().write(true).open(path.join(WITNESS))?,
+            mark: witness.map_or(0, |witness| witness.mark).into(),
             witness: Mutex::new(witness.unwrap_or_default()),
             seal,
             new,
@@ -125,11 +131,17 @@ impl Directory {
     pub fn witness(&self, update: impl FnOnce(&mut Witness)) -> io::Result<()> {
         let mut witness = self.witness.lock().expect("not poisoned");
         update(&mut witness);
+        self.mark.store(witness.mark, Relaxed);
         self.witness_file.write_all_at(&witness.encode(), 0)
     }
 
     pub fn sync_witness(&self) -> io::Result<()> {
         self.witness_file.sync_data()
+    }
+
+    /// Never waits for the disk, so a worker may ask.
+    pub fn mark(&self) -> u64 {
+        self.mark.load(Relaxed)
     }
 
     pub fn witnessed(&self) -> Witness {

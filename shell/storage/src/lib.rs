@@ -253,7 +253,7 @@ impl Disk {
             engine_bytes: engine.size(),
             memory_bytes: engine.memory(),
             free_bytes: space.free(),
-            syncs: directory.witnessed().mark,
+            syncs: directory.mark(),
         }
     }
 }

@@ -144,6 +144,8 @@ impl<'a> Seating<'a> {
             MoveReason::NodeLeaving
         } else if seat.silence >= self.fleet.tuning.down_after {
             MoveReason::NodeDown
+        } else if seat.full_for.is_some() {
+            MoveReason::DiskFull
         } else if seat.slow {
             MoveReason::NodeSlow
         } else {

@@ -35,6 +35,17 @@ fn a_full_follower_that_lags_spends_its_reserve_only_when_a_majority_needs_it() 
 }
 
 #[test]
+fn a_full_follower_that_lags_is_needed_once_the_other_cannot_write() {
+    let mut rig = Rig::new();
+    rig.group(2).set_disk_full(true);
+    rig.write(50);
+    rig.run(500);
+    rig.group(1).set_disk_full(true);
+    rig.nodes[1].disk.log_stalled = true;
+    rig.write(5);
+}
+
+#[test]
 fn a_group_with_one_full_disk_and_one_dead_node_is_full_and_still_commits() {
     let mut rig = Rig::new();
     rig.group(2).set_disk_full(true);
