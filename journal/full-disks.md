@@ -1,0 +1,72 @@
+# Curing full disks
+
+A cluster whose disks had filled with its own data could not be cured from inside. `DEL` was refused like any write. Adding three roomy nodes to three full ones
+left 3 of 6 shards refusing writes, because the planner evened out replica counts and stopped, and it would as readily have moved a replica to a full node.
+
+## The design
+
+- **Deletes pass.** A shard, and the coordinator before it, refuses only steps that may add data. A transaction with an ID is refused even if it only deletes:
+  its receipt is kept for ever, so a client that went on sending such deletes would use up the reserve.
+- **Deleted rows are compacted at once** ([`reclaim.rs`](../shell/storage/src/engine/reclaim.rs)). RocksDB frees a row only when later writes push its tombstone down, and a full disk has no later writes.
+  Blob files hold rows from the whole key space, so they are collected oldest first, as many at a time as fit.
+- **The planner knows room and sizes** ([`moves.rs`](../core/placement/src/planner/moves.rs)). RocksDB cannot say whose rows its blob files hold, so a shard's size is an estimate:
+  an even share of the engine, or its share of what was written if that is more. A copy that fills its disk all the same is called off, and the shard counts as twice what was copied.
+- **A full follower goes on following while half its reserve is left** ([`space.rs`](../core/replication/src/space.rs)). It used to stop at once. Disks never fill at quite the same moment,
+  so the first to fill would not have seen the deletes. One that falls behind anyway trades its rows for a snapshot when the leader's are smaller.
+
+Refusing writes as soon as *any* replica is full would keep every follower in step, and is simpler. It was rejected without being built, because one full disk would then stop a shard that has a healthy majority.
+
+## Measured
+
+Three nodes with `--memory 128MiB` and six shards, each on a tmpfs of 400 MiB (`unshare --mount`, then `mount -t tmpfs -o size=400m`). They were filled with values of 200 KB until writes were refused:
+*slowly* by one client that paused 4 ms between writes, *fast* by 24 clients, or by *another program* that took every free block after 200 MiB had been stored. A deletion removed a random half of the keys.
+Times are from the start of the cure. Each row is one run on a very busy machine, so they are rough.
+
+| filled | cure | every shard writes, s | healthy, s | MiB free on each, before | after |
+|---|---|--:|--:|---|---|
+| slowly | `DEL` and `UNLINK` | 0.8 | 0.9 | 38 to 39 | 164 to 166 |
+| fast | the same | 1.4 | 1.4 | 34 to 41 | 156 to 162 |
+| fast, then all restarted | the same | 8.6 | 9.3 | 22 to 38 | 112 to 151 |
+| fast, with `--memory 2GiB` | the same | 1.5 | 1.6 | 25 to 33 | 147 to 155 |
+| fast, with values of 300 bytes | the same, which took 16 s | 16.3 | 16.3 | 31 to 51 | 173 to 184 |
+| fast | `HDEL` | 1.9 | 2.2 | 20 to 45 | 127 to 163 |
+| fast | `PEXPIRE` | 3.0 | 4.0 | 25 to 36 | 111 to 162 |
+| fast | `FLUSHALL` | 2.0 | 2.0 | 25 to 30 | 274 to 300 |
+| by another program | `DEL` and `UNLINK` | 3.7 | 4.1 | 18 to 20 | 68 to 98 |
+| fast, one disk of 300 MiB only | the same | never stopped | 17.7 | 12 | 49 |
+| fast | three nodes added | 4.6 | 7.4 | 24 to 30 | 125 to 152 |
+| slowly | one node added | 6.5 | 6.6 | 21 to 28 | 28 to 125 |
+| by another program | three nodes added | 5.5 | 6.2 | 15 to 20 | 65 to 97 |
+
+Nothing was measured on a large disk, where compacting every shard that had a deletion will take far longer.
+
+## What ate the reserve
+
+The first version passed when the disks filled slowly. Filled fast, nodes reached zero free bytes and stayed there. Listing each node's files a few times a second, beside the free space, found these.
+
+| cause | change |
+|---|---|
+| Free space was checked twice a second, and the disks filled at about 100 MiB/s. | It is checked after each thirty-second of the reserve is written. |
+| The write buffers and the log's budget followed `--memory`, and could be larger than a small disk's reserve. | They are fitted to the file system, and what is unflushed counts as used. |
+| The shredder kept dead files open to free them gently, at times more than 100 MiB of them. | It holds none while space is scarce. |
+| A compaction of level 0 cannot be done in steps. | Its size counts as used. |
+| A follower's log could run ahead of its engine without limit, and all of that is written again later. This was seen in the code, and not measured apart. | It stops taking entries; see [memory-bound](memory-bound.md). |
+
+## A wrong guess: reopening the engine
+
+After RocksDB had really met `ENOSPC`, it sometimes repeated that error for ever, with hundreds of MiB free. We took its recovery to be unreliable, and had the node reopen its disk after 11 seconds of that
+(commit "Keep a node within --memory in a bulk load, and a full disk within its reserve"). Then another program was made to take and release all the space fourteen times under load. In both runs the cluster had not recovered 50 s later, and the reopening hung as well.
+
+The fault was ours. We retried a failed flush five times a second. Each failure keeps RocksDB's flushing thread for a second, and both its recovery and its closing wait for that thread to be idle.
+Now one thread retries every 2.5 s, and the reopening is gone (commit "Let the engine resume after it runs out of space, instead of reopening it"). In three runs of the same test the cluster was healthy within 6 s of the load's end.
+[`no_space.rs`](../shell/storage/tests/no_space.rs) keeps it so.
+
+## A follower that only looks up to date
+
+So that a lagging follower does not spend its reserve on catching up, a leader leaves it behind while a majority is up to date without it. But a follower whose log has stopped is up to date for as long as nothing commits.
+We found this by reading, after the *full-disk* scenario had a read refused; that run's logs could not show whether it was the cause. The leader now uses every follower after three heartbeats without a commit.
+
+## What is left
+
+Under a fast load the log takes two or three times its budget, because trimming waits for flushes. That space is counted, so it makes a disk full sooner, but it is not given back at once.
+A leader also keeps its log for a follower that is slow but moving, until its own disk is full: one held 809 MiB against a budget of 96.
