@@ -12,6 +12,7 @@ use crate::{
     Counters, Effect, Tuning,
     guard_check::CheckBudget,
     heat::Heat,
+    parts::Part,
     routes::{Routes, Sent},
 };
 
@@ -74,6 +75,16 @@ impl World {
         sent.is_none_or(|sent| {
             self.routes.is_overdue(shard, sent, self.tuning.resend, now)
                 || self.routes.went_astray(shard, sent)
+        })
+    }
+
+    /// Whether a Prepare will probably never be answered. One that is known to be waiting for a lock
+    /// is given longer, since its shard will answer when it has waited long enough.
+    pub fn is_lost(&self, part: &Part, now: Instant) -> bool {
+        let patience = self.tuning.resend * if part.is_waiting { 2 } else { 1 };
+        part.sent.is_some_and(|sent| {
+            self.routes.is_overdue(part.shard, sent, patience, now)
+                || self.routes.went_astray(part.shard, sent)
         })
     }
 

@@ -149,9 +149,7 @@ impl Write {
         }
         if let Phase::Preparing { .. } = self.phase {
             // Never wait for a shard that may have no leader while holding keys on the others.
-            let is_unanswered = |part: &Part| part.sent.is_some() && part.outputs.is_none();
-            let lost =
-                |part: &Part| is_unanswered(part) && world.is_due(part.shard, part.sent, now);
+            let lost = |part: &Part| part.outputs.is_none() && world.is_lost(part, now);
             if late || self.participants().any(lost) {
                 probe::reached("a Prepare goes unanswered");
                 self.abandon(world, now);

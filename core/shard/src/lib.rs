@@ -167,7 +167,7 @@ impl Default for Tuning {
             suspicion: ms(1000),
             resend: ms(200),
             stuck: ms(1500),
-            write_patience: ms(300),
+            write_patience: ms(800),
             read_patience: ms(2000),
             sweep: ms(20),
             history: ms(1000),

@@ -201,11 +201,13 @@ impl Leader {
                 continue;
             }
             let (number, heat) = key.heat.count(job.arrived);
-            let anchored = matches!(job.task, Task::Decide(_));
+            // Such a coordinator has already done all that it would do about a hot key.
+            let is_known =
+                matches!(job.task, Task::Decide(_)) || *mode == Mode::Delegated && number > 1;
             // However few want it exclusively, they hold up all the rest if they are not anchored.
             let is_hot =
                 heat >= self.tuning.hot || self.locks.get(lock).is_some_and(Lock::is_crowded);
-            if is_hot && (!anchored || number.is_multiple_of(HOT_REMINDER)) {
+            if is_hot && (!is_known || number.is_multiple_of(HOT_REMINDER)) {
                 let message = ToCoordinator::Hot { key: key.name.clone(), heat };
                 self.outbox.send(Effect::Reply { to: job.from, message });
             }
