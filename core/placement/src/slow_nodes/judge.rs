@@ -11,6 +11,8 @@ use tallyport_model::{
 const ROUND_TRIP_MARGIN: Duration = Duration::from_millis(30);
 /// A synced write is late if it exceeds three times the other neighbours' by this much.
 const SYNC_MARGIN: Duration = Duration::from_millis(10);
+/// Round trips that differ by no more than this are taken to be the same.
+const SPREAD_MARGIN: Duration = Duration::from_millis(2);
 /// A message may wait for this many of a busy node's turns: on its way in, between threads and out.
 const TURNS_WAITED: u32 = 4;
 /// TCP's slow start takes about this many round trips over a padded ping.
@@ -32,6 +34,7 @@ const TEST_BANDWIDTH_FOR: Duration = Duration::from_secs(300);
 pub struct Sample {
     pub quickest: Duration,
     slowest: Duration,
+    answers: u32,
     /// The part of each round trip that the distance to its zone explains.
     distance: Duration,
     load: Load,
@@ -39,7 +42,13 @@ pub struct Sample {
 
 impl Sample {
     pub fn new(round_trip: Duration, load: Load) -> Sample {
-        Sample { quickest: round_trip, slowest: round_trip, distance: Duration::ZERO, load }
+        Sample {
+            quickest: round_trip,
+            slowest: round_trip,
+            answers: 1,
+            distance: Duration::ZERO,
+            load,
+        }
     }
 
     pub fn merge(self, later: Sample) -> Sample {
@@ -52,7 +61,7 @@ impl Sample {
         };
         let (quickest, slowest) =
             (self.quickest.min(later.quickest), self.slowest.max(later.slowest));
-        Sample { quickest, slowest, load, ..self }
+        Sample { quickest, slowest, answers: self.answers.saturating_add(1), load, ..self }
     }
 
     pub fn at(self, distance: Duration) -> Sample {
@@ -103,7 +112,7 @@ fn late_answers(sample: Sample, others: &[Sample], own: Load, padded: bool) -> O
     let slowest = |sample: &Sample| sample.slowest;
     if 2 * sample.load.paused.get() > sample.slowest.saturating_sub(sample.distance) {
         compare(Cause::Pauses, slowest, variation)
-    } else if sample.load.sending_bulk {
+    } else if sample.load.sending_bulk && !has_fixed_delay(sample, others) {
         // The transfer would follow its leaders to another node, and fill that node's link instead.
         None
     } else if padded {
@@ -112,6 +121,16 @@ fn late_answers(sample: Sample, others: &[Sample], own: Load, padded: bool) -> O
         compare(Cause::Delay, |sample| sample.quickest, sample.distance / 2)
             .or_else(|| compare(Cause::Jitter, slowest, variation))
     }
+}
+
+/// A queue behind a transfer grows and shrinks. A long delay that varies no more than the round trips
+/// of healthy nodes do is not such a queue, so a large value now and then does not hide it.
+fn has_fixed_delay(sample: Sample, others: &[Sample]) -> bool {
+    let spread = |sample: &Sample| sample.slowest - sample.quickest;
+    let usual = median(others.iter().map(spread)).unwrap_or_default();
+    sample.answers >= 3
+        && sample.quickest >= sample.distance + VERY_LATE
+        && spread(&sample) <= 2 * usual + SPREAD_MARGIN
 }
 
 /// A disk is compared only with those that are given at least half as much to write.

@@ -246,3 +246,17 @@ fn two_neighbours_can_tell_status_that_a_silent_node_is_slow() {
 fn a_node_that_fills_its_link_with_large_values_is_not_slow() {
     assert_eq!(late_node_with(Load { sending_bulk: true, ..Load::default() }), []);
 }
+
+#[test]
+fn large_values_excuse_a_queue_that_grows_and_shrinks_but_not_a_fixed_delay() {
+    for (swing, expected) in [(0, vec![(0, Cause::Delay)]), (5, vec![])] {
+        let mut cluster = Detectors::of(&Rig::formed(3));
+        cluster.loads.fill(Load { serving: true, ..Load::default() });
+        cluster.loads[0].sending_bulk = true;
+        for step in 0..200 {
+            cluster.delays[0] = millis(100 + swing * (step % 20));
+            cluster.run(millis(50));
+        }
+        assert_eq!(cluster.found_slow(), expected);
+    }
+}

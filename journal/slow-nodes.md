@@ -1,0 +1,87 @@
+# Slow nodes: moving leaders off a machine that is slow but not dead
+
+## The problem
+
+On nine four-core machines at 30,000 trades a second, one sick machine raised everyone's p99 from under 62 ms to between 0.25 and 5 s. It kept
+its leaders, and `status` said `HEALTHY`. Raft asks only whether a leader answers within 700 ms, and a machine that is stopped for 200 ms of every 250 does.
+
+The design had to move its leaders within 5 s, in a cluster of three too, even when it hosts the planner. It must not flap, must not evict a node that is
+merely busy, and must cost an idle node the same in a cluster of any size. [docs/slow-nodes.md](../docs/slow-nodes.md) describes the result.
+
+## Who judges, and from what
+
+Only the last row of each table was built. The others were turned down on the argument given, and have no numbers.
+
+| evidence | |
+|---|---|
+| the node's own timings, as in TiKV's slow score | It cannot see its own network. We keep this for pauses and the disk, but neighbours do the comparing. |
+| coordinators' request latency | It includes waits for keys, so a hot shard looks like a sick node. It also ends when the leaders leave, and then nothing says when to bring them back. |
+| Raft's heartbeats | They have a connection of their own, and so miss the queue that requests meet. |
+| **pings on the data connection, between nodes that share shards** | They measure the same thing before and after an eviction, and their number is fixed. |
+
+| judge | |
+|---|---|
+| the planner, against the fleet's median | It may be on the sick node. Resting nodes would have to report again. A median across zones means little. |
+| **each neighbour compares its neighbours, and the node counts their opinions** | An observer's own sickness delays all its answers alike, so it mostly accuses nobody, and one accuser is never enough. |
+
+The node's own verdict is what `status` and the planner read, so there is one hold-down and not one for each observer. Since a choked leader may be unable to
+hand over, its followers may also depose it. That needs only a vote that ignores the live leader, which is safe because there are no leases.
+
+## Measured
+
+Three one-thread nodes and the generator shared three cores of a machine that had a load average of about 80, so **these are rough, and each is one run**.
+`tallyport workload run peak --rate 1000 --async` talked to the two healthy nodes. The third was in a network namespace of its own. The p99 is that of
+trades, as the median of each second's, from the sixth second of the sickness on.
+
+| the third node | p99 before this work, healthy → sick | p99 now, healthy → sick | it leads nothing after | it leads again after |
+|---|---|---|---|---|
+| is stopped for 200 ms of every 250 | 29 → 230 ms | 30 → 39 ms | 1.3 s | 10 s |
+| sends everything 100 ms late | 11 → 514 ms | 12 → 34 ms, and 42 once it was well again | 1.7 s | 11 s |
+| loses 5% of packets each way (nftables) | 24 → 236 ms | 19 → 21 ms | 2.4 s | 9 s |
+| has a link of 4 Mbit/s (`tc tbf`) | 16 → 21 ms | 19 → 25 ms | found slow after 2.2 s | 11 s |
+| takes 50 ms over each sync | 23 → 25 ms | 30 → 40 ms | 2.0 s | 11 s |
+| stutters, as one of nine, at 400 a second | not run | 18 → 18 ms | 1.7 s | 10 s |
+
+Two rows show no gain. The 4 Mbit/s link was so narrow that the old build lost its leaders to election timeouts. And a slow log does not delay a leader, which
+commits through its two followers; moving its leaders only buys a margin.
+
+At 3,000 a second those cores were nearly full, and with the third node stuttering the p99 stayed at 147 ms against 20 after its leaders had gone. The slow log showed
+turns of 34 ms on a healthy node, which suggests that two nodes lacked the capacity of three, but that was not established.
+
+Two faults did little harm at these rates and evicted nobody: 5% loss of outgoing packets alone (p99 19 ms), and a 50 Mbit/s link that was not full (32 ms against 15).
+
+The simulator has no noise. With 200 transactions and 200 reads a second, and the planner on the sick node (`cargo test -p tallyport-simulator slow_nodes -- --nocapture`):
+
+| | stutter | delay | loss | choked | very choked | disk | writes' p99, healthy → sick |
+|---|---|---|---|---|---|---|---|
+| 3 nodes: leads nothing after | 1.5 s | 1.5 s | 2.3 s | 2.3 s | 3.1 s | 1.7 s | 7.1 → 7.1 to 7.5 ms |
+| 9 nodes | 1.2 s | 1.4 s | 1.4 s | 2.7 s | 3.9 s | 1.6 s | 2.8 → 3.2 to 3.6 ms |
+
+**Busy is not slow.** Three real nodes were offered `peak` at 20,000 and 50,000 a second, at 30,000 through one node, and `drop --fee --numbered` at 100,000, for 15 s each.
+Their median latency was 1.4 to 2 s, and no node suspected another.
+
+**Idle cost,** for each node, among 3, 9 and 60 nodes: 66, 77 and 74 packets a second, and 1.3, 1.4 and 1.1% of a core. Before, it was 51, 56 and 53 packets, and 0.8, 0.7 and 0.6%.
+It does not grow with the cluster, but it has risen. The earlier figures are from a release build and the later from the `quick` profile with other changes in it,
+so the detector's share is not known.
+
+## What went wrong on the way
+
+- **A slow leader waited for its successor to warm its cache,** for up to 400 ms as one that shuts down does. But it counts time in ticks, and a stuttering process has few.
+  It never began a transfer, and was deposed after 4.1 s. It now hands over at once.
+- **Round trips alone lost a stuttering node on a noisy machine.** With every p99 above 100 ms it was called well again while it still stuttered. Its own measure of
+  its pauses, which processor time tells apart from work, now counts too.
+- **A link could be too choked to answer any ping,** while heartbeats on their own connection kept its leaders in place. A missing answer now counts as late if opinions still pass.
+  At first that made a node slow after a one-way cut had healed, so they must pass both ways.
+- **A majority of the neighbours was too many.** In the fault harness a link was choked only towards the two busiest of four, and eviction took 5.2 and 8.0 s. Half is now enough.
+  About a disk two are, since a simulator seed showed that neighbours which write little can have no opinion of one.
+- **The mean of timed syncs hid a disk that hung for 200 ms of every 250.** Each stall was one write among many, the mean was 14 ms, and eviction took 10.7 s.
+  Weighing each write by its length gave 248 ms and 2.4 s.
+- **A narrow link looks well once its leaders have left.** Without the large ping, the simulator's node got them back and choked again.
+- **A node that sent large values was excused any delay,** so that it would not be evicted for filling its own link. Two seeds then showed a node with 100 ms of delay keeping
+  its leaders because of a large value now and then. A long delay that does not vary is no longer excused.
+- **Pings hid broken links.** They arrive whether or not the other direction works, and the link monitor took them for replies. It now ignores them.
+
+## What else waited for a slow follower
+
+Only the confirmation of reads. A leader asks the follower that answered last, so a stuttering one could win that place, and then cost a round 10 ms or more. A slow
+follower is no longer promoted. Commits need only a majority, and the log that is kept in memory for a follower has a bound.
