@@ -58,7 +58,7 @@ After RocksDB had really met `ENOSPC`, it sometimes repeated that error for ever
 (commit "Keep a node within --memory in a bulk load, and a full disk within its reserve"). Then another program was made to take and release all the space fourteen times under load. In both runs the cluster had not recovered 50 s later, and the reopening hung as well.
 
 The fault was ours. We retried a failed flush five times a second. Each failure keeps RocksDB's flushing thread for a second, and both its recovery and its closing wait for that thread to be idle.
-Now one thread retries every 2.5 s, and the reopening is gone (commit "Let the engine resume after it runs out of space, instead of reopening it"). In three runs of the same test the cluster was healthy within 6 s of the load's end.
+Now one thread retries every 2.5 s, and the reopening is gone (commit "Let the engine resume after it runs out of space, instead of reopening it"). In three runs of the same test the cluster was healthy within 6 s of the load's end. In a fourth every shard wrote at once, but one node took 26 s to resume, for a reason that was not found.
 [`no_space.rs`](../shell/storage/tests/no_space.rs) keeps it so.
 
 ## A follower that only looks up to date
