@@ -14,7 +14,12 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [failover-storm](failover-storm.md) | What happens when a leader dies with 10,000 transactions in flight. |
 | [hot-keys](hot-keys.md) | Selling 50,000 items a second from 200 counters. |
 | [deadlock-avoidance](deadlock-avoidance.md) | Who gives way when transactions want several hot keys. |
-| [overload](overload.md) | Going on committing when offered too much. |
+| [overload](overload.md) | The first attempt to go on committing when offered too much. |
+| [admission-control](admission-control.md) | A window for each destination, and why that alone did not stop the collapse. |
+| [lock-table](lock-table.md) | Locks whose cost does not grow with the queue, and the order in which to take them. |
+| [counter-delegation](counter-delegation.md) | Numbering two hot items in one transaction without taking turns. |
+| [guard-checks](guard-checks.md) | Refusing the losers of a race without making them queue. |
+| [anchor-confirmation](anchor-confirmation.md) | Keeping a lost majority from blocking keys on healthy shards. |
 | [retention](retention.md) | Forgetting old outcomes without ever running an ID twice. |
 | [pinned-snapshots](pinned-snapshots.md) | Holding one moment for hours, for audits and backups. |
 

@@ -1,5 +1,7 @@
 # Several exclusive hot keys, and who gives way
 
+The ranking by heat that this entry chose has been replaced: see [the lock table](lock-table.md).
+
 **The problem.** Only one shard can be the anchor. A transaction that reads back two hot counters must hold one of them for two rounds,
 and two such transactions can each hold what the other's anchor needs. The design's model found nothing better here than giving up at once.
 The first version committed 3,770 numbered bundles a second, and 50 clients doing `MULTI`, `INCR a`, `INCR b` got 78 blocks a second even once they had [gates](hot-keys.md).

@@ -130,7 +130,7 @@ With the first two, the same rate ran at 27 / 70, though on a cluster with far l
 
 Four times that rate still choked it. Nothing saw that as overload, since no core was busy and no queue was long. The sign is that many leaders answer their hails, but late;
 a dead one never answers, and one with a hot key answers promptly. So a coordinator that sees this twice running lets less in, and sheds the rest from its lobby
-([`throttle.rs`](../core/coordinator/src/throttle.rs)). A `Resolve` and its acknowledgement also used to cost a hail each, as nothing comes back to the coordinator that routed them. Now only a second copy does.
+(`throttle.rs`, since replaced by [admission control](admission-control.md)). A `Resolve` and its acknowledgement also used to cost a hail each, as nothing comes back to the coordinator that routed them. Now only a second copy does.
 
 | 400 nodes on 5 machines | packets a trade at 600 a second | offered 4,000: committed | bare round trip, median | TCP resends a second |
 |---|---|---|---|---|

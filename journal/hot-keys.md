@@ -31,11 +31,11 @@ The anchor's row understates it: it ignores steps that could share, so with shar
 
 ## What was changed
 
-1. **Pending adds are summed** (`Pool` in [escrow.rs](../core/shard/src/escrow.rs)), and holders are grouped by field, so admission costs the same for one or thousands.
+1. **Pending adds are summed** (`Pool` in [escrow.rs](../core/shard/src/locks/escrow.rs)), and holders are grouped by field, so admission costs the same for one or thousands.
    A waiter is woken only by the key that stops it. Numbered + fee went from 321 a second to all 50,000.
 2. **A write that will hold nothing passes waiters that will.** A Decide is over in an instant, and it already holds intents elsewhere.
    Without this, numbered bundles commit 7,913 a second; with it, 11,538.
-3. **Gates** ([gate.rs](../core/coordinator/src/gate.rs)). Each coordinator lets two attempts at a time go for a hot key that they must hold alone. The rest wait in order, holding nothing.
+3. **Gates** (since replaced by [admission control](admission-control.md)). Each coordinator lets two attempts at a time go for a hot key that they must hold alone. The rest wait in order, holding nothing.
    Without gates, 3,845 numbered bundles a second; with them, 11,538. One at a time was no better (11,430 against 10,303 for bundles; 643 against 755 for one pair).
 4. **A request that fails on arrival does not heat its key.** A sold-out item cools within seconds and becomes a participant again,
    which refuses from memory and logs nothing. This is tested by counting messages, and was not timed.

@@ -1,5 +1,7 @@
 # Overload
 
+This design collapsed under open-loop load, and [admission control](admission-control.md) has replaced it.
+
 **The problem.** Offered more than it can do, a cluster should go on committing, say no to the rest, and stay within `--memory`.
 The first version, offered 400,000 purchases a second on 10,000 connections, fell from 147,000 commits a second to 25,000, and was still committing next to nothing seconds after the load had gone.
 The machine and the method are those of [hot-keys.md](hot-keys.md).
@@ -9,7 +11,7 @@ and the next light run was normal. A connection has one call in flight, so the e
 
 ## The lobby
 
-Something must still bound the work in flight, and answer those who would wait too long. A coordinator lets a **window** of calls work at once, and the rest wait in its [lobby](../core/coordinator/src/lobby.rs),
+Something must still bound the work in flight, and answer those who would wait too long. A coordinator lets a **window** of calls work at once, and the rest wait in its lobby,
 before anything has been spent on them. Settling and Raft never pass through it. A call that waits for a leader or at a gate, or is older than 300 ms, leaves the window, so a dead shard cannot fill it.
 A burst is waited out for up to a second. Once the queue has stood for a second, requests that have waited 100 ms are refused. One pipeline, however deep, is one call, and so is never refused on an idle node.
 
@@ -38,7 +40,7 @@ the excess waits in the clients. A window that adapts to delay was argued and no
 
 ## Memory
 
-- **Large replies.** Only the shard knows how large a reply is. Above 64 KiB it answers with the size, and the coordinator asks again when its [gate](../core/coordinator/src/gate.rs) has room, 2 MiB at a time.
+- **Large replies.** Only the shard knows how large a reply is. Above 64 KiB it answers with the size, and the coordinator asks again when its gate has room, 2 MiB at a time.
   It first adds up the sizes: a read of over a sixteenth of `--memory` is refused, and a merged pipeline of over 2 MiB is taken apart.
   With 200 clients pipelining 1 MiB `GET`s and reading nothing, others used to stall for a second; now their p99 is 24 ms, though the worst took 0.5 s.
   That alone did not keep a small node within its memory; [bugs.md](bugs.md) has the rest. A *transaction* that returns large values is not gated, nor is a read of a pinned snapshot.

@@ -1,0 +1,15 @@
+# A lost majority, and the keys that it blocks elsewhere
+
+**The problem.** Once a request to decide has been sent to an anchor, only that anchor can say what became of it. If the anchor has lost its majority, the transaction's intents on healthy shards stay until the majority returns.
+That cannot be avoided for a transaction that was about to be decided. But a coordinator went on trusting a shard for 500 ms after it last heard from it, so half a second of new transactions blocked their keys for the whole outage.
+
+| option | why not, or why |
+|---|---|
+| Let participants abort on a timeout. | The anchor may have committed, so this would break atomicity. |
+| Trust a shard for a much shorter time before starting an attempt. | A transaction can wait for locks for long after it starts, so the evidence would still be old when it matters. On a quiet shard it would also add a round trip to each trade. |
+| Confirm the anchor's majority **while** the participants prepare, and ask for the decision only after that. | **Chosen.** An attempt that was never sent to its anchor can be aborted by its coordinator alone. |
+
+The first two were argued and not built. Any answer that needed the anchor's majority counts as a confirmation for 5 ms, so a busy coordinator sends nothing extra.
+An idle one sends a ping beside the requests to prepare. It needs no disk, so it is normally back before they are.
+
+The cost is one message and one heartbeat round for each trade on a quiet shard.
