@@ -421,7 +421,7 @@ mod tests {
     /// How many of a long run of `ASYNC` reads are in flight, once the first hundreds are answered.
     fn overlapping(value_bytes: usize) -> usize {
         let (mut session, mut stubs) = (Session::new(1), Vec::new());
-        session.receive("ASYNC 1 GET k\r\n".repeat(5000).as_bytes());
+        session.receive("ASYNC 1 GET k\r\n".repeat(crate::limits::MAX_ASYNC + 1000).as_bytes());
         for _ in 0..300 {
             while let (None, Some((stub, _))) = (session.poll(), session.take_async()) {
                 stubs.push(stub);
