@@ -245,13 +245,20 @@ impl Write {
     /// Marks the parts that others are likely to want too, if there are several. Those take their
     /// locks one after another in order of shard, so attempts that agree on which they are cannot
     /// deadlock. A deadlock is dear on a hot key, because a whole queue stands behind it.
+    ///
+    /// Counters that are read back are ordered before they are known to be hot only if that adds no
+    /// round of consensus, which is when one of the two ordered parts is the anchor.
     fn choose_lock_order(&mut self, world: &World, now: Instant) {
         let parts = &mut self.parts.parts;
+        let is_hot = |part: &Part| world.heat.includes_any(&part.steps, now, world.tuning.heat);
+        let count = |parts: &[Part]| parts.iter().filter(|part| part.is_ordered).count();
         for part in parts.iter_mut() {
-            let is_hot = world.heat.includes_any(&part.steps, now, world.tuning.heat);
-            part.is_ordered = is_hot || reads_back_counter(&part.steps);
+            part.is_ordered = is_hot(part) || reads_back_counter(&part.steps);
         }
-        if parts.iter().filter(|part| part.is_ordered).count() == 1 {
+        if count(parts) > 2 {
+            parts.iter_mut().for_each(|part| part.is_ordered = is_hot(part));
+        }
+        if count(parts) == 1 {
             parts.iter_mut().for_each(|part| part.is_ordered = false);
         }
     }

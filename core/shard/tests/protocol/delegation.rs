@@ -107,13 +107,17 @@ fn a_participants_new_leader_keeps_the_counter_for_the_members_in_any_order() {
 }
 
 #[test]
-fn counters_on_several_shards_are_taken_in_order_of_shard() {
-    let mut rig = with_fixed_anchors();
-    let holder = rig.prepare("SET a 1, SET b 10");
+fn hot_counters_on_several_shards_are_taken_in_order_of_shard() {
+    let mut rig = Rig::new();
+    for line in ["SET a1 1, SET b 10", "SET a1 1, SET c 10", "SET a1 1, SET d 0"] {
+        (0..16).for_each(|_| assert_eq!(rig.run(line), "ok"));
+    }
+    let prepares_before = rig.report('d').counters.prepares;
+    let holder = rig.prepare("SET b 10, SET d 0");
     let triple = rig.send("ADD d 1, GET d, ADD c 1, GET c, ADD b 1, GET b");
     assert_eq!((rig.report('b').waiting, rig.report('c').open_intents), (1, 0));
     assert_eq!([rig.decide(&holder), rig.outputs(triple)], ["ok", "1 11 11"]);
-    assert_eq!(rig.report('d').counters.prepares, 0);
+    assert_eq!(rig.report('d').counters.prepares, prepares_before);
 }
 
 #[test]

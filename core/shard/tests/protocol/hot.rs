@@ -88,6 +88,16 @@ fn when_a_counter_is_granted_to_adds_all_that_are_waiting_share_it() {
 }
 
 #[test]
+fn counters_that_nobody_else_wants_are_prepared_in_one_round() {
+    let mut rig = Rig::new();
+    rig.delay(Prepared);
+    let ticket = rig.send("ADD a 1, GET a, ADD b 1, GET b, ADD c 1, GET c");
+    assert_eq!(rig.sent(Prepare), 2);
+    rig.allow(Prepared);
+    assert_eq!(rig.answer(ticket), "ok");
+}
+
+#[test]
 fn a_write_that_will_hold_nothing_passes_those_that_will() {
     let mut rig = Rig::new();
     let holder = rig.prepare("SET a 1, SET b 1");
