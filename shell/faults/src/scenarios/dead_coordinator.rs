@@ -9,9 +9,9 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
 use crate::{
-    check::Promise,
+    check::{ANSWER_WITHIN, Promise},
     crowd::Crowd,
-    history::{Answer, Verb},
+    history::{Answer, Moment, Op, Verb},
     stage::{Stage, all_lanes, look, payment},
 };
 
@@ -44,6 +44,8 @@ fn play(stage: &mut Stage, readers: usize, leads_anchor: bool) -> Result<()> {
     let guild = stage.fresh_guilds(TRANSACTIONS);
     let wanted = look(guild, &lanes[1..]);
     let crowd = Crowd::gather(&stage.recorder, &others, vec![wanted; readers])?;
+    // While the anchor has no leader the readers' queue stands, and so most of it is shed.
+    let crowd = if leads_anchor { crowd.backing_off() } else { crowd };
     let mut clients: Vec<_> = (0..TRANSACTIONS).map(|_| stage.actor(victim)).collect();
     for (client, guild) in clients.iter_mut().zip(guild..) {
         client.once(payment(guild, &lanes));
@@ -80,16 +82,7 @@ fn play(stage: &mut Stage, readers: usize, leads_anchor: bool) -> Result<()> {
         .verdict
         .expect(Promise::SettledInTime, took <= SETTLE_WITHIN, || format!("it took {took:?}"));
 
-    let tries = crowd.tries();
-    for it in &tries {
-        let served = matches!(it.answer, Answer::Values(_));
-        stage.verdict.expect(Promise::MajorityServes, served, || format!("a reader got {it:?}"));
-    }
-    let mut waits: Vec<_> = tries.iter().map(|it| it.ended - it.sent).collect();
-    waits.sort_unstable();
-    let last = tries.iter().map(|it| it.ended - killed).max().context("no readers")?;
-    let (median, longest) = (waits[readers / 2], waits[readers - 1]);
-    stage.note(format!("readers waited {median:.2?} at the median and {longest:.2?} at most; the last was done {last:.2?} after the kill"));
+    judge_readers(stage, &crowd.finish(), killed)?;
     let lookups = stage.cluster.total("total_lookups")?.saturating_sub(lookups_before);
     stage.note(format!(
         "{lookups} status lookups served {} reads of a shard",
@@ -102,7 +95,31 @@ fn play(stage: &mut Stage, readers: usize, leads_anchor: bool) -> Result<()> {
 
     stage.cluster.start(victim)?;
     stage.await_health()?;
-    // Long enough for the node to be given its shards to lead again.
-    sleep(Duration::from_secs(3));
+    // Otherwise it might be handed a participant in the next round, just before it is killed.
+    stage.wait_for(Promise::Recovers, "the node to lead its shards again", |stage| {
+        let leads = |lane| stage.cluster.locate(lane).is_ok_and(|it| it.0 == Some(victim));
+        let mut its_lanes = (0..).zip(&leaders).filter(|(_, leader)| **leader == victim);
+        its_lanes.all(|(lane, _)| leads(lane)).then_some(())
+    })
+}
+
+/// Every reader must be served within the time allowed for one answer, however often it was shed.
+fn judge_readers(stage: &mut Stage, reads: &[Op], killed: Moment) -> Result<()> {
+    let (mut waits, mut last) = (Vec::new(), Duration::ZERO);
+    for read in reads {
+        let end = read.tries.last().context("a reader sent nothing")?;
+        let wait = end.ended - read.began();
+        let served = matches!(end.answer, Answer::Values(_)) && wait <= ANSWER_WITHIN;
+        let complaint = || format!("a reader got {:?}", read.tries);
+        stage.verdict.expect(Promise::MajorityServes, served, complaint);
+        waits.push(wait);
+        last = last.max(end.ended - killed);
+    }
+    waits.sort_unstable();
+    let longest = waits.last().context("no readers")?;
+    let median = waits[waits.len() / 2];
+    stage.note(format!("readers waited {median:.2?} at the median and {longest:.2?} at most; the last was done {last:.2?} after the kill"));
+    let shed = reads.iter().filter(|read| read.tries.len() > 1).count();
+    stage.note(format!("{shed} readers were answered OVERLOADED, and asked again"));
     Ok(())
 }
