@@ -84,7 +84,7 @@ impl Steward {
 
     pub fn hear(&mut self, worker: u16, news: News, post: &mut Post) {
         match news {
-            News::Silent(peer) => self.links.suspect(peer, post.now()),
+            News::Silent(peer) => self.links.note_silence(peer, post.now()),
             News::Lost(group, replica) => self.agent().lose(group, replica),
             News::Load(load) => self.load.update(worker, load, post.now()),
             News::Bulletin(Bulletin { replicas, mark, cleared, drained }) => {

@@ -125,7 +125,7 @@ impl Run {
     }
 
     /// How many envelopes the running nodes have forwarded for others.
-    fn relayed(&self) -> u64 {
+    pub fn relayed(&self) -> u64 {
         let processes = self.cluster.machines.iter().filter_map(|it| it.process.as_ref());
         let threads = processes.flat_map(|process| &process.threads);
         threads.map(|thread| thread.worker.report().counters.relayed).sum()

@@ -113,8 +113,17 @@ impl LinkMonitor {
         self.suspects.iter().filter(|(_, it)| is_broken(it)).map(|(&peer, _)| peer).collect()
     }
 
+    /// A worker has found `peer` silent. That is no surprise if it has left the cluster. If such a
+    /// node is still running and needs a relay, it finds one itself, and this node follows.
+    pub fn note_silence(&mut self, peer: NodeId, now: Instant) {
+        let member = self.map.as_ref().and_then(|map| map.members.get(&peer));
+        if member.is_some_and(|member| !member.role.is_gone()) {
+            self.suspect(peer, now);
+        }
+    }
+
     /// Starts or prolongs the search for a path to `peer`.
-    pub fn suspect(&mut self, peer: NodeId, now: Instant) {
+    fn suspect(&mut self, peer: NodeId, now: Instant) {
         let is_member = self.map.as_ref().is_some_and(|map| map.members.contains_key(&peer));
         if !is_member || peer == self.node {
             return;

@@ -271,3 +271,17 @@ fn a_node_that_comes_back_is_not_relayed_to() {
     }
     assert!(!tallyport_model::probe::take().contains_key("links: a relay is adopted"));
 }
+
+/// An idle coordinator still takes the departed node for a leader, and finds it silent.
+#[test]
+fn no_path_is_sought_to_a_node_that_was_decommissioned() {
+    let mut run = settled(4);
+    assert_all_serve(&mut run, 0..4);
+    run.leaving = Some(3);
+    run.recover().unwrap();
+    run.pass(seconds(10)).unwrap();
+    let before = run.relayed();
+    assert_all_serve(&mut run, 0..3);
+    run.pass(seconds(3)).unwrap();
+    assert_eq!(run.relayed(), before);
+}
