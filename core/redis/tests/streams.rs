@@ -185,12 +185,15 @@ proptest! {
         commands in vec(command(), 1..40),
         sizes in vec(1..400usize, 1..8),
     ) {
-        // So many failed logins rightly end the connection, and the rest then get no reply.
-        let logins = commands.iter().filter(|words| words[0] == b"auth").count();
-        prop_assume!(logins < tallyport_redis::limits::MAX_FAILED_LOGINS.into());
         let bytes: Vec<u8> = commands.iter().flat_map(encode).collect();
         let (dribbled, chunked) = (Rig::run(&bytes, &[1]), Rig::run(&bytes, &sizes));
-        prop_assert_eq!(count_replies(&chunked.replies), commands.len());
+        // The last failed login that is allowed ends the connection, and the rest get no reply.
+        let answered = count_replies(&chunked.replies);
+        let logins = commands.iter().take(answered).filter(|words| words[0] == b"auth").count();
+        let was_closed = logins >= tallyport_redis::limits::MAX_FAILED_LOGINS.into()
+            && commands.get(answered - 1).is_some_and(|words| words[0] == b"auth")
+            && chunked.session.is_finished();
+        prop_assert!(answered == commands.len() || was_closed, "{answered} replies");
         prop_assert_eq!(dribbled.text(), chunked.text());
         prop_assert_eq!(dribbled.writes, chunked.writes);
     }

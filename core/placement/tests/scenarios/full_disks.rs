@@ -69,8 +69,10 @@ fn nodes_added_to_full_ones_take_more_than_an_even_share_if_they_must() {
 
 #[test]
 fn one_added_node_cures_three_full_ones() {
-    let mut rig = grow(&mut Disks::new(&[850, 850, 850, 5000]));
-    assert!(rig.status().healthy);
+    for capacity in [850, 950] {
+        let status = grow(&mut Disks::new(&[capacity, capacity, capacity, 5000])).status();
+        assert!(status.healthy, "with disks of {capacity}: {}", status.verdict);
+    }
 }
 
 #[test]

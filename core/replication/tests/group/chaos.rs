@@ -12,8 +12,10 @@ fn for_each_seed(story: impl Fn(Rig)) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").expect("a range of seeds");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        println!("seed {seed}");
-        story(Rig::seeded(seed));
+        for keeps_unapplied in [false, true] {
+            println!("seed {seed}, keeps_unapplied {keeps_unapplied}");
+            story(Rig::with_tail(seed, keeps_unapplied));
+        }
     }
 }
 

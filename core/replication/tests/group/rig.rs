@@ -72,7 +72,13 @@ impl Rig {
         Rig::seeded(1)
     }
 
+    /// Its tail is short, so that entries are often read back from the disk.
     pub fn seeded(seed: u64) -> Rig {
+        Rig::with_tail(seed, false)
+    }
+
+    /// A server keeps unapplied entries in memory, however short its tail.
+    pub fn with_tail(seed: u64, keeps_unapplied: bool) -> Rig {
         let mut rig = Rig {
             nodes: Default::default(),
             cuts: BTreeSet::new(),
@@ -90,7 +96,7 @@ impl Rig {
             now: Instant(0),
             tuning: Tuning {
                 tail_bytes: 512,
-                keeps_unapplied: false,
+                keeps_unapplied,
                 backlog_bytes: 2048,
                 ..Tuning::default()
             },

@@ -29,7 +29,7 @@ fn a_line_for_two_hot_keys_holds_nothing_and_is_served_in_order() {
 
 #[test]
 fn a_queue_for_two_hot_keys_that_stands_is_shed_and_other_keys_do_not_notice() {
-    const BOTH: &str = "SET b 1, SET c 1";
+    const BOTH: &str = "SET b 1, SET c 1, ADD c3 1";
     let mut rig = Rig::new();
     heat_up(&mut rig);
     rig.delay(Decide);
@@ -51,6 +51,8 @@ fn a_queue_for_two_hot_keys_that_stands_is_shed_and_other_keys_do_not_notice() {
     rig.allow(Decide);
     tickets.iter().for_each(|&ticket| _ = rig.wait(ticket));
     assert_eq!(count(&rig, "ok") + count(&rig, "Overloaded"), 1000);
+    let served = count(&rig, "ok");
+    assert_eq!(rig.run("GET c3"), served.to_string(), "only those that were served took effect");
 }
 
 #[test]

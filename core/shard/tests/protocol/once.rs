@@ -177,7 +177,6 @@ fn twins_with_one_id_take_effect_once_and_hear_the_same() {
     let mut rig = Rig::new();
     let first = rig.prepare(LAST_COINS);
     rig.use_coordinator_ahead_by(0);
-    rig.use_coordinator_ahead_by(0);
     let twin = rig.send(LAST_COINS);
     assert_eq!(rig.decide(&first), "ok");
     assert_eq!(rig.wait(twin), "ok");

@@ -276,19 +276,32 @@ fn a_second_round_undoes_later_adds_in_whatever_order_they_resolved() {
 
 #[test]
 fn five_thousand_readers_of_a_dead_coordinators_keys_cost_one_lookup_a_shard() {
+    // All of them are let through to the shards at once.
+    let rig = Rig::tuned(|tuning| tuning.coordinator.window_floor = 50_000);
+    assert_eq!(lookups_for_five_thousand_readers(rig), 8);
+}
+
+#[test]
+fn readers_that_are_admitted_in_batches_share_one_lookup_a_shard_for_each_batch() {
+    let lookups = lookups_for_five_thousand_readers(Rig::new());
+    assert!(lookups <= 8 * 10, "{lookups} lookups in 10 ms");
+}
+
+/// They read the keys of a dead coordinator's transaction, and are all answered within 10 ms.
+fn lookups_for_five_thousand_readers(mut rig: Rig) -> usize {
     let participants = ["b", "c", "d", "e", "f", "g", "h", "i"];
     let each = |verb: &str, operand: &str| {
         participants.map(|key| format!("{verb} {key}{operand}")).join(", ")
     };
-    // All of them are let through to the shards at once.
-    let mut rig = Rig::tuned(|tuning| tuning.coordinator.window_floor = 50_000);
     assert_eq!(rig.run(&each("SET", " 1")), "ok");
     rig.prepare(&format!("SET a 2, {}", each("SET", " 2")));
     rig.kill_coordinator();
     let readers: Vec<_> = (0..5000).map(|_| rig.send(&each("GET", ""))).collect();
     rig.pass(10);
     readers.iter().for_each(|&read| assert_eq!(rig.answer(read), "1 1 1 1 1 1 1 1"));
-    assert_eq!((rig.sent(Lookup), rig.sent(Push)), (8, 0));
+    let lookups = rig.sent(Lookup);
+    assert_eq!(rig.sent(Push), 0);
     rig.pass(1100);
     assert_eq!((rig.sent(Push), rig.report('i').open_intents), (8, 0));
+    lookups
 }
