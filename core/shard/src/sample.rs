@@ -26,6 +26,10 @@ const SPARE_FIELDS: usize = 64;
 const SPARE_BYTES: usize = 64 << 10;
 /// One request may draw no more different fields than this from all of a shard's keys.
 pub const MAX_DRAWN: usize = 100_000;
+/// What each drawn field counts for in a reply, besides its bytes.
+const BYTES_PER_DRAW: usize = 32;
+/// No reply has room for more draws than this, so a step that asks for more fails at once.
+pub const MAX_DRAWS: u64 = (MAX_OUTPUT_BYTES / BYTES_PER_DRAW) as u64;
 
 /// What all of a request's steps may draw from one key.
 #[derive(Debug, Clone, Copy)]
@@ -137,6 +141,9 @@ impl Draft {
         let (mut random, size) = (Rng::with_seed(seed), self.value.fields() as u64);
         let wanted =
             if count < 0 && size > 0 { count.unsigned_abs() } else { size.min(count as u64) };
+        if wanted > MAX_DRAWS {
+            return Err(Reason::TooLarge);
+        }
         let (mut distinct, mut chosen, mut bytes) = (Vec::<(Blob, &[u8])>::new(), Vec::new(), 0);
         while (chosen.len() as u64) < wanted {
             // A draw repeats an earlier one as often as it would in the whole collection.
@@ -151,7 +158,7 @@ impl Draft {
                 distinct.extend(value.map(|value| (names[last].clone(), value)));
             }
             let (name, value) = &distinct[number];
-            bytes += name.len() + value.len() + size_of::<(&[u8], &[u8])>();
+            bytes += name.len() + value.len() + BYTES_PER_DRAW;
             if bytes > MAX_OUTPUT_BYTES {
                 return Err(Reason::TooLarge);
             }

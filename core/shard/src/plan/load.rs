@@ -347,9 +347,8 @@ impl Loader<'_> {
             let id = self.plan.keys[place];
             let (value, (read, edited)) = (&cache[id].value, &mut by_key[place]);
             if step.answered {
-                demand.outputs += 1;
+                demand.outputs += 1 + need.returned_fields(value);
                 demand.reply += need.reply_bytes(value);
-                demand.outputs += if let Need::AllFields = need { value.fields() } else { 0 };
             }
             match need {
                 Need::Field(_) if cache.is_vast(id) => {

@@ -9,6 +9,7 @@ use crate::{
     edit::{self, MAX_SLICE_BYTES},
     fields::FIELD_OVERHEAD,
     head::Value,
+    sample::MAX_DRAWS,
 };
 
 /// What a step needs of its key, besides the head.
@@ -25,8 +26,9 @@ pub enum Need<'a> {
     AllFields,
     /// The string or all of the fields, whichever the key has.
     Contents,
-    /// Fields from the request's [pool](crate::sample), of which the step returns this many.
-    Draw(u64),
+    /// Fields from the request's [pool](crate::sample). As in Redis, the step returns this many
+    /// different ones at most, or if the count is negative, exactly that many with repeats.
+    Draw(i64),
     Slice {
         from: u32,
         count: u32,
@@ -65,7 +67,7 @@ impl Need<'_> {
             Look::IsMember(ref member) => Need::Field(member),
             Look::Members => Need::AllFields,
             Look::Contents => Need::Contents,
-            Look::Sample { count, .. } => Need::Draw(count.unsigned_abs()),
+            Look::Sample { count, .. } => Need::Draw(count),
             Look::Slice { from, count, .. } => Need::Slice { from, count, is_returned: true },
             Look::SliceEnd { from, count, .. } => Need::Slice { from, count, is_returned: false },
         }
@@ -81,7 +83,19 @@ impl Need<'_> {
             Edit::SetBit { offset, .. } => Need::StringToEdit(offset as usize / 8),
             Edit::AddFloat { .. } => Need::StringInside,
             Edit::Insert(ref member) | Edit::Remove(ref member) => Need::Field(member),
-            Edit::Pop { count, .. } => Need::Draw(count),
+            Edit::Pop { count, .. } => Need::Draw(count.try_into().unwrap_or(i64::MAX)),
+        }
+    }
+
+    /// How many fields the step returns, if it can return very many.
+    #[inline]
+    pub fn returned_fields(self, value: &Value) -> usize {
+        match self {
+            _ if value.fields() == 0 => 0,
+            Need::AllFields => value.fields(),
+            Need::Draw(count @ 0..) => value.fields().min(count as usize),
+            Need::Draw(repeats) if repeats.unsigned_abs() <= MAX_DRAWS => -repeats as usize,
+            _ => 0,
         }
     }
 
@@ -95,7 +109,8 @@ impl Need<'_> {
             }
             (Need::AllFields, Value::Hash { .. }) => value.bytes() + 2 * value.fields(),
             (Need::Contents, _) if edit::can_copy(value) => packed(usize::MAX),
-            (Need::Draw(count), _) => packed(count as usize),
+            (Need::Draw(count @ 0..), _) => packed(count as usize),
+            (Need::Draw(_), _) => packed(1) * self.returned_fields(value),
             (Need::Slice { count, is_returned: true, .. }, _) => {
                 packed(edit::slice_length(count, value.fields() as u64)).min(MAX_SLICE_BYTES)
             }
