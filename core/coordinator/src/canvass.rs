@@ -15,7 +15,7 @@ use tallyport_model::{
     step::{Output, Reason, Step},
 };
 
-use crate::{parts::Parts, progress::Progress, routes::Sent, world::World};
+use crate::{admission::Resource, parts::Parts, progress::Progress, routes::Sent, world::World};
 
 pub struct Canvass {
     purpose: Purpose,
@@ -31,11 +31,11 @@ enum Purpose {
     /// The pin takes the name of this round.
     Open,
     Fix(Pin),
-    /// Large replies are first only measured, and then asked for with `has_room`.
+    /// Large replies are first only measured, and then asked for once there is room for their `bulk`.
     Read {
         pin: Pin,
         parts: Parts,
-        has_room: bool,
+        bulk: Option<usize>,
     },
     Relay(Order),
 }
@@ -53,7 +53,7 @@ impl Canvass {
     pub fn read(pin: Pin, steps: Vec<Step>, shards: u16) -> Canvass {
         let parts = Parts::divide(steps, shards);
         let asked: Vec<_> = parts.parts.iter().map(|part| part.shard).collect();
-        Canvass::new(Purpose::Read { pin, parts, has_room: false }, asked.into_iter())
+        Canvass::new(Purpose::Read { pin, parts, bulk: None }, asked.into_iter())
     }
 
     pub fn relay(order: Order, only: Option<GroupId>, shards: u16) -> Canvass {
@@ -75,7 +75,14 @@ impl Canvass {
         }
     }
 
-    pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
+    /// `admitted` means that it has the permit that it last asked for.
+    pub fn poll(
+        &mut self,
+        late: bool,
+        admitted: bool,
+        world: &mut World,
+        clock: &mut Clock,
+    ) -> Progress {
         let now = clock.now();
         if self.awaited.is_empty() {
             return self.conclude(world, clock);
@@ -87,6 +94,9 @@ impl Canvass {
         if late {
             self.let_go(world, now);
             return self.give_up(Answer::Overloaded);
+        }
+        if let (Purpose::Read { bulk: Some(bytes), .. }, false) = (&self.purpose, admitted) {
+            return Progress::NeedsPermit(Resource::LargeReads, *bytes);
         }
         let call = *self.call.get_or_insert_with(|| world.name(clock));
         for (&shard, sent) in &mut self.awaited {
@@ -127,27 +137,27 @@ impl Canvass {
             Purpose::Relay(_) => {
                 return Progress::Done(Answer::Reports(reports.map(|(_, it)| it).collect()));
             }
-            Purpose::Read { pin, parts, has_room } => {
-                let mut bulk = 0;
+            Purpose::Read { pin, parts, bulk } => {
+                let mut measured = 0;
                 for (shard, report) in reports {
                     match (parts.find(shard), report) {
                         (Some(place), Report::Outputs(outputs)) => {
                             parts.parts[place].outputs = Some(outputs)
                         }
-                        (_, Report::Bulky { bytes }) if !*has_room => {
-                            bulk += bytes as usize;
+                        (_, Report::Bulky { bytes }) if bulk.is_none() => {
+                            measured += bytes as usize;
                             self.awaited.insert(shard, None);
                         }
                         _ => {}
                     }
                 }
-                if bulk > world.tuning.max_reply_bytes {
+                if measured > world.tuning.max_reply_bytes {
                     let outputs = vec![Output::Failed(Reason::TooLarge); parts.answered()];
                     return Progress::Done(Answer::Snapshot { at: pin.at, outputs });
                 }
                 if !self.awaited.is_empty() {
-                    (*has_room, self.call) = (true, None);
-                    return self.poll(false, world, clock);
+                    (*bulk, self.call) = (Some(measured), None);
+                    return self.poll(false, false, world, clock);
                 }
                 let outputs = parts.merge().collect::<Option<_>>();
                 let snapshot = outputs.map(|outputs| Answer::Snapshot { at: pin.at, outputs });
@@ -180,7 +190,7 @@ impl Canvass {
             }
         };
         *self = Canvass::all_but(next, world.routes.shards(), std::mem::take(&mut self.without));
-        self.poll(false, world, clock)
+        self.poll(false, false, world, clock)
     }
 
     /// Releases a pin that was never finished. It would lapse by itself, but only in seconds.
@@ -199,9 +209,9 @@ impl Purpose {
         match self {
             Purpose::Open => Order::Open(call),
             Purpose::Fix(pin) => Order::Fix(*pin),
-            Purpose::Read { pin, parts, has_room } => {
+            Purpose::Read { pin, parts, bulk } => {
                 let place = parts.find(shard).expect("only its parts' shards are asked");
-                let order = if *has_room { Order::Read } else { Order::ReadIfSmall };
+                let order = if bulk.is_some() { Order::Read } else { Order::ReadIfSmall };
                 order(*pin, parts.parts[place].steps.clone())
             }
             Purpose::Relay(order) => order.clone(),

@@ -88,7 +88,7 @@ impl Task {
             Task::Write(write) => write.poll(late, admitted, world, clock),
             Task::Seal(seal) => seal.poll(late, world, clock),
             Task::Survey(survey) => survey.poll(late, world, clock),
-            Task::Canvass(canvass) => canvass.poll(late, world, clock),
+            Task::Canvass(canvass) => canvass.poll(late, admitted, world, clock),
         }
     }
 
