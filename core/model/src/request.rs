@@ -51,7 +51,8 @@ pub enum Request {
         shard: Option<GroupId>,
         order: Order,
     },
-    /// A read for several commands, which can be made one by one if together they are large.
+    /// A read that fails if it is large, because it can then be made in another way. Several merged
+    /// commands can go one by one, and an intersection can look members up.
     MergedRead(Vec<Step>),
     /// One of several requests that serve one command, whose time has been running since `begun`.
     Sequel {

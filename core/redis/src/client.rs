@@ -40,6 +40,8 @@ pub struct Client {
     pub awaited: Option<Awaited>,
     /// One for each command in the read that is in flight.
     pub reads: Vec<Shape>,
+    /// Whether the next read was too large as it stood, and is to be run again as an errand.
+    pub defers_next_read: bool,
     pub overlap: Overlap,
 }
 

@@ -100,6 +100,22 @@ impl Plan {
         Ok(outputs)
     }
 
+    /// Reads one snapshot, for a command outside any block. Nothing depends on it afterwards, and a
+    /// read that fails is the command's error.
+    pub fn read<'a>(
+        &mut self,
+        reads: impl IntoIterator<Item = (&'a [u8], Op)>,
+    ) -> Result<Vec<Output>> {
+        let mut asking = Plan::default();
+        reads.into_iter().try_for_each(|(key, op)| asking.ask(key, op))?;
+        let answer = self.inquire(|_| Request::Read(asking.steps))?;
+        let Answer::Snapshot { outputs, .. } = answer else { panic!("a read got {answer:?}") };
+        match shape::failure(&outputs) {
+            Some(reason) => Err(Shape::Ok.error(reason)),
+            None => Ok(outputs),
+        }
+    }
+
     /// How many of these keys exist before any of the steps so far. Nothing depends on it.
     pub fn count_stored(&mut self, keys: &[Blob]) -> Result<u64> {
         let mut asking = Plan::default();

@@ -151,6 +151,9 @@ impl Session {
             probe::reached("merged reads are retried singly");
             self.solitary_reads = commands;
             self.parser.rewind();
+        } else if self.can_probe() && is_too_large(&response) {
+            self.client.defers_next_read = true;
+            self.parser.rewind();
         } else if let Err(error) = self.client.resume(awaited, response) {
             (0..commands).for_each(|_| self.client.replies.error(error.clone()));
         }
@@ -258,9 +261,14 @@ impl Session {
         self.retrying
     }
 
-    /// Whether the call in flight serves several commands, which will be tried singly if it is too large.
-    pub fn is_merging(&self) -> bool {
-        self.client.reads.len() > 1
+    /// Whether the read in flight will be tried in another way if it is too large, and so had better
+    /// fail than be large. Merged commands are tried singly, and an intersection by looking members up.
+    pub fn has_fallback(&self) -> bool {
+        self.client.reads.len() > 1 || self.can_probe()
+    }
+
+    fn can_probe(&self) -> bool {
+        matches!(&self.client.reads[..], [only] if only.can_probe())
     }
 
     /// Whether the last reply has been sent, and the connection should be closed.
@@ -323,13 +331,13 @@ impl Session {
 /// Whether some of the reads in a merged request may have failed only for the company they kept.
 /// An overloaded one is not tried again: it may have used up the time that its reply is due in.
 fn may_succeed_singly(response: &Response) -> bool {
-    match response {
-        Response::Answer(Answer::Snapshot { outputs, .. }) => {
-            outputs.contains(&Output::Failed(Reason::TooLarge))
-        }
-        Response::Refused(_) => true,
-        other => *other == Response::Answer(Answer::Unavailable),
-    }
+    is_too_large(response)
+        || matches!(response, Response::Refused(_) | Response::Answer(Answer::Unavailable))
+}
+
+fn is_too_large(response: &Response) -> bool {
+    let Response::Answer(Answer::Snapshot { outputs, .. }) = response else { return false };
+    outputs.contains(&Output::Failed(Reason::TooLarge))
 }
 
 /// Runs or queues one command. For a read it returns the plan instead, which others may join.
@@ -369,6 +377,7 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
             let request = Request::Write { steps: plan.steps, label: None };
             client.request(request, Awaited::Lone(shape))?;
         }
+        Run::Read(_) if std::mem::take(&mut client.defers_next_read) => return Err(DEFERRED),
         Run::Read(compile) => {
             client.reads.push(compile(arguments, &mut plan)?);
             return Ok(Some(plan));

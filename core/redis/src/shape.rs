@@ -101,14 +101,24 @@ pub enum Shape {
         kind: Kind,
         pattern: Blob,
     },
+    /// A set that was worked out before the steps ran.
+    Members(Vec<Blob>),
 }
 
 impl Shape {
+    /// Whether its command has a way to do without reading all of its sets.
+    pub fn can_probe(&self) -> bool {
+        matches!(
+            self,
+            Shape::Combined(Algebra::Inter | Algebra::Diff, 2..) | Shape::Shared { sets: 2.., .. }
+        )
+    }
+
     /// How many outputs it takes.
     pub fn width(&self) -> usize {
         match self {
             Shape::Ok | Shape::Pong | Shape::Echo(_) => 0,
-            Shape::Nil | Shape::Integer(_) | Shape::Time(_) => 0,
+            Shape::Nil | Shape::Integer(_) | Shape::Time(_) | Shape::Members(_) => 0,
             Shape::Values(count)
             | Shape::Total(count)
             | Shape::Combined(_, count)
@@ -174,6 +184,10 @@ impl Shape {
                 let members = algebra.of(outputs);
                 replies.set(members.len());
                 members.iter().for_each(|member| replies.bulk(member));
+            }
+            Shape::Members(members) => {
+                replies.set(members.len());
+                members.iter().for_each(|member| replies.bulk(&**member));
             }
             Shape::Shared { limit, .. } => {
                 replies.integer((Algebra::Inter.of(outputs).len() as u64).min(*limit) as i64);

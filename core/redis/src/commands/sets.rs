@@ -1,5 +1,7 @@
 //! Sets. Those that combine sets read them all from one snapshot.
 
+mod probe;
+
 use tallyport_model::{
     Blob,
     step::{Edit, Kind, Look, Op, Output},
@@ -168,6 +170,12 @@ fn smove(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
 }
 
 fn combine(algebra: Algebra, keys: Arguments, plan: &mut Plan) -> Result<Shape> {
+    // A session sends this on an errand only after the sets have turned out to be large.
+    if plan.inquiry.is_some()
+        && let Some(members) = probe::combine(algebra, keys, plan)?
+    {
+        return Ok(Shape::Members(members));
+    }
     keys.iter().try_for_each(|key| plan.ask(key, Op::Look(Look::Members)))?;
     Ok(Shape::Combined(algebra, keys.len()))
 }
@@ -190,8 +198,11 @@ fn sintercard(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
         }
         limit = natural(value).ok_or("ERR LIMIT can't be negative")?;
     }
-    combine(Algebra::Inter, keys, plan)?;
-    Ok(Shape::Shared { sets: keys.len(), limit: if limit == 0 { u64::MAX } else { limit } })
+    let limit = if limit == 0 { u64::MAX } else { limit };
+    Ok(match combine(Algebra::Inter, keys, plan)? {
+        Shape::Members(members) => Shape::Integer(limit.min(members.len() as u64) as i64),
+        _ => Shape::Shared { sets: keys.len(), limit },
+    })
 }
 
 fn store(algebra: Algebra, arguments: Arguments, plan: &mut Plan) -> Result<Shape> {

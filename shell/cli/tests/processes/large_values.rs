@@ -62,6 +62,31 @@ fn a_set_too_large_to_list_is_popped_and_scanned() {
 }
 
 #[test]
+fn a_set_too_large_to_list_is_intersected_with_a_small_one() {
+    let mut cluster = Cluster::start(3);
+    let mut session = Session::open(cluster.host(0));
+    let codes: Vec<_> = (0..250_000).map(|number| format!("code{number}")).collect();
+    for some in codes.chunks(5000) {
+        insist(&mut session, &format!("SADD codes {}", some.join(" ")));
+    }
+    insist(&mut session, "SADD mine code7 code8 forged");
+    insist(&mut session, "SET text 1");
+    let mut session = restart(&mut cluster);
+    session.expect("SUNION codes mine", "-ERR reply too large");
+    session.expect("SINTER codes mine", "[code7 code8]");
+    session.expect("SINTERCARD 2 mine codes LIMIT 1", ":1");
+    session.expect("SDIFF mine codes", "[forged]");
+    session.expect("SINTER codes nothing", "[]");
+    session.expect("SINTER codes text", "-WRONGTYPE");
+    session.expect("SDIFF codes mine", "-ERR reply too large");
+    session.expect("SNAPSHOT BEGIN", "OK");
+    insist(&mut Session::open(cluster.host(1)), "SREM codes code7");
+    session.expect("SINTER mine codes", "[code7 code8]");
+    session.expect("SNAPSHOT END", "OK");
+    session.expect("SINTER mine codes", "[code8]");
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn values_larger_than_memory_are_listed_refused_expired_and_flushed_within_it() {
     let mut cluster = Cluster::start(3);

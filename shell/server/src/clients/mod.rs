@@ -146,7 +146,7 @@ impl Connection {
             Call::Request(request @ Request::Read(_)) if self.session.is_retrying() => {
                 Call::Request(Request::Sequel { begun, request: Box::new(request) })
             }
-            Call::Request(Request::Read(steps)) if self.session.is_merging() => {
+            Call::Request(Request::Read(steps)) if self.session.has_fallback() => {
                 Call::Request(Request::MergedRead(steps))
             }
             call => call,
