@@ -126,6 +126,8 @@ pub struct Tuning {
     pub max_reply_bytes: usize,
     /// A transaction whose participants would together edit strings larger than this is aborted.
     pub max_edited_bytes: usize,
+    /// So is one that names more keys than this, since its shards lock and change them all at once.
+    pub max_write_keys: usize,
 }
 
 impl Default for Tuning {
@@ -157,6 +159,7 @@ impl Default for Tuning {
             max_request_bytes: 64 << 20,
             max_reply_bytes: 256 << 20,
             max_edited_bytes: 64 << 20,
+            max_write_keys: 1 << 16,
         }
     }
 }

@@ -3,6 +3,8 @@
 //! Until its Decide is sent, an attempt is the coordinator's to abandon. From then on only the
 //! anchor's status record ends it, and without that the answer is `Unknown`.
 
+mod cost;
+
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -11,9 +13,11 @@ use tallyport_model::{
     protocol::{Attempt, Contender, Decide, Done, Pass, Reading, Refusal, ToCoordinator, ToShard},
     request::{Answer, Label, Outcome, max_reply_bytes},
     stages::Stage,
-    step::{Edit, Fault, MAX_VALUE_BYTES, Op, Output, Reason, Step},
+    step::{Fault, Op, Output, Reason, Step},
 };
 
+use self::cost::Cost;
+pub use self::cost::weigh;
 use crate::{
     admission::Resource,
     guard_check,
@@ -26,9 +30,6 @@ use crate::{
 
 /// What keeping the receipt on the anchor saves, as if it were this many bytes of steps.
 const RECEIPT_WEIGHT: usize = 256;
-/// Beyond so many, each step makes a write bulkier by about what it will take in a cache.
-const FREE_STEPS: usize = 1000;
-const STEP_WEIGHT: usize = 160;
 
 pub struct Write {
     pub parts: Parts,
@@ -36,7 +37,7 @@ pub struct Write {
     /// The part that holds the receipt.
     receipt: Option<usize>,
     anchor: usize,
-    bytes: usize,
+    cost: Cost,
     /// The size of the outputs that this attempt's participants have returned so far.
     reply_bytes: usize,
     /// Likewise the size of the strings that they will edit. They all do so at once.
@@ -92,7 +93,7 @@ impl Phase {
 
 impl Write {
     pub fn new(steps: Vec<Step>, label: Option<Label>, shards: u16, now: Instant) -> Write {
-        let bytes = weigh(&steps) + steps.len().saturating_sub(FREE_STEPS) * STEP_WEIGHT;
+        let cost = Cost::of(&steps);
         let mut parts = Parts::divide(steps, shards);
         let receipt = label.as_ref().map(|label| parts.place(Slot::of(&label.id), shards));
         let phase = Phase::Resting { until: now };
@@ -101,7 +102,7 @@ impl Write {
             label,
             receipt,
             anchor: 0,
-            bytes,
+            cost,
             reply_bytes: 0,
             edited_bytes: 0,
             phase,
@@ -163,6 +164,9 @@ impl Write {
         if let Phase::Resting { until } = self.phase {
             if self.parts.parts.is_empty() {
                 return self.committed(Vec::new());
+            }
+            if self.cost.keys > world.tuning.max_write_keys {
+                return self.abort(Fault { reason: Reason::TooLarge, position: 0 }, world);
             }
             if self.adds_to_full_shard(world, now) {
                 return self.give_up(Answer::DiskFull, world);
@@ -277,17 +281,24 @@ impl Write {
         contended.or_else(|| places.max_by_key(cost)).expect("a write has a part")
     }
 
-    /// What to wait for, holding nothing, before an attempt begins. Attempts that all write a hot
-    /// key as participants can only go one at a time, so more than a few gain nothing.
+    /// What to wait for, holding nothing, before an attempt begins.
     fn permit_needed(
         &self,
         anchor: usize,
         hot: &[Hot],
         world: &World,
     ) -> Option<(Resource, usize)> {
-        if self.bytes > world.tuning.bulky {
-            return Some((Resource::LargeWrites, self.bytes));
+        let room = (Resource::LargeWrites, self.cost.bytes);
+        if self.cost.bytes > world.tuning.bulky {
+            return Some(room);
         }
+        let hot_key = self.exclusive_hot_key(anchor, hot).map(|key| (key, 1));
+        hot_key.or(self.cost.has_many_rows.then_some(room))
+    }
+
+    /// Attempts that all write a hot key as participants can only go one at a time, so more than a
+    /// few gain nothing.
+    fn exclusive_hot_key(&self, anchor: usize, hot: &[Hot]) -> Option<Resource> {
         let held = hot.iter().filter(|it| it.place != anchor).max_by_key(|it| it.heat)?;
         let (key, field) = (&held.step.key, held.step.op.field());
         let steps = self.parts.parts[held.place].steps.iter();
@@ -295,7 +306,7 @@ impl Write {
         // Steps on a counter are granted it in groups, which need a long queue and not a short one.
         let is_exclusive = steps.clone().any(|it| it.op.writes())
             && !steps.clone().all(Step::is_counter_operation);
-        is_exclusive.then(|| (Resource::ExclusiveKey(key.clone(), field.cloned()), 1))
+        is_exclusive.then(|| Resource::ExclusiveKey(key.clone(), field.cloned()))
     }
 
     fn prepare(&mut self, anchor: usize, world: &mut World, clock: &mut Clock) {
@@ -617,23 +628,4 @@ fn reads_back_counter(steps: &[Step]) -> bool {
 
 fn earlier(instant: Instant, by: Duration) -> Instant {
     Instant(instant.0.saturating_sub(by.as_nanos() as u64))
-}
-
-/// About how many bytes these steps take in a message, or in the log if they pad a string.
-pub fn weigh(steps: &[Step]) -> usize {
-    let weight = |step: &Step| match &step.op {
-        Op::Set { value, .. } => step.key.len() + value.len(),
-        Op::Edit { edit, .. } => match &**edit {
-            Edit::Store { value, .. } => step.key.len() + value.len(),
-            Edit::Splice { offset, text } => {
-                step.key.len() + MAX_VALUE_BYTES.min(offset.unwrap_or(0) as usize + text.len())
-            }
-            Edit::SetBit { offset, .. } => {
-                step.key.len() + MAX_VALUE_BYTES.min(*offset as usize / 8)
-            }
-            _ => step.key.len(),
-        },
-        _ => step.key.len(),
-    };
-    steps.iter().map(weight).sum()
 }

@@ -20,6 +20,7 @@ mod desk;
 mod event_limiter;
 mod fence;
 mod intake;
+mod large_writes;
 mod links;
 mod load_meter;
 mod log_budget;

@@ -61,6 +61,8 @@ pub struct Leader {
     /// Numbers lookups and delegations. It starts at random, so no other leader's lookup matches ours.
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
+    /// Set during [`Leader::refuse_as_busy`].
+    pub(crate) is_shedding: bool,
     pub(crate) counters: Counters,
     /// The understudy's last entry. Inside, batches are counted on from it, and outside from 1.
     inherited: u64,
@@ -118,6 +120,7 @@ impl Leader {
             postponed: VecDeque::new(),
             serial: seed >> 1,
             disk_is_full: false,
+            is_shedding: false,
             counters: Counters::default(),
             next_sweep: now,
             batch_due: None,
@@ -176,6 +179,13 @@ impl Leader {
             }
         }
         self.wake_waiters(clock);
+    }
+
+    /// As [`Leader::receive`], but a write that is new is refused without a look at its steps.
+    pub fn refuse_as_busy(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
+        self.is_shedding = true;
+        self.receive(from, message, clock);
+        self.is_shedding = false;
     }
 
     /// The answer to an [`Effect::Load`] of this leader's.

@@ -114,7 +114,7 @@ impl Leader {
         if self.intents.contains_key(&attempt) || self.ledger.has_resolved(attempt) {
             return probe::reached("a Prepare comes again, or after its Resolve");
         }
-        let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
+        let plan = self.plan_unless_busy(steps, id.as_ref());
         self.begin(
             from,
             attempt,
@@ -138,7 +138,7 @@ impl Leader {
         }
         let steps = std::mem::take(&mut decide.steps);
         let label = decide.label.as_ref().filter(|_| decide.receipt_at.is_none());
-        let plan = Plan::new(steps, label.map(|label| &label.id), &mut self.cache);
+        let plan = self.plan_unless_busy(steps, label.map(|label| &label.id));
         self.begin(from, attempt, priority, Task::Decide(decide), plan, clock);
     }
 
@@ -175,11 +175,23 @@ impl Leader {
         }
         clock.observe(attempt.birth);
         let job = Job::new(from, attempt, priority, task, plan, clock.now());
-        if self.jobs.len() >= self.tuning.max_parked || !self.has_room_to_log() {
+        if self.is_busy() {
             probe::reached("a shard is too busy to write");
             return self.refuse(job, Refusal::Busy, clock);
         }
         self.advance(job, clock);
+    }
+
+    /// Planning many steps takes long, so those of a write that [`Leader::begin`] is about to refuse
+    /// are left out.
+    #[inline]
+    fn plan_unless_busy(&mut self, steps: Vec<Step>, id: Option<&Blob>) -> Plan {
+        let steps = if self.is_busy() { Vec::new() } else { steps };
+        Plan::new(steps, id, &mut self.cache)
+    }
+
+    fn is_busy(&self) -> bool {
+        self.is_shedding || self.jobs.len() >= self.tuning.max_parked || !self.has_room_to_log()
     }
 
     /// Commits that are waiting for room come before new work.

@@ -139,6 +139,7 @@ impl Driver {
             self.turn(now);
             let ended = self.post.node.now();
             self.intake.end_turn(ended - now);
+            self.worker.end_turn(now, ended);
             if let Some(nap) = self.pace.nap(now, ended) {
                 std::thread::sleep(nap);
             }

@@ -12,6 +12,7 @@ mod failures;
 mod heir;
 mod hot;
 mod keyspace;
+mod large_requests;
 mod large_values;
 mod limits;
 mod model;

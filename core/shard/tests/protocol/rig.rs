@@ -13,7 +13,7 @@ use std::{
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
     Address, Clock, GroupId, Instant, Message, NodeId, Place, ReplicaId, Timestamp,
-    order::Pin,
+    order::{Order, Pin},
     protocol::{ToCoordinator, ToShard, Voucher},
     request::{Answer, Outcome, Request, Ticket},
 };
@@ -44,6 +44,7 @@ pub enum Kind {
     Status,
     Read,
     Wound,
+    ReadPinned,
     Other,
 }
 
@@ -66,6 +67,11 @@ impl Letter {
             Message::Shard(ToShard::Lookup(_)) => Kind::Lookup,
             Message::Shard(ToShard::Status { .. }) => Kind::Status,
             Message::Shard(ToShard::Read { .. }) => Kind::Read,
+            Message::Shard(ToShard::Order { order, .. })
+                if matches!(**order, Order::Read(..) | Order::ReadIfSmall(..)) =>
+            {
+                Kind::ReadPinned
+            }
             Message::Coordinator(ToCoordinator::Prepared { .. }) => Kind::Prepared,
             Message::Coordinator(ToCoordinator::Decided { .. }) => Kind::Decided,
             Message::Coordinator(ToCoordinator::Wound { .. }) => Kind::Wound,

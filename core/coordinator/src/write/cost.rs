@@ -1,0 +1,62 @@
+//! What a write will cost its shards, as far as its steps tell.
+//!
+//! A shard's admission window counts requests, which is fair only among small ones. A write that
+//! carries many bytes or touches many rows is also admitted by its weight.
+
+use tallyport_model::step::{Edit, MAX_VALUE_BYTES, Op, Step};
+
+/// Writes that touch no more rows than this are bounded well enough by their number.
+const FEW_ROWS: usize = 128;
+/// Each row of a larger write weighs about what it will take in a cache. Each key weighs as much
+/// again, since it has an entry and a lock of its own.
+const ROW_WEIGHT: usize = 160;
+/// No request draws more members than this from one shard.
+const MOST_POPPED: u64 = 100_000;
+
+pub struct Cost {
+    /// Its weight among the large writes.
+    pub bytes: usize,
+    pub has_many_rows: bool,
+    /// How many keys it names, if it has many rows. One that several steps in a row name counts once.
+    pub keys: usize,
+}
+
+impl Cost {
+    #[inline]
+    pub fn of(steps: &[Step]) -> Cost {
+        let (bytes, rows) = (weigh(steps), steps.iter().map(rows_of).sum::<usize>());
+        if rows <= FEW_ROWS {
+            return Cost { bytes, has_many_rows: false, keys: 0 };
+        }
+        let keys = steps.chunk_by(|a, b| a.key == b.key).count();
+        Cost { bytes: bytes + (rows + keys) * ROW_WEIGHT, has_many_rows: true, keys }
+    }
+}
+
+fn rows_of(step: &Step) -> usize {
+    match &step.op {
+        Op::Edit { edit, .. } if let Edit::Pop { count, .. } = **edit => {
+            count.clamp(1, MOST_POPPED) as usize
+        }
+        _ => 1,
+    }
+}
+
+/// About how many bytes these steps take in a message, or in the log if they pad a string.
+pub fn weigh(steps: &[Step]) -> usize {
+    let weight = |step: &Step| match &step.op {
+        Op::Set { value, .. } => step.key.len() + value.len(),
+        Op::Edit { edit, .. } => match &**edit {
+            Edit::Store { value, .. } => step.key.len() + value.len(),
+            Edit::Splice { offset, text } => {
+                step.key.len() + MAX_VALUE_BYTES.min(offset.unwrap_or(0) as usize + text.len())
+            }
+            Edit::SetBit { offset, .. } => {
+                step.key.len() + MAX_VALUE_BYTES.min(*offset as usize / 8)
+            }
+            _ => step.key.len(),
+        },
+        _ => step.key.len(),
+    };
+    steps.iter().map(weight).sum()
+}

@@ -1,0 +1,82 @@
+//! Requests of many steps or many outputs are admitted by their cost, or refused before it is paid.
+
+use tallyport_model::{
+    Blob,
+    request::{Answer, Label, Request, Ticket},
+    step::{Kind, Look, Op, Output, Reason, Step},
+};
+
+use crate::{
+    large_values::{outputs_of, steps},
+    rig::{
+        Kind::{Decide, Decided, ReadPinned},
+        Rig,
+    },
+    script,
+};
+
+/// Sets so many keys of shard `d`, whose names no other `stem` shares.
+fn set_keys(rig: &mut Rig, stem: usize, keys: usize, id: Option<&str>) -> Ticket {
+    let prefix = script::key("d");
+    let step = |number| Step {
+        key: Blob::new(&[&prefix, format!("{stem}:{number}").as_bytes()].concat()),
+        op: Op::Set { field: None, value: "1".into() },
+        position: 1,
+        answered: false,
+    };
+    let label = id.map(|id| Label { id: script::key(id), fingerprint: 1, memo: Blob::default() });
+    rig.submit(Request::Write { steps: (0..keys).map(step).collect(), label })
+}
+
+#[test]
+fn writes_of_many_tiny_keys_go_a_few_at_a_time_and_small_ones_pass_them() {
+    let mut rig = Rig::new();
+    rig.delay(Decided);
+    let writes: Vec<_> = (0..20).map(|stem| set_keys(&mut rig, stem, 1000, None)).collect();
+    assert_eq!(rig.sent(Decide), 6);
+    let small = rig.send("SET d 1");
+    assert_eq!(rig.sent(Decide), 7);
+    rig.allow(Decided);
+    assert!(writes.iter().chain([&small]).all(|&ticket| rig.wait(ticket) == "ok"));
+}
+
+#[test]
+fn a_write_of_too_many_keys_reaches_no_shard_and_its_outcome_is_final() {
+    let mut rig = Rig::tuned(|it| it.coordinator.max_write_keys = 500);
+    let refused = set_keys(&mut rig, 0, 501, Some("a7"));
+    assert_eq!((&*rig.wait(refused), rig.sent(Decide)), ("aborted: TooLarge", 0));
+    assert_eq!(rig.run("PEEK a7"), "aborted: TooLarge");
+    let allowed = set_keys(&mut rig, 0, 500, None);
+    assert_eq!(rig.wait(allowed), "ok");
+}
+
+#[test]
+fn a_draw_with_repeats_counts_each_of_them_before_it_is_made() {
+    let mut rig = Rig::tuned(|it| it.coordinator.max_reply_bytes = 4 << 20);
+    assert_eq!(rig.run("SET d.sword 1"), "ok");
+    let mut draw = |count| {
+        let sample = Op::Look(Look::Sample { kind: Kind::Hash, count, seed: 1 });
+        let ticket = rig.submit(Request::Read(steps([("d", sample)])));
+        outputs_of(rig.wait_for_answer(ticket)).remove(0)
+    };
+    assert_eq!(draw(-200_000), Output::Failed(Reason::TooLarge));
+    assert!(matches!(draw(-50_000), Output::Fields(pairs) if pairs.len() == 50_000));
+    assert!(matches!(draw(200_000), Output::Fields(pairs) if pairs.len() == 1));
+}
+
+#[test]
+fn large_replies_from_a_snapshot_go_a_few_at_a_time() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run(&format!("SET d {}", "v".repeat(1 << 20))), "ok");
+    assert_eq!(rig.run("PIN"), "pinned");
+    rig.delay(ReadPinned);
+    let reads = [(); 5].map(|()| rig.send("PINNED GET d"));
+    let measurements = rig.intercept(ReadPinned);
+    rig.delay(ReadPinned);
+    rig.deliver(&measurements);
+    let fetches = rig.intercept(ReadPinned);
+    assert_eq!(fetches.len(), 2);
+    rig.deliver(&fetches);
+    assert!(reads.iter().all(|&it| matches!(rig.wait_for_answer(it), Answer::Snapshot { .. })));
+    rig.run("UNPIN");
+}
