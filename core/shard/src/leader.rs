@@ -17,6 +17,7 @@ use crate::{
     cache::{self, Cache, Sleeper, Sleepers},
     delegation::DelegatedSums,
     expiry,
+    large_edits::LargeEdit,
     layout::{self, LedgerRow},
     ledger::Ledger,
     locks::LockTable,
@@ -49,6 +50,7 @@ pub struct Leader {
     pub(crate) restoration: Restoration,
     pub(crate) archivist: Archivist,
     pub(crate) locks: LockTable,
+    pub(crate) large_edits: Vec<LargeEdit>,
     pub(crate) delegated_sums: DelegatedSums,
     /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
     pub(crate) unlogged_intents: VecDeque<(u64, Attempt, Timestamp)>,
@@ -114,6 +116,7 @@ impl Leader {
             restoration,
             archivist: Archivist::new(now),
             locks: LockTable::default(),
+            large_edits: Vec::new(),
             unlogged_intents: VecDeque::new(),
             wounds_due: VecDeque::new(),
             lookups_due: VecDeque::new(),

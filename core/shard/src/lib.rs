@@ -35,6 +35,7 @@ mod fields;
 mod head;
 mod history;
 mod key;
+mod large_edits;
 mod layout;
 mod leader;
 mod ledger;

@@ -239,6 +239,9 @@ impl Leader {
         if self.is_expired(&job.plan) {
             return self.refuse(job, Refusal::Expired, clock);
         }
+        if !self.admit_edits(job.attempt, &job.plan) {
+            return self.refuse(job, Refusal::Busy, clock);
+        }
         job.loads = job.plan.load(
             Sleeper::Job(job.attempt),
             Limits::Write,
@@ -285,6 +288,7 @@ impl Leader {
     fn run(&mut self, mut job: Job, mut trial: Trial, clock: &mut Clock) {
         self.report_heat(&job);
         self.leave_queues(&mut job);
+        self.note_edits_logged(job.attempt);
         let Job { from, attempt, task, plan, requests, .. } = job;
         let message = match task {
             Task::Prepare(contender, participant) => {

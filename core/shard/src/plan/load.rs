@@ -5,7 +5,7 @@
 //! rows and in bytes, once the cache has set memory aside for it. Other requests run between waves.
 
 use smallvec::{SmallVec, smallvec};
-use tallyport_model::step::{MAX_VALUE_BYTES, MAX_WRITE_REPLY_BYTES, Step};
+use tallyport_model::step::{MAX_VALUE_BYTES, MAX_WRITE_REPLY_BYTES, Op, Step};
 
 use super::{
     MAX_STEPS, Plan,
@@ -120,6 +120,22 @@ impl Plan {
     #[inline]
     pub fn excess(&self) -> Option<usize> {
         self.progress.as_ref()?.excess
+    }
+
+    /// About how long the strings that it edits in place are, as far as the heads in memory tell.
+    #[inline]
+    pub fn bytes_to_edit(&self, cache: &Cache) -> usize {
+        let edits = self.steps_with_keys().filter(|(step, _)| matches!(step.op, Op::Edit { .. }));
+        let (mut bytes, mut last) = (0, None);
+        for (step, id) in edits {
+            // Edits of one string in a row count once.
+            if let Need::StringToEdit(end) = Need::of(&step.op)
+                && last.replace(id) != Some(id)
+            {
+                bytes += need::length_after_edit(&cache[id].value, end);
+            }
+        }
+        bytes
     }
 
     /// The memory that is set aside for its loads.

@@ -3,11 +3,11 @@
 use tallyport_model::{
     Blob,
     request::{Answer, Label, Request, Ticket},
-    step::{Kind, Look, Op, Output, Reason, Step},
+    step::{Edit, Kind, Look, Op, Output, Reason, Step},
 };
 
 use crate::{
-    large_values::{outputs_of, steps},
+    large_values::{edit, outputs_of, steps},
     rig::{
         Kind::{Decide, Decided, ReadPinned},
         Rig,
@@ -79,4 +79,24 @@ fn large_replies_from_a_snapshot_go_a_few_at_a_time() {
     rig.deliver(&fetches);
     assert!(reads.iter().all(|&it| matches!(rig.wait_for_answer(it), Answer::Snapshot { .. })));
     rig.run("UNPIN");
+}
+
+#[test]
+fn appends_to_large_strings_wait_for_earlier_ones_to_commit_before_anything_is_loaded() {
+    let mut rig = Rig::new();
+    let names = ["d0", "d1", "d2", "d3", "d4"];
+    for name in names {
+        assert_eq!(rig.run(&format!("SET {name} {}", "v".repeat(400_000))), "ok");
+    }
+    rig.pass(50);
+    rig.fail_over('d');
+    assert_eq!(rig.run("SET d 1"), "ok");
+    rig.shard('d').stalls.log = true;
+    let appends = names.map(|name| {
+        let append = edit(Edit::Splice { offset: None, text: "x".into() });
+        rig.submit(Request::Write { steps: steps([(name, append)]), label: None })
+    });
+    assert_eq!(rig.shard('d').loaded_bytes / 400_000, 2);
+    rig.shard('d').stalls.log = false;
+    assert!(appends.iter().all(|&ticket| rig.wait(ticket) == "ok"));
 }
