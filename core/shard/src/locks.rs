@@ -17,6 +17,7 @@ pub mod escrow;
 mod heat;
 mod lock;
 mod mode;
+mod small_set;
 
 use tallyport_model::{Blob, HashMap, Instant, Slot, Timestamp, protocol::Attempt, step::Fault};
 

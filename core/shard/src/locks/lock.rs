@@ -15,6 +15,7 @@ use tallyport_model::{
 use super::{
     HolderStatus, LockHolder, LockRequest, LockResult, LockWaiter, Mode, Owner,
     escrow::{Pool, Verdict},
+    small_set::SmallSet,
 };
 use crate::Tuning;
 
@@ -38,7 +39,7 @@ pub struct Delegation {
 /// The state of one key or field that is held or waited for.
 #[derive(Default)]
 pub struct Lock {
-    holders: BTreeSet<(HolderStatus, Mode, Owner)>,
+    holders: SmallSet<(HolderStatus, Mode, Owner)>,
     /// When it last went from being free to being held.
     held_since: Instant,
     /// How many holders there are in each mode.
@@ -47,7 +48,7 @@ pub struct Lock {
     pool: Pool,
     delegation: Option<Delegation>,
     /// The holders that will write, by the timestamp that each will commit above.
-    writers: BTreeSet<(Timestamp, Attempt)>,
+    writers: SmallSet<(Timestamp, Attempt)>,
 
     /// The requests that younger ones must yield to.
     waiters: BTreeSet<(WaiterClass, Owner)>,
@@ -138,7 +139,9 @@ impl Lock {
         }
         let is_new = self.holders.insert((holder.status, request.mode, holder.owner));
         assert!(is_new, "{holder:?} was granted one lock twice");
-        self.writers.extend(as_writer(holder, request));
+        if let Some(writer) = as_writer(holder, request) {
+            self.writers.insert(writer);
+        }
     }
 
     pub(super) fn remove_holder(&mut self, holder: &LockHolder, request: &LockRequest) {
@@ -169,7 +172,9 @@ impl Lock {
         if let Some(writer) = as_writer(old, request) {
             self.writers.remove(&writer);
         }
-        self.writers.extend(as_writer(new, request));
+        if let Some(writer) = as_writer(new, request) {
+            self.writers.insert(writer);
+        }
     }
 }
 
