@@ -3,6 +3,7 @@
 //! A key stays until the engine has its last write, so a load never returns anything stale.
 
 mod heir;
+mod index;
 mod reservations;
 
 use std::{collections::VecDeque, ops, time::Duration};
@@ -18,7 +19,10 @@ use tallyport_model::{
     rows::{Query, Range, Row},
 };
 
-use self::reservations::Reservations;
+use self::{
+    index::{Index, NameHash},
+    reservations::Reservations,
+};
 use crate::{
     Effect, Tuning,
     calendar::Calendar,
@@ -67,8 +71,8 @@ pub struct Stamp {
 
 pub struct Cache {
     keys: Slab<Key>,
-    data: HashMap<Blob, KeyId>,
-    receipts: HashMap<Blob, KeyId>,
+    data: Index,
+    receipts: Index,
     loads: Slab<(KeyId, Part)>,
     sleepers: HashMap<(KeyId, Part), Sleepers>,
     /// Recent commits, oldest first, each with the entries that it added to the history and the
@@ -101,8 +105,8 @@ impl Cache {
     fn new(highest_commit: Timestamp, population: u64) -> Cache {
         Cache {
             keys: Slab::new(),
-            data: HashMap::default(),
-            receipts: HashMap::default(),
+            data: Index::default(),
+            receipts: Index::default(),
             loads: Slab::new(),
             sleepers: HashMap::default(),
             commits: VecDeque::new(),
@@ -132,14 +136,15 @@ impl Cache {
     /// The key of this name, which may not be loaded yet. Pin it before anything is evicted.
     pub fn find(&mut self, space: Space, name: &Blob) -> KeyId {
         let index = if space == Space::Data { &mut self.data } else { &mut self.receipts };
-        if let Some(&id) = index.get(name) {
+        let hash = NameHash::of(name);
+        if let Some(id) = index.find(hash, |id| self.keys[id.0 as usize].name == *name) {
             self.keys[id.0 as usize].recently_used = true;
             return id;
         }
         let key = Key::new(space, name.clone());
         self.key_bytes += key.bytes();
         let id = KeyId(self.keys.insert(key) as u32);
-        index.insert(name.clone(), id);
+        index.insert(hash, id);
         id
     }
 
@@ -331,7 +336,7 @@ impl Cache {
 
     /// Whether any receipt is in memory, as all are that the engine may lack.
     pub fn has_receipts(&self) -> bool {
-        self.receipts.values().any(|&id| self[id].value != Value::Missing)
+        self.receipts.keys().any(|id| self[id].value != Value::Missing)
     }
 
     /// Forgets every key, unless one is in use, because the engine now holds `population` others.
@@ -403,10 +408,10 @@ impl Cache {
         let key = self.keys.remove(id.0 as usize);
         self.key_bytes -= key.bytes();
         if key.space == Space::Receipts {
-            self.receipts.remove(&key.name);
+            self.receipts.remove(NameHash::of(&key.name), id);
             return;
         }
-        self.data.remove(&key.name);
+        self.data.remove(NameHash::of(&key.name), id);
         if key.value == Value::Missing {
             self.vanished = self.vanished.max(key.version);
         }

@@ -40,7 +40,7 @@ impl Cache {
     pub fn make_room(&mut self, keys: usize) {
         let keys = (2 * keys).min(self.budget / size_of::<Key>());
         self.keys.reserve(keys.saturating_sub(self.keys.len()));
-        self.data.reserve((keys / 2).saturating_sub(self.data.len()));
+        self.data.grow_to(keys / 2);
     }
 
     pub fn warm(&mut self, key: &Cached, outbox: &mut Outbox) {
