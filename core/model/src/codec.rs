@@ -81,8 +81,14 @@ pub fn put_bytes(bytes: &[u8], buffer: &mut Vec<u8>) {
 /// Reads back what [`put_bytes`] wrote, and advances past it.
 #[inline]
 pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
-    let [length @ ..0x80, rest @ ..] = *bytes else { return take(bytes) };
+    let [length @ ..0x80, rest @ ..] = *bytes else { return take_long_bytes(bytes) };
     let (taken, rest) = rest.split_at_checked(usize::from(*length)).ok_or(Malformed)?;
     *bytes = rest;
     Ok(taken)
+}
+
+/// This is kept out of line so that [`take_bytes`] is small enough to be inlined into loops.
+#[inline(never)]
+fn take_long_bytes<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    take(bytes)
 }

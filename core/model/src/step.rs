@@ -219,7 +219,9 @@ impl Pairs {
     }
 
     pub fn get(&self, name: &[u8]) -> Option<&[u8]> {
-        self.iter().find(|(other, _)| *other == name).map(|(_, value)| value)
+        // Names tend to share a length and a prefix, so the last byte spares most calls to `memcmp`.
+        let is_name = |other: &[u8]| other.last() == name.last() && other == name;
+        self.iter().find(|(other, _)| is_name(other)).map(|(_, value)| value)
     }
 
     /// With one field set or removed. If the fields were in byte order, they still are.
