@@ -118,14 +118,21 @@ pub fn decisions_in(row: &[u8], mut value: &[u8]) -> impl Iterator<Item = (Attem
 }
 
 struct Filed {
+    attempt: Attempt,
     record: Record,
-    page: u64,
     batch: u64,
+}
+
+/// Where a record is: its page, and its place in that page's `decided`.
+#[derive(Clone, Copy)]
+struct Position {
+    page: u64,
+    place: usize,
 }
 
 #[derive(Default)]
 struct Page {
-    decided: Vec<Attempt>,
+    decided: Vec<Filed>,
     resolved: Vec<Attempt>,
     /// How many of `decided` still have unresolved participants.
     owing: usize,
@@ -140,8 +147,9 @@ pub struct Ledger {
     /// The ceiling before the last raise, the batch that holds it, and the batch with the raise.
     old_ceiling: (Timestamp, u64),
     ceiling_batch: u64,
-    records: HashMap<Attempt, Filed>,
-    /// The size of the outputs in `records`.
+    /// The records themselves are in their pages, where those of one batch share cache lines.
+    records: HashMap<Attempt, Position>,
+    /// The size of the outputs in all the records.
     pub output_bytes: usize,
     resolved: HashSet<Attempt>,
     pages: HashMap<u64, Page>,
@@ -167,9 +175,10 @@ impl Ledger {
         now: Instant,
     ) -> Result<(), Malformed> {
         self.open_page = number;
-        if self.pages.insert(number, Page::default()).is_some() {
+        if self.pages.contains_key(&number) {
             return Err(Malformed);
         }
+        self.pages.insert(number, Page::default());
         while !row.is_empty() {
             let (attempt, record): (_, Option<Record>) = codec::take(&mut row)?;
             if record.is_some() && self.records.contains_key(&attempt) {
@@ -228,7 +237,9 @@ impl Ledger {
 
     /// The attempt's record, and the batch that must commit before it is revealed.
     pub fn record(&self, attempt: Attempt) -> Option<(&Record, u64)> {
-        self.records.get(&attempt).map(|filed| (&filed.record, filed.batch))
+        let Position { page, place } = *self.records.get(&attempt)?;
+        let filed = &self.pages[&page].decided[place];
+        Some((&filed.record, filed.batch))
     }
 
     /// The commit point, once the open batch commits. The participants hear only then.
@@ -253,25 +264,25 @@ impl Ledger {
             self.resolved.insert(attempt);
             return;
         };
-        page.decided.push(attempt);
         self.output_bytes += record.output_bytes();
         page.owing += usize::from(!record.unresolved.is_empty());
-        let earlier = self.records.insert(attempt, Filed { record, page: self.open_page, batch });
+        let position = Position { page: self.open_page, place: page.decided.len() };
+        page.decided.push(Filed { attempt, record, batch });
+        let earlier = self.records.insert(attempt, position);
         assert!(earlier.is_none(), "{attempt:?} was decided twice");
     }
 
     pub fn acknowledge(&mut self, attempt: Attempt, participant: Slot, outbox: &mut Outbox) {
-        let Some(Filed { record, page: number, .. }) = self.records.get_mut(&attempt) else {
-            return;
-        };
+        let Some(&Position { page: number, place }) = self.records.get(&attempt) else { return };
+        let page = self.pages.get_mut(&number).expect("a record goes with its page");
+        let record = &mut page.decided[place].record;
         let Some(place) = record.unresolved.iter().position(|&it| it == participant) else {
             return;
         };
         record.unresolved.swap_remove(place);
         // An earlier leader has already counted those before the mark.
-        if record.unresolved.is_empty() && *number >= self.marks.first_owing {
-            let number = *number;
-            self.pages.get_mut(&number).expect("a record goes with its page").owing -= 1;
+        if record.unresolved.is_empty() && number >= self.marks.first_owing {
+            page.owing -= 1;
             self.collect(number, outbox);
         }
     }
@@ -332,9 +343,8 @@ impl Ledger {
             let Some(page) = self.pages.get(&number).filter(|page| page.owing > 0) else {
                 continue;
             };
-            for &attempt in &page.decided {
-                let filed = &self.records[&attempt];
-                for resolve in filed.record.resolves(attempt, false) {
+            for filed in &page.decided {
+                for resolve in filed.record.resolves(filed.attempt, false) {
                     probe::reached("a Resolve is sent again");
                     outbox.send_after(filed.batch, resolve);
                     sent += 1;
@@ -356,7 +366,7 @@ impl Ledger {
             return;
         }
         let page = self.unfile(number);
-        for attempt in page.decided.iter().chain(&page.resolved) {
+        for attempt in page.decided.iter().map(|filed| &filed.attempt).chain(&page.resolved) {
             self.marks.floor = self.marks.floor.max(Timestamp(attempt.birth.0.saturating_add(1)));
         }
         outbox.log(Change::Delete { row: &layout::page(number) });
@@ -364,7 +374,8 @@ impl Ledger {
 
     fn unfile(&mut self, number: u64) -> Page {
         let page = self.pages.remove(&number).unwrap_or_default();
-        for filed in page.decided.iter().filter_map(|attempt| self.records.remove(attempt)) {
+        for filed in &page.decided {
+            self.records.remove(&filed.attempt);
             self.output_bytes -= filed.record.output_bytes();
         }
         page.resolved.iter().for_each(|attempt| _ = self.resolved.remove(attempt));
