@@ -58,6 +58,13 @@ pub enum Exec {
 }
 
 impl Block {
+    /// For the errand of a command outside `MULTI`.
+    pub fn of_one(compile: Compile, arguments: Arguments) -> Block {
+        let mut lone = Block::default();
+        lone.defer(compile, arguments);
+        lone
+    }
+
     /// Makes room for a command, or for the keys of a `WATCH`.
     pub fn admit(&mut self, arguments: Arguments) -> Result {
         self.size = self.size.plus(arguments.size())?;

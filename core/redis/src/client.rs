@@ -15,6 +15,7 @@ use crate::{
     error::Result,
     limits::{MAX_ASYNC, MAX_ASYNC_REPLY_BYTES},
     outcome,
+    pipeline::Sequence,
     resp::{Protocol, Replies},
     shape::Shape,
 };
@@ -23,7 +24,7 @@ use crate::{
 pub struct Client {
     pub id: u64,
     pub name: Blob,
-    /// The command that was run last, or the first of the reads that were merged.
+    /// The command that was run or started last, or the first of a batch.
     pub command: &'static str,
     pub library_name: Blob,
     pub library_version: Blob,
@@ -38,18 +39,15 @@ pub struct Client {
     /// A call that the node has yet to collect.
     pub call: Option<Call>,
     pub awaited: Option<Awaited>,
-    /// One for each command in the read that is in flight.
-    pub reads: Vec<Shape>,
-    /// Whether the next read was too large as it stood, and is to be run again as an errand.
-    pub defers_next_read: bool,
     pub overlap: Overlap,
 }
 
 /// What the call in flight was made for.
 pub enum Awaited {
-    Reads,
     /// One command, outside any block.
     Lone(Shape),
+    /// The same, for an intersection or difference, with the errand to run if its sets are too large.
+    WholeSets(Shape, Box<Block>),
     /// `TXN`, `OUTCOME` or `PEEK`.
     Outcome,
     Watch(Vec<Blob>),
@@ -74,9 +72,16 @@ pub enum Awaited {
     Retention(Option<u32>),
 }
 
-/// Which of a session's `ASYNC` requests a response is for.
+/// Which of a session's overlapping requests a response is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Stub(pub(crate) usize);
+pub struct Stub(pub(crate) Owner);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Owner {
+    /// A place in [`Overlap::unanswered`].
+    Async(usize),
+    Pipeline(Sequence),
+}
 
 /// A connection's `ASYNC` commands.
 #[derive(Default)]
@@ -99,10 +104,15 @@ impl Overlap {
 
     /// Whether a command must wait for earlier ones to be answered.
     pub fn holds_back(&self, is_async: bool) -> bool {
-        let expected = self.len() * self.reply_bytes.unwrap_or(Self::FIRST_GUESS);
-        self.uncollected.is_some()
+        // A pipelined request that is uncollected has been compiled with others already.
+        matches!(self.uncollected, Some((Stub(Owner::Async(_)), _)))
             || self.len() >= if is_async { MAX_ASYNC } else { 1 }
-            || expected >= MAX_ASYNC_REPLY_BYTES
+            || !self.has_room_for_replies(self.len())
+    }
+
+    /// Whether another request may join so many in flight, judging by the size of recent replies.
+    pub fn has_room_for_replies(&self, in_flight: usize) -> bool {
+        in_flight * self.reply_bytes.unwrap_or(Self::FIRST_GUESS) < MAX_ASYNC_REPLY_BYTES
     }
 
     pub fn note_reply(&mut self, bytes: usize) {

@@ -12,6 +12,7 @@
 //! | module | story |
 //! |---|---|
 //! | `session`, `resume` | commands in order; a response becomes its reply |
+//! | `pipeline` | which commands may be in flight together |
 //! | `commands` | the table, a file for each family |
 //! | `client`, `access`, `rules` | a connection's state; what its user may do; `ACL SETUSER` |
 //! | `errand`, `inquiry` | commands that must read before they know their steps |
@@ -30,6 +31,7 @@ mod glob;
 mod inquiry;
 pub mod limits;
 mod outcome;
+mod pipeline;
 mod plan;
 mod resp;
 mod resume;

@@ -40,7 +40,13 @@ pub const MAX_FAILED_LOGINS: u8 = 3;
 /// One that has not logged in is closed if it sends a longer command.
 pub const MAX_STRANGER_BYTES: usize = 16 << 10;
 
-/// Pipelined reads stop joining one request when it has this many steps.
+/// A session compiles no further ahead while its queued commands and held replies take this much.
+pub const MAX_PIPELINE_BYTES: usize = 256 << 10;
+/// Pipelined writes without an ID share a transaction of at most this many steps,
+pub const MAX_BATCH_WRITE_STEPS: usize = 1000;
+/// and of at most this many bytes as sent.
+pub const MAX_BATCH_WRITE_BYTES: usize = 96 << 10;
+/// Pipelined reads share a request of at most this many steps.
 pub const MAX_MERGED_STEPS: usize = 128;
 /// With this many `ASYNC` commands unanswered, the next waits its turn.
 pub const MAX_ASYNC: usize = 16_384;

@@ -1,15 +1,19 @@
 //! How the node's response to a call becomes the reply that was waiting for it.
 
-use tallyport_model::request::{Answer, Outcome};
+use tallyport_model::{
+    request::{Answer, Outcome},
+    step::{Output, Reason},
+};
 
 use crate::{
     Response, SlowLogResponse,
     client::{Awaited, Client},
     commands::{connection, server, slowlog, snapshots},
+    errand::Errand,
     error::Result,
     outcome::{self, settled},
     resp::Replies,
-    shape::{self, Shape},
+    shape::Shape,
 };
 
 impl Client {
@@ -39,11 +43,13 @@ impl Client {
             (Awaited::Exec(shapes), Response::Answer(answer)) => {
                 outcome::reply_to_exec(&shapes, &settled(answer)?, replies)?;
             }
-            (Awaited::Reads, Response::Answer(answer)) => {
-                reply_to_commands(&self.reads, answer, replies)?;
+            (Awaited::WholeSets(_, errand), Response::Answer(Answer::Snapshot { outputs, .. }))
+                if outputs.contains(&Output::Failed(Reason::TooLarge)) =>
+            {
+                Errand::start(*errand, self)?;
             }
-            (Awaited::Lone(shape), Response::Answer(answer)) => {
-                reply_to_commands(&[shape], answer, replies)?;
+            (Awaited::Lone(shape) | Awaited::WholeSets(shape, _), Response::Answer(answer)) => {
+                reply_to_command(shape, answer, replies)?;
             }
             (Awaited::Watch(keys), Response::Answer(Answer::Snapshot { at, .. })) => {
                 self.block.watch(keys, at);
@@ -90,14 +96,14 @@ impl Client {
     }
 }
 
-/// Replies to commands outside any block. Only reads come several at once, and those never abort.
-fn reply_to_commands(shapes: &[Shape], answer: Answer, replies: &mut Replies) -> Result {
+/// Replies to a command outside any block.
+fn reply_to_command(shape: Shape, answer: Answer, replies: &mut Replies) -> Result {
     match settled(answer)? {
         Outcome::Committed { outputs, .. } => {
-            outcome::check_fit(shapes, &outputs)?;
-            shape::deal(shapes, &outputs).for_each(|(shape, own)| shape.reply(own, replies));
+            outcome::check_fit(std::slice::from_ref(&shape), &outputs)?;
+            shape.reply(&outputs, replies);
             Ok(())
         }
-        Outcome::Aborted(fault) => Err(shapes[0].error(fault.reason)),
+        Outcome::Aborted(fault) => Err(shape.error(fault.reason)),
     }
 }

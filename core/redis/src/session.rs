@@ -1,33 +1,35 @@
-//! One connection: bytes in, bytes out, and at most one call in flight.
+//! One connection: bytes in, bytes out, and replies in the order of their commands.
 //!
-//! Commands take effect in the order sent, because each call is answered before the next is made.
-//! The one shortcut keeps that order: reads that follow each other in the buffer share a snapshot.
-//! A client that wants no order says so with [`ASYNC`](crate::commands::overlap).
+//! Commands that arrive together are compiled ahead into the [`Pipeline`], which decides which of
+//! them may be in flight at once. A command that arrives by itself, or that the pipeline cannot take,
+//! is one call with nothing else in flight. A client that wants its replies in any order says so with
+//! [`ASYNC`](crate::commands::overlap).
 
 use std::{net::SocketAddr, sync::Arc};
 
-use tallyport_model::{
-    probe,
-    request::{Answer, Request},
-    step::{Output, Reason},
-};
+use tallyport_model::request::{Answer, Request};
 
 use crate::{
     Call, LoadShedder, Policy, RequestSummary, Response,
     access::{Access, NOT_LOGGED_IN},
     block::Block,
-    client::{Awaited, Client, Stub},
+    client::{Awaited, Client, Owner, Stub},
     commands::{self, Command, Run, connection::FOR_STRANGERS, overlap},
     errand::Errand,
     error::{Error, Limit, Result},
     inquiry::DEFERRED,
     limits::{
-        MAX_MERGED_STEPS, MAX_READ_AHEAD_BYTES, MAX_RUN_BYTES, MAX_STALLED_INPUT_BYTES,
+        LARGE_COMMAND_BYTES, MAX_READ_AHEAD_BYTES, MAX_RUN_BYTES, MAX_STALLED_INPUT_BYTES,
         MAX_STRANGER_BYTES, MAX_UNSENT_BYTES,
     },
+    pipeline::{Pipeline, Source, has_succeeded},
     plan::Plan,
     resp::{Arguments, Frame, Parser, is},
 };
+
+/// The commands besides reads, writes and constants that may be compiled while earlier ones are
+/// unanswered. None of them changes how an earlier command is checked, or how its reply is written.
+const COMPILED_AHEAD: [&str; 7] = ["txn", "outcome", "peek", "multi", "txid", "exec", "discard"];
 
 /// The server's side of one client connection.
 ///
@@ -46,13 +48,9 @@ use crate::{
 pub struct Session {
     parser: Parser,
     client: Client,
-    /// How many reads must go alone, because they were refused together.
-    solitary_reads: usize,
-    /// Whether the first of those has yet to be answered.
-    retrying: bool,
-    /// How many reads may go together: as many as would fill the output, judging by the last.
-    /// The first goes alone, since nothing is known of its size.
-    merge_width: usize,
+    pipeline: Pipeline,
+    /// How many bytes the client has sent.
+    received: u64,
     /// The bytes of the commands that were run since the output was last written.
     run_bytes: usize,
 }
@@ -64,9 +62,8 @@ impl Session {
         Session {
             parser: Parser::default(),
             client,
-            solitary_reads: 0,
-            retrying: false,
-            merge_width: 1,
+            pipeline: Pipeline::default(),
+            received: 0,
             run_bytes: 0,
         }
     }
@@ -82,9 +79,15 @@ impl Session {
         self.client.closing |= self.client.access.renew(policy).is_err();
     }
 
+    /// Limits the memory for commands that are compiled ahead. One command always fits.
+    pub fn limit_pipeline(&mut self, bytes: usize) {
+        self.pipeline.allowance = Some(bytes);
+    }
+
     /// Takes bytes from the client. Nothing runs until [`Session::poll`].
     pub fn receive(&mut self, bytes: &[u8]) {
         if !self.client.closing {
+            self.received += bytes.len() as u64;
             self.parser.receive(bytes);
         }
     }
@@ -105,73 +108,91 @@ impl Session {
     }
 
     fn next_call(&mut self) -> Option<Call> {
-        while self.client.awaited.is_none() && !self.client.closing && !self.must_yield() {
-            let frame = self.parser.peek()?;
-            let is_async = matches!(frame, Frame::Command(words) if is(&words[0], "async"));
-            if self.client.overlap.holds_back(is_async) {
+        loop {
+            while self.client.awaited.is_none() && self.may_run() && self.run_next().is_some() {}
+            if self.pipeline.is_empty() {
+                return self.client.call.take();
+            }
+            if self.is_output_full() || self.has_async() {
                 return None;
             }
-            let read = match frame {
-                Frame::Command(words) => {
-                    self.run_bytes += words.size().bytes;
-                    run(&mut self.client, words).unwrap_or_else(|error| {
-                        refuse(&mut self.client, &words[0], error);
-                        None
-                    })
-                }
-                Frame::Oversized { name, limit } => {
-                    refuse(&mut self.client, name, limit.into());
-                    None
-                }
-                Frame::Broken(why) => {
-                    self.client.replies.error(format!("ERR Protocol error: {why}"));
-                    self.client.closing = true;
-                    None
-                }
-            };
-            match read {
-                Some(plan) => return Some(self.merge_reads(plan)),
-                None => self.parser.consume(),
+            if let Some((sequence, request)) = self.pipeline.start_with_id(&mut self.client) {
+                self.client.overlap.uncollected = Some((Stub(Owner::Pipeline(sequence)), request));
+                return None;
+            }
+            // Commands that were refused just now may have emptied it.
+            if !self.pipeline.is_empty() {
+                return self.pipeline.start_batch(&mut self.client).map(Call::Request);
             }
         }
-        self.client.call.take()
+    }
+
+    /// Runs or queues the next command, unless it has not arrived or must wait for earlier ones.
+    fn run_next(&mut self) -> Option<()> {
+        let (client, is_behind_others) = (&mut self.client, !self.pipeline.is_empty());
+        let (frame, unsent) = (self.parser.peek()?, client.replies.unsent().len());
+        let is_async = matches!(frame, Frame::Command(words) if is(&words[0], "async"));
+        if client.overlap.holds_back(is_async) {
+            return None;
+        }
+        let mut bytes = client.block.memory();
+        match frame {
+            Frame::Command(words) => {
+                let command = commands::resolve(words);
+                if is_behind_others
+                    && !command.as_ref().is_ok_and(|it| may_compile_ahead(it, words))
+                {
+                    return None;
+                }
+                self.run_bytes += words.size().bytes;
+                bytes += words.size().bytes;
+                if let Err(error) = command.and_then(|command| run(client, command, words)) {
+                    refuse(client, &words[0], error);
+                }
+            }
+            _ if is_behind_others => return None,
+            Frame::Oversized { name, limit } => refuse(client, name, limit.into()),
+            Frame::Broken(why) => {
+                client.replies.error(format!("ERR Protocol error: {why}"));
+                client.closing = true;
+            }
+        }
+        self.parser.consume();
+        if is_behind_others && client.replies.unsent().len() > unsent {
+            self.pipeline.enqueue_reply(client.replies.take_back(unsent));
+        }
+        // A call that is not queued stays with the client until the pipeline is empty.
+        let backlog = self.parser.backlog();
+        if (is_behind_others || backlog > 0) && bytes < LARGE_COMMAND_BYTES {
+            let source =
+                Source { name: client.command, bytes, end: self.received - backlog as u64 };
+            self.pipeline.enqueue(client, source);
+        }
+        Some(())
     }
 
     /// Answers the call that [`Session::poll`] last returned.
     pub fn respond(&mut self, response: Response) {
+        if self.pipeline.batch_len() > 0 {
+            return self.pipeline.finish_batch(&mut self.client, response);
+        }
         let awaited = self.client.awaited.take().expect("a response follows a call");
-        let commands = self.client.reads.len().max(1);
-        // An error is short however large the values are.
-        let shows_size = !self.client.reads.is_empty()
+        let shows_read_size = matches!(awaited, Awaited::Lone(_) | Awaited::WholeSets(..))
             && matches!(response, Response::Answer(Answer::Snapshot { .. }))
-            && !may_succeed_singly(&response);
+            && has_succeeded(&response);
         let unsent = self.output().len();
-        self.retrying = commands > 1 && may_succeed_singly(&response);
-        if self.retrying {
-            probe::reached("merged reads are retried singly");
-            self.solitary_reads = commands;
-            self.parser.rewind();
-        } else if self.can_probe() && is_too_large(&response) {
-            self.client.defers_next_read = true;
-            self.parser.rewind();
-        } else if let Err(error) = self.client.resume(awaited, response) {
-            (0..commands).for_each(|_| self.client.replies.error(error.clone()));
+        if let Err(error) = self.client.resume(awaited, response) {
+            self.client.replies.error(error);
+        } else if shows_read_size {
+            self.pipeline.adjust_width(false, 1, self.output().len() - unsent);
         }
-        if shows_size
-            && let Some(fit) =
-                (MAX_UNSENT_BYTES * commands).checked_div(self.output().len() - unsent)
-        {
-            self.merge_width = fit;
-        }
-        self.client.reads.clear();
-        self.parser.unmark();
     }
 
     /// Answers `OVERLOADED` to up to `most` of the next `ASYNC` commands, for as long as `refuses`
     /// says so, and returns how many. Calling it is optional, and only makes those answers cheaper.
     pub fn shed_async(&mut self, most: usize, refuses: &mut LoadShedder) -> usize {
         let client = &self.client;
-        let is_busy = client.awaited.is_some() || client.overlap.uncollected.is_some();
+        let is_busy = client.awaited.is_some() || self.has_async() || self.is_pipelining();
         if is_busy || client.closing || client.block.open || client.access.user_name().is_none() {
             return 0;
         }
@@ -188,7 +209,8 @@ impl Session {
         refused
     }
 
-    /// The `ASYNC` request that [`Session::poll`] has stopped at. Poll again after taking it.
+    /// The request that [`Session::poll`] has stopped at, if it is one of those that may be in flight
+    /// beside others: an `ASYNC` command, or a pipelined one with an ID. Poll again after taking it.
     pub fn take_async(&mut self) -> Option<(Stub, Request)> {
         self.client.overlap.uncollected.take()
     }
@@ -198,7 +220,12 @@ impl Session {
     }
 
     pub fn respond_async(&mut self, stub: Stub, response: Response) {
-        overlap::finish(&mut self.client, stub, response);
+        match stub.0 {
+            Owner::Async(place) => overlap::finish(&mut self.client, place, response),
+            Owner::Pipeline(sequence) => {
+                self.pipeline.finish_with_id(&mut self.client, sequence, response);
+            }
+        }
     }
 
     /// Bytes for the client. Send them even while a call is in flight: a client that has seen
@@ -217,12 +244,18 @@ impl Session {
     pub fn wants_input(&self) -> bool {
         let room =
             if self.is_output_full() { MAX_STALLED_INPUT_BYTES } else { MAX_READ_AHEAD_BYTES };
-        !self.client.closing && (self.parser.is_starved() || self.parser.backlog() < room)
+        // A large command runs when the pipeline is empty, and until then it waits in the socket.
+        let is_early = self.is_pipelining() && self.parser.large_command().is_some();
+        let is_needed = self.parser.is_starved() && !is_early;
+        !self.client.closing && (is_needed || self.parser.backlog() < room)
     }
 
-    /// How many of the bytes received come after the command that was run last.
+    /// How many of the bytes received come after the command that was started last.
     pub fn unread_bytes(&self) -> usize {
-        self.parser.unconsumed()
+        match self.is_pipelining() {
+            true => (self.received - self.pipeline.last_started_end) as usize,
+            false => self.parser.backlog(),
+        }
     }
 
     /// Describes the request that this session has just made, for the slow log.
@@ -232,7 +265,7 @@ impl Session {
 
     /// If a large command is arriving: how many of its bytes are here, and at least how many are not.
     pub fn large_command(&self) -> Option<(usize, usize)> {
-        self.parser.large_command()
+        self.parser.large_command().filter(|_| !self.is_pipelining())
     }
 
     /// The bytes of the large commands that have been run or queued since this was last asked.
@@ -250,25 +283,29 @@ impl Session {
         can
     }
 
-    /// Whether a call or an `ASYNC` request is in flight.
+    /// Whether any command has been run or queued, and has yet to be answered.
     pub fn is_waiting(&self) -> bool {
-        self.client.awaited.is_some() || self.client.overlap.len() > 0
+        self.client.awaited.is_some() || self.client.overlap.len() > 0 || self.is_pipelining()
+    }
+
+    /// Whether there may be further requests to take even though a call is in flight.
+    pub fn is_pipelining(&self) -> bool {
+        !self.pipeline.is_empty()
     }
 
     /// Whether the command at the head of the pipeline was in the last call too, and so has used up
     /// some of the time in which its reply is due.
     pub fn is_retrying(&self) -> bool {
-        self.retrying
+        self.pipeline.is_retrying()
     }
 
     /// Whether the read in flight will be tried in another way if it is too large, and so had better
     /// fail than be large. Merged commands are tried singly, and an intersection by looking members up.
     pub fn has_fallback(&self) -> bool {
-        self.client.reads.len() > 1 || self.can_probe()
-    }
-
-    fn can_probe(&self) -> bool {
-        matches!(&self.client.reads[..], [only] if only.can_probe())
+        match self.pipeline.batch_len() {
+            0 => matches!(self.client.awaited, Some(Awaited::WholeSets(..))),
+            commands => commands > 1,
+        }
     }
 
     /// Whether the last reply has been sent, and the connection should be closed.
@@ -291,58 +328,28 @@ impl Session {
             _ => 0,
         };
         let Client { replies, block, overlap, .. } = &self.client;
-        self.parser.memory() + replies.memory() + block.memory() + overlap.memory() + errand
+        let commands = self.pipeline.memory() + block.memory() + overlap.memory() + errand;
+        self.parser.memory() + replies.memory() + commands
     }
 
-    fn must_yield(&self) -> bool {
-        self.is_output_full() || self.run_bytes >= MAX_RUN_BYTES
+    fn may_run(&self) -> bool {
+        let must_yield = self.is_output_full() || self.run_bytes >= MAX_RUN_BYTES;
+        !(self.client.closing || must_yield || self.pipeline.is_full())
     }
 
     fn is_output_full(&self) -> bool {
         self.output().len() >= MAX_UNSENT_BYTES
     }
-
-    /// Sends the current command, a read, together with the reads right behind it. Their bytes are
-    /// kept, so that retrying them costs nothing until it is needed.
-    fn merge_reads(&mut self, mut plan: Plan) -> Call {
-        self.parser.mark();
-        self.parser.consume();
-        while self.solitary_reads == 0
-            && self.client.reads.len() < self.merge_width
-            && plan.steps.len() < MAX_MERGED_STEPS
-            && let Some(Frame::Command(words)) = self.parser.peek()
-            && let Ok(Run::Read(compile)) = commands::resolve(words).map(|command| command.run)
-        {
-            let merged = plan.steps.len();
-            let Ok(shape) = compile(words.skip(1), &mut plan) else {
-                // It is refused, or sent on an errand, when its turn comes.
-                plan.steps.truncate(merged);
-                break;
-            };
-            self.client.reads.push(shape);
-            self.parser.consume();
-        }
-        self.solitary_reads = self.solitary_reads.saturating_sub(1);
-        self.client.awaited = Some(Awaited::Reads);
-        Call::Request(Request::Read(plan.steps))
-    }
 }
 
-/// Whether some of the reads in a merged request may have failed only for the company they kept.
-/// An overloaded one is not tried again: it may have used up the time that its reply is due in.
-fn may_succeed_singly(response: &Response) -> bool {
-    is_too_large(response)
-        || matches!(response, Response::Refused(_) | Response::Answer(Answer::Unavailable))
+fn may_compile_ahead(command: &Command, words: Arguments) -> bool {
+    let is_harmless = matches!(command.run, Run::Read(_) | Run::Write(_) | Run::Constant(_))
+        || COMPILED_AHEAD.contains(&command.name);
+    is_harmless && words.size().bytes < LARGE_COMMAND_BYTES
 }
 
-fn is_too_large(response: &Response) -> bool {
-    let Response::Answer(Answer::Snapshot { outputs, .. }) = response else { return false };
-    outputs.contains(&Output::Failed(Reason::TooLarge))
-}
-
-/// Runs or queues one command. For a read it returns the plan instead, which others may join.
-fn run(client: &mut Client, words: Arguments) -> Result<Option<Plan>> {
-    let command = commands::resolve(words)?;
+/// Writes the command's reply, or leaves its call with the client, or adds it to the open block.
+fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
     if client.access.user_name().is_none() && !FOR_STRANGERS.contains(&command.name) {
         return Err(NOT_LOGGED_IN.into());
     }
@@ -350,15 +357,13 @@ fn run(client: &mut Client, words: Arguments) -> Result<Option<Plan>> {
     let arguments = words.skip(1);
     dispatch(client, command, arguments).or_else(|error| match command.run {
         Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if error == DEFERRED => {
-            let mut lone = Block::default();
-            lone.defer(compile, arguments);
-            Errand::start(lone, client).map(|()| None)
+            Errand::start(Block::of_one(compile, arguments), client)
         }
         _ => Err(error),
     })
 }
 
-fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Result<Option<Plan>> {
+fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Result {
     let mut plan = Plan { position: 1, ..Plan::default() };
     match command.run {
         Run::Control(handle) => handle(client, arguments)?,
@@ -377,13 +382,16 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
             let request = Request::Write { steps: plan.steps, label: None };
             client.request(request, Awaited::Lone(shape))?;
         }
-        Run::Read(_) if std::mem::take(&mut client.defers_next_read) => return Err(DEFERRED),
         Run::Read(compile) => {
-            client.reads.push(compile(arguments, &mut plan)?);
-            return Ok(Some(plan));
+            let shape = compile(arguments, &mut plan)?;
+            let awaited = match shape.can_probe() {
+                true => Awaited::WholeSets(shape, Box::new(Block::of_one(compile, arguments))),
+                false => Awaited::Lone(shape),
+            };
+            client.request(Request::Read(plan.steps), awaited)?;
         }
     }
-    Ok(None)
+    Ok(())
 }
 
 /// Answers a command with an error, and sees that no `EXEC` goes ahead without it.
@@ -401,6 +409,7 @@ fn refuse(client: &mut Client, name: &[u8], error: Error) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limits::MAX_MERGED_STEPS;
 
     /// How many reads go in each of a long pipeline's first two requests.
     fn widths(value_bytes: usize) -> [usize; 2] {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyport_model::{
     Instant, Timestamp,
-    request::{Answer, Request},
+    request::{Answer, Outcome, Request},
 };
 use tallyport_redis::{Call, Hasher, Moment, Password, Policy, Response, Session};
 
@@ -171,4 +171,23 @@ fn only_an_admin_reaches_backups_and_retention_and_only_a_reader_of_all_keys_pin
     assert_eq!(rig.requests, []);
     assert!(rig.say("SNAPSHOT BEGIN").starts_with("-OVERLOADED"));
     assert!(Rig::with("+@read ~a*").say("SNAPSHOT BEGIN").starts_with("-NOPERM"));
+}
+
+#[test]
+fn a_forbidden_command_in_a_pipeline_fails_alone_and_none_of_it_reaches_the_node() {
+    let mut rig = Rig::with("~mine* +@all");
+    let commands =
+        "SET mine1 v|SET mine2 v|SET theirs v|SET mine3 v|TXN mine SET theirs v|SET mine4 v|";
+    rig.session.receive(commands.replace('|', "\r\n").as_bytes());
+    let mut written = Vec::new();
+    while let Some(Call::Request(Request::Write { steps, .. })) = rig.session.poll() {
+        assert!(!rig.session.is_retrying(), "a refusal takes none of a command's time");
+        written.extend(steps.iter().map(|step| String::from_utf8_lossy(&step.key).into_owned()));
+        let outcome = Outcome::Committed { outputs: Vec::new(), memo: Default::default() };
+        rig.session.respond(Response::Answer(Answer::Final(outcome)));
+    }
+    assert_eq!(written, ["mine1", "mine2", "mine3", "mine4"]);
+    let replies = String::from_utf8_lossy(rig.session.output());
+    let replies: Vec<_> = replies.lines().map(|line| line.split(' ').next().unwrap()).collect();
+    assert_eq!(replies, ["+OK", "+OK", "-NOPERM", "+OK", "-NOPERM", "+OK"]);
 }

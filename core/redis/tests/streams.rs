@@ -43,6 +43,12 @@ impl Rig {
             let taken = self.session.output().len().div_ceil(2);
             self.replies.extend_from_slice(&self.session.output()[..taken]);
             self.session.written(taken);
+            if let Some((stub, request)) = self.session.take_async() {
+                let response = Response::Answer(self.answer(request));
+                self.session.respond_async(stub, response);
+                assert!(call.is_none());
+                continue;
+            }
             let response = match call {
                 None if taken == 0 => return,
                 None => continue,
@@ -78,6 +84,9 @@ impl Rig {
                 }
                 return Answer::Snapshot { at: Timestamp(1), outputs: outputs(steps) };
             }
+            Request::Write { steps, label: None } if steps.iter().any(|it| *it.key == *b"dead") => {
+                return Answer::Unavailable;
+            }
             Request::Write { steps, label } => {
                 let memo = label.as_ref().map(|label| label.memo.clone()).unwrap_or_default();
                 Answer::Final(Outcome::Committed { outputs: outputs(steps), memo })
@@ -98,6 +107,22 @@ impl Rig {
         };
         self.writes.push(request);
         answer
+    }
+
+    /// The writes, regardless of how they were batched or overlapped: the steps of those without an
+    /// ID in order, and then all the other requests in no order. `ordering.rs` checks theirs.
+    fn effects(&self) -> (Vec<&Step>, Vec<String>) {
+        let (mut plain, mut others) = (Vec::new(), Vec::new());
+        for request in &self.writes {
+            match request {
+                Request::Write { steps, label: None } => {
+                    plain.extend(steps.iter().filter(|step| step.op.writes()));
+                }
+                other => others.push(format!("{other:?}")),
+            }
+        }
+        others.sort();
+        (plain, others)
     }
 
     fn text(&self) -> String {
@@ -179,7 +204,7 @@ fn clause() -> impl Strategy<Value = (Vec<Vec<u8>>, Op)> {
 }
 
 proptest! {
-    /// Byte by byte, no reads merge. So this also shows that merging changes no reply.
+    /// Byte by byte, no commands merge. So this also shows that merging changes no reply.
     #[test]
     fn each_command_gets_one_reply_however_it_is_split(
         commands in vec(command(), 1..40),
@@ -195,7 +220,7 @@ proptest! {
             && chunked.session.is_finished();
         prop_assert!(answered == commands.len() || was_closed, "{answered} replies");
         prop_assert_eq!(dribbled.text(), chunked.text());
-        prop_assert_eq!(dribbled.writes, chunked.writes);
+        prop_assert_eq!(dribbled.effects(), chunked.effects());
     }
 
     #[test]
@@ -356,6 +381,49 @@ fn a_client_that_sends_faster_than_it_is_served_is_held_back() {
     assert!(accepted < 2 * MAX_READ_AHEAD_BYTES);
     let (accepted, unsent) = fill(b"ECHO unread\r\n");
     assert!(accepted >= MAX_STALLED_INPUT_BYTES && unsent < MAX_UNSENT_BYTES + 100);
+}
+
+#[test]
+fn replies_that_wait_behind_a_slow_command_are_bounded() {
+    let mut session = Session::new(1);
+    let transactions: String = (0..1000).map(|n| format!("TXN {n} GET k{n}\r\n")).collect();
+    session.receive(transactions.as_bytes());
+    assert_eq!(session.poll(), None);
+    let (slow, _) = session.take_async().unwrap();
+    let large = || {
+        let outputs = vec![Output::Text(Blob::new(&[b'v'; 60 << 10]))];
+        Response::Answer(Answer::Final(Outcome::Committed { outputs, memo: Blob::default() }))
+    };
+    while let (None, Some((stub, _))) = (session.poll(), session.take_async()) {
+        session.respond_async(stub, large());
+    }
+    assert!(session.output().is_empty());
+    assert!(session.buffered_bytes() < MAX_ASYNC_REPLY_BYTES + (1 << 20));
+
+    session.respond_async(slow, large());
+    let mut replies = 0;
+    while session.is_waiting() || !session.output().is_empty() {
+        replies += count_replies(session.output());
+        session.written(session.output().len());
+        let started =
+            std::iter::from_fn(|| session.poll().is_none().then(|| session.take_async())?);
+        for (stub, _) in started.collect::<Vec<_>>() {
+            session.respond_async(stub, large());
+        }
+    }
+    assert_eq!(replies, 1000);
+}
+
+#[test]
+fn a_large_command_behind_others_waits_in_the_socket() {
+    let mut session = Session::new(1);
+    let large = encode(["SET", "k", &"v".repeat(MAX_VALUE_BYTES)]);
+    session.receive(&[b"DEL a\r\n", &large[..MAX_READ_AHEAD_BYTES]].concat());
+    session.poll().expect("the DEL starts");
+    assert!(!session.wants_input() && session.large_command().is_none());
+    session.respond(Response::Answer(Answer::Unknown));
+    assert_eq!(session.poll(), None);
+    assert!(session.wants_input() && session.large_command().is_some());
 }
 
 #[test]

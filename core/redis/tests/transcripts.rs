@@ -5,7 +5,7 @@
 //! < the session's output, with a space for each CRLF
 //! ? the session's call: each step is position:key op, and a star if it is answered
 //! ! the node's response
-//! & an ASYNC request
+//! & an ASYNC request, or a pipelined one with an ID
 //! 2 the node's response to the third of those
 //! ~ the client reconnects, perhaps to another node
 //! ```
@@ -31,7 +31,8 @@ macro_rules! transcripts {
 }
 
 transcripts!(
-    blocks, commands, errands, handshakes, ids, overlap, pipelines, snapshots, txn, watches
+    batches, blocks, callers, commands, errands, handshakes, ids, overlap, pipelines, snapshots,
+    txn, watches
 );
 
 fn play(transcript: &str) {

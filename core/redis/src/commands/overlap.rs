@@ -1,7 +1,7 @@
 //! `ASYNC n command`: many requests in flight on one connection, each answered when it is ready.
 //!
-//! A connection otherwise runs one write at a time, so every transaction costs a packet each way,
-//! and between machines those packets cost more than the transaction. Each `ASYNC` command gets one
+//! In an ordinary [pipeline](crate::pipeline), one slow command holds back the replies behind it,
+//! and commands that share a key run one at a time. Each `ASYNC` command instead gets one
 //! reply, `[n, reply]`, and is ordered against the others only as if it had a connection of its own.
 //! Any other command waits until they have all been answered.
 
@@ -10,7 +10,7 @@ use tallyport_model::request::Request;
 use super::{Keys, Run, resolve, txn};
 use crate::{
     Call, Response,
-    client::{Awaited, Client, Stub},
+    client::{Awaited, Client, Owner, Stub},
     error::Result,
     inquiry::DEFERRED,
     outcome::OVERLOADED,
@@ -26,7 +26,7 @@ pub fn begin(client: &mut Client, arguments: Arguments) -> Result {
     let number = integer(&arguments[0])?;
     match compile(client, arguments.skip(1)) {
         Ok((request, awaited)) => {
-            let stub = Stub(client.overlap.unanswered.insert((number, awaited)));
+            let stub = Stub(Owner::Async(client.overlap.unanswered.insert((number, awaited))));
             client.overlap.uncollected = Some((stub, request));
         }
         Err(error) => {
@@ -72,7 +72,7 @@ fn would_be_refused(words: Arguments, refuses: &mut LoadShedder) -> bool {
     refuses(&keys, is_read)
 }
 
-pub fn finish(client: &mut Client, Stub(place): Stub, response: Response) {
+pub fn finish(client: &mut Client, place: usize, response: Response) {
     let (number, awaited) = client.overlap.unanswered.remove(place);
     head_reply(client, number);
     let before = client.replies.unsent().len();

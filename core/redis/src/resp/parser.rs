@@ -53,8 +53,6 @@ enum State {
 #[derive(Default)]
 pub struct Parser {
     buffer: Vec<u8>,
-    /// Where [`Parser::rewind`] goes back to. `mark <= start <= cursor`.
-    mark: Option<usize>,
     /// Where the current command begins, or what is left of an oversized one.
     start: usize,
     cursor: usize,
@@ -107,27 +105,6 @@ impl Parser {
         self.spans.clear();
         self.words.clear();
         self.oversized = None;
-    }
-
-    /// How many bytes there are from the start of the current command on.
-    pub fn unconsumed(&self) -> usize {
-        self.buffer.len() - self.start
-    }
-
-    /// Keeps the current command and all that follow, until [`Parser::unmark`].
-    pub fn mark(&mut self) {
-        self.mark = Some(self.start);
-    }
-
-    pub fn unmark(&mut self) {
-        self.mark = None;
-    }
-
-    /// Goes back to the marked command.
-    pub fn rewind(&mut self) {
-        self.cursor = self.mark.take().expect("a rewind follows a mark");
-        self.starved = false;
-        self.consume();
     }
 
     /// If the current command is unfinished and known to be large: how many of its bytes are here,
@@ -283,10 +260,9 @@ impl Parser {
 
     /// Drops spent bytes once they outnumber the rest, so that moving the rest is paid for.
     fn compact(&mut self) {
-        let spent = self.mark.unwrap_or(self.start);
+        let spent = self.start;
         if spent > 0 && spent >= self.buffer.len() - spent {
             self.buffer.drain(..spent);
-            self.mark = self.mark.map(|_| 0);
             self.start -= spent;
             self.cursor -= spent;
         }

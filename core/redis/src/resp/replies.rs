@@ -33,6 +33,15 @@ impl Replies {
         }
     }
 
+    /// Removes what was written since so many bytes were unsent, to be appended later.
+    pub fn take_back(&mut self, unsent: usize) -> Vec<u8> {
+        self.buffer.drain(self.sent + unsent..).as_slice().to_vec()
+    }
+
+    pub fn append(&mut self, replies: &[u8]) {
+        self.buffer.extend_from_slice(replies);
+    }
+
     pub fn memory(&self) -> usize {
         self.buffer.capacity()
     }

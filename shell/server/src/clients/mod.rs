@@ -6,8 +6,8 @@
 //! Large commands wait in their sockets until there is memory for them; see [`large_requests`].
 //! When a node's connections together hold too much memory, the greediest are closed.
 //!
-//! A connection with many `ASYNC` requests in flight is written only now and then, so that its
-//! replies share packets.
+//! A connection with many requests in flight is written only now and then, so that its replies share
+//! packets. Here a pipelined command with an ID is handled just as an `ASYNC` one is.
 
 mod large_requests;
 mod timing;
@@ -53,6 +53,9 @@ const GATHER_FOR: Duration = Duration::from_micros(500);
 const FULL_PACKET: usize = 48 << 10;
 /// Large requests that are arriving or unanswered may take this fraction of the clients' memory.
 const LARGE_REQUESTS_DIVISOR: usize = 4;
+/// The connections that are pipelining share this fraction of it for the commands that they have
+/// compiled ahead. It is small because each keeps what it has compiled while its share shrinks.
+const PIPELINES_DIVISOR: usize = 16;
 /// A ticket is a count of calls, then 8 bits for the worker, then these for the connection.
 const KEY_BITS: u32 = 24;
 
@@ -127,6 +130,8 @@ struct Connection {
     buffered: usize,
     /// Set while a large command is arriving.
     arriving: Option<Arriving>,
+    /// Whether it is counted in [`Clients::pipelining`].
+    is_pipelining: bool,
 }
 
 impl Connection {
@@ -136,6 +141,12 @@ impl Connection {
             && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
     }
 
+    /// Keeps a count of the connections that are pipelining true for this one.
+    fn update_count(&mut self, pipelining: &mut usize) {
+        let was = std::mem::replace(&mut self.is_pipelining, self.session.is_pipelining());
+        *pipelining = *pipelining + usize::from(self.is_pipelining) - usize::from(was);
+    }
+
     /// The session's next call that is not `ASYNC`, if it has one.
     fn start_call(&mut self, ticket: Ticket, now: Instant) -> Option<Call> {
         let call = self.deferred.take().or_else(|| self.session.poll())?;
@@ -143,7 +154,7 @@ impl Connection {
         self.calls_left -= 1;
         let begun = now.min(std::mem::replace(&mut self.called, now) + SECOND_TRY);
         Some(match call {
-            Call::Request(request @ Request::Read(_)) if self.session.is_retrying() => {
+            Call::Request(request) if self.session.is_retrying() => {
                 Call::Request(Request::Sequel { begun, request: Box::new(request) })
             }
             Call::Request(Request::Read(steps)) if self.session.has_fallback() => {
@@ -174,6 +185,9 @@ pub struct Clients {
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
     farewells: Vec<Request>,
     large_requests: LargeRequests,
+    /// The memory for commands that are compiled ahead, and how many connections are sharing it.
+    pipeline_budget: usize,
+    pipelining: usize,
     calls: u64,
     evicted: u64,
     buffered: usize,
@@ -195,6 +209,8 @@ impl Clients {
         Clients {
             times: RequestTimes::new(slow_log, worker.into()),
             large_requests: LargeRequests::new(large_budget),
+            pipeline_budget: load.max_buffered / PIPELINES_DIVISOR / load.connections.len(),
+            pipelining: 0,
             registry,
             load,
             worker: worker.into(),
@@ -233,6 +249,7 @@ impl Clients {
             ended: false,
             buffered: 0,
             arriving: None,
+            is_pipelining: false,
         });
         if self.connections[key].socket.register(&self.registry, Token(key)).is_err() {
             self.close(key);
@@ -281,6 +298,7 @@ impl Clients {
         self.read(key, scratch, now)?;
         let visit_length = std::mem::take(&mut self.visit_length) + 1;
         let connection = &mut self.connections[key];
+        connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));
         if connection.calls_left == 0 || self.closing {
             return None;
         }
@@ -293,11 +311,16 @@ impl Clients {
         }
         self.calls += 1;
         let ticket = Ticket((self.calls << 8 | self.worker as u64) << KEY_BITS | key as u64);
-        if let Some(call) = connection.start_call(ticket, now) {
+        let call = connection.start_call(ticket, now);
+        connection.update_count(&mut self.pipelining);
+        if let Some(call) = call {
             if let Call::Request(request) = &call {
                 let source = (&connection.session, &mut connection.input_times);
                 self.times.start((ticket, request), source, now);
                 self.charge_if_large(key, ticket);
+            }
+            if self.connections[key].session.is_pipelining() {
+                self.add_to_rotation(key);
             }
             return Some((ticket, call));
         }
@@ -447,6 +470,7 @@ impl Clients {
             Some(_) => connection.arriving = Some(self.large_requests.enqueue(key, now)),
         }
         let may_read = socket.is_readable() && connection.may_read();
+        connection.update_count(&mut self.pipelining);
         let session = &connection.session;
         let idle = !session.is_waiting() && session.output().is_empty();
         if session.is_finished() || connection.ended && idle {
@@ -499,7 +523,9 @@ impl Clients {
 
     fn close(&mut self, key: usize) {
         self.large_requests.dequeue(key, &mut self.connections[key].arriving);
-        let Connection { session, deferred, buffered, .. } = self.connections.remove(key);
+        let Connection { session, deferred, buffered, is_pipelining, .. } =
+            self.connections.remove(key);
+        self.pipelining -= usize::from(is_pipelining);
         self.farewells.extend(match deferred {
             Some(Call::Request(unpin @ Request::Unpin(_))) => Some(unpin),
             _ => session.close(),

@@ -200,6 +200,18 @@ impl Node {
     }
 }
 
+#[test]
+fn many_deep_pipelines_compile_less_far_ahead_and_nobody_is_closed() {
+    let mut node = Node::new(2 << 20);
+    let clients: Vec<_> =
+        (0..40).map(|_| converse(node.connect(), "GET k\r\n".repeat(2000))).collect();
+    node.serve_until_only(0);
+    assert_eq!((node.clients.evicted, node.clients.pipelining), (0, 0));
+    for client in clients {
+        assert!(client.join().unwrap() == "$1\r\nv\r\n".repeat(2000));
+    }
+}
+
 const LARGE_VALUE: usize = 1 << 20;
 /// This leaves a budget for one large value at a time.
 const CLIENT_MEMORY: usize = LARGE_REQUESTS_DIVISOR * LARGE_VALUE;

@@ -1,0 +1,268 @@
+//! The commands of one connection that are under way together, and the order among them.
+//!
+//! A command with an ID starts as soon as the earlier commands that share a key or the ID with it
+//! have been answered. A *plain* command, which has no ID, also follows all earlier plain ones: they
+//! go in [batches](batch), one batch at a time. A reply that is ready early is held until those
+//! before it have been written.
+//!
+//! Only a command that is one request, on keys that it names, is queued here. The session runs any
+//! other once the pipeline is empty.
+
+mod batch;
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+};
+
+use tallyport_model::{Blob, HashMap, probe, request::Request, step::Step};
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::batch::Batching;
+pub use self::batch::has_succeeded;
+use crate::{
+    Call, Response,
+    client::{Awaited, Client},
+    limits::{MAX_ASYNC_REPLY_BYTES, MAX_PIPELINE_BYTES},
+};
+
+/// Fewer keys than this are not worth clearing away while the pipeline is in use.
+const KEYS_BEFORE_PRUNING: usize = 128;
+
+/// An empty pipeline keeps room for so many commands.
+const IDLE_CAPACITY: usize = 16;
+
+/// Counts the commands that a connection has queued.
+pub type Sequence = u64;
+
+#[derive(Default)]
+pub struct Pipeline {
+    /// The commands whose replies have not been written, in the order sent. The first is unanswered.
+    entries: VecDeque<Entry>,
+    first: Sequence,
+    /// The last command to name each key or ID, by its hash. A collision only makes a command wait.
+    last_to_name: HashMap<u64, Sequence>,
+    keys_after_pruning: usize,
+    /// The commands with an ID that may start, earliest first, and how many others are in flight.
+    ready: BinaryHeap<Reverse<Sequence>>,
+    in_flight: usize,
+    /// The unanswered plain commands, in the order sent.
+    plain: VecDeque<Sequence>,
+    batching: Batching,
+    /// The memory that the entries' requests take, and that their replies take.
+    request_bytes: usize,
+    reply_bytes: usize,
+    /// The node may allow less than [`MAX_PIPELINE_BYTES`].
+    pub allowance: Option<usize>,
+    /// Where in the input the command that was started last ends.
+    pub last_started_end: u64,
+}
+
+/// What a session knows of a command that has just been compiled.
+#[derive(Clone, Copy, Default)]
+pub struct Source {
+    pub name: &'static str,
+    /// Its size as sent, and where in the connection's input it ends.
+    pub bytes: usize,
+    pub end: u64,
+}
+
+#[derive(Default)]
+struct Entry {
+    source: Source,
+    /// It is kept while it is part of a larger batch, in case that has to be split.
+    request: Option<Request>,
+    /// Nothing, once the command has been answered.
+    awaited: Option<Awaited>,
+    reply: Vec<u8>,
+    has_id: bool,
+    must_go_alone: bool,
+    /// How many unanswered commands it waits for because of a key, and which wait for it.
+    blockers: u32,
+    dependents: Vec<Sequence>,
+    /// Its part of [`Pipeline::request_bytes`].
+    bytes: usize,
+}
+
+impl Pipeline {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        let most = self.allowance.unwrap_or(usize::MAX).min(MAX_PIPELINE_BYTES);
+        self.request_bytes + self.reply_bytes > most
+    }
+
+    pub fn memory(&self) -> usize {
+        let spare_entries = self.entries.capacity() - self.entries.len();
+        let keys = self.last_to_name.capacity() * size_of::<(u64, Sequence)>();
+        self.request_bytes + self.reply_bytes + spare_entries * size_of::<Entry>() + keys
+    }
+
+    /// Takes over the call that the client's last command has made, if it is of a kind to be queued.
+    pub fn enqueue(&mut self, client: &mut Client, source: Source) {
+        let is_one_request = |awaited: &mut Awaited| {
+            matches!(awaited, Awaited::Lone(_) | Awaited::Exec(_) | Awaited::Outcome)
+        };
+        let Some(awaited) = client.awaited.take_if(is_one_request) else { return };
+        let Some(Call::Request(request)) = client.call.take() else {
+            unreachable!("only a request is awaited so")
+        };
+        let (id, steps) = id_and_steps(&request);
+        let copies = steps.iter().map(|step| size_of::<Step>() + step.key.len());
+        let sequence = self.push(Entry {
+            source,
+            awaited: Some(awaited),
+            has_id: id.is_some(),
+            must_go_alone: batch::must_go_alone(steps),
+            bytes: source.bytes + copies.sum::<usize>(),
+            ..Entry::default()
+        });
+        let keys = steps.chunk_by(|a, b| a.key == b.key).map(|run| &run[0].key);
+        keys.chain(id).for_each(|name| self.order_after_last_to_name(name, sequence));
+        if id.is_none() {
+            self.plain.push_back(sequence);
+        } else if self.entry(sequence).blockers == 0 {
+            self.ready.push(Reverse(sequence));
+        }
+        self.entry(sequence).request = Some(request);
+    }
+
+    /// Queues the reply to a command that needed no request. The pipeline must not be empty.
+    pub fn enqueue_reply(&mut self, reply: Vec<u8>) {
+        self.reply_bytes += reply.len();
+        self.push(Entry { reply, ..Entry::default() });
+    }
+
+    /// The request of the next command with an ID, if one may start.
+    pub fn start_with_id(&mut self, client: &mut Client) -> Option<(Sequence, Request)> {
+        while let Some(&Reverse(sequence)) = self.ready.peek()
+            && self.may_start(sequence)
+            && client.overlap.has_room_for_replies(self.in_flight)
+        {
+            self.ready.pop();
+            self.in_flight += 1;
+            let request = self.start_alone(sequence, client);
+            match client.vet(Call::Request(request)) {
+                Ok(Call::Request(request)) => return Some((sequence, request)),
+                Ok(_) => unreachable!("a request is still one after it has been vetted"),
+                Err(error) => {
+                    self.finish_with_id(client, sequence, Response::Refused(error.0.into_owned()));
+                }
+            }
+        }
+        None
+    }
+
+    pub fn finish_with_id(&mut self, client: &mut Client, sequence: Sequence, response: Response) {
+        self.in_flight -= 1;
+        if let Some(bytes) = self.answer(client, sequence, response) {
+            client.overlap.note_reply(bytes);
+        }
+    }
+
+    fn push(&mut self, mut entry: Entry) -> Sequence {
+        entry.bytes += size_of::<Entry>();
+        self.request_bytes += entry.bytes;
+        self.entries.push_back(entry);
+        self.first + self.entries.len() as u64 - 1
+    }
+
+    fn entry(&mut self, sequence: Sequence) -> &mut Entry {
+        &mut self.entries[(sequence - self.first) as usize]
+    }
+
+    /// It is enough to wait for the last, because that is answered after all the others.
+    fn order_after_last_to_name(&mut self, name: &Blob, sequence: Sequence) {
+        let last = self.last_to_name.insert(xxh3_64(name), sequence);
+        let Some(last) = last.filter(|last| (self.first..sequence).contains(last)) else { return };
+        let has_id = self.entry(sequence).has_id;
+        let earlier = self.entry(last);
+        // Two plain commands are in order already, and may share a batch.
+        let must_wait = earlier.awaited.is_some() && (has_id || earlier.has_id);
+        if must_wait && earlier.dependents.last() != Some(&sequence) {
+            probe::reached("a pipelined command waits for another on its key");
+            earlier.dependents.push(sequence);
+            self.entry(sequence).blockers += 1;
+        }
+    }
+
+    /// While many replies are held, only the command that they are waiting for may start.
+    fn may_start(&self, sequence: Sequence) -> bool {
+        sequence == self.first || self.reply_bytes < MAX_ASYNC_REPLY_BYTES
+    }
+
+    fn start_alone(&mut self, sequence: Sequence, client: &mut Client) -> Request {
+        self.note_start(sequence, client);
+        self.entry(sequence).request.take().expect("a command goes alone only once")
+    }
+
+    fn note_start(&mut self, sequence: Sequence, client: &mut Client) {
+        let Source { name, end, .. } = self.entry(sequence).source;
+        (client.command, self.last_started_end) = (name, end);
+    }
+
+    /// Makes a command's reply, and returns its size unless the command failed as a whole.
+    fn answer(
+        &mut self,
+        client: &mut Client,
+        sequence: Sequence,
+        response: Response,
+    ) -> Option<usize> {
+        let awaited = self.entry(sequence).awaited.take().expect("a command is answered once");
+        let before = client.replies.unsent().len();
+        let result = client.resume(awaited, response).map_err(|it| client.replies.error(it));
+        let bytes = client.replies.unsent().len() - before;
+        for dependent in std::mem::take(&mut self.entry(sequence).dependents) {
+            let entry = self.entry(dependent);
+            entry.blockers -= 1;
+            if entry.blockers == 0 && entry.has_id {
+                self.ready.push(Reverse(dependent));
+            }
+        }
+        if sequence == self.first {
+            self.write_replies(client);
+        } else {
+            self.entry(sequence).reply = client.replies.take_back(before);
+            self.reply_bytes += bytes;
+        }
+        result.ok().map(|()| bytes)
+    }
+
+    /// Writes the replies that were held, up to the first command that is unanswered.
+    fn write_replies(&mut self, client: &mut Client) {
+        while let Some(entry) = self.entries.pop_front_if(|entry| entry.awaited.is_none()) {
+            client.replies.append(&entry.reply);
+            self.request_bytes -= entry.bytes;
+            self.reply_bytes -= entry.reply.len();
+            self.first += 1;
+        }
+        if self.entries.is_empty() {
+            self.entries.shrink_to(IDLE_CAPACITY);
+            self.plain.shrink_to(IDLE_CAPACITY);
+            self.ready.shrink_to(IDLE_CAPACITY);
+            self.last_to_name.clear();
+            self.last_to_name.shrink_to(IDLE_CAPACITY);
+            self.keys_after_pruning = 0;
+        } else if self.last_to_name.len() > KEYS_BEFORE_PRUNING + 2 * self.keys_after_pruning {
+            self.last_to_name.retain(|_, last| *last >= self.first);
+            self.keys_after_pruning = self.last_to_name.len();
+            // The allowance may have shrunk since these grew.
+            self.last_to_name.shrink_to(KEYS_BEFORE_PRUNING + 2 * self.keys_after_pruning);
+            if self.entries.capacity() > 4 * self.entries.len() {
+                self.entries.shrink_to(2 * self.entries.len());
+            }
+        }
+    }
+}
+
+fn id_and_steps(request: &Request) -> (Option<&Blob>, &[Step]) {
+    match request {
+        Request::Read(steps) => (None, steps),
+        Request::Write { steps, label } => (label.as_ref().map(|label| &label.id), steps),
+        Request::Abort { label, .. } => (Some(&label.id), &[]),
+        Request::Outcome { id } | Request::Peek { id } => (Some(id), &[]),
+        other => unreachable!("{other:?} is never queued"),
+    }
+}

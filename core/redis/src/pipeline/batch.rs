@@ -1,0 +1,243 @@
+//! Plain commands in a row go as one request: reads as one snapshot, and writes as one transaction.
+//!
+//! Either way they take effect at one moment, in the order sent, so nobody sees a later one without
+//! an earlier one. A batch that fails has had no effect, and its commands are tried again in smaller
+//! batches, so that an error is only ever reported by a command that went alone. The exception is a
+//! transaction whose outcome is unknown, which must never be tried again.
+
+use tallyport_model::{
+    probe,
+    request::{Answer, Outcome, Request},
+    step::{Op, Output, Reason, Step},
+};
+
+use super::{Entry, Pipeline, Sequence, id_and_steps};
+use crate::{
+    Response,
+    client::{Awaited, Client},
+    limits::{
+        MAX_BATCH_WRITE_BYTES, MAX_BATCH_WRITE_STEPS, MAX_COMPARISONS, MAX_MERGED_STEPS,
+        MAX_UNSENT_BYTES,
+    },
+    shape::Shape,
+};
+
+pub struct Batching {
+    /// How many of the first plain commands are in flight, and whether as a transaction.
+    in_flight: usize,
+    is_write: bool,
+    /// Whether the first plain command was in a batch that has just failed.
+    is_retrying: bool,
+    /// How many reads may go together: as many as would fill the output, judging by the last.
+    /// The first goes alone, since nothing is known of its size.
+    read_width: usize,
+    /// The same for writes, except that it at most doubles with each commit, and that a failure puts
+    /// it back to one. So commands that often fail are not often tried twice.
+    write_width: usize,
+}
+
+impl Default for Batching {
+    fn default() -> Batching {
+        Batching {
+            in_flight: 0,
+            is_write: false,
+            is_retrying: false,
+            read_width: 1,
+            write_width: 1,
+        }
+    }
+}
+
+/// A `WATCH` would not notice a write that came before it in the same transaction.
+pub fn must_go_alone(steps: &[Step]) -> bool {
+    steps.iter().any(|step| matches!(step.op, Op::Watch { .. }))
+}
+
+impl Pipeline {
+    /// How many commands the batch in flight has.
+    pub fn batch_len(&self) -> usize {
+        self.batching.in_flight
+    }
+
+    pub fn is_retrying(&self) -> bool {
+        self.batching.is_retrying
+    }
+
+    /// The request for the next plain commands, if they may start.
+    pub fn start_batch(&mut self, client: &mut Client) -> Option<Request> {
+        let first = *self.plain.front().filter(|_| self.batching.in_flight == 0)?;
+        if self.entry(first).blockers > 0 || !self.may_start(first) {
+            return None;
+        }
+        let is_write = self.entry(first).is_write();
+        let count = self.next_batch_len(is_write);
+        (self.batching.in_flight, self.batching.is_write) = (count, is_write);
+        if count == 1 {
+            return Some(self.start_alone(first, client));
+        }
+        self.note_start(first, client);
+        let commands = || self.plain_entries().take(count).map(Entry::steps);
+        let mut steps = Vec::with_capacity(commands().map(<[Step]>::len).sum());
+        commands().for_each(|own| steps.extend_from_slice(own));
+        Some(if is_write { Request::Write { steps, label: None } } else { Request::Read(steps) })
+    }
+
+    /// Answers the commands in the batch, or leaves them to be tried again.
+    pub fn finish_batch(&mut self, client: &mut Client, response: Response) {
+        let (count, is_write) =
+            (std::mem::take(&mut self.batching.in_flight), self.batching.is_write);
+        let has_succeeded = has_succeeded(&response);
+        let must_retry = count > 1 && !has_succeeded && may_succeed_apart(&response, is_write);
+        // A request that the session itself refused has taken no time.
+        self.batching.is_retrying = must_retry && !matches!(response, Response::Refused(_));
+        if is_write && !has_succeeded {
+            self.batching.write_width = 1;
+        }
+        if must_retry {
+            return self.split_batch(count, is_write);
+        }
+        let reply_bytes = match response {
+            Response::Answer(answer) if count > 1 => self.answer_batch(client, count, answer),
+            response => self.answer_next(client, response),
+        };
+        if has_succeeded {
+            self.adjust_width(is_write, count, reply_bytes);
+        }
+    }
+
+    /// Learns from the replies to commands that succeeded. An error is short however large the
+    /// values are, so it must not be counted.
+    pub fn adjust_width(&mut self, is_write: bool, commands: usize, reply_bytes: usize) {
+        let fit = MAX_UNSENT_BYTES * commands / reply_bytes.max(1);
+        let Batching { read_width, write_width, .. } = &mut self.batching;
+        match is_write {
+            true => *write_width = fit.min(MAX_BATCH_WRITE_STEPS).min(2 * *write_width).max(1),
+            false => *read_width = fit,
+        }
+    }
+
+    fn plain_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.plain.iter().map(|sequence| &self.entries[(sequence - self.first) as usize])
+    }
+
+    /// A transaction takes in the reads between its writes, but not those after the last, which
+    /// are cheaper as a snapshot.
+    fn next_batch_len(&self, is_write: bool) -> usize {
+        let (width, most_steps, most_bytes) = match is_write {
+            true => (self.batching.write_width, MAX_BATCH_WRITE_STEPS, MAX_BATCH_WRITE_BYTES),
+            false => (self.batching.read_width, MAX_MERGED_STEPS, usize::MAX),
+        };
+        let (mut count, mut steps, mut bytes, mut comparisons) = (1, 0, 0, 0);
+        for (entry, length) in self.plain_entries().take(width).zip(1..) {
+            steps += entry.steps().len();
+            bytes += entry.source.bytes;
+            comparisons += entry.comparisons();
+            let fits = steps <= most_steps && bytes <= most_bytes && comparisons <= MAX_COMPARISONS;
+            if !fits || entry.must_go_alone || entry.blockers > 0 || entry.is_write() && !is_write {
+                break;
+            }
+            if entry.is_write() == is_write {
+                count = length;
+            }
+        }
+        count
+    }
+
+    /// Writes need nothing more, because their width is back to one.
+    fn split_batch(&mut self, count: usize, is_write: bool) {
+        if is_write {
+            return probe::reached("a batch of writes is split");
+        }
+        probe::reached("merged reads are retried singly");
+        for place in 0..count {
+            self.entry(self.plain[place]).must_go_alone = true;
+        }
+    }
+
+    /// Gives each command its own part of the answer, and returns the size of their replies.
+    fn answer_batch(&mut self, client: &mut Client, count: usize, mut answer: Answer) -> usize {
+        let expected: usize = self.plain_entries().take(count).map(Entry::outputs).sum();
+        let mut outputs =
+            outputs_of(&mut answer).map(std::mem::take).unwrap_or_default().into_iter();
+        // Outputs come from another node, so they are counted before they are dealt.
+        if outputs_of(&mut answer).is_some() && outputs.len() != expected {
+            answer = Answer::Unknown;
+        }
+        let mut answer_one = |_| {
+            let entry = self.entry(self.plain[0]);
+            let mut own = match answer {
+                // A read has no effect, whatever becomes of the writes around it.
+                Answer::Unknown if !entry.is_write() => Answer::Unavailable,
+                _ => answer.clone(),
+            };
+            if let Some(own) = outputs_of(&mut own) {
+                own.extend(outputs.by_ref().take(entry.outputs()));
+            }
+            self.answer_next(client, Response::Answer(own))
+        };
+        (0..count).map(&mut answer_one).sum()
+    }
+
+    fn answer_next(&mut self, client: &mut Client, response: Response) -> usize {
+        let sequence: Sequence = self.plain.pop_front().expect("a batch has a command");
+        self.answer(client, sequence, response).unwrap_or(0)
+    }
+}
+
+impl Entry {
+    fn steps(&self) -> &[Step] {
+        id_and_steps(self.request.as_ref().expect("it has not gone alone")).1
+    }
+
+    fn is_write(&self) -> bool {
+        matches!(self.request, Some(Request::Write { .. }))
+    }
+
+    fn outputs(&self) -> usize {
+        self.steps().iter().filter(|step| step.answered).count()
+    }
+
+    fn comparisons(&self) -> usize {
+        let shapes = match &self.awaited {
+            Some(Awaited::Lone(shape)) => std::slice::from_ref(shape),
+            Some(Awaited::Exec(shapes)) => shapes,
+            _ => &[],
+        };
+        shapes.iter().filter(|shape| matches!(shape, Shape::Lcs(_))).count()
+    }
+}
+
+fn outputs_of(answer: &mut Answer) -> Option<&mut Vec<Output>> {
+    match answer {
+        Answer::Snapshot { outputs, .. } | Answer::Final(Outcome::Committed { outputs, .. }) => {
+            Some(outputs)
+        }
+        _ => None,
+    }
+}
+
+pub fn has_succeeded(response: &Response) -> bool {
+    match response {
+        Response::Answer(Answer::Snapshot { outputs, .. }) => {
+            !outputs.contains(&Output::Failed(Reason::TooLarge))
+        }
+        other => matches!(other, Response::Answer(Answer::Final(Outcome::Committed { .. }))),
+    }
+}
+
+/// Whether a batch that failed is certain to have had no effect, and some of its commands may have
+/// failed only because of the others. Overloaded reads are not tried again, since that would add
+/// requests. Overloaded writes are, since they may all have waited for one command's key.
+fn may_succeed_apart(response: &Response, is_write: bool) -> bool {
+    match response {
+        Response::Answer(Answer::Overloaded) => is_write,
+        Response::Answer(answer) => matches!(
+            answer,
+            Answer::Snapshot { .. }
+                | Answer::Final(Outcome::Aborted(_))
+                | Answer::Unavailable
+                | Answer::DiskFull
+        ),
+        _ => true,
+    }
+}
