@@ -152,10 +152,14 @@ pub struct Options {
     /// Instead, give each thread one connection to each node, and send it everything with ASYNC
     #[arg(long = "async", help_heading = "Connections")]
     pub overlap: bool,
-    /// With --async: connections from each thread to each node
+    /// Like --async, but send ordinary commands, whose replies come in order. This is how a client
+    /// such as node-redis shares one connection among all its callers
+    #[arg(long, help_heading = "Connections", conflicts_with_all = ["overlap", "resend_after"])]
+    pub multiplex: bool,
+    /// With --async or --multiplex: connections from each thread to each node
     #[arg(long, help_heading = "Connections", value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub async_connections: u32,
-    /// With --async: how long requests gather before they are sent together
+    /// With --async or --multiplex: how long requests gather before they are sent together
     #[arg(long, help_heading = "Connections", value_name = "MICROSECONDS", default_value_t = 500)]
     pub gather: u64,
     /// Use random IDs without a hash tag, so that a receipt may involve one more shard

@@ -194,7 +194,8 @@ fn describe(cluster: &Cluster, options: &Options, kinds: &[Kind], threads: usize
         format!("{} connections for one transaction at a time", count(Kind::Write)),
     ];
     if let Some(gather) = cluster.gather {
-        parts[1] = format!("{} ASYNC connections written every {gather:?}", count(Kind::Write));
+        let style = if cluster.is_async { "ASYNC" } else { "multiplexed" };
+        parts[1] = format!("{} {style} connections written every {gather:?}", count(Kind::Write));
     } else if kinds.contains(&Kind::Read) {
         parts.push(format!("{} for up to {} pipelined reads", count(Kind::Read), cluster.pipeline));
     }

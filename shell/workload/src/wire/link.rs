@@ -79,10 +79,14 @@ impl Link {
         self.greeted
     }
 
-    /// How many more `ASYNC` requests it can take, if it may have `window` of them in flight.
+    /// How many more requests it can take, if it may have `window` of them in flight.
     pub fn room(&self, window: usize) -> usize {
         let takes_more = self.greeted && self.output.len() < UNSENT_BYTES_MAX;
-        if takes_more { window.saturating_sub(self.overlapping.len()) } else { 0 }
+        if takes_more {
+            window.saturating_sub(self.overlapping.len() + self.awaiting.len())
+        } else {
+            0
+        }
     }
 
     /// Dials if it is time to, and fails if the node has been silent for longer than `silence_max`.

@@ -24,9 +24,8 @@ pub use pool::{Pool, Request};
 pub use resp::{Command, Ending, Reply, Word, number, parse};
 pub use sweep::progress_bar;
 
-/// A node runs one connection's writes one at a time, but serves its pipelined reads together.
-/// So each kind has its own connections, and a read never waits behind a write. With `ASYNC`
-/// nothing waits for anything, and both kinds share.
+/// A read must not wait behind a write, so ordinarily each kind has its own connections. With
+/// `--async` or `--multiplex` both kinds share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Write,
@@ -42,8 +41,10 @@ pub struct Cluster {
     pub write_connections: usize,
     pub read_connections: usize,
     pub pipeline: usize,
-    /// If requests are sent with `ASYNC`, how long they gather first.
+    /// If all requests share a few connections, how long they gather before they are sent.
     pub gather: Option<Duration>,
+    /// Whether they are then sent with `ASYNC`.
+    pub is_async: bool,
     async_connections: usize,
     /// How much silence makes a client send its request again.
     resend_after: Option<Duration>,
@@ -71,7 +72,9 @@ impl Cluster {
             write_connections: writes as usize,
             read_connections: reads as usize,
             pipeline: options.pipeline as usize,
-            gather: options.overlap.then(|| Duration::from_micros(options.gather)),
+            gather: (options.overlap || options.multiplex)
+                .then(|| Duration::from_micros(options.gather)),
+            is_async: options.overlap,
             async_connections: options.async_connections as usize,
             resend_after: options.resend_after.map(Duration::from_millis),
             threads: options.threads.map(|threads| threads as usize),

@@ -7,7 +7,8 @@
 //! connections may be busy before a batch has to be full, so reads are pipelined when the cluster is
 //! quick, and are not starved of connections when it is slow.
 //!
-//! With `ASYNC` there are few connections to each host, and all that has gathered is dealt among them.
+//! With `--async` or `--multiplex` there are few connections to each host, and all that has gathered
+//! is dealt among them.
 //!
 //! With `--resend-after`, silence is treated as stock clients treat it. A plain connection is closed
 //! and dialled again, and its requests are resent. An `ASYNC` request is sent again on the next
@@ -117,6 +118,7 @@ pub struct Pool<T> {
     /// With `ASYNC`: how long requests gather, and when they are next sent.
     gather: Option<Duration>,
     send_at: Instant,
+    is_async: bool,
     resend_after: Option<Duration>,
     /// With `ASYNC` and `resend_after`: the newest copy of each request and its link, oldest first.
     resend_timers: VecDeque<(Sent, usize)>,
@@ -170,6 +172,7 @@ impl<T> Pool<T> {
             lines: [line(Kind::Write, 1), line(Kind::Read, cluster.pipeline)],
             gather: cluster.gather,
             send_at: now,
+            is_async: cluster.is_async,
             resend_after: cluster.resend_after,
             resend_timers: VecDeque::new(),
             refusal_latencies: Vec::new(),
@@ -346,7 +349,7 @@ impl<T> Pool<T> {
                 line.waiting -= loyal + others;
                 let loyal = line.for_host[host].drain(..loyal).map(|(_, request)| request);
                 for request in loyal.chain(line.for_any.drain(..others)) {
-                    let sent = self.in_flight.send(request, link, true, now);
+                    let sent = self.in_flight.send(request, link, self.is_async, now);
                     self.resend_timers.extend(self.resend_after.map(|_| (sent, index)));
                 }
             }
