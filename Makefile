@@ -26,7 +26,7 @@ test: setup
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace
 	cargo build --release --locked
-	$(FAULTS) mixed lost-majority large-hashes broken-links
+	$(FAULTS) mixed lost-majority large-hashes broken-links pipelines
 	scripts/test-clients
 
 setup:

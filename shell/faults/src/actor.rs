@@ -14,7 +14,7 @@ use redis::{Arg, Cmd, Pipeline, Value};
 
 use crate::{
     economy::Economy,
-    history::{Answer, Deed, Moment, Op, Try, Verb},
+    history::{Answer, Behind, Deed, Moment, Op, Try, Verb},
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -118,7 +118,14 @@ impl Actor {
                 last.map_or(Answer::Silence, |reply| answer_to(verb, reply))
             }
         };
-        op.tries.push(Try { verb, host: self.host, sent, ended: self.recorder.now(), answer });
+        op.tries.push(Try {
+            verb,
+            host: self.host,
+            sent,
+            ended: self.recorder.now(),
+            answer,
+            behind: None,
+        });
         &op.tries[op.tries.len() - 1]
     }
 
@@ -146,7 +153,28 @@ impl Actor {
                 _ if all_came => (sent, Answer::Nonsense("another ASYNC took its reply".into())),
                 _ => (self.recorder.now(), stray.clone().unwrap_or(unanswered.clone())),
             };
-            op.tries.push(Try { verb: *verb, host: self.host, sent, ended, answer });
+            op.tries.push(Try { verb: *verb, host: self.host, sent, ended, answer, behind: None });
+        }
+    }
+
+    /// Sends the ops as one ordinary pipeline, and records a try at each.
+    pub fn attempt_in_order(&mut self, ops: &mut [Op]) {
+        let (mut commands, mut ends) = (redis::pipe(), Vec::new());
+        for op in ops.iter() {
+            let own = self.recorder.economy.request(op);
+            own.cmd_iter().for_each(|command| _ = commands.add_command(command.clone()));
+            ends.push(commands.len());
+        }
+        let unanswered = if self.connect().is_ok() { Answer::Silence } else { Answer::Unsent };
+        let (sent, replies) = (self.recorder.now(), self.exchange_timed(&commands));
+        let mut before = None;
+        for (op, end) in ops.iter_mut().zip(ends) {
+            let (ended, answer) = match replies.get(end - 1) {
+                Some((ended, reply)) => (*ended, interpret(reply.clone())),
+                None => (self.recorder.now(), unanswered.clone()),
+            };
+            let behind = before.replace(Behind { op: op.number, until: ended });
+            op.tries.push(Try { verb: Verb::Send, host: self.host, sent, ended, answer, behind });
         }
     }
 

@@ -180,7 +180,7 @@ impl Crowd {
         if (self.resends_after)(&answer) && tries.len() + 1 < MAX_TRIES {
             self.due.insert((ended + BACKOFF * (tries.len() as u32 + 1), op));
         }
-        tries.push(Try { verb: Verb::Send, host: seat.host, sent, ended, answer });
+        tries.push(Try { verb: Verb::Send, host: seat.host, sent, ended, answer, behind: None });
     }
 }
 

@@ -82,6 +82,16 @@ pub struct Try {
     pub sent: Moment,
     pub ended: Moment,
     pub answer: Answer,
+    /// Set if it was sent behind others on its connection, without waiting for their replies.
+    #[serde(default)]
+    pub behind: Option<Behind>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Behind {
+    /// The op that was sent just before, and when its reply came.
+    pub op: i64,
+    pub until: Moment,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]

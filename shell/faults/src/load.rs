@@ -60,6 +60,22 @@ impl Load {
         })
     }
 
+    /// Pipelines of transfers and looks, with and without IDs, as a connection that many callers
+    /// share would carry. Half of them keep to one guild, so that their commands share keys.
+    pub fn pipelines(recorder: &Arc<Recorder>, seed: u64) -> Load {
+        Load::start(recorder, Pace { clients: 10, rate: 50 }, seed, |actor, dice| {
+            let guild = dice.bool().then(|| dice.u32(..GUILDS));
+            let count = dice.usize(2..40);
+            let mut ops: Vec<_> =
+                (0..count).map(|_| actor.recorder.begin(pipelined_deed(guild, dice))).collect();
+            actor.attempt_in_order(&mut ops);
+            if ops.iter().any(|op| op.settled().is_none()) {
+                actor.move_on();
+            }
+            ops.into_iter().for_each(|op| actor.recorder.keep(op));
+        })
+    }
+
     /// Calls `act` at a steady pace. A client that falls behind does not make up for it.
     pub fn start(
         recorder: &Arc<Recorder>,
@@ -126,6 +142,18 @@ fn overlapping_deeds(buyers: &AtomicU32, dice: &mut Rng) -> Vec<Deed> {
         }
     };
     (0..count).map(deed).collect()
+}
+
+fn pipelined_deed(guild: Option<u32>, dice: &mut Rng) -> Deed {
+    let mut accounts = economy::guild(guild.unwrap_or_else(|| dice.u32(..GUILDS)));
+    dice.shuffle(&mut accounts);
+    accounts.truncate(dice.usize(2..4));
+    let form = match dice.u8(..6) {
+        0 | 1 => return Deed::Look(accounts),
+        2 => Form::Txn,
+        kind => Form::Block { id: kind == 3 },
+    };
+    Deed::Transfer(Transfer { accounts, amount: dice.i64(1..40), witness: None, form })
 }
 
 fn transfer(actor: &mut Actor, dice: &mut Rng) {

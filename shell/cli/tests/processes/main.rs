@@ -16,6 +16,7 @@ mod large_values;
 mod mix;
 mod nodes;
 mod operating;
+mod pipelines;
 mod pressure;
 mod recovery;
 mod rig;

@@ -87,6 +87,27 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             }
         }
         conditions(op, &found, verdict);
+        pipeline_order(op, &found, &by_number, verdict);
+    }
+}
+
+/// An op finds each account no older than any op before it in its pipeline left it. One that got no
+/// final answer there may have landed later.
+fn pipeline_order(
+    op: &Op,
+    found: &[(u32, State)],
+    by_number: &HashMap<i64, &Op>,
+    verdict: &mut Verdict,
+) {
+    let before = |op: &&Op| by_number.get(&op.tries[0].behind.as_ref()?.op).copied();
+    let earlier = std::iter::successors(before(&op), before);
+    for earlier in earlier.filter(|it| it.tries[0].answer.is_final()) {
+        for (account, state) in left(earlier) {
+            let Some((_, seen)) = found.iter().find(|(it, _)| *it == account) else { continue };
+            verdict.expect(Promise::PipelineOrder, seen.turn >= state.turn, || {
+                format!("{op:?} passed {earlier:?}")
+            });
+        }
     }
 }
 

@@ -35,6 +35,7 @@ pub enum Promise {
     Recovers,
     SlowNodeEvicted,
     NoPanic,
+    PipelineOrder,
 }
 
 /// How often each promise was put to the test, and where it failed.
@@ -99,7 +100,8 @@ fn answers(op: &Op, history: &History, verdict: &mut Verdict) {
                 .iter()
                 .any(|away| away.host == it.host && away.from <= it.ended && it.sent <= away.until)
         });
-        let prompt = it.answer != Answer::Silence && it.ended - it.sent <= ANSWER_WITHIN;
+        let at_head = it.behind.as_ref().map_or(it.sent, |behind| behind.until);
+        let prompt = it.answer != Answer::Silence && it.ended - at_head <= ANSWER_WITHIN;
         let sensible = !matches!(it.answer, Answer::Nonsense(_));
         verdict.expect(Promise::Answered, sensible && (prompt || excused), || {
             format!("{it:?} of {:?}", op.deed)

@@ -5,14 +5,14 @@ use std::time::Duration;
 use super::{Promise, Promise::*, Verdict, check};
 use crate::{
     economy::{self, STOCK},
-    history::{Absence, Answer, Deed, Form, History, Op, Transfer, Try, Verb},
+    history::{Absence, Answer, Behind, Deed, Form, History, Op, Transfer, Try, Verb},
 };
 
 const AUDIT: u64 = 10_000;
 
 fn attempt(verb: Verb, sent: u64, answer: Answer) -> Try {
     let sent = Duration::from_millis(sent);
-    Try { verb, host: 0, sent, ended: sent + Duration::from_millis(5), answer }
+    Try { verb, host: 0, sent, ended: sent + Duration::from_millis(5), answer, behind: None }
 }
 
 fn values(values: &[i64]) -> Answer {
@@ -135,6 +135,14 @@ fn an_aborted_write_is_read() {
 fn a_stale_read() {
     assert_eq!(Story::two_transfers().look(30, &[0], &[1, 1, -10]).breaks(), [FreshReads]);
     assert_eq!(Story::sales(2).count(200, [1, 1]).breaks(), [FreshReads]);
+}
+
+#[test]
+fn a_read_passes_a_write_in_its_pipeline() {
+    let concurrent = || Story::two_transfers().look(20, &[0], &[1, 1, -10]);
+    assert_eq!(concurrent().breaks(), []);
+    let behind = Some(Behind { op: 2, until: Duration::from_millis(25) });
+    assert_eq!(concurrent().but(|op| op.tries[0].behind = behind).breaks(), [PipelineOrder]);
 }
 
 #[test]

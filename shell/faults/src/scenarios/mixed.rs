@@ -8,6 +8,7 @@ use rustix::process::Signal;
 
 use crate::{
     check::Promise,
+    load::Load,
     rig::disk,
     stage::{Stage, all_lanes},
 };
@@ -46,6 +47,20 @@ pub fn everything(stage: &mut Stage) -> Result<()> {
 
 pub fn partitions(stage: &mut Stage) -> Result<()> {
     deal(stage, PARTITIONS.repeat(2))
+}
+
+/// Besides the usual load, some connections carry many requests at once.
+pub fn pipelines(stage: &mut Stage) -> Result<()> {
+    let _pipelines = Load::pipelines(&stage.recorder, stage.dice.u64(..));
+    deal(stage, vec![Kill, KillAll, Pause, Isolate, Mute, Partial])?;
+
+    // Batches now fail for some of their commands' shards, and must be split in time.
+    let victims = stage.cluster.up()[..3].to_vec();
+    stage.note(format!("some shards lose their majorities: nodes {victims:?}"));
+    stage.cluster.stop(&victims, Signal::KILL)?;
+    sleep(Duration::from_secs(6));
+    victims.into_iter().try_for_each(|node| stage.cluster.start(node))?;
+    stage.await_health()
 }
 
 /// Each fault strikes while replicas are on their way to a new node: that node, or a donor.

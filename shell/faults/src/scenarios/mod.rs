@@ -41,6 +41,7 @@ pub const ALL: &[Scenario] = &[
     plain("broken-links", links::play),
     plain("sick-machines", sick::machines),
     Scenario { name: "slow-disk", extra: Extra::Volumes, play: sick::slow_disk },
+    plain("pipelines", mixed::pipelines),
     plain("moves", mixed::moves),
     Scenario { name: "clock-jumps", extra: Extra::FalseClocks, play: pauses::clock_jumps },
 ];
