@@ -580,3 +580,19 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** A damaged replica is replaced only if its group has a sound majority without it. The planner judged that from a report made just before the replica was promoted, which still listed the voter that had since left.
 - **Fix.** A damaged replica that is not listed as a voter is left alone until the leader has reported a second after the damage was.
 - **Test.** `a_damaged_newcomer_is_kept_if_it_may_have_become_a_voter_that_the_majority_needs`. The seed passes on the commit where it failed.
+
+## Cold counters were locked one shard at a time
+
+- **Symptom.** Both *dead-coordinator* scenarios found 20 open intents where they expect 160, so their readers met none.
+- **Cause.** To keep hot counters from deadlocking, every transaction that read back counters on several shards prepared them in order of shard, contended or not. Nine shards took eight rounds of Prepares.
+- **Fix.** Two such counters are still ordered at once, which costs nothing, because the second is the anchor. Three or more are ordered only when they are known to be hot.
+  On a noisy machine, in runs of 4 s, three hot counters gave 10,468 and 10,027 commits a second before and 10,089 and 9,606 after; four out of six hot counters gave 3,362 before and 4,927 after.
+  Ordering by heat alone was tried too. It cost two hot counters 11% and 2% of their goodput in the simulator's overload seeds 3 and 9.
+- **Test.** `counters_that_nobody_else_wants_are_prepared_in_one_round`.
+
+## Relays were sought to a node that had left
+
+- **Symptom.** A simulator seed found messages being relayed when every link was good.
+- **Cause.** Messages still went to a decommissioned node. Its silence started a search for a relay, which pings through other nodes.
+- **Fix.** The silence of a node that has left the cluster starts no search.
+- **Test.** `no_path_is_sought_to_a_node_that_was_decommissioned`.

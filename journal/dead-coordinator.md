@@ -41,9 +41,15 @@ Lookups are bounded by intents and round trips, and not by readers: there is at 
 ten times the readers, because the larger crowd took longer to arrive. When the anchor has lost its leader, readers do wait, for the
 election: only the anchor can say that the transaction has not committed.
 
+Those figures predate the shedding of standing queues. A coordinator cannot tell readers that wait for another shard's election from an overloaded
+key, so in that case it now answers most of the crowd `OVERLOADED`: 4,836 to 4,848 of 5,000, in three runs. They ask again, and the longest waited 1.09 to 1.39 s in all.
+*dead-coordinator-and-anchor* therefore lets a reader resend after `OVERLOADED`, and requires its answer within 3 s of its first request. *dead-coordinator* allows no refusal.
+
 ## What went wrong
 
 - Settlement first measured 2.3 to 2.9 s. The harness was asking `status`, which is slow while a node is silent. It now adds up each node's own count.
 - With a thread for each reader, 5,000 of them took the CPU from the nodes and waited a whole second. The crowd is now one thread.
 - Catching a coordinator just *after* its Decide is left to chance here. The simulator and the `mixed` scenario cover it: in a run of 39 faults,
   2,299 writes lost their reply or hung up, and 1,488 of those had committed.
+- Between its two rounds the scenario slept for 3 s. Once leaders were handed back one every 1.25 s, the victim was given a participant just before it was killed,
+  and the readers waited for an election. It now waits until the node leads all of its shards again.
