@@ -596,3 +596,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Messages still went to a decommissioned node. Its silence started a search for a relay, which pings through other nodes.
 - **Fix.** The silence of a node that has left the cluster starts no search.
 - **Test.** `no_path_is_sought_to_a_node_that_was_decommissioned`.
+
+## A node that was damaged before it joined waited for ever
+
+- **Symptom.** One seed in 12,000. The cluster was healthy, but a new machine said `WAITING` for a minute.
+- **Cause.** Its files stopped opening before the cluster had admitted it. A node sets files aside only on the word of the cluster that they belong to, and no cluster knew these.
+- **Fix.** None in the node, which cannot tell this from a wrong `--join` on a member of another cluster. The runbook says to empty the directory, and the simulator's operator does so,
+  but only for a node that has never saved a record and that the map knows by neither name nor address.

@@ -618,6 +618,6 @@ pub fn client_address(index: usize) -> String {
     format!("m{index}:6379")
 }
 
-fn peer_address(index: usize) -> String {
+pub fn peer_address(index: usize) -> String {
     format!("m{index}:7379")
 }

@@ -16,7 +16,7 @@ use tallyport_node::Stop;
 
 use crate::{
     check,
-    cluster::{Cluster, Notice, client_address},
+    cluster::{Cluster, Notice, client_address, peer_address},
     dice::{Dice, Time, millis, millis_of, seconds, wall_time},
     disk::Contents,
     faults::{Fault, Repair},
@@ -195,6 +195,7 @@ impl Run {
         }
         let hindrances = self.cluster.machines.iter().map(Machine::hindered_until);
         self.pass(hindrances.fold(self.cluster.network.quiet_from, Time::max) - self.cluster.now)?;
+        self.empty_unreadable_newcomers();
         self.eventually(Run::ailment)?;
         // Status can be a moment ahead of the news that a disk is bad.
         if self.cluster.machines.iter().any(|machine| machine.disk_spoiled) {
@@ -202,6 +203,21 @@ impl Run {
             self.eventually(Run::ailment)?;
         }
         Ok(())
+    }
+
+    /// No cluster can speak for files that were damaged before their node had joined one, so the
+    /// node waits. Its operator empties the directory, as the runbook says.
+    fn empty_unreadable_newcomers(&mut self) {
+        let Some(map) = self.cluster.map.clone() else { return };
+        for machine in self.cluster.in_service() {
+            let (node, files) = self.cluster.machines[machine].files();
+            let is_known = map.members.contains_key(&node)
+                || map.members.values().any(|it| it.profile.peer == peer_address(machine));
+            if files.unreadable && files.node_record().is_none() && !is_known {
+                self.cluster.erase(machine);
+                self.cluster.start(machine);
+            }
+        }
     }
 
     fn ailment(&mut self) -> Result<Option<String>, Violation> {
