@@ -37,7 +37,7 @@ const CONTENTION_TTL: Duration = Duration::from_secs(1);
 const NOTEWORTHY_QUEUE: usize = 32;
 /// A request of this weight takes whole turns of its workers. If others are waiting, the next does
 /// not start until this many times as long again has passed, or this much time at most.
-const HUGE_WEIGHT: usize = 16 << 20;
+const HUGE_WEIGHT: usize = 8 << 20;
 const PAUSE_FACTOR: u32 = 3;
 const MAX_PAUSE: Duration = Duration::from_millis(600);
 
