@@ -10,7 +10,7 @@ use tallyport_model::{
     disk::{DiskCondition, DiskEvent, DiskUsage, Done},
     placement::{Assignment, Leading, StallCause},
     probe,
-    protocol::{Attempt, ToCoordinator, ToShard, Voucher},
+    protocol::{ToCoordinator, ToShard, Voucher},
     replication,
 };
 use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
@@ -197,11 +197,9 @@ impl Replica {
             if let Some(voucher) = message.voucher() {
                 voucher.take_if(|voucher| !self.raft.is_confirmed_by(*voucher));
             }
-            let now = around.post.now();
-            let is_admitted = |(attempt, steps)| around.large_writes.admit(attempt, steps, now);
-            if write_size(&message).is_none_or(is_admitted) {
+            if around.step_limiter.admits(&message, around.post.now()) {
                 leader.receive(from, message, &mut around.post.clock);
-            } else {
+            } else if !matches!(message, ToShard::Read { .. }) {
                 leader.refuse_as_busy(from, message, &mut around.post.clock);
             }
         } else if !self.expects_to_lead() {
@@ -385,16 +383,6 @@ impl Replica {
         });
         let knows_leader = self.leader().is_some();
         ReplicaState { group: self.group, replica: self.id(), knows_leader, leading, shard }
-    }
-}
-
-/// The attempt that a message asks to write for, and how many steps it carries.
-#[inline]
-fn write_size(message: &ToShard) -> Option<(Attempt, usize)> {
-    match message {
-        ToShard::Prepare { contender, steps, .. } => Some((contender.attempt, steps.len())),
-        ToShard::Decide(decide) => Some((decide.contender.attempt, decide.steps.len())),
-        _ => None,
     }
 }
 

@@ -4,7 +4,7 @@ use tallyport_model::{Instant, disk::DiskCondition};
 use tallyport_placement::Agent;
 
 use crate::{
-    Tuning, desk::Desk, large_writes::LargeWriteLimiter, load_meter::LoadMeter, post::Post,
+    Tuning, desk::Desk, load_meter::LoadMeter, post::Post, step_limiter::StepLimiter,
     steward::Steward,
 };
 
@@ -12,7 +12,7 @@ pub(crate) struct Surroundings {
     pub post: Post,
     pub desk: Desk,
     pub load_meter: LoadMeter,
-    pub large_writes: LargeWriteLimiter,
+    pub step_limiter: StepLimiter,
     pub tuning: Tuning,
     pub disk_condition: DiskCondition,
     pub seeds: fastrand::Rng,

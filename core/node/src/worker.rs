@@ -74,7 +74,7 @@ impl Worker {
                 post,
                 desk,
                 load_meter: LoadMeter::default(),
-                large_writes: Default::default(),
+                step_limiter: Default::default(),
                 tuning,
                 disk_condition: recovered.condition,
                 seeds,
@@ -138,7 +138,7 @@ impl Worker {
     /// Tells how long a turn took, with its inputs and its effects, so that large writes can leave
     /// time for others. Calling it is optional.
     pub fn end_turn(&mut self, began: Instant, ended: Instant) {
-        self.around.large_writes.end_turn(began, ended);
+        self.around.step_limiter.end_turn(began, ended);
     }
 
     /// What the driver must now do, in order.

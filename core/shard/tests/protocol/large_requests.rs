@@ -51,6 +51,18 @@ fn a_write_of_too_many_keys_reaches_no_shard_and_its_outcome_is_final() {
 }
 
 #[test]
+fn a_decide_that_a_worker_has_no_time_for_loads_nothing_and_no_copy_of_it_commits() {
+    let mut rig = Rig::new();
+    rig.delay(Decide);
+    let write = set_keys(&mut rig, 0, 300, None);
+    let (decide, cached) = (rig.intercept(Decide), rig.report('d').cached_bytes);
+    rig.refuse_as_busy(&decide[0]);
+    rig.deliver(&decide);
+    assert_eq!((rig.report('d').counters.commits, rig.report('d').cached_bytes), (0, cached));
+    assert_eq!((&*rig.wait(write), rig.report('d').counters.commits), ("ok", 1));
+}
+
+#[test]
 fn a_draw_with_repeats_counts_each_of_them_before_it_is_made() {
     let mut rig = Rig::tuned(|it| it.coordinator.max_reply_bytes = 4 << 20);
     assert_eq!(rig.run("SET d.sword 1"), "ok");

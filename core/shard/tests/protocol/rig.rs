@@ -215,6 +215,17 @@ impl Rig {
         ticket
     }
 
+    /// Delivers a letter to a shard whose worker has no time for it.
+    pub fn refuse_as_busy(&mut self, letter: &Letter) {
+        let Letter { from, to: Place::Group(shard), message: Message::Shard(message) } =
+            letter.clone()
+        else {
+            panic!("it is not for a shard");
+        };
+        let Shard { leader, clock, .. } = &mut self.shards[usize::from(shard.0)];
+        leader.refuse_as_busy(address(from), message, clock);
+    }
+
     pub fn last_pin(&self) -> Option<Pin> {
         self.answers.iter().rev().find_map(|answer| match answer {
             Some(Answer::Pinned(pin)) => Some(*pin),

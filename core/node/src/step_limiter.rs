@@ -1,14 +1,20 @@
-//! How a worker limits the writes of many steps that its shards take.
+//! How a worker limits the requests of many steps that its shards take.
 //!
 //! A write's steps run in one turn, and a trade needs several turns. So if large writes came back to
 //! back, a trade would wait for all of them. Each coordinator limits its own, but any number of
 //! coordinators may choose the same worker. A worker therefore takes only so many of their steps in
 //! a turn, and after a turn that they made long, it takes none for a while. Those that it does not
 //! take are refused as busy before anything is spent on them, and their coordinators try again.
+//!
+//! A read counts as a large write if it would fill a turn alone. One that is not taken is dropped,
+//! since its coordinator sends it again and keeps what the other shards have answered.
 
 use std::time::Duration;
 
-use tallyport_model::{Instant, protocol::Attempt};
+use tallyport_model::{
+    Instant,
+    protocol::{Attempt, ToShard},
+};
 
 /// A message with no more steps than this is always taken.
 const FEW_STEPS: usize = 256;
@@ -26,7 +32,7 @@ const PAUSE_FACTOR: u32 = 2;
 const MAX_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(crate) struct LargeWriteLimiter {
+pub(crate) struct StepLimiter {
     /// The last attempt that was taken, and when. Its messages to the worker's other shards are taken
     /// too, since it can commit only with all of them.
     last: Option<(Attempt, Instant)>,
@@ -35,10 +41,23 @@ pub(crate) struct LargeWriteLimiter {
     paused_until: Instant,
 }
 
-impl LargeWriteLimiter {
-    /// Whether to take an attempt's message of this many steps.
+impl StepLimiter {
+    /// Whether to take this message.
     #[inline]
-    pub fn admit(&mut self, attempt: Attempt, steps: usize, now: Instant) -> bool {
+    pub fn admits(&mut self, message: &ToShard, now: Instant) -> bool {
+        let (attempt, steps) = match message {
+            ToShard::Prepare { contender, steps, .. } => (contender.attempt, steps.len()),
+            ToShard::Decide(decide) => (decide.contender.attempt, decide.steps.len()),
+            ToShard::Read { call, steps, .. } if steps.len() > STEPS_PER_TURN => {
+                (*call, steps.len())
+            }
+            _ => return true,
+        };
+        self.admit(attempt, steps, now)
+    }
+
+    #[inline]
+    fn admit(&mut self, attempt: Attempt, steps: usize, now: Instant) -> bool {
         if steps <= FEW_STEPS {
             return true;
         }
@@ -62,7 +81,11 @@ impl LargeWriteLimiter {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::Timestamp;
+    use tallyport_model::{
+        Timestamp,
+        protocol::Pass,
+        step::{Op, Step},
+    };
 
     use super::*;
 
@@ -76,7 +99,7 @@ mod tests {
 
     #[test]
     fn a_turn_takes_all_of_one_huge_write_and_no_other_large_one() {
-        let mut limiter = LargeWriteLimiter::default();
+        let mut limiter = StepLimiter::default();
         let messages = [(1, 20_000), (2, 300), (1, 20_000), (3, 8)];
         let taken = messages.map(|(number, steps)| limiter.admit(attempt(number), steps, at(10)));
         assert_eq!(taken, [true, false, true, true]);
@@ -85,8 +108,20 @@ mod tests {
     }
 
     #[test]
+    fn a_read_counts_only_if_it_would_fill_a_turn() {
+        let read = |number, keys| {
+            let step = Step { key: "k".into(), op: Op::Count, position: 1, answered: true };
+            let (call, at, steps) = (attempt(number), Timestamp(0), vec![step; keys]);
+            ToShard::Read { call, at, pass: Pass::First, bulky: false, voucher: None, steps }
+        };
+        let mut limiter = StepLimiter::default();
+        let reads = [read(1, 2000), read(2, 20_000), read(3, 20_000), read(4, 2000)];
+        assert_eq!(reads.map(|read| limiter.admits(&read, at(10))), [true, true, false, true]);
+    }
+
+    #[test]
     fn a_long_turn_pauses_large_writes_only_if_they_may_have_caused_it() {
-        let mut limiter = LargeWriteLimiter::default();
+        let mut limiter = StepLimiter::default();
         assert!(limiter.admit(attempt(1), 20_000, at(0)));
         limiter.end_turn(at(0), at(200));
         assert!(!limiter.admit(attempt(2), 300, at(599)));
