@@ -244,7 +244,7 @@ impl Shape {
                      8 MiB for any other, and for a read 32 MiB from each shard and a sixteenth \
                      of --memory in all; or in one shard the request changes over 32 MiB, needs \
                      over a quarter of --memory, has over 125,000 steps, draws over \
-                     100,000 fields or searches over a million"
+                     100,000 fields or searches over a million; or a write names over 65,536 keys"
                 )
                 .into()
             }
