@@ -32,6 +32,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [expiry](expiry.md) | Keys that expire and never come back, whatever the clocks do. |
 | [scanning](scanning.md) | A 64-bit cursor that works on any node after any failure. |
 | [large-values](large-values.md) | Knowing a request's cost before paying it: a million members, long strings and large hashes. |
+| [large-requests](large-requests.md) | Admitting requests by their cost, so that a crowd of large ones stalls nobody. |
 | [entry-size](entry-size.md) | Why no log entry is too large to send. |
 
 | nodes and disks | |

@@ -62,8 +62,8 @@ so during that moment old strings are loaded after all.
 
 ## What is left
 
-- A request's steps still run in one turn. At the limit of 125,000 a bystander waited 0.4 to 0.8 s here, and a crowd of such requests delayed one by up to 3.5 s.
-- 200 clients that each append to a different cold string of 1 MB overload the log, and a bystander then waited 1 to 2 s. Memory held.
+- A request's steps still run in one turn. At the limit of 125,000 a bystander waited 0.4 to 0.8 s here. A crowd of such requests delayed one by up to 3.5 s, and 200 appends to cold strings of 1 MB by 1 to 2 s.
+  [large-requests](large-requests.md) takes up those crowds.
 - A whole set costs 144 bytes a member in the cache, so `SMEMBERS` of a million needs `--memory` of about 1 GiB. From a cold cache it takes a second or two, and may get `OVERLOADED` once.
   Packed pages would take a seventh of that room.
-- `SINTER` of a large set with a small one reads both whole, and `RENAME` copies. Neither is in proportion to its answer.
+- `SINTERSTORE` of a large set with a small one reads both whole, and `RENAME` copies. Neither is in proportion to its answer.
