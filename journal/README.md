@@ -53,6 +53,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [copies-and-moves](copies-and-moves.md) | Telling a moved node from a copy, and a copied cluster from its original. |
 | [worker](worker.md) | What is pure, and what a turn costs. |
 | [threads-and-sockets](threads-and-sockets.md) | Who owns a connection, and how few wake-ups will do. |
+| [pipelines](pipelines.md) | Many callers on one connection: overlapping commands with IDs, and committing plain writes in groups. |
 
 | clusters | |
 |---|---|
