@@ -603,3 +603,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Its files stopped opening before the cluster had admitted it. A node sets files aside only on the word of the cluster that they belong to, and no cluster knew these.
 - **Fix.** None in the node, which cannot tell this from a wrong `--join` on a member of another cluster. The runbook says to empty the directory, and the simulator's operator does so,
   but only for a node that has never saved a record and that the map knows by neither name nor address.
+
+## A dead shard's queue was taken for overload
+
+- **Symptom.** One seed. A request for a shard that had lost its majority was answered `OVERLOADED`, and not `UNAVAILABLE`.
+- **Cause.** That seed's tuning called a queue overloaded after 50 ms, but a silent leader takes up to 200 ms to be missed. The default of 300 ms was safe only by coincidence.
+- **Fix.** A queue is not judged until its destination's silence could have been noticed, whatever the tuning.
+- **Test.** `a_queue_for_a_dead_shard_is_not_taken_for_overload_before_its_silence_is_noticed`.

@@ -4,8 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
-    Clock, GroupId, Instant, NodeId, Timestamp,
-    request::{Request, Ticket},
+    Address, Clock, GroupId, Instant, NodeId, Place, Timestamp,
+    protocol::ToCoordinator,
+    request::{Answer, Request, Ticket},
 };
 
 struct TwoShards;
@@ -36,4 +37,30 @@ fn a_full_queue_refuses_only_requests_for_a_silent_shard() {
     assert!((1..=3).all(|ticket| !is_refused(ticket, dead)));
     assert!(is_refused(4, dead));
     assert!(!is_refused(5, healthy));
+}
+
+#[test]
+fn a_queue_for_a_dead_shard_is_not_taken_for_overload_before_its_silence_is_noticed() {
+    let ms = Duration::from_millis;
+    let mut clock = Clock::new(Instant(0), Timestamp(0));
+    let tuning =
+        Tuning { window_floor: 1, short_queue: 1, burst_interval: ms(20), ..Tuning::default() };
+    let mut coordinator = Coordinator::new(1, tuning);
+    coordinator.set_routes(Arc::new(TwoShards));
+    let leader = Address { node: NodeId(2), place: Place::Group(GroupId(1)) };
+    coordinator.receive(leader, ToCoordinator::Leading, &mut clock);
+    clock.advance(clock.now() + ms(1000));
+    for ticket in 0..3 {
+        coordinator.submit(Ticket(ticket), Request::Outcome { id: "foo".into() }, &mut clock);
+    }
+    let mut answers = Vec::new();
+    for _ in 0..300 {
+        clock.advance(clock.now() + ms(10));
+        coordinator.tick(&mut clock);
+        answers.extend(coordinator.effects().filter_map(|effect| match effect {
+            Effect::Answer { answer, .. } => Some(answer),
+            _ => None,
+        }));
+    }
+    assert_eq!(answers, vec![Answer::Unavailable; 3]);
 }

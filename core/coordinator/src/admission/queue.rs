@@ -148,7 +148,9 @@ impl AdmissionQueue {
             };
         }
         let (since, length) = *self.standing.get_or_insert((now, self.len));
-        if now - since >= tuning.burst_interval {
+        // A leader is pinged after `quiet`, and missed after as long again. Until then a standing
+        // queue could be an outage.
+        if now - since >= tuning.burst_interval.max(2 * (tuning.quiet + tuning.sweep)) {
             self.standing = Some((now, self.len));
             let is_draining = self.len < length - length / 8;
             if is_crowded && !is_draining && !self.is_overloaded(now) {
