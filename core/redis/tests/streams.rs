@@ -116,7 +116,8 @@ impl Rig {
         for request in &self.writes {
             match request {
                 Request::Write { steps, label: None } => {
-                    plain.extend(steps.iter().filter(|step| step.op.writes()));
+                    // A plain read may join a batch of writes, but a guard or a watch is always there.
+                    plain.extend(steps.iter().filter(|step| step.op.writes() || !step.answered));
                 }
                 other => others.push(format!("{other:?}")),
             }
