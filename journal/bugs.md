@@ -610,3 +610,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** That seed's tuning called a queue overloaded after 50 ms, but a silent leader takes up to 200 ms to be missed. The default of 300 ms was safe only by coincidence.
 - **Fix.** A queue is not judged until its destination's silence could have been noticed, whatever the tuning.
 - **Test.** `a_queue_for_a_dead_shard_is_not_taken_for_overload_before_its_silence_is_noticed`.
+
+## A decommissioned node came back under a new name
+
+- **Symptom.** One seed. After a decommission had finished and the machine was switched off, `status` listed it as a member that was down.
+- **Cause.** Its files were damaged. The moves of the decommission made the cluster whole without it, so it set its files aside and rejoined as a new member.
+- **Fix.** A node that is leaving or has left is not told that it may do so. If it was told just before the decommission began, the new member must be decommissioned too.
+- **Test.** `a_decommissioned_node_with_unusable_files_does_not_rejoin_as_a_new_one`.

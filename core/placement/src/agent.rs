@@ -388,7 +388,9 @@ impl Agent {
                 {
                     // Its files may hold commits that the recovery lost, so they are the operator's.
                     self.out.send(from, Message::DeclaredLost { cluster: map.cluster, node });
-                } else if map.is_some_and(|map| redundancy::concerns(map, &address, node, cluster))
+                } else if let Some(map) = map
+                    && redundancy::concerns(map, &address, node, cluster)
+                    && !redundancy::is_decommissioned(map, node.unwrap_or(from))
                 {
                     self.roll_calls.request_redundancy(from);
                 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tallyport_model::{
     ClusterId, Instant, NodeId,
     disk::{DiskCondition, Recovered},
-    placement::{Message, Redundancy, ShardMap},
+    placement::{Message, Redundancy, Role, ShardMap},
 };
 
 use crate::{Effect, Stop, outbox::Outbox};
@@ -107,4 +107,9 @@ pub(crate) fn concerns(
             || map.members.values().any(|member| member.profile.peer == address)
     };
     cluster.map_or_else(is_member, |cluster| cluster == map.cluster)
+}
+
+/// Such a node gets no answer, because it would set its files aside and rejoin as a new member.
+pub(crate) fn is_decommissioned(map: &ShardMap, node: NodeId) -> bool {
+    map.members.get(&node).is_some_and(|it| matches!(it.role, Role::Leaving | Role::Left))
 }

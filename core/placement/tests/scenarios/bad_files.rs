@@ -1,6 +1,10 @@
 //! Damaged, old and copied files are acted on only at the cluster's word.
 
-use tallyport_model::{ClusterId, GroupId, disk::DiskCondition, placement::AdminRequest};
+use tallyport_model::{
+    ClusterId, GroupId,
+    disk::DiskCondition,
+    placement::{AdminAnswer, AdminRequest},
+};
 use tallyport_placement::Stop;
 
 use crate::rig::{Disk, Rig, seconds};
@@ -32,6 +36,16 @@ fn unusable_files_are_given_up_only_when_every_group_has_a_majority_without_them
     rig.restart_with(2, second);
     rig.run(seconds(5));
     assert_eq!(rig.nodes[1].stops, [Stop::Replaceable(rig.cluster.unwrap())]);
+}
+
+#[test]
+fn a_decommissioned_node_with_unusable_files_does_not_rejoin_as_a_new_one() {
+    let mut rig = Rig::formed(4);
+    rig.kill(2);
+    assert_eq!(rig.decommission(0, 2), AdminAnswer::Decommissioned);
+    make_unusable(&mut rig, 2, None);
+    rig.run(seconds(10));
+    assert_eq!(rig.nodes[2].stops, []);
 }
 
 #[test]
