@@ -9,6 +9,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [timestamps](timestamps.md) | Snapshots with no oracle and no trust in clocks. |
 | [fast-reads](fast-reads.md) | Rounds, leases and vouchers, and a shortcut that went too far. |
 | [cpu-per-trade](cpu-per-trade.md) | Where the CPU went, and each try at getting it back. |
+| [cache-misses](cache-misses.md) | Winning back some of the CPU that admission control and the lock table cost. |
 | [read-tail](read-tail.md) | Why the budget ended with half the cores idle, and what moved it. |
 | [dead-coordinator](dead-coordinator.md) | How intents are settled, and readers served, when their coordinator dies. |
 | [failover-storm](failover-storm.md) | What happens when a leader dies with 10,000 transactions in flight. |
