@@ -617,3 +617,9 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Its files were damaged. The moves of the decommission made the cluster whole without it, so it set its files aside and rejoined as a new member.
 - **Fix.** A node that is leaving or has left is not told that it may do so. If it was told just before the decommission began, the new member must be decommissioned too.
 - **Test.** `a_decommissioned_node_with_unusable_files_does_not_rejoin_as_a_new_one`.
+
+## A simulated link stayed choked after its cure
+
+- **Symptom.** One seed. A snapshot made no progress for 50 s of calm, because its one large chunk never arrived.
+- **Cause.** The fault was the simulator's. Megabytes had been queued while the link carried 20 kB a second, and kept those departure times after it was cured.
+- **Fix.** The drill delivers the backlog when the link is wide again, as the scripted scenarios already did.

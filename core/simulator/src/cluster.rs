@@ -336,7 +336,6 @@ impl Cluster {
     }
 
     /// Delivers all that is on its way, as a choked link does once it is wide again.
-    #[cfg(test)]
     pub fn flush_network(&mut self) {
         self.network.empty_queues();
         let packets = std::mem::take(&mut self.packets).into_iter();

@@ -159,7 +159,6 @@ impl Network {
         }
     }
 
-    #[cfg(test)]
     pub fn empty_queues(&mut self) {
         self.queues.iter_mut().for_each(|queues| queues.fill(LinkQueue::default()));
     }

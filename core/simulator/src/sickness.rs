@@ -62,6 +62,10 @@ impl Run {
         self.let_clients_play(seconds(3));
         self.offer(Traffic { every: millis(50), sick: Some((victim, sickness)) }, EVICT_WITHIN)?;
         let led = self.groups_led_by(victim);
+        if let Sickness::Choke(_) = sickness {
+            // What was queued at the old speed would otherwise hold up the cured link for minutes.
+            self.cluster.flush_network();
+        }
         let may_lead = others.contains(&sickness);
         ensure!(
             led.is_empty() || may_lead,
