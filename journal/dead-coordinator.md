@@ -41,9 +41,8 @@ Lookups are bounded by intents and round trips, and not by readers: there is at 
 ten times the readers, because the larger crowd took longer to arrive. When the anchor has lost its leader, readers do wait, for the
 election: only the anchor can say that the transaction has not committed.
 
-Those figures predate the shedding of standing queues. A coordinator cannot tell readers that wait for another shard's election from an overloaded
-key, so in that case it now answers most of the crowd `OVERLOADED`: 4,836 to 4,848 of 5,000, in three runs. They ask again, and the longest waited 1.09 to 1.39 s in all.
-*dead-coordinator-and-anchor* therefore lets a reader resend after `OVERLOADED`, and requires its answer within 3 s of its first request. *dead-coordinator* allows no refusal.
+The first version of [admission control](admission-control.md) took readers that waited for another shard's election for an overloaded key, and answered about 4,840 of the 5,000 `OVERLOADED`.
+For a short while the scenario let them resend. An independent review rejected that as weaker than the original, so the scenario is strict again and the queue now waits out a stall.
 
 ## What went wrong
 

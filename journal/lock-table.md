@@ -29,6 +29,7 @@ Now all contended parts are locked one after another in order of shard, and the 
 | numbered bundles, three cores | 4,300 to 4,900 a second | 18,700, with [delegation](counter-delegation.md) |
 | closed-loop rate of three simulated mixes | 714, 210 and 106 | 2,279, 3,808 and 346 |
 
+Counters that a transaction reads back are ordered before they are known to be hot only if there are two, since that adds no round.
 The price is that a transaction with several contended keys prepares them in turn, and that the hottest key is not always on the anchor.
 
 Wound-wait remains for the deadlocks that an order cannot prevent, such as those on keys that nobody knew to be contended. A wound is now a request to the holder's coordinator, which gives way only if its transaction is itself waiting.

@@ -22,7 +22,6 @@ const BURST: usize = 128;
 const TICK: Duration = Duration::from_millis(1);
 const TIMEOUTS_EVERY: Duration = Duration::from_millis(250);
 const BACKOFF: Duration = Duration::from_millis(50);
-const MAX_TRIES: usize = 20;
 
 /// Connected, and waiting for the word.
 pub struct Crowd {
@@ -34,8 +33,7 @@ pub struct Crowd {
     /// The ops to be sent, by when.
     due: BTreeSet<(Moment, usize)>,
     busy: usize,
-    /// Which answers make a client send its deed again.
-    resends_after: fn(&Answer) -> bool,
+    max_tries: usize,
 }
 
 struct Seat {
@@ -88,18 +86,13 @@ impl Crowd {
             ops: deeds.into_iter().map(|deed| recorder.begin(deed)).collect(),
             due: BTreeSet::new(),
             busy: 0,
-            resends_after: |_| false,
+            max_tries: 1,
         })
     }
 
     /// Sends again what gets no final answer.
     pub fn insisting(self) -> Crowd {
-        Crowd { resends_after: |answer| !answer.is_final(), ..self }
-    }
-
-    /// Sends again only what is answered `OVERLOADED`.
-    pub fn backing_off(self) -> Crowd {
-        Crowd { resends_after: Answer::is_overloaded, ..self }
+        Crowd { max_tries: 20, ..self }
     }
 
     /// Sends the deeds evenly over this long, whether or not earlier ones have been answered.
@@ -177,7 +170,7 @@ impl Crowd {
         self.busy -= 1;
         self.idle.extend((answer != Answer::Silence).then_some(place));
         let tries = &mut self.ops[op].tries;
-        if (self.resends_after)(&answer) && tries.len() + 1 < MAX_TRIES {
+        if !answer.is_final() && tries.len() + 1 < self.max_tries {
             self.due.insert((ended + BACKOFF * (tries.len() as u32 + 1), op));
         }
         tries.push(Try { verb: Verb::Send, host: seat.host, sent, ended, answer, behind: None });

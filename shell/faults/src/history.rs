@@ -126,10 +126,6 @@ impl Answer {
         matches!(self, Answer::Values(_) | Answer::Aborted(_))
     }
 
-    pub fn is_overloaded(&self) -> bool {
-        matches!(self, Answer::Refused(line) if line.starts_with("OVERLOADED"))
-    }
-
     pub fn leaves_doubt(&self) -> bool {
         matches!(self, Answer::Unknown | Answer::Silence)
     }

@@ -8,6 +8,9 @@
 //! A burst is waited out. A queue that hardly shrinks in a `Tuning::burst_interval` is overloaded,
 //! and stays so until it has refused nobody for as long. An overloaded queue takes only as many
 //! requests as will soon be served, and refuses the others on arrival, when that costs least.
+//!
+//! A queue that does not move at all is not overloaded but stalled, usually behind an election on
+//! some other shard. A stall is waited out too, for as long as one request may wait.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -36,9 +39,35 @@ pub struct AdmissionQueue {
     rotation: VecDeque<u64>,
     is_popular_turn: bool,
     len: usize,
-    /// While no request is admitted without waiting: a recent time, and the queue's length then.
-    standing: Option<(Instant, usize)>,
+    standing: Option<Standing>,
     overloaded_until: Instant,
+}
+
+/// What is known of a queue while no request is admitted without waiting.
+struct Standing {
+    began: Instant,
+    last_served: Instant,
+    /// A recent time, and the queue's length then.
+    sample: (Instant, usize),
+}
+
+impl Standing {
+    /// Whether the queue, which is now of this length, has just spent an interval moving but
+    /// hardly shrinking.
+    fn fails_to_drain(&mut self, len: usize, tuning: &Tuning, now: Instant) -> bool {
+        let is_stalled = now - self.last_served >= tuning.burst_interval / 2;
+        if is_stalled && now - self.began < tuning.queue_timeout {
+            self.sample = (now, len);
+        }
+        let (sampled_at, earlier_len) = self.sample;
+        // A leader is pinged after `quiet`, and missed after as long again. Until then a standing
+        // queue could be an outage.
+        if now - sampled_at < tuning.burst_interval.max(2 * (tuning.quiet + tuning.sweep)) {
+            return false;
+        }
+        self.sample = (now, len);
+        len >= earlier_len - earlier_len / 8
+    }
 }
 
 impl AdmissionQueue {
@@ -74,7 +103,11 @@ impl AdmissionQueue {
     }
 
     /// The request whose turn it is, if it fits.
-    pub fn pop_if(&mut self, fits: impl FnOnce(&mut Queued) -> bool) -> Option<Queued> {
+    pub fn pop_if(
+        &mut self,
+        now: Instant,
+        fits: impl FnOnce(&mut Queued) -> bool,
+    ) -> Option<Queued> {
         let is_popular_turn = self.is_popular_turn || self.ordinary.is_empty();
         let request = match self.rotation.front().copied().filter(|_| is_popular_turn) {
             None => self.ordinary.pop_front_if(fits)?,
@@ -91,6 +124,9 @@ impl AdmissionQueue {
             }
         };
         self.is_popular_turn = !is_popular_turn;
+        if let Some(standing) = &mut self.standing {
+            standing.last_served = now;
+        }
         self.len -= 1;
         Some(request)
     }
@@ -147,15 +183,11 @@ impl AdmissionQueue {
                 tuning.queue_timeout
             };
         }
-        let (since, length) = *self.standing.get_or_insert((now, self.len));
-        // A leader is pinged after `quiet`, and missed after as long again. Until then a standing
-        // queue could be an outage.
-        if now - since >= tuning.burst_interval.max(2 * (tuning.quiet + tuning.sweep)) {
-            self.standing = Some((now, self.len));
-            let is_draining = self.len < length - length / 8;
-            if is_crowded && !is_draining && !self.is_overloaded(now) {
-                self.overloaded_until = now + tuning.burst_interval;
-            }
+        let fresh = Standing { began: now, last_served: now, sample: (now, self.len) };
+        let fails_to_drain =
+            self.standing.get_or_insert(fresh).fails_to_drain(self.len, tuning, now);
+        if fails_to_drain && is_crowded && !self.is_overloaded(now) {
+            self.overloaded_until = now + tuning.burst_interval;
         }
         if self.is_overloaded(now) { tuning.overload_timeout } else { tuning.queue_timeout }
     }

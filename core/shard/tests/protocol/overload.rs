@@ -27,7 +27,7 @@ fn a_burst_is_waited_out() {
     rig.delay(Decided);
     let burst: Vec<_> = (0..100).map(|_| rig.send(TRANSFER)).collect();
     assert_eq!(rig.sent(Prepare), 2);
-    rig.pass(280);
+    rig.pass(400);
     rig.allow(Decided);
     assert!(burst.iter().all(|&ticket| rig.answer(ticket) == "ok"));
 }

@@ -305,3 +305,18 @@ fn lookups_for_five_thousand_readers(mut rig: Rig) -> usize {
     assert_eq!((rig.sent(Push), rig.report('i').open_intents), (8, 0));
     lookups
 }
+
+#[test]
+fn readers_that_wait_for_an_anchors_election_are_not_shed() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("SET b 1, SET c 1"), "ok");
+    rig.prepare("SET a 2, SET b 2, SET c 2");
+    rig.kill_coordinator();
+    rig.shard('a').cut_off();
+    let readers: Vec<_> = (0..1000).map(|_| rig.send("GET b, GET c")).collect();
+    rig.pass(1000);
+    rig.fail_over('a');
+    let answers: Vec<_> = readers.iter().map(|&read| rig.wait(read)).collect();
+    let served = answers.iter().filter(|answer| *answer == "1 1").count();
+    assert_eq!(served, readers.len(), "the last got {:?}", answers.last());
+}

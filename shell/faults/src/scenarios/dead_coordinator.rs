@@ -44,8 +44,6 @@ fn play(stage: &mut Stage, readers: usize, leads_anchor: bool) -> Result<()> {
     let guild = stage.fresh_guilds(TRANSACTIONS);
     let wanted = look(guild, &lanes[1..]);
     let crowd = Crowd::gather(&stage.recorder, &others, vec![wanted; readers])?;
-    // While the anchor has no leader the readers' queue stands, and so most of it is shed.
-    let crowd = if leads_anchor { crowd.backing_off() } else { crowd };
     let mut clients: Vec<_> = (0..TRANSACTIONS).map(|_| stage.actor(victim)).collect();
     for (client, guild) in clients.iter_mut().zip(guild..) {
         client.once(payment(guild, &lanes));
@@ -103,7 +101,7 @@ fn play(stage: &mut Stage, readers: usize, leads_anchor: bool) -> Result<()> {
     })
 }
 
-/// Every reader must be served within the time allowed for one answer, however often it was shed.
+/// Every reader must be served at its first try, within the time allowed for one answer.
 fn judge_readers(stage: &mut Stage, reads: &[Op], killed: Moment) -> Result<()> {
     let (mut waits, mut last) = (Vec::new(), Duration::ZERO);
     for read in reads {
@@ -119,7 +117,5 @@ fn judge_readers(stage: &mut Stage, reads: &[Op], killed: Moment) -> Result<()> 
     let longest = waits.last().context("no readers")?;
     let median = waits[waits.len() / 2];
     stage.note(format!("readers waited {median:.2?} at the median and {longest:.2?} at most; the last was done {last:.2?} after the kill"));
-    let shed = reads.iter().filter(|read| read.tries.len() > 1).count();
-    stage.note(format!("{shed} readers were answered OVERLOADED, and asked again"));
     Ok(())
 }
