@@ -31,7 +31,7 @@ The figures in this section are single runs on three cores of a busy machine, or
 | Intake needs an upper limit of 4 ms as well. | When turns were long for other reasons, new requests starved. | The limit was removed. |
 | A request should always wait in the fullest of its queues. | A backlog went back and forth between two queues. Overload seed 8 had a goodput of 45%. | A request waits in at most two queues, and may then overdraw a window by half. Seed 8 reached 90%. |
 | A long queue is an overloaded one. | The backlog of an election was refused although it would have drained. | A queue that shrinks by an eighth in 300 ms is left alone. |
-| A queue that does not shrink is an overloaded one. | Readers on healthy shards that waited for an anchor's election were nearly all refused. | A queue that does not move at all is stalled, and is left alone for up to 2 seconds. |
+| A queue that does not shrink is an overloaded one. | Readers on healthy shards that waited for an anchor's election were nearly all refused. | A queue whose destination finishes nothing is stalled, and is left alone for up to 2 seconds. Judging that by admissions, not completions, mistook a key that is served in groups for a stalled one, and cut seed 2 to 25%. |
 | A refusal should be as quick as possible. | A plain connection sends its next request as soon as it is refused, so quick refusals multiplied the load. | On a plain connection, a refusal is held back for 50 ms. |
 
 ## Results

@@ -623,3 +623,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Symptom.** One seed. A snapshot made no progress for 50 s of calm, because its one large chunk never arrived.
 - **Cause.** The fault was the simulator's. Megabytes had been queued while the link carried 20 kB a second, and kept those departure times after it was cured.
 - **Fix.** The drill delivers the backlog when the link is wide again, as the scripted scenarios already did.
+
+## Overload was reported as `UNKNOWN` or `UNAVAILABLE`
+
+- **Symptom.** The independent check saw transactions on contended counters answered `UNKNOWN` with no fault at all, and `UNAVAILABLE` while every shard had a majority. No answer was wrong.
+- **Cause.** A request that had queued for nearly two seconds could still be sent to its anchor, and its deadline then passed before the reply. Or it found that a shard needed a ping, and had no time left to wait for one.
+- **Fix.** The last 250 ms of a request are kept for hearing from its anchor, where any wait for a lock is cancelled. A shard is blamed only if it has really been silent.
+- **Tests.** `a_write_that_runs_out_of_time_waiting_at_its_anchor_is_told_that_it_had_no_effect` and `a_write_that_spent_its_time_in_a_queue_does_not_blame_a_healthy_shard`.

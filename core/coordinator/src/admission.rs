@@ -300,6 +300,7 @@ impl Admission {
         let limiter = &mut self[permit.limiter];
         limiter.window.release(permit.weight);
         if !limiter.queue.is_empty() {
+            limiter.queue.note_progress();
             self.freed.push(permit.limiter);
         }
     }
@@ -336,7 +337,7 @@ impl Admission {
         while let Some(&id) = self.freed.last() {
             // A limiter whose queue has emptied may have been removed since.
             if let Some(Limiter { window, queue, .. }) = self.limiters.get_mut(id.0 as usize)
-                && let Some(request) = queue.pop_if(now, |next| window.has_room(next.weight, now))
+                && let Some(request) = queue.pop_if(|next| window.has_room(next.weight, now))
             {
                 self.queued -= 1;
                 return Some((id, request));

@@ -458,7 +458,10 @@ impl Coordinator {
                 Progress::Held(shard) if self.may_wait_for_leader(place, shard, clock.now()) => {
                     break self.await_leader(place, shard);
                 }
-                Progress::Held(_) => progress = Some(self.calls[place].task.refuse(&self.world)),
+                Progress::Held(shard) => {
+                    let error = self.error_for_giving_up_on(shard, clock.now());
+                    progress = Some(self.calls[place].task.refuse(error, &self.world));
+                }
             }
         }
         self.keep_track_of(place);
@@ -515,6 +518,15 @@ impl Coordinator {
         let is_hopeless = self.world.routes.silence(shard, now).max(age) >= tuning.leaderless
             && age >= 3 * tuning.sweep;
         age < tuning.deadline && !is_hopeless
+    }
+
+    /// A shard that has only just been pinged is not to blame, since the call's time went elsewhere.
+    fn error_for_giving_up_on(&self, shard: GroupId, now: Instant) -> Answer {
+        if self.world.routes.silence(shard, now) < self.world.tuning.sweep {
+            Answer::Overloaded
+        } else {
+            Answer::Unavailable
+        }
     }
 
     fn await_leader(&mut self, place: usize, shard: GroupId) {

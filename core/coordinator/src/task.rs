@@ -92,13 +92,13 @@ impl Task {
         }
     }
 
-    /// Gives up waiting for a leader.
-    pub fn refuse(&mut self, world: &World) -> Progress {
+    /// Gives up waiting for a leader, with this error unless there is a better answer.
+    pub fn refuse(&mut self, error: Answer, world: &World) -> Progress {
         match self {
-            Task::Read(_) | Task::Survey(_) => Progress::Done(Answer::Unavailable),
-            Task::Canvass(canvass) => canvass.give_up(Answer::Unavailable),
-            Task::Write(write) => write.give_up(Answer::Unavailable, world),
-            Task::Seal(seal) => Progress::Done(seal.give_up(Answer::Unavailable)),
+            Task::Read(_) | Task::Survey(_) => Progress::Done(error),
+            Task::Canvass(canvass) => canvass.give_up(error),
+            Task::Write(write) => write.give_up(error, world),
+            Task::Seal(seal) => Progress::Done(seal.give_up(error)),
         }
     }
 

@@ -148,10 +148,13 @@ impl Write {
             let progress = read.poll(late, false, world, clock);
             return self.judge_failure(progress, world);
         }
+        // The time after this is kept for hearing from the anchor, so that an overloaded
+        // transaction is told that it had no effect, and not that its outcome is unknown.
+        let is_out_of_time = late || now - self.submitted > world.tuning.leaderless;
         if let Phase::Preparing { .. } = self.phase {
             // Never wait for a shard that may have no leader while holding keys on the others.
             let lost = |part: &Part| part.outputs.is_none() && world.is_lost(part, now);
-            if late || self.participants().any(lost) {
+            if is_out_of_time || self.participants().any(lost) {
                 probe::reached("a Prepare goes unanswered");
                 self.abandon(world, now);
             } else {
@@ -176,7 +179,7 @@ impl Write {
             if let Some(shard) = shards.filter(|&shard| !world.reach_fresh(shard, now)).min() {
                 return Progress::Held(shard);
             }
-            if late {
+            if is_out_of_time {
                 return self.give_up(Answer::Overloaded, world);
             }
             if now >= until {
@@ -214,6 +217,10 @@ impl Write {
             let anchor = &mut self.parts.parts[self.anchor];
             if late {
                 return Progress::Done(Answer::Unknown);
+            }
+            if is_out_of_time && std::mem::take(&mut anchor.is_waiting) {
+                let attempt = decide.contender.attempt;
+                world.send(anchor.shard, ToShard::CancelWait { attempt }, now);
             }
             let is_due = !self.awaits_first_answer && world.is_due(anchor.shard, anchor.sent, now);
             if is_due && world.reach(anchor.shard, now) {

@@ -9,7 +9,7 @@
 //! and stays so until it has refused nobody for as long. An overloaded queue takes only as many
 //! requests as will soon be served, and refuses the others on arrival, when that costs least.
 //!
-//! A queue that does not move at all is not overloaded but stalled, usually behind an election on
+//! A queue whose destination finishes nothing is not overloaded but stalled, usually behind an election on
 //! some other shard. A stall is waited out too, for as long as one request may wait.
 
 use std::{collections::VecDeque, time::Duration};
@@ -46,7 +46,9 @@ pub struct AdmissionQueue {
 /// What is known of a queue while no request is admitted without waiting.
 struct Standing {
     began: Instant,
-    last_served: Instant,
+    /// Whether any work has ended since the last look, and when that was last so.
+    has_progressed: bool,
+    progressed_at: Instant,
     /// A recent time, and the queue's length then.
     sample: (Instant, usize),
 }
@@ -55,7 +57,10 @@ impl Standing {
     /// Whether the queue, which is now of this length, has just spent an interval moving but
     /// hardly shrinking.
     fn fails_to_drain(&mut self, len: usize, tuning: &Tuning, now: Instant) -> bool {
-        let is_stalled = now - self.last_served >= tuning.burst_interval / 2;
+        if std::mem::take(&mut self.has_progressed) {
+            self.progressed_at = now;
+        }
+        let is_stalled = now - self.progressed_at >= tuning.burst_interval / 2;
         if is_stalled && now - self.began < tuning.queue_timeout {
             self.sample = (now, len);
         }
@@ -103,11 +108,7 @@ impl AdmissionQueue {
     }
 
     /// The request whose turn it is, if it fits.
-    pub fn pop_if(
-        &mut self,
-        now: Instant,
-        fits: impl FnOnce(&mut Queued) -> bool,
-    ) -> Option<Queued> {
+    pub fn pop_if(&mut self, fits: impl FnOnce(&mut Queued) -> bool) -> Option<Queued> {
         let is_popular_turn = self.is_popular_turn || self.ordinary.is_empty();
         let request = match self.rotation.front().copied().filter(|_| is_popular_turn) {
             None => self.ordinary.pop_front_if(fits)?,
@@ -124,9 +125,6 @@ impl AdmissionQueue {
             }
         };
         self.is_popular_turn = !is_popular_turn;
-        if let Some(standing) = &mut self.standing {
-            standing.last_served = now;
-        }
         self.len -= 1;
         Some(request)
     }
@@ -140,6 +138,13 @@ impl AdmissionQueue {
         self.len -= 1;
         if requests.is_empty() {
             self.forget_empty_flows();
+        }
+    }
+
+    /// Some of the work in front of the queue has ended.
+    pub fn note_progress(&mut self) {
+        if let Some(standing) = &mut self.standing {
+            standing.has_progressed = true;
         }
     }
 
@@ -183,7 +188,12 @@ impl AdmissionQueue {
                 tuning.queue_timeout
             };
         }
-        let fresh = Standing { began: now, last_served: now, sample: (now, self.len) };
+        let fresh = Standing {
+            began: now,
+            has_progressed: false,
+            progressed_at: now,
+            sample: (now, self.len),
+        };
         let fails_to_drain =
             self.standing.get_or_insert(fresh).fails_to_drain(self.len, tuning, now);
         if fails_to_drain && is_crowded && !self.is_overloaded(now) {

@@ -165,3 +165,33 @@ fn when_large_requests_fill_their_memory_small_ones_are_still_taken() {
     assert_eq!(tickets.map(|ticket| rig.answer(ticket)), ["ok", "Overloaded", "ok"]);
     assert_eq!(rig.run(&large), "ok");
 }
+
+#[test]
+fn a_write_that_runs_out_of_time_waiting_at_its_anchor_is_told_that_it_had_no_effect() {
+    let mut rig = Rig::tuned(|it| {
+        it.shard.write_patience = Duration::from_secs(10);
+        it.shard.stuck = Duration::from_secs(10);
+    });
+    rig.delay(Push);
+    rig.prepare("SET a 1, SET b 1");
+    rig.kill_coordinator();
+    let waiter = rig.send("SET b 2");
+    assert_eq!(rig.wait(waiter), "Overloaded");
+    rig.allow(Push);
+    assert_eq!(rig.run("GET b"), "10");
+}
+
+#[test]
+fn a_write_that_spent_its_time_in_a_queue_does_not_blame_a_healthy_shard() {
+    let mut rig = Rig::tuned(|it| {
+        it.coordinator.window_floor = 1;
+        it.coordinator.target_delay = Duration::ZERO;
+        it.coordinator.queue_timeout = Duration::from_millis(2200);
+    });
+    rig.delay(Decided);
+    let (_, queued) = (rig.send("SET a 1"), rig.send("SET a 2, SET b 2"));
+    rig.pass(2050);
+    assert_eq!((rig.sent(Prepare), rig.answer(queued).as_str()), (0, WAITING));
+    rig.allow(Decided);
+    assert_eq!(rig.wait(queued), "Overloaded");
+}
