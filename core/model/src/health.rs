@@ -1,6 +1,6 @@
 //! The messages by which neighbouring nodes measure each other, and the verdict that one is slow.
 
-use std::{fmt, time::Duration};
+use std::{fmt, ops::AddAssign, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,23 @@ pub struct Load {
     pub sync: Option<Micros>,
     /// Bytes a second that were given to the log.
     pub log_rate: u32,
+    /// The share of its packets that TCP had to send again, in millionths, if it sent enough to tell.
+    pub retransmitted: Option<u32>,
+}
+
+/// A count of the packets that TCP has sent to another node.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct PacketCount {
+    pub sent: u32,
+    /// How many of those repeated an earlier one.
+    pub retransmitted: u32,
+}
+
+impl AddAssign for PacketCount {
+    fn add_assign(&mut self, more: PacketCount) {
+        self.sent = self.sent.saturating_add(more.sent);
+        self.retransmitted = self.retransmitted.saturating_add(more.retransmitted);
+    }
 }
 
 /// A short duration. No value that a peer could send is large enough to overflow a sum.
@@ -100,11 +117,13 @@ pub enum Cause {
     /// Large messages are late.
     Bandwidth,
     Disk,
+    /// Its packets have to be sent again. The measure is a share, given as that share of a second.
+    Loss,
 }
 
 impl Cause {
     pub fn is_network(self) -> bool {
-        matches!(self, Cause::Delay | Cause::Jitter | Cause::Bandwidth)
+        matches!(self, Cause::Delay | Cause::Jitter | Cause::Bandwidth | Cause::Loss)
     }
 }
 
@@ -116,6 +135,14 @@ impl fmt::Display for Slowness {
             Cause::Jitter => "its network is lossy or congested: a round trip takes up to",
             Cause::Bandwidth => "its network has little bandwidth: a large message takes",
             Cause::Disk => "its disk is slow: a synced write takes",
+            Cause::Loss => {
+                let [measured, others] =
+                    [self.measured, self.others].map(|share| share.get().as_secs_f64() * 100.0);
+                return write!(
+                    f,
+                    "its network is lossy: it sends {measured:.1}% of its packets again, against {others:.1}% for others"
+                );
+            }
         };
         let ms = |micros: Micros| micros.get().as_secs_f64() * 1e3;
         write!(

@@ -1,12 +1,13 @@
-//! What a worker measures of itself for the slow-node detector: how late its timers are and why, and
-//! how long its log takes. A node's neighbours use this to tell a slow node from a busy one.
+//! What a worker measures of itself for the slow-node detector: how late its timers are and why, how
+//! long its log takes, and how many of its packets are lost. A node's neighbours use this to tell a
+//! slow node from a busy one.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    GroupId, Instant,
+    GroupId, Instant, NodeId,
     disk::{DiskRequest, Work},
-    health::Load,
+    health::{Load, PacketCount},
 };
 
 /// The timer whose lateness is measured. It falls due together with Raft's tick.
@@ -22,6 +23,8 @@ const WORKING_PERCENT: u32 = 33;
 const SATURATED_PERCENT: u32 = 80;
 /// How long a bulk transfer may go on filling the network's queues after its last write.
 const BULK_TTL: Duration = Duration::from_secs(2);
+/// The share of packets that were retransmitted is taken over at least this many.
+const LEAST_PACKETS: u32 = 200;
 
 #[derive(Default)]
 pub(crate) struct LoadMeter {
@@ -32,6 +35,8 @@ pub(crate) struct LoadMeter {
     load: Load,
     sending_bulk_until: Instant,
     log_bytes: usize,
+    /// What has been sent to each peer since the share of retransmissions was last reported.
+    packets: BTreeMap<NodeId, PacketCount>,
     /// The sum of the timed writes' seconds, and the sum of their squares.
     sync_seconds: (f64, f64),
     /// One write at a time is timed: its group, its number, and when it was asked for.
@@ -45,6 +50,10 @@ impl LoadMeter {
 
     pub fn note_bulk_transfer(&mut self, now: Instant) {
         self.sending_bulk_until = now + BULK_TTL;
+    }
+
+    pub fn note_packets(&mut self, peer: NodeId, count: PacketCount) {
+        *self.packets.entry(peer).or_default() += count;
     }
 
     pub fn note_disk_request(&mut self, request: &DiskRequest, now: Instant) {
@@ -112,7 +121,21 @@ impl LoadMeter {
         self.load.sync = mean.max(unfinished).map(Into::into);
         self.load.log_rate = (self.log_bytes as f64 / (now - began).as_secs_f64()) as u32;
         self.log_bytes = 0;
+        self.load.retransmitted = self.take_retransmitted_share();
         std::mem::take(&mut self.load)
+    }
+
+    /// The peer that needed the most retransmissions is left out, since the fault may be that peer's.
+    fn take_retransmitted_share(&mut self) -> Option<u32> {
+        let (worst, _) = self.packets.iter().max_by_key(|(_, count)| count.retransmitted)?;
+        let mut total = PacketCount::default();
+        for (_, &count) in self.packets.iter().filter(|(peer, _)| *peer != worst) {
+            total += count;
+        }
+        (total.sent >= LEAST_PACKETS).then(|| {
+            self.packets.clear();
+            (f64::from(total.retransmitted) / f64::from(total.sent) * 1e6) as u32
+        })
     }
 }
 
@@ -143,6 +166,7 @@ impl NodeLoad {
             total.saturated |= load.saturated;
             total.sending_bulk |= load.sending_bulk;
             total.serving |= load.serving;
+            total.retransmitted = total.retransmitted.max(load.retransmitted);
         }
         for (load, _) in self.0.iter().map(|[latest, _]| latest).filter(is_fresh) {
             // The workers share one log, so the quickest of them has added least to its time.
@@ -185,6 +209,23 @@ mod tests {
         }
         let load = meter.sample(now, true, || Duration::ZERO).expect("there were writes");
         assert!(load.sync > Some(Duration::from_millis(150).into()), "{load:?}");
+    }
+
+    /// What is reported after each peer was sent so many packets, of which so many were repeats.
+    fn retransmitted_share(peers: &[(u32, u32)]) -> Option<u32> {
+        let mut meter = LoadMeter::default();
+        meter.sample(Instant(0), true, || Duration::ZERO);
+        for (peer, &(sent, retransmitted)) in (1..).zip(peers) {
+            meter.note_packets(NodeId(peer), PacketCount { sent, retransmitted });
+        }
+        meter.sample(Instant(200_000_000), true, || Duration::ZERO)?.retransmitted
+    }
+
+    #[test]
+    fn loss_is_the_nodes_own_only_if_it_is_towards_several_peers() {
+        assert_eq!(retransmitted_share(&[(400, 30), (400, 25)]), Some(62_500));
+        assert_eq!(retransmitted_share(&[(400, 200), (400, 0)]), Some(0));
+        assert_eq!(retransmitted_share(&[(10, 2), (10, 1)]), None);
     }
 
     #[test]

@@ -3,9 +3,10 @@
 use std::{time::Duration, vec::Drain};
 
 use tallyport_model::{
-    Envelope, GroupId, Instant, Message, Place, Timestamp,
+    Envelope, GroupId, Instant, Message, NodeId, Place, Timestamp,
     codec::Malformed,
     disk::{DiskEvent, Done, Recovered},
+    health::PacketCount,
     placement,
     protocol::ToCoordinator,
 };
@@ -192,6 +193,12 @@ impl Worker {
     /// not take this node for slow because that fills its link.
     pub fn note_bulk_transfer(&mut self) {
         self.around.load_meter.note_bulk_transfer(self.around.post.now());
+    }
+
+    /// Tells what TCP has sent to `peer` since the last call. Calling it is optional, but without it a
+    /// node that loses packets is noticed only if many of its pings are late.
+    pub fn note_packets(&mut self, peer: NodeId, count: PacketCount) {
+        self.around.load_meter.note_packets(peer, count);
     }
 
     /// Changes what the leaders' caches may hold between them, which at first is `Config::memory`.

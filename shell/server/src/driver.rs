@@ -174,6 +174,9 @@ impl Driver {
         if self.post.peers.take_sent_bulk() {
             self.worker.note_bulk_transfer();
         }
+        while let Some((peer, count)) = self.post.peers.take_packet_count() {
+            self.worker.note_packets(peer, count);
+        }
         self.clients.flush(now);
 
         if self.winding_down && self.clients.wind_down() {

@@ -6,6 +6,7 @@
 use std::io::{self, ErrorKind, Read, Write};
 
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
+use tallyport_model::health::PacketCount;
 use tallyport_tls::Tunnel;
 
 /// The most that one read takes during a handshake.
@@ -52,6 +53,27 @@ impl Socket {
         let _ = socket2::SockRef::from(&self.stream).set_tcp_notsent_lowat(bytes);
         #[cfg(not(target_os = "linux"))]
         let _ = bytes;
+    }
+
+    /// The kernel's totals of the packets with data that it has sent. They wrap around.
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "the socket libraries do not offer TCP_INFO")]
+    pub fn packets_sent(&self) -> Option<PacketCount> {
+        let socket = std::os::fd::AsRawFd::as_raw_fd(&self.stream);
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the structure holds only integers, and the kernel writes at most `length` bytes.
+        let (status, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let out = (&raw mut info).cast();
+            (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, out, &mut length), info)
+        };
+        let (sent, retransmitted) = (info.tcpi_data_segs_out, info.tcpi_total_retrans);
+        (status == 0).then_some(PacketCount { sent, retransmitted })
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn packets_sent(&self) -> Option<PacketCount> {
+        None
     }
 
     pub fn peer_address(&self) -> Option<std::net::SocketAddr> {

@@ -11,6 +11,8 @@ use tallyport_model::{
 const ROUND_TRIP_MARGIN: Duration = Duration::from_millis(30);
 /// A synced write is late if it exceeds three times the other neighbours' by this much.
 const SYNC_MARGIN: Duration = Duration::from_millis(10);
+/// A node loses packets if it retransmits three times the other neighbours' share and 2% more.
+const LOSS_MARGIN_MILLIONTHS: u64 = 20_000;
 /// Round trips that differ by no more than this are taken to be the same.
 const SPREAD_MARGIN: Duration = Duration::from_millis(2);
 /// A message may wait for this many of a busy node's turns: on its way in, between threads and out.
@@ -57,6 +59,7 @@ impl Sample {
             working: self.load.working.max(later.load.working),
             saturated: self.load.saturated || later.load.saturated,
             sending_bulk: self.load.sending_bulk || later.load.sending_bulk,
+            retransmitted: self.load.retransmitted.max(later.load.retransmitted),
             ..later.load
         };
         let (quickest, slowest) =
@@ -82,6 +85,7 @@ pub fn lateness(sample: Sample, others: &[Sample], own: Load, padded: bool) -> O
         return None;
     }
     long_pauses(sample, others, own)
+        .or_else(|| lost_packets(sample, others, own))
         .or_else(|| late_answers(sample, others, own, padded))
         .or_else(|| late_syncs(sample, others, own))
 }
@@ -95,6 +99,20 @@ fn long_pauses(sample: Sample, others: &[Sample], own: Load) -> Option<Slowness>
     (measured.get() > limit).then_some(Slowness {
         cause: Cause::Pauses,
         measured,
+        others: usual.into(),
+    })
+}
+
+/// TCP repairs most losses within a few round trips, so too few pings are late to show them. But a
+/// transaction needs many packets, and waits for the latest.
+fn lost_packets(sample: Sample, others: &[Sample], own: Load) -> Option<Slowness> {
+    let share = |load: Load| load.retransmitted.map(|share| Duration::from_micros(share.into()));
+    // A transfer finds the speed of a link by overfilling it.
+    let measured = share(sample.load).filter(|_| !sample.load.sending_bulk)?;
+    let usual = median(others.iter().map(|other| other.load).chain([own]).filter_map(share))?;
+    (measured > 3 * usual + Duration::from_micros(LOSS_MARGIN_MILLIONTHS)).then_some(Slowness {
+        cause: Cause::Loss,
+        measured: measured.into(),
         others: usual.into(),
     })
 }

@@ -137,6 +137,21 @@ fn a_disk_is_slow_only_beside_disks_that_write_as_much() {
 }
 
 #[test]
+fn a_node_that_alone_retransmits_is_slow_although_its_pings_are_on_time() {
+    let found = |usual, sending_bulk| {
+        let mut cluster = Detectors::of(&Rig::formed(5));
+        cluster.loads.fill(Load { retransmitted: usual, ..Load::default() });
+        cluster.loads[0] = Load { retransmitted: Some(45_000), sending_bulk, ..Load::default() };
+        cluster.run(seconds(4));
+        cluster.found_slow()
+    };
+    assert_eq!(found(Some(0), false), [(0, Cause::Loss)]);
+    assert_eq!(found(Some(0), true), []);
+    assert_eq!(found(Some(15_000), false), []);
+    assert_eq!(found(None, false), []);
+}
+
+#[test]
 fn one_slow_link_makes_neither_of_its_ends_slow() {
     let mut cluster = Detectors::of(&Rig::formed(3));
     cluster.link_delays.insert((0, 1), millis(200));

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Envelope, Instant, Message, NodeId, codec};
+use tallyport_model::{Envelope, Instant, Message, NodeId, codec, health::PacketCount};
 
 use super::{
     Fault, Lane, Roster, Target,
@@ -47,6 +47,9 @@ pub struct Link {
     /// Since when we have been hearing without sending anything.
     owing_since: Option<Instant>,
     last_heard: Instant,
+    /// The socket's totals when they were last read, and whether it has been written to since.
+    packets_counted: PacketCount,
+    has_uncounted_packets: bool,
 }
 
 impl Link {
@@ -73,6 +76,8 @@ impl Link {
             spacing: Spacing::default(),
             carries_raft: false,
             last_heard: now,
+            packets_counted: PacketCount::default(),
+            has_uncounted_packets: false,
         }
     }
 
@@ -93,6 +98,8 @@ impl Link {
             spacing: Spacing::default(),
             carries_raft: false,
             last_heard: now,
+            packets_counted: PacketCount::default(),
+            has_uncounted_packets: false,
         }
     }
 
@@ -116,12 +123,23 @@ impl Link {
     /// Writes what it can, and says whether it could write more at once.
     pub fn flush(&mut self, roster: &Roster) -> Result<bool, Fault> {
         self.carries_raft = false;
+        self.has_uncounted_packets = true;
         let Some(socket) = &mut self.socket else { return Ok(false) };
         Ok(self.outbound.flush(roster.cluster(), |bytes| socket.write(bytes))?)
     }
 
     pub fn take_sent_bulk(&mut self) -> bool {
         std::mem::take(&mut self.outbound.sent_bulk)
+    }
+
+    /// What TCP has sent since this was last asked. An idle link costs no system call.
+    pub fn count_packets(&mut self) -> Option<(NodeId, PacketCount)> {
+        let peer = self.peer.filter(|_| std::mem::take(&mut self.has_uncounted_packets))?;
+        let total = self.socket.as_ref()?.packets_sent()?;
+        let before = std::mem::replace(&mut self.packets_counted, total);
+        let sent = total.sent.wrapping_sub(before.sent);
+        let retransmitted = total.retransmitted.wrapping_sub(before.retransmitted);
+        Some((peer, PacketCount { sent, retransmitted }))
     }
 
     pub fn has_backlog(&self) -> bool {

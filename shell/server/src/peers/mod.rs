@@ -28,7 +28,7 @@ use link::Link;
 use mio::{Registry, Token, event::Event, net::TcpStream};
 pub use probe::node_at;
 use slab::Slab;
-use tallyport_model::{Envelope, HashMap, Instant, NodeId};
+use tallyport_model::{Envelope, HashMap, Instant, NodeId, health::PacketCount};
 use tallyport_tls::NodeTls;
 
 use crate::socket::Socket;
@@ -111,6 +111,8 @@ pub struct Peers {
     /// Nodes to which a dial has failed or is slow, since [`Peers::take_failed_dial`] was last asked.
     failed_dials: Vec<NodeId>,
     sent_bulk: bool,
+    /// What links had sent at the last check, until [`Peers::take_packet_count`] is asked.
+    packet_counts: Vec<(NodeId, PacketCount)>,
     to_read: Vec<usize>,
     to_flush: Vec<usize>,
     next_check: Instant,
@@ -134,6 +136,7 @@ impl Peers {
             resolving: Vec::new(),
             failed_dials: Vec::new(),
             sent_bulk: false,
+            packet_counts: Vec::new(),
             to_read: Vec::new(),
             to_flush: Vec::new(),
             next_check: Instant(0),
@@ -176,6 +179,11 @@ impl Peers {
     /// Whether part of a [bulk](Envelope::is_bulk) message has been written since this was last asked.
     pub fn take_sent_bulk(&mut self) -> bool {
         std::mem::take(&mut self.sent_bulk)
+    }
+
+    /// What one link has sent since it was last counted. Links are counted a few times a second.
+    pub fn take_packet_count(&mut self) -> Option<(NodeId, PacketCount)> {
+        self.packet_counts.pop()
     }
 
     /// Makes the next ping to `peer` dial afresh, since an old connection can outlive a firewall's
@@ -357,6 +365,7 @@ impl Peers {
         for key in 0..self.links.capacity() {
             let Some(link) = self.links.get_mut(key) else { continue };
             self.failed_dials.extend(link.unanswered_dial(CHECK_EVERY, now));
+            self.packet_counts.extend(link.count_packets());
             link.trim_if_quiet(now);
             link.acknowledge(now);
             match link.verdict(now) {

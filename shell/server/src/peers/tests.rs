@@ -242,6 +242,23 @@ fn small_messages_overtake_a_large_one_but_its_groups_appends_do_not() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn each_packet_is_counted_once() {
+    let (mut a, mut b) = linked();
+    let mut sent_for = |messages: u64| {
+        for number in 0..messages {
+            let before = b.received.len();
+            a.send(2, number);
+            run_until(&mut a, &mut b, |_, b| b.received.len() > before);
+        }
+        a.peers.check(a.now);
+        std::iter::from_fn(|| a.peers.take_packet_count()).map(|(_, it)| it.sent).sum::<u32>()
+    };
+    assert!(sent_for(50) >= 50);
+    assert!((1..50).contains(&sent_for(1)));
+}
+
+#[test]
 fn a_message_of_any_size_arrives_and_a_resend_of_it_is_not_queued() {
     let (mut a, mut b) = linked();
     b.read_size = 1 << 20;
