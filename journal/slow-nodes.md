@@ -64,6 +64,81 @@ Their median latency was 1.4 to 2 s, and no node suspected another.
 It does not grow with the cluster, but it has risen. The earlier figures are from a release build and the later from the `quick` profile with other changes in it,
 so the detector's share is not known.
 
+## On separate machines
+
+Nine virtual machines of two cores, with one worker and two leaders each, took load from a tenth of eight cores. The build was the `quick` profile. Their network
+ran through tunnels that used the same cores, and a round trip took 3 ms or more, so even a healthy p99 was over the 25 ms budget. Such machines vary in speed
+by up to a factor of two. **Each figure is from one run.**
+
+The load was `peak --rate 4000 --async --resend-after 1000`, through the eight healthy nodes, and each fault lasted 25 s. The p99 is the median of each second's,
+before the fault and from its sixth second on. With no fault, a second's p99 ranged from 46 to 140 ms.
+
+| the sick node | it kept the shard map | it leads nothing after | `status` says | trades' p99, healthy → sick | worst second | it leads again after |
+|---|---|---|---|---|---|---|
+| sends everything 100 ms late | yes | 1.6 s | delayed or congested | 82 → 84 ms | 1,720 ms | 15 s |
+| is stopped for 200 ms of every 250 | no | 1.5 s | keeps pausing | 53 → 108 ms | 289 ms | 14 s |
+| has a link of 10 Mbit/s, and was sending about 25 | yes | 2.3 s | delayed or congested | 65 → 54 ms | 2,040 ms | 15 s |
+| has a disk of 100 operations a second | no | 2.2 s | disk is slow | 61 → 59 ms | 75 ms | 14 s |
+| loses 5% of outgoing packets, judged by pings alone | no | **never** | nothing | 64 → 165 ms | 1,040 ms | |
+| the same, judged by retransmissions too | yes | 2.0 s | lossy | 55 → 51 ms | 234 ms | 15 s |
+
+Each node that was found slow was found so once, and recovered once. The stuttering node left the p99 at just over twice the healthy figure, for a reason that was not established.
+
+**Loss was missed,** although it hurt. The likely reason is that TCP repairs most losses within a few round trips, so few pings are
+late, while a trade needs many packets and waits for the latest. Lower margins for pings were turned down on the argument that they would also catch noise.
+Each worker now reads TCP's counts from its links four times a second, and reports the share that was sent again. It leaves out its worst peer, so that one bad link or
+one dead neighbour does not count against it. The sick node reported about 4 to 7%, and the others up to 0.7%. The simulator has no TCP, so it does not exercise this rule.
+
+### Overload evicted nobody
+
+A closed loop of 8,192 workers committed 20,800 trades a second. Each surge lasted 30 s, between stretches at 5,000 a second:
+`peak --rate 5000 --surge 105000@4s+30s --async --budget 150 --read-budget 100`.
+
+| offered | goodput | in the worst second | `OVERLOADED` p99 | within those budgets after | nodes found slow |
+|---|---|---|---|---|---|
+| 42,000 | 25,100 | 22,900 | 162 ms | 1 s | 0 |
+| 105,000 | 16,600 | 8,100 | 5,177 ms | **not in the 10 s that were left** | 0 |
+| 105,000, with retransmissions counted | 19,000 | 15,100 | 166 ms | 1 s | 0 |
+| the same, while one node also lost 5% of its packets | 18,500 | 15,300 | 453 ms | 2 s | 0 |
+
+The last row shows the limit that a node which works flat out keeps its leaders. In the second, latency grew steadily until it passed the second after which clients resend,
+and there were 2.4 million resends against 0.1 million in the later runs. Why it grew was not established, and nothing was changed to cure it. All four runs came before
+"Wait out a stalled queue instead of shedding it".
+
+### A pause or a death at 70% of capacity
+
+Clients used `--async --resend-after 1000`. The time is until a second's p99 was back near its earlier level, counted from the end of the pause or from the kill. The aim is 5 s.
+
+| load | healthy p99 | after a 2 s pause | after a kill |
+|---|---|---|---|
+| `peak` at 14,500 a second | about 100 ms | **8.4 s** | **9.3 s,** and then 10 s more of overload began 2 s later |
+| the same, after "Wait out a stalled queue instead of shedding it" | about 110 ms | **6.7 s** | **11.7 s** |
+| `drop --fee --numbered` at 11,000, striking the leader of the fee account | about 70 ms | 1.1 s | 4.2 s |
+
+`drop` committed 22,900 a second in a closed loop, but at 16,000 it was shedding with no fault, so its row is at 70% of that lower rate.
+
+**`peak` misses the aim.** The likely cause is that leaders are shared out coarsely. With two on each node, whoever inherits has three or four, which at 70% is
+more than it can carry, and the cluster commits little more than it is offered until they are spread again. Often both went to one node. After a kill, the planner's move then came
+9 s after it had chosen leaders for the dead node's shards, and took 4 s more. More shards for each node should help, but that was not run.
+
+The second spell of overload began 0.7 s after the planner chose a new leader for a shard, so the new leader's loading of its cache was suspected. A scratch build that
+loaded nothing was no better: it took 8.0 s after the pause, and had not recovered 30 s after the kill.
+
+A node that restarted under this load was called slow for 8 s while it caught up ("keeps pausing"). It led nothing at the time.
+
+### Power loss
+
+A power cut here kills the process and drops the writes that were not synced. Under `peak` at 7,000 a second, one node lost power, then five of the nine within 3 s, and then all
+nine together, twice. Each started again with its usual command, and after a cut of all nine every shard had a leader within about 3 s of that. `tallyport workload check`
+found all 675,033 acknowledged IDs, every coin and every item. `tallyport-faults record` ran beside it and found every promise kept.
+
+At the end, under 10,000 a second, all nine lost power again, and once more about a second into their restart. All came back under their own IDs, and the checks found all
+9,146,711 IDs that `peak` had had acknowledged over these runs, and all 1,041,516 of `drop`.
+
+**The backlog is slow to clear after such an outage.** The generator resends each request for 10 s, and the caches are cold. At 7,000 a second the p99 was back to normal
+about 11 s after the restart. At 10,000 it was still 10 s when the run ended, 22 s after the restart, and the cluster was committing only 10,000 to 15,000 a second.
+The generator fell behind in both runs, so these times are rough.
+
 ## What went wrong on the way
 
 - **A slow leader waited for its successor to warm its cache,** for up to 400 ms as one that shuts down does. But it counts time in ticks, and a stuttering process has few.
