@@ -33,7 +33,10 @@ The figures in this section are single runs on three cores of a busy machine, or
 | A long queue is an overloaded one. | The backlog of an election was refused although it would have drained. | A queue that shrinks by an eighth in 300 ms is left alone. |
 | A queue that does not shrink is an overloaded one. | Readers on healthy shards that waited for an anchor's election were nearly all refused. | A queue whose destination finishes nothing is stalled, and is left alone for up to 2 seconds. Judging that by admissions, not completions, mistook a key that is served in groups for a stalled one, and cut seed 2 to 25%. |
 | A refusal should be as quick as possible. | A plain connection sends its next request as soon as it is refused, so quick refusals multiplied the load. | On a plain connection, a refusal is held back for 50 ms. |
+| A smaller share of each turn for new requests would raise goodput. | With a quarter or an eighth in place of a half, `drop` under a storm of resends rose from 65,000 a second to 71,000 and 80,000. But with a third or a fifth, `peak` gained nothing, and its refusals took seconds. These were single runs on 12 quiet cores. | The half was kept. |
 
 ## Results
 
 [Performance](../docs/performance.md#overload) has the measurements, and the aims that are still missed.
+
+At five times capacity, `peak`'s median trade takes about 100 ms, against 20 ms at its best rate, so the windows are then larger than they need be. The likely cause, which has not been tested, is that a coordinator's own long turns raise even the minimum latency that it measures.

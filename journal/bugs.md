@@ -630,3 +630,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** A request that had queued for nearly two seconds could still be sent to its anchor, and its deadline then passed before the reply. Or it found that a shard needed a ping, and had no time left to wait for one.
 - **Fix.** The last 250 ms of a request are kept for hearing from its anchor, where any wait for a lock is cancelled. A shard is blamed only if it has really been silent.
 - **Tests.** `a_write_that_runs_out_of_time_waiting_at_its_anchor_is_told_that_it_had_no_effect` and `a_write_that_spent_its_time_in_a_queue_does_not_blame_a_healthy_shard`.
+
+## A damaged newcomer set its files aside just as it became a voter
+
+- **Symptom.** Seed 5002829. A cluster was growing from one node to two, and the shard map's group never had a leader again. No data was lost.
+- **Cause.** The newcomer acknowledged its snapshot, found damage, and asked whether the cluster could do without it. The roll call still listed it as a learner, but the leader was already promoting it.
+- **Fix.** No node may set its files aside while any group has a learner that is stopped or damaged. The planner removes such a learner first.
+- **Test.** `a_stopped_learner_may_be_needed_until_it_has_been_removed`.

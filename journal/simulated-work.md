@@ -49,6 +49,8 @@ The server bounds the time that a turn gives to new requests, and at first the s
 Two were traced, one commit earlier. In seed 1, refusals did not fit in the budget for new requests, so requests waited unread for up to 2 seconds and were resent.
 In seed 3, hundreds of attempts were wounded every half second. The causes of the others were not established.
 
+Later changes to [admission control](admission-control.md) and [the order of locks](lock-table.md) cured the first two rows. Seeds 11 and 23 still fail.
+
 ## Wrong guesses about capacity
 
 - **One closed loop of 128 clients was too few.** On fast cores some "surges" were served in full, with a goodput of 468%. Capacity is now the better of 64 and 512 clients.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use tallyport_model::{
     GroupId, HashMap, HashSet, NodeId, ReplicaId,
+    disk::Membership,
     health::Slowness,
     placement::{
         AdminAnswer, AdminRequest, Condition, IntentStatus, Leading, NodeStatus, Overview,
@@ -90,11 +91,19 @@ impl<'a> Census<'a> {
             .count()
     }
 
+    /// Whether the group can do without its unsound replicas, now and after any change under way.
     fn has_sound_majority(&self, group: GroupId) -> bool {
         self.leader(group).is_some_and(|(_, leading)| {
-            [&leading.membership.voters, &leading.membership.outgoing].iter().all(|voters| {
+            let Membership { voters, outgoing, learners } = &leading.membership;
+            let has_majority = |voters: &[ReplicaId]| {
                 voters.is_empty() || self.count_sound(group, leading, voters) > voters.len() / 2
-            })
+            };
+            // A learner may have become a voter since its leader reported, on the strength of
+            // something that it said before it failed. So the planner must remove it first.
+            let is_sound = |it: &ReplicaId| {
+                self.running.contains(&(group, *it)) && !self.doubtful.contains(&it.node())
+            };
+            has_majority(voters) && has_majority(outgoing) && learners.iter().all(is_sound)
         })
     }
 }
@@ -314,4 +323,25 @@ fn describe_stalls(status: &Status) -> String {
     let more = (status.stalled.len() > MAX_NAMED).then(|| "and more".to_string());
     let list = named.chain(more).collect::<Vec<_>>().join("; ");
     format!("{} of {} shards commit nothing ({list})", status.shards.stalled, status.shards.total)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stopped_learner_may_be_needed_until_it_has_been_removed() {
+        let [voter, learner] = [1, 2].map(|node| ReplicaId::new(NodeId(node), 0));
+        let has_sound_majority = |learners: &[ReplicaId]| {
+            let membership =
+                Membership { voters: vec![voter], outgoing: vec![], learners: learners.into() };
+            let leading = Leading { membership, caught_up: vec![voter], ..Leading::default() };
+            let mut census = Census::default();
+            census.running.insert((GroupId::MAP, voter));
+            census.leaders.insert(GroupId::MAP, (voter.node(), &leading));
+            census.has_sound_majority(GroupId::MAP)
+        };
+        assert!(!has_sound_majority(&[learner]));
+        assert!(has_sound_majority(&[]));
+    }
 }

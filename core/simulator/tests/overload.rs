@@ -1,5 +1,5 @@
 //! The overload check, for every build. `simulate run --overload` also has the hot-key patterns,
-//! some of which do not yet keep 80% of their goodput: see `journal/simulated-work.md`.
+//! two of which do not yet recover in time: see `journal/simulated-work.md`.
 
 use tallyport_simulator::simulate_overload;
 
