@@ -635,5 +635,5 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 
 - **Symptom.** Seed 5002829. A cluster was growing from one node to two, and the shard map's group never had a leader again. No data was lost.
 - **Cause.** The newcomer acknowledged its snapshot, found damage, and asked whether the cluster could do without it. The roll call still listed it as a learner, but the leader was already promoting it.
-- **Fix.** No node may set its files aside while any group has a learner that is stopped or damaged. The planner removes such a learner first.
-- **Test.** `a_stopped_learner_may_be_needed_until_it_has_been_removed`.
+- **Fix.** The roll call counts a stopped or damaged learner as a missing voter. A first fix waited for every such learner to be removed, but the planner keeps one for which it has no other place, so a node with an old disk waited for ever (seed 6001788).
+- **Test.** `a_stopped_learner_counts_as_a_voter_that_is_missing`.

@@ -95,15 +95,16 @@ impl<'a> Census<'a> {
     fn has_sound_majority(&self, group: GroupId) -> bool {
         self.leader(group).is_some_and(|(_, leading)| {
             let Membership { voters, outgoing, learners } = &leading.membership;
-            let has_majority = |voters: &[ReplicaId]| {
-                voters.is_empty() || self.count_sound(group, leading, voters) > voters.len() / 2
-            };
             // A learner may have become a voter since its leader reported, on the strength of
-            // something that it said before it failed. So the planner must remove it first.
-            let is_sound = |it: &ReplicaId| {
-                self.running.contains(&(group, *it)) && !self.doubtful.contains(&it.node())
+            // something that it said before it failed. So an unsound one counts as a voter.
+            let is_sound = |it: &&ReplicaId| {
+                self.running.contains(&(group, **it)) && !self.doubtful.contains(&it.node())
             };
-            has_majority(voters) && has_majority(outgoing) && learners.iter().all(is_sound)
+            let unsound_learners = learners.iter().filter(|it| !is_sound(it)).count();
+            [voters, outgoing].into_iter().all(|voters| {
+                let size = voters.len() + unsound_learners;
+                voters.is_empty() || self.count_sound(group, leading, voters) > size / 2
+            })
         })
     }
 }
@@ -330,7 +331,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_stopped_learner_may_be_needed_until_it_has_been_removed() {
+    fn a_stopped_learner_counts_as_a_voter_that_is_missing() {
         let [voter, learner] = [1, 2].map(|node| ReplicaId::new(NodeId(node), 0));
         let has_sound_majority = |learners: &[ReplicaId]| {
             let membership =
