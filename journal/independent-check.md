@@ -196,3 +196,54 @@ It also read four changes to tests. It planted no faults in them.
 | A probe accepts any refusal of `ASYNC TTL` | The old one was wrong, since `ASYNC` takes no `TTL`. As strict about leaks, though it could name the error. That is the same for a permitted key and a forbidden one. |
 | `a_leader_whose_log_stalls_does_not_wait_for_its_heir` (878123b) | As strict as the older story was: the same stall and 1.5 s, with heirs never ready. It rules out a wait of 4 s, but perhaps not one of 0.4 s. |
 | `a_deletion_too_large_for_one_entry_is_refused_whole` deletes five hashes, not one (2022aed) | As strict: the same 600 rows and refusal, and all five must stay whole. The old case is now meant to succeed. |
+
+## The fourth check, after the work on overload and slow nodes
+
+One checker wrote a new recorder from the documents alone and ran it five times. A second, who wrote neither it nor Tallyport, reviewed it and ran it again.
+**No run showed a lost commit or a wrong answer. No run passed either: promise 4 failed in all but one, and that one failed for the recorder's own reasons.**
+
+Five nodes hold 16 shards on one machine. Clients send 1,500 operations a second, or up to 30,000 in an overload, many of them on eight hot counters, over plain,
+pipelined and `ASYNC` connections. There are up to 21 phases: kills, pauses, cut links, lost majorities, and empty, old and damaged disks. Then all nodes are killed
+and restarted, and the recorder asks for the IDs and reads the keys. The record is checked for the five promises, strict serializability, refusals without effect,
+true reasons for aborts, a reply within 3 s, and recovery without an operator. From run 6 on, each run caught all twelve faults that were planted in copies of its record.
+
+| run | commit | seed | operations | failed checks of "other shards serve" | a reply within 3 s |
+|--:|---|--:|--:|--:|---|
+| 1 | "Document slow nodes and events" | 1 | 633,092 | 272 | held on plain connections |
+| 2 | "Say that a node's own large transfers do not make it slow" | 1 | 983,064 | 2 | held |
+| 3 | the same | 2 | 882,329 | 4 | **failed 293 times** |
+| 4 | "Document admission control, the lock table and counter delegation" | 1 | 1,013,135 | 59 | unsure |
+| 5 | "Limit the edits of large strings that a shard has under way" | 1 | 1,407,186 | 0 | unsure |
+| 6 | "Let a simulated link that is no longer choked deliver its backlog" | 1 | 1,588,282 | 85 | unsure |
+| 7 | "Find a node that loses packets from TCP's retransmissions" | 1 | 1,630,380 | 165 | held |
+| 8 | "Record slow nodes, overload, stalls and power loss on nine machines" | 2 | 1,369,669 | 156 | unsure |
+
+"Unsure" means that some replies were late, but by no more than the recorder itself had stalled. Other work shared the cores, most heavily in runs 1 to 6.
+Runs 2 to 5 used a weaker check (below), so their counts are too low. Run 5 also failed promises 1 and 3, because the recorder ran out of time before asking for
+133,473 IDs. When the same nodes were asked for the 2,125 of those that could have committed, the values agreed. In runs 6 to 8 every ID was asked for, and every other check held.
+
+### What it found
+
+- **A transaction on hot counters can get `UNKNOWN` although every shard has a majority.** It reaches the coordinator's deadline of 2.25 s. In samples of `SLOWLOG` from all phases,
+  the longest stage of most slow `UNKNOWN` replies was the wait for a lock. "Answer OVERLOADED when a request's time ran out in a queue" made it rarer, but did not end it:
+  before any fault it happened 11 times in run 6, twice in run 7, and never in run 8. The `UNAVAILABLE` replies that earlier runs counted against promise 4 did not recur in runs 6 to 8.
+- **A pipeline of contended commands drains slowly after an overload.** In runs 6, 7 and 8, 84, 164 and 156 requests sent 5 s or more into another node's pause got no reply, because the client
+  hung up on 8 s of backlog. The eight connections examined were still answering, 43 to 93 commands in those 8 s, with single waits of up to 2.1 s. This is not fixed.
+- **Some replies took more than 3 s:** up to 4.6 s in run 3, on starved cores. In runs 6 and 8, 87 and 212 took up to 3.4 and 4.1 s under overload, and the record cannot say whether a node or the recorder was late.
+
+### Changes to the check
+
+The first checker changed the check twice after failures. The second found that **neither change was as strict as before**, and corrected both before run 6. Nobody else has read the corrections.
+
+| change | correction |
+|---|---|
+| After run 1, promise 4 excused requests on a pipeline that the recorder had hung up on, and failures from half a second before the next fault. The 3 s bound was extended to pipelines, but "unsure" passed. | Hanging up counts again. A failure is excused only if it came after the next fault began. "Unsure" fails the run. |
+| After run 5, refused IDs that the last pass did not reach in 50 s were only noted. | The pass has 240 s, and every ID must give its outcome after the last restart. |
+
+The first checker also appended three phases. The second changed no workload, fault or seed, but read each node's `SLOWLOG` every two seconds.
+
+### Not covered
+
+The commits after the last run in the table, among them "Keep a damaged node's files while it may be becoming a voter" and "Count a failed learner as a missing voter, instead of waiting for its removal".
+The release build, separate machines, power loss and failed syncs (the data was in memory), full or stalled disks, clock jumps, one-way, lossy or slow links, the eviction of slow nodes,
+`WATCH`, expiry, snapshots, `SCAN`, backups, `recover`, retention, changes of membership, bounds on memory, the 3 s bound under `ASYNC`, and any figure of speed.
