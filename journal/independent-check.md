@@ -217,18 +217,19 @@ true reasons for aborts, a reply within 3 s, and recovery without an operator. F
 | 6 | "Let a simulated link that is no longer choked deliver its backlog" | 1 | 1,588,282 | 85 | unsure |
 | 7 | "Find a node that loses packets from TCP's retransmissions" | 1 | 1,630,380 | 165 | held |
 | 8 | "Record slow nodes, overload, stalls and power loss on nine machines" | 2 | 1,369,669 | 156 | unsure |
+| 9 | "Count a failed learner as a missing voter, instead of waiting for its removal" | 2 | 1,523,299 | 146 | held |
 
 "Unsure" means that some replies were late, but by no more than the recorder itself had stalled. Other work shared the cores, most heavily in runs 1 to 6.
 Runs 2 to 5 used a weaker check (below), so their counts are too low. Run 5 also failed promises 1 and 3, because the recorder ran out of time before asking for
-133,473 IDs. When the same nodes were asked for the 2,125 of those that could have committed, the values agreed. In runs 6 to 8 every ID was asked for, and every other check held.
+133,473 IDs. When the same nodes were asked for the 2,125 of those that could have committed, the values agreed. In runs 6 to 9 every ID was asked for, and every other check held.
 
 ### What it found
 
 - **A transaction on hot counters can get `UNKNOWN` although every shard has a majority.** It reaches the coordinator's deadline of 2.25 s. In samples of `SLOWLOG` from all phases,
   the longest stage of most slow `UNKNOWN` replies was the wait for a lock. "Answer OVERLOADED when a request's time ran out in a queue" made it rarer, but did not end it:
-  before any fault it happened 11 times in run 6, twice in run 7, and never in run 8. The `UNAVAILABLE` replies that earlier runs counted against promise 4 did not recur in runs 6 to 8.
-- **A pipeline of contended commands drains slowly after an overload.** In runs 6, 7 and 8, 84, 164 and 156 requests sent 5 s or more into another node's pause got no reply, because the client
-  hung up on 8 s of backlog. The eight connections examined were still answering, 43 to 93 commands in those 8 s, with single waits of up to 2.1 s. This is not fixed.
+  before any fault it happened 12 times in run 6, twice in run 7, never in run 8, and at least once in run 9. The `UNAVAILABLE` replies that earlier runs counted against promise 4 did not recur in runs 6 to 9.
+- **A pipeline of contended commands drains slowly after an overload.** In runs 6 to 9, 84, 164, 156 and 144 requests sent 5 s or more into another node's pause got no reply, because the client
+  hung up on 8 s of backlog. So did two during a cut link in run 9. The eight connections examined were still answering, 43 to 93 commands in those 8 s, with single waits of up to 2.1 s. This is not fixed.
 - **Some replies took more than 3 s:** up to 4.6 s in run 3, on starved cores. In runs 6 and 8, 87 and 212 took up to 3.4 and 4.1 s under overload, and the record cannot say whether a node or the recorder was late.
 
 ### Changes to the check
@@ -244,6 +245,5 @@ The first checker also appended three phases. The second changed no workload, fa
 
 ### Not covered
 
-The commits after the last run in the table, among them "Keep a damaged node's files while it may be becoming a voter" and "Count a failed learner as a missing voter, instead of waiting for its removal".
 The release build, separate machines, power loss and failed syncs (the data was in memory), full or stalled disks, clock jumps, one-way, lossy or slow links, the eviction of slow nodes,
 `WATCH`, expiry, snapshots, `SCAN`, backups, `recover`, retention, changes of membership, bounds on memory, the 3 s bound under `ASYNC`, and any figure of speed.
