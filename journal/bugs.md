@@ -637,3 +637,8 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** The newcomer acknowledged its snapshot, found damage, and asked whether the cluster could do without it. The roll call still listed it as a learner, but the leader was already promoting it.
 - **Fix.** The roll call counts a stopped or damaged learner as a missing voter. A first fix waited for every such learner to be removed, but the planner keeps one for which it has no other place, so a node with an old disk waited for ever (seed 6001788).
 - **Test.** `a_stopped_learner_counts_as_a_voter_that_is_missing`.
+
+## Not yet fixed: a leaving machine that loses its disk
+
+- **Symptom.** Seed 5000577, at `817b74f`. A machine lost its disk and rejoined under a new name just as its decommission finished. `status` then listed a member that was down and had no replicas. No data was at stake.
+- **Cure for now.** Decommission that address again.
