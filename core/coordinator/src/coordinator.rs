@@ -476,7 +476,12 @@ impl Coordinator {
             return Progress::Waiting;
         }
         let late = clock.now() - call.submitted >= world.tuning.deadline;
-        call.task.poll(late, call.task_permit.is_some(), world, clock)
+        let has_permit = call.task_permit.is_some();
+        let progress = call.task.poll(late, has_permit, world, clock);
+        // It would be granted the permit and polled again, without end.
+        let asks_again = has_permit && matches!(progress, Progress::NeedsPermit(..));
+        assert!(!asks_again, "a task asks for the permit that it has");
+        progress
     }
 
     /// Gives a task the permit or a place in the queue for it. If neither, it has to give up.

@@ -145,7 +145,7 @@ impl Write {
     ) -> Progress {
         let now = clock.now();
         if let Some((_, read)) = &mut self.unproven_failure {
-            let progress = read.poll(late, false, world, clock);
+            let progress = read.poll(late, admitted, world, clock);
             return self.judge_failure(progress, world);
         }
         // The time after this is kept for hearing from the anchor, so that an overloaded
