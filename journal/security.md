@@ -94,3 +94,20 @@ Six faults were planted. Four were caught by the real-process tests: a client's 
 was saved, `OUTCOME` unchecked, and admin pages open to any user. Two were not. A planner that took stale editions slipped through a race of
 three editors, so placement has a story that forces it. Hashing on the worker made the flood test hang and not fail, so that test now asks
 which threads used the CPU.
+
+## Memory that anyone could take
+
+Eighty connections that never logged in stopped every large write on a secure node. Each announced an argument of 1 MiB and then sent a byte every 40 ms.
+Memory was set aside for the length that was announced, while the limit on such a connection counted only the bytes that had arrived. Now the announced length counts,
+and such a connection never joins the queue of large requests. Reading the code for the same mistake found two more: such a connection could have 32 MiB of input read ahead
+by not taking its replies, and enough small ones could push a node over its budget, which then closed the *largest* connection, a user's.
+
+On the peer port, the fragments of a message were gathered without a bound, and one connection took a node to four times its `--memory`.
+
+| option | verdict |
+|---|---|
+| A largest message for each link | More links defeat it. |
+| A budget for the node, closing the largest holder | Large messages that really compete would each be cut off just before their end, and the small messages on their links with them. |
+| **A budget for the node, dropping the message that does not fit** | Chosen. The link stays, senders already resend what a full queue drops, and the last message standing always fits. |
+
+Unfinished frames have a budget of their own, so that large messages cannot keep a heartbeat out ([`receive_budget.rs`](../shell/server/src/peers/receive_budget.rs)).

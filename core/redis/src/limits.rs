@@ -37,7 +37,8 @@ pub const MAX_PASSWORDS: usize = 4;
 pub const MAX_PATTERNS: usize = 32;
 /// A connection is closed when it has failed to log in this often.
 pub const MAX_FAILED_LOGINS: u8 = 3;
-/// One that has not logged in is closed if it sends a longer command.
+/// One that has not logged in is closed if it begins a longer command. This also bounds how much of
+/// its input is read ahead, and how much of its output may be unsent.
 pub const MAX_STRANGER_BYTES: usize = 16 << 10;
 
 /// A session compiles no further ahead while its queued commands and held replies take this much.

@@ -101,10 +101,16 @@ impl Session {
                 Err(error) => self.respond(Response::Refused(error.0.into_owned())),
             }
         }
-        self.client.closing |= self.client.access.user_name().is_none()
+        // The length that a command announces counts, so no memory is ever set aside for this one.
+        self.client.closing |= !self.is_logged_in()
             && self.parser.is_starved()
-            && self.parser.backlog() > MAX_STRANGER_BYTES;
+            && self.parser.announced_bytes() > MAX_STRANGER_BYTES;
         None
+    }
+
+    /// Whether the connection acts as some user. Until it does, it is allowed very little memory.
+    pub fn is_logged_in(&self) -> bool {
+        self.client.access.user_name().is_some()
     }
 
     fn next_call(&mut self) -> Option<Call> {
@@ -242,8 +248,11 @@ impl Session {
 
     /// Whether to read from the client. Ask again after each [`Session::poll`].
     pub fn wants_input(&self) -> bool {
-        let room =
-            if self.is_output_full() { MAX_STALLED_INPUT_BYTES } else { MAX_READ_AHEAD_BYTES };
+        let room = match self.is_logged_in() {
+            false => MAX_STRANGER_BYTES,
+            true if self.is_output_full() => MAX_STALLED_INPUT_BYTES,
+            true => MAX_READ_AHEAD_BYTES,
+        };
         // A large command runs when the pipeline is empty, and until then it waits in the socket.
         let is_early = self.is_pipelining() && self.parser.large_command().is_some();
         let is_needed = self.parser.is_starved() && !is_early;
@@ -265,7 +274,7 @@ impl Session {
 
     /// If a large command is arriving: how many of its bytes are here, and at least how many are not.
     pub fn large_command(&self) -> Option<(usize, usize)> {
-        self.parser.large_command().filter(|_| !self.is_pipelining())
+        self.parser.large_command().filter(|_| !self.is_pipelining() && self.is_logged_in())
     }
 
     /// The bytes of the large commands that have been run or queued since this was last asked.
@@ -338,7 +347,8 @@ impl Session {
     }
 
     fn is_output_full(&self) -> bool {
-        self.output().len() >= MAX_UNSENT_BYTES
+        let limit = if self.is_logged_in() { MAX_UNSENT_BYTES } else { MAX_STRANGER_BYTES };
+        self.output().len() >= limit
     }
 }
 

@@ -162,6 +162,35 @@ fn a_stranger_can_greet_with_a_password_and_cannot_hoard() {
 }
 
 #[test]
+fn a_connection_that_has_not_logged_in_is_closed_for_announcing_a_large_argument() {
+    let mut rig = Rig::with("+@all");
+    rig.say("ACL SETUSER default off; RESET");
+    rig.session.receive(b"*2\r\n$4\r\nAUTH\r\n$1048576\r\nx");
+    assert!(rig.session.poll().is_none() && rig.session.is_finished());
+    assert_eq!(rig.session.large_command(), None);
+}
+
+#[test]
+fn a_large_write_may_be_pipelined_behind_a_login() {
+    let mut rig = Rig::with("+@all ~*");
+    rig.say("ACL SETUSER default off; RESET");
+    rig.session.receive(b"AUTH ann pw\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048576\r\n");
+    assert_eq!(rig.say("x"), "+OK");
+    assert!(rig.session.large_command().is_some() && !rig.session.is_finished());
+}
+
+#[test]
+fn a_connection_that_has_not_logged_in_cannot_pile_up_input_or_replies() {
+    let mut rig = Rig::with("+@all");
+    rig.say("ACL SETUSER default off; RESET");
+    while rig.session.wants_input() {
+        rig.session.receive("PING\r\n".repeat(1000).as_bytes());
+        assert!(rig.session.poll().is_none());
+    }
+    assert!(rig.session.buffered_bytes() < 100 << 10);
+}
+
+#[test]
 fn only_an_admin_reaches_backups_and_retention_and_only_a_reader_of_all_keys_pins() {
     let mut rig = Rig::with("+@read +@write ~*");
     // The last is a well-formed order to report the retention.

@@ -59,7 +59,7 @@ pub fn live(config: &Config, files: &mut DataFiles, door: &mut Door) -> Result<E
     let shared = Arc::new(Shared {
         config: config.clone(),
         born: Instant::now(),
-        roster: Arc::new(Roster::new(name, config.peer_advertise.clone())),
+        roster: Arc::new(Roster::new(name, config.peer_advertise.clone(), config.memory)),
         copying: CopyBudget::new(config.copy_rate, chunk_bytes),
         disk,
         clients: Arc::new(ClientLoad::new(config.threads, shares.clients)),

@@ -119,6 +119,14 @@ impl Parser {
         (self.backlog() + missing >= LARGE_COMMAND_BYTES).then_some((self.backlog(), missing))
     }
 
+    /// The bytes that are waiting, and those that the unfinished argument has announced.
+    pub fn announced_bytes(&self) -> usize {
+        match self.state {
+            State::Body { length, .. } => self.backlog().max(self.cursor - self.start + length),
+            _ => self.backlog(),
+        }
+    }
+
     pub fn take_large_bytes(&mut self) -> usize {
         std::mem::take(&mut self.large_bytes).min(MAX_REQUEST_BYTES)
     }

@@ -56,6 +56,8 @@ const LARGE_REQUESTS_DIVISOR: usize = 4;
 /// The connections that are pipelining share this fraction of it for the commands that they have
 /// compiled ahead. It is small because each keeps what it has compiled while its share shrinks.
 const PIPELINES_DIVISOR: usize = 16;
+/// When memory is short, the connections that have not logged in may keep this fraction of it.
+const UNAUTHENTICATED_DIVISOR: usize = 16;
 /// A ticket is a count of calls, then 8 bits for the worker, then these for the connection.
 const KEY_BITS: u32 = 24;
 
@@ -495,11 +497,7 @@ impl Clients {
             if self.load.buffered.load(Relaxed) <= self.load.max_buffered {
                 return;
             }
-            let share = self.load.max_buffered / self.load.total_connections().max(1);
-            let holdings = self.connections.iter().map(|(key, client)| (client.buffered, key));
-            let Some((bytes, key)) = holdings.max().filter(|&(bytes, _)| bytes > share) else {
-                return;
-            };
+            let Some((bytes, key)) = self.next_to_evict() else { return };
             self.evicted += 1;
             if self.evicted.is_power_of_two() {
                 let so_far = self.evicted;
@@ -507,6 +505,23 @@ impl Clients {
             }
             self.close(key);
         }
+    }
+
+    /// The connection to close for want of memory, and how much it holds. Those that have not logged
+    /// in go first if they hold much together, or enough of them could have any user closed.
+    fn next_to_evict(&self) -> Option<(usize, usize)> {
+        let holdings = |is_logged_in| {
+            let all = self.connections.iter();
+            let chosen = all.filter(move |(_, it)| it.session.is_logged_in() == is_logged_in);
+            chosen.map(|(key, it)| (it.buffered, key))
+        };
+        let allowed =
+            self.load.max_buffered / UNAUTHENTICATED_DIVISOR / self.load.connections.len();
+        if holdings(false).map(|(bytes, _)| bytes).sum::<usize>() > allowed {
+            return holdings(false).max();
+        }
+        let share = self.load.max_buffered / self.load.total_connections().max(1);
+        holdings(true).max().filter(|&(bytes, _)| bytes > share)
     }
 
     fn add_to_rotation(&mut self, key: usize) {

@@ -250,6 +250,22 @@ fn a_large_request_that_waits_too_long_is_refused_and_its_connection_goes_on() {
 }
 
 #[test]
+fn connections_that_have_not_logged_in_are_closed_before_a_user_with_a_large_request() {
+    let mut node = Node::new(CLIENT_MEMORY);
+    let user = node.connect();
+    node.clients.policy = Arc::new(Policy { users: Default::default(), ..Policy::default() });
+    let unfinished = format!("*2\r\n$4\r\nAUTH\r\n$16000\r\n{}", "x".repeat(15_999));
+    let mut others: Vec<_> = (0..230).map(|_| node.connect()).collect();
+    others.iter_mut().for_each(|other| other.write_all(unfinished.as_bytes()).unwrap());
+    while node.clients.buffered < others.len() * unfinished.len() {
+        node.turn(Instant(0));
+    }
+    let _user = converse(user, large_set());
+    node.await_call(Instant(0));
+    assert!(node.clients.evicted > 0);
+}
+
+#[test]
 fn a_client_that_stops_in_the_middle_of_a_large_request_holds_up_no_other() {
     let mut node = Node::new(CLIENT_MEMORY);
     let mut stalled = node.connect();

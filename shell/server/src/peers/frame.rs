@@ -102,6 +102,11 @@ impl Inbound {
         Ok(())
     }
 
+    /// The memory that is held, which may be more than the bytes that wait.
+    pub fn memory(&self) -> usize {
+        self.0.capacity()
+    }
+
     pub fn trim(&mut self) {
         self.0.shrink_to_fit();
     }

@@ -15,6 +15,7 @@ use tallyport_model::{ClusterId, HashMap, NodeId, codec};
 use super::{
     Fault, Lane,
     frame::{self, Frame, Inbound, Outbound},
+    receive_budget::ReceiveBudget,
 };
 use crate::socket::Socket;
 
@@ -48,6 +49,11 @@ pub struct Roster {
     addresses: RwLock<HashMap<NodeId, PeerAddress>>,
     /// The size of `addresses`, which is wanted for every envelope.
     known: AtomicUsize,
+    /// For unfinished frames. It is apart from that for fragments, so that large messages cannot
+    /// keep small ones from arriving.
+    pub(super) frame_budget: ReceiveBudget,
+    /// For the fragments of unfinished large messages.
+    pub(super) fragment_budget: ReceiveBudget,
 }
 
 struct PeerAddress {
@@ -60,9 +66,12 @@ struct PeerAddress {
 }
 
 impl Roster {
-    pub fn new(node: NodeId, address: String) -> Roster {
+    /// `memory` is the whole node's, of which its links may take a part.
+    pub fn new(node: NodeId, address: String, memory: usize) -> Roster {
         let (cluster, addresses, known) = Default::default();
-        Roster { node, address, cluster, addresses, known }
+        let frame_budget = ReceiveBudget::for_node_with(memory);
+        let fragment_budget = ReceiveBudget::for_node_with(memory);
+        Roster { node, address, cluster, addresses, known, frame_budget, fragment_budget }
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {

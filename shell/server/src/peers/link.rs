@@ -12,6 +12,7 @@ use super::{
     frame::{Inbound, Kind, MAX_PAYLOAD},
     handshake::Guest,
     lanes::Spacing,
+    receive_budget::{Reassembly, Reservation},
     send_queue::SendQueue,
 };
 use crate::socket::Socket;
@@ -36,8 +37,9 @@ pub struct Link {
     pub listed_to_read: bool,
     pub listed_to_flush: bool,
     inbound: Inbound,
+    inbound_memory: Reservation,
     /// The fragments so far of the large message that is arriving.
-    fragments: Vec<u8>,
+    fragments: Reassembly,
     outbound: SendQueue,
     spacing: Spacing,
     /// Whether there is a Raft message among what is unsent.
@@ -63,7 +65,8 @@ impl Link {
         Link {
             socket: None,
             outbound: SendQueue::new(roster.greet(target.node(), lane)),
-            fragments: Vec::new(),
+            inbound_memory: roster.frame_budget.empty_reservation(),
+            fragments: Reassembly::new(&roster.fragment_budget),
             dialled: Some(target),
             peer: None,
             address,
@@ -85,7 +88,8 @@ impl Link {
         Link {
             socket: Some(socket),
             outbound: SendQueue::new(roster.greet(Some(hello.from), hello.lane)),
-            fragments: Vec::new(),
+            inbound_memory: roster.frame_budget.empty_reservation(),
+            fragments: Reassembly::new(&roster.fragment_budget),
             dialled: None,
             peer: Some(hello.from),
             address: hello.address,
@@ -164,9 +168,10 @@ impl Link {
             }
             roster.admit(&frame)?;
             if frame.kind != Kind::Messages {
-                self.fragments.extend_from_slice(frame.payload);
-                if frame.kind == Kind::LastFragment {
-                    let encoded = std::mem::take(&mut self.fragments);
+                self.fragments.push(frame.payload);
+                if frame.kind == Kind::LastFragment
+                    && let Some(encoded) = self.fragments.finish()
+                {
                     deliver(codec::decode(&encoded).map_err(|_| Fault::Garbage)?);
                 }
                 delivered = true;
@@ -178,6 +183,9 @@ impl Link {
             }
             Ok(())
         })?;
+        if !self.inbound_memory.resize(self.inbound.memory()) {
+            return Err(Fault::OutOfMemory);
+        }
         if !fresh.is_empty() {
             (self.waiting_since, self.last_heard) = (None, now);
         }
@@ -197,6 +205,7 @@ impl Link {
     pub fn trim_if_quiet(&mut self, now: Instant) {
         if now - self.last_heard >= QUIET_AFTER && !self.has_backlog() && self.inbound.is_empty() {
             self.inbound.trim();
+            self.inbound_memory.resize(0);
             self.outbound.trim();
         }
     }

@@ -10,6 +10,7 @@ mod handshake;
 mod lanes;
 mod link;
 mod probe;
+mod receive_budget;
 mod send_queue;
 #[cfg(test)]
 mod tests;
@@ -62,6 +63,8 @@ pub enum Fault {
     OtherNode { wanted: NodeId, found: NodeId },
     #[error("refused: {0}")]
     Refused(String),
+    #[error("too many links hold unfinished frames")]
+    OutOfMemory,
     #[error("no answer")]
     Silent,
     #[error("idle")]

@@ -25,7 +25,7 @@ fn greet(address: &str, tls: Option<&NodeTls>) -> Result<NodeId, Fault> {
     let mut socket = Socket::new(TcpStream::connect(resolve(address)?)?).through(tunnel);
     socket.register(poll.registry(), Token(0))?;
 
-    let roster = Roster::new(NOBODY, String::new());
+    let roster = Roster::new(NOBODY, String::new(), 0);
     let (mut greeting, mut peer) = (roster.greet(None, Lane::FOR_STRANGERS), Stranger::new(socket));
     let deadline = Instant::now() + ANSWER_WITHIN;
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {

@@ -32,7 +32,7 @@ impl End {
         let (poll, listener) = (Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         listener.set_nonblocking(true).unwrap();
         let roster =
-            Arc::new(Roster::new(NodeId(node), listener.local_addr().unwrap().to_string()));
+            Arc::new(Roster::new(NodeId(node), listener.local_addr().unwrap().to_string(), 0));
         roster.join(ClusterId(cluster));
         let peers = Peers::new(roster.clone(), poll.registry().try_clone().unwrap(), None, drop);
         let (strangers, refusals, received, now) = Default::default();
@@ -303,4 +303,61 @@ fn a_node_that_cannot_dial_answers_no_ping_and_says_so() {
     b.send(1, 2);
     run_until(&mut a, &mut b, |_, b| b.peers.failed_dials == [NodeId(1)]);
     assert!(a.received.is_empty());
+}
+
+/// Connects to `end` as node 1, and sends `bytes` behind the greeting while `end` takes its turns.
+fn send_raw(end: &mut End, bytes: Vec<u8>) -> std::net::TcpStream {
+    use std::io::Write;
+    let mut stream = std::net::TcpStream::connect(end.address()).unwrap();
+    let writer = std::thread::spawn(move || {
+        let mut greeting = Roster::new(NodeId(1), String::new(), 0).greet(None, Lane::PING);
+        greeting.flush(None, |greeting| stream.write(greeting)).unwrap();
+        // The other end may close the link.
+        _ = stream.write_all(&bytes);
+        stream
+    });
+    while !writer.is_finished() {
+        end.turn();
+    }
+    (0..5).for_each(|_| end.turn());
+    writer.join().unwrap()
+}
+
+/// The frames of `mib` fragments of 1 MiB, and whatever `then` adds.
+fn fragments(mib: usize, then: impl FnOnce(&mut frame::Outbound)) -> Vec<u8> {
+    let (mut outbound, mut wire) = (frame::Outbound::default(), Vec::new());
+    (0..mib).for_each(|_| outbound.push_fragment(&vec![0; 1 << 20], false, None));
+    then(&mut outbound);
+    outbound.flush(None, |bytes| io::Write::write(&mut wire, bytes)).unwrap();
+    wire
+}
+
+#[test]
+fn a_message_that_outgrows_the_nodes_budget_is_dropped_and_its_link_goes_on() {
+    let mut end = End::new(2, 7);
+    end.read_size = 1 << 20;
+    let first = send_raw(&mut end, fragments(50, |_| {}));
+    let next = end.envelope(2, 9);
+    let _second = send_raw(
+        &mut end,
+        fragments(50, |outbound| {
+            outbound.push_fragment(&[0], true, None);
+            outbound.push(&next, None);
+        }),
+    );
+    let mut other = End::new(3, 7);
+    run_until(&mut end, &mut other, |end, _| end.received == [9]);
+    assert_eq!(end.roster.fragment_budget.used(), 50 << 20);
+    drop(first);
+    run_until(&mut end, &mut other, |end, _| end.roster.fragment_budget.used() == 0);
+}
+
+#[test]
+fn links_with_unfinished_frames_are_closed_once_they_hold_too_much_together() {
+    let mut end = End::new(2, 7);
+    end.read_size = 1 << 20;
+    let mut unfinished = fragments(1, |_| {});
+    unfinished.pop();
+    let _streams: Vec<_> = (0..100).map(|_| send_raw(&mut end, unfinished.clone())).collect();
+    run_until(&mut end, &mut End::new(3, 7), |end, _| end.peers.links.len() <= 72);
 }
