@@ -184,6 +184,9 @@ pub struct Options {
     /// The budget for reads' p99
     #[arg(long, help_heading = "Measuring", value_name = "MS", default_value_t = 5.0)]
     pub read_budget: f64,
+    /// check: ask about one acknowledged ID in this many, chosen at random, and say so
+    #[arg(long, help_heading = "Measuring", value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub sample: u32,
     /// Server processes on this machine whose CPU, memory and disk writes to report (Linux)
     #[arg(long, help_heading = "Measuring", value_name = "PID", value_delimiter = ',')]
     pub server_pids: Vec<u32>,

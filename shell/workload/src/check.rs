@@ -2,10 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{
-        Mutex,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -27,9 +24,9 @@ pub fn check<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options)
     let economy = E::new(dataset, options);
     let mut findings = Findings::new(options.json);
     let mut promises = Promises::default();
-    let acknowledged = AtomicU64::new(0);
+    let mut ids = IdCounts::default();
     // IDs come first, since asking settles those in doubt: nothing can land while the rest is read.
-    findings.add("IDs", ask_outcomes(cluster, &dataset, options, &mut promises, &acknowledged));
+    findings.add("IDs", ask_outcomes(cluster, &dataset, options, &mut promises, &mut ids));
     // Sums cannot be divided, so they fall to the first of those who share a check.
     if options.share.index == 0 {
         findings.add("coins", sum_coins(&economy, cluster).and_then(conserved));
@@ -42,7 +39,8 @@ pub fn check<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options)
         let result = json!({
             "workload": dataset.workload,
             "ok": failure.is_none(),
-            "acknowledged": acknowledged.into_inner(),
+            "acknowledged": ids.acknowledged,
+            "confirmed": ids.confirmed,
             "findings": findings.list,
         });
         say(result);
@@ -85,6 +83,13 @@ fn conserved((found, loaded): (i64, i64)) -> Result<String> {
     Ok(format!("{} coins, exactly as loaded", HumanCount(found as u64)))
 }
 
+/// How many commits the records hold, and how many of them the cluster has confirmed.
+#[derive(Clone, Copy, Default)]
+struct IdCounts {
+    acknowledged: u64,
+    confirmed: u64,
+}
+
 /// What `OUTCOME` must say about a recorded ID.
 enum Expected {
     Committed(Serials),
@@ -97,51 +102,55 @@ fn ask_outcomes(
     dataset: &Dataset,
     options: &Options,
     promises: &mut Promises,
-    acknowledged: &AtomicU64,
+    ids: &mut IdCounts,
 ) -> Result<String> {
     let directory = record::directory(dataset, options);
     let records = Record::all_in(&directory)?;
     let recorded: BTreeSet<u64> = records.iter().map(Record::run).collect();
     let entries = Record::all_in(&directory)?.into_iter().flatten().count();
 
-    let (serials, sold_out) = (Mutex::new(&mut promises.serials), &mut promises.sold_out);
-    let questions = records
-        .into_iter()
-        .flat_map(|record| std::iter::repeat(record.series).zip(record))
-        .take(entries)
-        .filter_map(|(series, entry)| match entry {
-            Entry::Committed(id, serials) => Some((series.spell(id), Expected::Committed(serials))),
-            Entry::InDoubt(id) => Some((series.spell(id), Expected::Anything)),
-            Entry::Refused(id) => Some((series.spell(id), Expected::Aborted)),
-            Entry::SoldOut { product } => {
-                sold_out.insert(product);
-                None
+    let (mut recorded_commits, confirmed) = (0, AtomicU64::new(0));
+    let questions = record::interleave(records).take(entries).filter_map(|(series, entry)| {
+        let (id, expected) = match entry {
+            Entry::Committed(id, serials) => {
+                recorded_commits += 1;
+                promises.serials.extend_from_slice(&serials);
+                rand::random_ratio(1, options.sample)
+                    .then_some((id, Expected::Committed(serials)))?
             }
-        });
+            Entry::InDoubt(id) => (id, Expected::Anything),
+            Entry::Refused(id) => (id, Expected::Aborted),
+            Entry::SoldOut { product } => {
+                promises.sold_out.insert(product);
+                return None;
+            }
+        };
+        Some((series.spell(id), expected))
+    });
     let ask = |(id, _): &(Word, Expected)| Command::new(&[b"OUTCOME", id]);
-    cluster.sweep(
-        "asking for outcomes",
-        Kind::Write,
-        questions,
-        ask,
-        |(id, expected), mut reply| {
-            let promised = match expected {
-                Expected::Committed(promised) => promised,
-                Expected::Anything => return reply.array().map(drop),
-                Expected::Aborted => {
-                    let refused = || format!("{} was only ever refused", id.escape_ascii());
-                    return confirm_aborted(reply).with_context(refused);
-                }
-            };
+    let hear = |(id, expected): (Word, Expected), mut reply: Reply| match expected {
+        Expected::Committed(promised) => {
             confirm(&promised, reply)
                 .with_context(|| format!("{} was acknowledged", id.escape_ascii()))?;
-            acknowledged.fetch_add(1, Relaxed);
-            serials.lock().expect("no holder panics").extend(promised);
+            confirmed.fetch_add(1, Relaxed);
             Ok(())
-        },
-    )?;
+        }
+        Expected::Anything => reply.array().map(drop),
+        Expected::Aborted => confirm_aborted(reply)
+            .with_context(|| format!("{} was only ever refused", id.escape_ascii())),
+    };
+    let asked =
+        cluster.with_async().sweep("asking for outcomes", Kind::Write, questions, ask, hear);
+    *ids = IdCounts { acknowledged: recorded_commits, confirmed: confirmed.into_inner() };
+    asked?;
 
-    let mut verdict = format!("all {} acknowledged are committed", acknowledged.load(Relaxed));
+    let IdCounts { acknowledged, confirmed } = *ids;
+    let mut verdict = match confirmed == acknowledged {
+        true => format!("all {acknowledged} acknowledged are committed"),
+        false => format!(
+            "a SAMPLE of {confirmed} of the {acknowledged} acknowledged are committed; the rest were not asked about"
+        ),
+    };
     let elsewhere =
         dataset.runs(cluster)?.iter().filter(|(run, _)| !recorded.contains(run)).count();
     if elsewhere > 0 {

@@ -7,6 +7,7 @@
 
 mod args;
 mod check;
+mod checkpoint;
 mod dataset;
 mod economy;
 mod findings;

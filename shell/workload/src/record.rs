@@ -4,6 +4,7 @@
 //! with it. It is flushed each second, and a generator that is killed leaves a usable beginning.
 
 use std::{
+    collections::VecDeque,
     fs::{self, File},
     io::{BufReader, BufWriter, Write},
     path::{Path, PathBuf},
@@ -134,6 +135,22 @@ impl Record {
     pub fn run(&self) -> u64 {
         self.series.run
     }
+}
+
+/// The entries of all the records, one from each in turn. Those of a run then come roughly in the
+/// order of their time, so that a node finds neighbouring receipts together.
+pub fn interleave(records: Vec<Record>) -> impl Iterator<Item = (Series, Entry)> + Send {
+    let mut records = VecDeque::from(records);
+    std::iter::from_fn(move || {
+        loop {
+            let mut record = records.pop_front()?;
+            if let Some(entry) = record.next() {
+                let series = record.series;
+                records.push_back(record);
+                return Some((series, entry));
+            }
+        }
+    })
 }
 
 impl Iterator for Record {

@@ -10,6 +10,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 
 use crate::{
     args::{Options, Surge},
+    checkpoint::Checkpoint,
     dataset::Dataset,
     economy::{Economy, Lane, Pace},
     generator::{Generator, RetryPolicy, Schedule},
@@ -31,9 +32,10 @@ pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -
     let surge_end = options.surge.map_or(0, Surge::end);
     ensure!(surge_end <= options.duration(), "the surge must end within --duration");
     let economy = E::new(dataset, options);
-    let disturbed =
-        dataset.runs(cluster)?.iter().any(|(_, share)| !share.is_apart_from(options.share));
-    economy.survey(cluster, options.share, disturbed)?;
+    let mut checkpoint = Checkpoint::new(cluster, &dataset, options)?;
+    if !checkpoint.read().is_some_and(|bytes| economy.resume(&bytes)) {
+        economy.survey(cluster, options.share, checkpoint.follows_a_run())?;
+    }
     let identity = rand::random();
     dataset.note_run(cluster, identity, options.share)?;
     let leaders = options.to_leaders.then(|| Leaders::follow(cluster)).transpose()?;
@@ -118,6 +120,9 @@ pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -
         }
         gathered
     })?;
+    if let Some(bytes) = economy.checkpoint(options.share) {
+        checkpoint.write(identity, &bytes);
+    }
     Ok(run)
 }
 

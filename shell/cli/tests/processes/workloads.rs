@@ -81,11 +81,18 @@ fn generators_share_a_run_and_a_later_run_finds_the_items_where_they_left_them()
     let merged = succeeds(merge);
     let later = &run_together(&cluster, &["peak --rate 300 --duration 3 --seed 1"])[0];
     assert_eq!((count(&merged, "aborted"), count(later, "aborted")), (0, 0));
+    // The first of these must not trust the checkpoint that it left before the run above. The
+    // second starts from the first's.
+    let again = "peak --rate 300 --duration 1 --share 0/2";
+    let again = [run_together(&cluster, &[again]), run_together(&cluster, &[again])].concat();
+    assert!(again.iter().all(|run| count(run, "aborted") == 0));
     let check = succeeds(cluster.workload("check peak"));
-    assert_eq!(
-        count(&check, "acknowledged"),
-        count(&merged, "committed") + count(later, "committed")
-    );
+    let runs = [&merged, later, &again[0], &again[1]];
+    let committed: u64 = runs.iter().map(|run| count(run, "committed")).sum();
+    assert_eq!((count(&check, "acknowledged"), count(&check, "confirmed")), (committed, committed));
+    let sampled = succeeds(cluster.workload("check peak --sample 10"));
+    assert!((1..committed / 2).contains(&count(&sampled, "confirmed")));
+    assert!(sampled["findings"][0]["detail"].as_str().unwrap().contains("SAMPLE"));
 }
 
 #[test]

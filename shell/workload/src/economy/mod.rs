@@ -57,6 +57,14 @@ pub trait Economy: Sized + Sync {
     fn survey(&self, _: &Cluster, _: Share, _disturbed: bool) -> Result<()> {
         Ok(())
     }
+    /// What a later run would otherwise have to survey, if this run still knows it.
+    fn checkpoint(&self, _: Share) -> Option<Vec<u8>> {
+        None
+    }
+    /// Takes a [`checkpoint`](Economy::checkpoint) in place of a survey, and says whether it could.
+    fn resume(&self, _checkpoint: &[u8]) -> bool {
+        false
+    }
     fn transaction(&self, lane: &mut Lane) -> Call<Self::Job>;
     /// In a closed loop, `nth` counts the reads since the last transaction.
     fn read(&self, lane: &mut Lane, nth: u32) -> Call<Self::Job>;

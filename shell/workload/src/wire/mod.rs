@@ -86,6 +86,12 @@ impl Cluster {
         Cluster { write_connections: count, read_connections: count, ..self.clone() }
     }
 
+    /// The same nodes, with every request sent by `ASYNC`, so that none waits for a connection.
+    pub fn with_async(&self) -> Cluster {
+        let gather = self.gather.or(Some(Duration::from_micros(500)));
+        Cluster { gather, is_async: true, ..self.clone() }
+    }
+
     /// A wrong `--host` looks just like a cluster that is restarting, which is worth waiting for.
     pub fn warn_if_unreachable(&self) {
         let answers = |node: &Destination| {

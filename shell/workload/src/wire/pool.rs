@@ -204,6 +204,11 @@ impl<T> Pool<T> {
         self.unfinished == 0
     }
 
+    /// How many requests were submitted and have not come back.
+    pub fn len(&self) -> usize {
+        self.unfinished
+    }
+
     /// The time spent waiting for the network since this was last asked.
     pub fn take_waited(&mut self) -> Duration {
         std::mem::take(&mut self.waited)

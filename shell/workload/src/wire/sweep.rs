@@ -11,7 +11,11 @@ use indicatif::{ProgressBar, ProgressStyle};
 use super::{Cluster, Command, Kind, Pool, Reply, Request};
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A sweep has a thread for each host, and at least this many.
 const THREADS: usize = 4;
+/// The most requests under way for each host. That keeps a node busy from 20 ms away. More would
+/// only be refused, and refusals take the time in which the node could have answered.
+const WINDOW_PER_HOST: usize = 1024;
 
 /// A bar on standard error, if that is a terminal.
 pub fn progress_bar(title: &str, length: u64) -> ProgressBar {
@@ -34,14 +38,15 @@ impl Cluster {
     ) -> Result<()> {
         let count = subjects.size_hint().1.unwrap_or(usize::MAX);
         let bar = progress_bar(title, count as u64);
-        let threads = self.threads(THREADS.min(count / 1000));
+        let threads = self.threads(THREADS.max(self.hosts()).min(count / 1000));
+        let window = (WINDOW_PER_HOST * self.hosts()).max(self.write_connections).div_ceil(threads);
         let subjects = Mutex::new(subjects.fuse());
         let failure = OnceLock::<Error>::new();
         let work = || -> Result<()> {
             let mut pool = Pool::new(self, &[kind], threads)?;
             while failure.get().is_none() {
                 let now = Instant::now();
-                while pool.has_room(kind) {
+                while pool.has_room(kind) && pool.len() < window {
                     let Some(purpose) = subjects.lock().expect("no holder panics").next() else {
                         break;
                     };

@@ -59,6 +59,24 @@ impl Market {
         lock(&self.listings).pop_front()
     }
 
+    /// How many items are in a known place.
+    pub fn len(&self) -> usize {
+        let held: usize = self.inventories.iter().map(|items| lock(items).len()).sum();
+        held + lock(&self.listings).len()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(&self.inventories, &self.listings)).expect("numbers can be encoded")
+    }
+
+    /// Takes the contents of another market of the same players. A failure changes nothing.
+    pub fn restore(&self, encoded: &[u8]) -> postcard::Result<()> {
+        let (inventories, listings): (Vec<Vec<u32>>, _) = postcard::from_bytes(encoded)?;
+        self.inventories.iter().zip(inventories).for_each(|(ours, items)| *lock(ours) = items);
+        *lock(&self.listings) = listings;
+        Ok(())
+    }
+
     fn inventory(&self, player: Tag) -> MutexGuard<'_, Vec<u32>> {
         lock(&self.inventories[player.number as usize])
     }

@@ -129,6 +129,17 @@ impl Economy for Peak {
         Ok(())
     }
 
+    /// Items whose moves were left in doubt are in no known place. Once they are many, it is worth
+    /// a survey to find them.
+    fn checkpoint(&self, share: Share) -> Option<Vec<u8>> {
+        let nearly_all = (self.items() / share.of) as usize * 99 / 100;
+        (self.market.len() >= nearly_all).then(|| self.market.encode())
+    }
+
+    fn resume(&self, checkpoint: &[u8]) -> bool {
+        self.market.restore(checkpoint).is_ok()
+    }
+
     fn transaction(&self, lane: &mut Lane) -> Call<Job> {
         let call = match lane.rng.random_range(0..100) {
             _ if self.trades_only => self.trade(lane),
