@@ -15,7 +15,10 @@ use tallyport_model::{
     step::{Output, Reason, Step},
 };
 
-use crate::{admission::Resource, parts::Parts, progress::Progress, routes::Sent, world::World};
+use crate::{
+    admission::Resource, deadline::Deadline, parts::Parts, progress::Progress, routes::Sent,
+    world::World,
+};
 
 pub struct Canvass {
     purpose: Purpose,
@@ -78,20 +81,20 @@ impl Canvass {
     /// `admitted` means that it has the permit that it last asked for.
     pub fn poll(
         &mut self,
-        late: bool,
+        deadline: Deadline,
         admitted: bool,
         world: &mut World,
         clock: &mut Clock,
     ) -> Progress {
         let now = clock.now();
         if self.awaited.is_empty() {
-            return self.conclude(world, clock);
+            return self.conclude(deadline, world, clock);
         }
         let shards = self.awaited.keys().copied();
         if let Some(shard) = shards.filter(|&shard| !world.reach(shard, now)).min() {
             return Progress::Held(shard);
         }
-        if late {
+        if deadline.ends_task(self.call.is_some(), now) {
             self.let_go(world, now);
             return self.give_up(Answer::Overloaded);
         }
@@ -131,7 +134,7 @@ impl Canvass {
         Progress::Done(if in_doubt { Answer::Unknown } else { error })
     }
 
-    fn conclude(&mut self, world: &mut World, clock: &mut Clock) -> Progress {
+    fn conclude(&mut self, deadline: Deadline, world: &mut World, clock: &mut Clock) -> Progress {
         let mut reports = std::mem::take(&mut self.reports).into_iter();
         let next = match &mut self.purpose {
             Purpose::Relay(_) => {
@@ -157,7 +160,7 @@ impl Canvass {
                 }
                 if !self.awaited.is_empty() {
                     (*bulk, self.call) = (Some(measured), None);
-                    return self.poll(false, false, world, clock);
+                    return self.poll(deadline, false, world, clock);
                 }
                 let outputs = parts.merge().collect::<Option<_>>();
                 let snapshot = outputs.map(|outputs| Answer::Snapshot { at: pin.at, outputs });
@@ -190,7 +193,7 @@ impl Canvass {
             }
         };
         *self = Canvass::all_but(next, world.routes.shards(), std::mem::take(&mut self.without));
-        self.poll(false, false, world, clock)
+        self.poll(deadline, false, world, clock)
     }
 
     /// Releases a pin that was never finished. It would lapse by itself, but only in seconds.

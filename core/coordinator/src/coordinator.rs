@@ -19,6 +19,7 @@ use self::shedding::SheddingEpisode;
 use crate::{
     Counters, Directory, Effect, Tuning,
     admission::{Admission, LimiterId, Permit, QueuePlace, Queued, Resource},
+    deadline::Deadline,
     progress::Progress,
     task::Task,
     world::World,
@@ -117,10 +118,10 @@ impl Coordinator {
 
     /// Takes a request. Its ticket gets exactly one answer.
     pub fn submit(&mut self, ticket: Ticket, request: Request, clock: &mut Clock) {
-        let (submitted, request) = match request {
-            Request::Sequel { begun, request } => (begun, *request),
-            request => (clock.now(), request),
-        };
+        let (mut submitted, mut request) = (clock.now(), request);
+        while let Request::Sequel { begun, request: inner } = request {
+            (submitted, request) = (submitted.min(begun), *inner);
+        }
         if let Request::Unpin(pin) = request {
             self.world.unpin(pin.name, clock.now());
             return self.world.answer(ticket, Answer::Reports(Vec::new()));
@@ -475,9 +476,9 @@ impl Coordinator {
             call.task.poll_while_queued(world, clock);
             return Progress::Waiting;
         }
-        let late = clock.now() - call.submitted >= world.tuning.deadline;
+        let deadline = Deadline::after(call.submitted, &world.tuning);
         let has_permit = call.task_permit.is_some();
-        let progress = call.task.poll(late, has_permit, world, clock);
+        let progress = call.task.poll(deadline, has_permit, world, clock);
         // It would be granted the permit and polled again, without end.
         let asks_again = has_permit && matches!(progress, Progress::NeedsPermit(..));
         assert!(!asks_again, "a task asks for the permit that it has");
@@ -520,8 +521,8 @@ impl Coordinator {
     fn may_wait_for_leader(&self, place: usize, shard: GroupId, now: Instant) -> bool {
         let (tuning, age) = (&self.world.tuning, now - self.calls[place].submitted);
         // Even a shard that has long been silent gets one ping's chance to be back.
-        let is_hopeless = self.world.routes.silence(shard, now).max(age) >= tuning.leaderless
-            && age >= 3 * tuning.sweep;
+        let is_hopeless =
+            self.world.routes.silence(shard, now) >= tuning.deadline && age >= 3 * tuning.sweep;
         age < tuning.deadline && !is_hopeless
     }
 

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `coordinator` | the requests in flight: let in, driven and answered |
 //! | `task`, `progress`, `world` | the kinds of work, where each stands, and what they share |
+//! | `deadline` | how long a request may wait, here and in the shards |
 //! | `write` | attempts: Prepare, Decide, and trying again |
 //! | `read` | a snapshot in one pass or two |
 //! | `seal` | making a failure final, and `OUTCOME` |
@@ -22,6 +23,7 @@
 mod admission;
 mod canvass;
 mod coordinator;
+mod deadline;
 mod guard_check;
 mod heat;
 mod latency;
@@ -75,11 +77,11 @@ pub enum Effect {
 /// None of these bears on safety.
 #[derive(Debug, Clone)]
 pub struct Tuning {
-    /// Every request is answered within this, and one sweep. The rest of the promised 3 seconds is
-    /// for a busy thread to get round to reading the request and writing the reply.
+    /// How long after its arrival a request may wait and start attempts. An election takes less.
     pub deadline: Duration,
-    /// How long a request waits for a shard to find a leader. An election takes less.
-    pub leaderless: Duration,
+    /// How much longer the reply to its last attempt is awaited. The rest of the promised 3 seconds is
+    /// for a busy thread to get round to reading the request and writing the reply.
+    pub reply_grace: Duration,
     /// How long a message may go unanswered before it is presumed lost.
     pub resend: Duration,
     /// How long a shard may be silent before its leader is hailed.
@@ -90,8 +92,6 @@ pub struct Tuning {
     pub fresh: Duration,
     /// A Decide goes only to an anchor that has shown a majority since this long before the Prepares.
     pub majority_ttl: Duration,
-    /// How long a write keeps trying shards whose queues are full.
-    pub busy: Duration,
     /// How long `OUTCOME` lets a transaction that may be under way finish.
     pub outcome_grace: Duration,
     /// How long a key counts as hot after a shard last said so.
@@ -134,14 +134,13 @@ impl Default for Tuning {
     fn default() -> Tuning {
         let ms = Duration::from_millis;
         Tuning {
-            deadline: ms(2250),
-            leaderless: ms(2000),
+            deadline: ms(2000),
+            reply_grace: ms(600),
             resend: ms(500),
             quiet: ms(100),
             unanswered: ms(250),
             fresh: ms(500),
             majority_ttl: ms(5),
-            busy: ms(1000),
             outcome_grace: ms(100),
             heat: ms(3000),
             renewal: ms(1000),

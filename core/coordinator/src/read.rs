@@ -11,7 +11,9 @@ use tallyport_model::{
     step::{Output, Reason, Step},
 };
 
-use crate::{admission::Resource, parts::Parts, progress::Progress, world::World};
+use crate::{
+    admission::Resource, deadline::Deadline, parts::Parts, progress::Progress, world::World,
+};
 
 pub struct Read {
     pub parts: Parts,
@@ -47,7 +49,7 @@ impl Read {
 
     pub fn poll(
         &mut self,
-        late: bool,
+        deadline: Deadline,
         admitted: bool,
         world: &mut World,
         clock: &mut Clock,
@@ -68,7 +70,10 @@ impl Read {
         if let Some(part) = missing.find(|part| !world.reach(part.shard, now)) {
             return Progress::Held(part.shard);
         }
-        if late {
+        let mut missing = self.parts.parts.iter().filter(|part| part.outputs.is_none());
+        if deadline.has_passed(now)
+            && deadline.ends_task(missing.all(|it| !world.is_due(it.shard, it.sent, now)), now)
+        {
             return Progress::Done(Answer::Overloaded);
         }
         if let Some(bytes) = self.bulk.filter(|_| !admitted) {
@@ -89,8 +94,9 @@ impl Read {
         for part in self.parts.parts.iter_mut().filter(|part| part.outputs.is_none()) {
             if world.is_due(part.shard, part.sent, now) {
                 let (bulky, steps) = (self.bulk.is_some(), part.steps.clone());
+                let (at, time_left) = (self.at, deadline.time_left(now));
                 let message =
-                    ToShard::Read { call, at: self.at, pass, bulky, voucher: None, steps };
+                    ToShard::Read { call, at, pass, bulky, voucher: None, steps, time_left };
                 part.sent = world.send(part.shard, message, now);
             }
         }

@@ -10,7 +10,7 @@ use tallyport_model::{
     step::{Fault, Reason},
 };
 
-use crate::{progress::Progress, routes::Sent, world::World};
+use crate::{deadline::Deadline, progress::Progress, routes::Sent, world::World};
 
 const FENCED: Fault = Fault { reason: Reason::Fenced, position: 0 };
 
@@ -69,7 +69,7 @@ impl Seal {
         }
     }
 
-    pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
+    pub fn poll(&mut self, deadline: Deadline, world: &mut World, clock: &mut Clock) -> Progress {
         let now = clock.now();
         let reached = world.reach(self.shard, now);
         let due = world.is_due(self.shard, self.sent, now);
@@ -79,7 +79,9 @@ impl Seal {
         if !reached && !spent {
             return Progress::Held(self.shard);
         }
-        if late || spent {
+        // An abort that has been sent may be stored yet, so it is seen through.
+        let awaits_reply = self.doubt || !due || matches!(self.purpose, Purpose::Consult(_));
+        if deadline.ends_task(awaits_reply, now) || spent {
             return Progress::Done(self.give_up(Answer::Overloaded));
         }
         if due && now >= self.not_before {
@@ -92,8 +94,8 @@ impl Seal {
             };
             self.doubt |= receipt.is_some();
             let call = *self.call.get_or_insert_with(|| world.name(clock));
-            self.sent =
-                world.send(self.shard, ToShard::Seal { call, id: self.id.clone(), receipt }, now);
+            let (id, time_left) = (self.id.clone(), deadline.time_left(now));
+            self.sent = world.send(self.shard, ToShard::Seal { call, id, receipt, time_left }, now);
         }
         Progress::Waiting
     }

@@ -8,7 +8,7 @@ use tallyport_model::{
     survey::{Scope, Survey},
 };
 
-use crate::{progress::Progress, routes::Sent, world::World};
+use crate::{deadline::Deadline, progress::Progress, routes::Sent, world::World};
 
 pub struct Surveying {
     /// What is still wanted.
@@ -34,12 +34,12 @@ impl Surveying {
         self.awaited.iter().map(|(shard, _)| *shard)
     }
 
-    pub fn poll(&mut self, late: bool, world: &mut World, clock: &mut Clock) -> Progress {
+    pub fn poll(&mut self, deadline: Deadline, world: &mut World, clock: &mut Clock) -> Progress {
         let now = clock.now();
         if let Some(shard) = self.shards().filter(|&shard| !world.reach(shard, now)).min() {
             return Progress::Held(shard);
         }
-        if late {
+        if deadline.has_passed(now) {
             return Progress::Done(Answer::Overloaded);
         }
         let call = *self.call.get_or_insert_with(|| world.name(clock));

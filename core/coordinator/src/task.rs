@@ -9,6 +9,7 @@ use tallyport_model::{
 use crate::{
     admission::{Admission, Limiters},
     canvass::Canvass,
+    deadline::Deadline,
     parts::Parts,
     progress::Progress,
     read::Read,
@@ -75,20 +76,20 @@ impl Task {
         }
     }
 
-    /// `late` means that the deadline has passed, and the task must end or be held.
+    /// Lets it do all that it can. `admitted` means that it has the permit that it last asked for.
     pub fn poll(
         &mut self,
-        late: bool,
+        deadline: Deadline,
         admitted: bool,
         world: &mut World,
         clock: &mut Clock,
     ) -> Progress {
         match self {
-            Task::Read(read) => read.poll(late, admitted, world, clock),
-            Task::Write(write) => write.poll(late, admitted, world, clock),
-            Task::Seal(seal) => seal.poll(late, world, clock),
-            Task::Survey(survey) => survey.poll(late, world, clock),
-            Task::Canvass(canvass) => canvass.poll(late, admitted, world, clock),
+            Task::Read(read) => read.poll(deadline, admitted, world, clock),
+            Task::Write(write) => write.poll(deadline, admitted, world, clock),
+            Task::Seal(seal) => seal.poll(deadline, world, clock),
+            Task::Survey(survey) => survey.poll(deadline, world, clock),
+            Task::Canvass(canvass) => canvass.poll(deadline, admitted, world, clock),
         }
     }
 

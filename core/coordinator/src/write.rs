@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Clock, GroupId, Instant, Slot, Timestamp, probe,
+    Clock, GroupId, Instant, Slot, TimeLeft, Timestamp, probe,
     protocol::{Attempt, Contender, Decide, Done, Pass, Reading, Refusal, ToCoordinator, ToShard},
     request::{Answer, Label, Outcome, max_reply_bytes},
     stages::Stage,
@@ -20,6 +20,7 @@ use self::cost::Cost;
 pub use self::cost::weigh;
 use crate::{
     admission::Resource,
+    deadline::Deadline,
     guard_check,
     parts::{Part, Parts},
     progress::Progress,
@@ -138,19 +139,17 @@ impl Write {
     /// `admitted` means that it has the permit that it last asked for.
     pub fn poll(
         &mut self,
-        late: bool,
+        deadline: Deadline,
         admitted: bool,
         world: &mut World,
         clock: &mut Clock,
     ) -> Progress {
         let now = clock.now();
         if let Some((_, read)) = &mut self.unproven_failure {
-            let progress = read.poll(late, admitted, world, clock);
+            let progress = read.poll(deadline, admitted, world, clock);
             return self.judge_failure(progress, world);
         }
-        // The time after this is kept for hearing from the anchor, so that an overloaded
-        // transaction is told that it had no effect, and not that its outcome is unknown.
-        let is_out_of_time = late || now - self.submitted > world.tuning.leaderless;
+        let is_out_of_time = deadline.has_passed(now);
         if let Phase::Preparing { .. } = self.phase {
             // Never wait for a shard that may have no leader while holding keys on the others.
             let lost = |part: &Part| part.outputs.is_none() && world.is_lost(part, now);
@@ -158,7 +157,7 @@ impl Write {
                 probe::reached("a Prepare goes unanswered");
                 self.abandon(world, now);
             } else {
-                self.send_prepares(world, now);
+                self.send_prepares(deadline, world, now);
                 if self.participants().any(|part| part.is_waiting) {
                     self.check_guards(world, clock);
                 }
@@ -179,7 +178,9 @@ impl Write {
             if let Some(shard) = shards.filter(|&shard| !world.reach_fresh(shard, now)).min() {
                 return Progress::Held(shard);
             }
-            if is_out_of_time {
+            // A large write needs more than the grace to be logged, so it must start sooner.
+            let is_large = self.cost.bytes > world.tuning.bulky;
+            if is_out_of_time || is_large && deadline.has_passed(now + world.tuning.reply_grace) {
                 return self.give_up(Answer::Overloaded, world);
             }
             if now >= until {
@@ -192,7 +193,7 @@ impl Write {
                     return Progress::NeedsPermit(resource, weight);
                 }
                 drop(hot);
-                self.prepare(anchor, world, clock);
+                self.prepare(anchor, deadline, world, clock);
             }
         }
         if let Phase::Preparing { contender, above, since } = self.phase
@@ -215,16 +216,13 @@ impl Write {
         }
         if let Phase::Deciding(decide) = &self.phase {
             let anchor = &mut self.parts.parts[self.anchor];
-            if late {
+            if deadline.is_overdue(now) {
                 return Progress::Done(Answer::Unknown);
-            }
-            if is_out_of_time && std::mem::take(&mut anchor.is_waiting) {
-                let attempt = decide.contender.attempt;
-                world.send(anchor.shard, ToShard::CancelWait { attempt }, now);
             }
             let is_due = !self.awaits_first_answer && world.is_due(anchor.shard, anchor.sent, now);
             if is_due && world.reach(anchor.shard, now) {
-                let decide = Box::new(Decide { steps: anchor.steps.clone(), ..(**decide).clone() });
+                let (steps, time_left) = (anchor.steps.clone(), deadline.time_left(now));
+                let decide = Box::new(Decide { steps, time_left, ..(**decide).clone() });
                 anchor.sent = world.send(anchor.shard, ToShard::Decide(decide), now);
             }
         }
@@ -316,7 +314,7 @@ impl Write {
         is_exclusive.then(|| Resource::ExclusiveKey(key.clone(), field.cloned()))
     }
 
-    fn prepare(&mut self, anchor: usize, world: &mut World, clock: &mut Clock) {
+    fn prepare(&mut self, anchor: usize, deadline: Deadline, world: &mut World, clock: &mut Clock) {
         let (attempt, now) = (world.name(clock), clock.now());
         world.counters.retries += u64::from(self.first_birth.is_some());
         self.retries = self.retries.saturating_add(self.first_birth.is_some().into());
@@ -334,12 +332,12 @@ impl Write {
         }
         (self.is_wounded, self.awaits_first_answer, self.guard_check) = (false, false, None);
         self.phase = Phase::Preparing { contender, above: attempt.birth, since: now };
-        self.send_prepares(world, now);
+        self.send_prepares(deadline, world, now);
     }
 
     /// Sends the Prepares that are due. They all leave together, except that each ordered part waits
     /// for the one before. See [`Write::choose_lock_order`].
-    fn send_prepares(&mut self, world: &mut World, now: Instant) {
+    fn send_prepares(&mut self, deadline: Deadline, world: &mut World, now: Instant) {
         let Phase::Preparing { contender, .. } = self.phase else { return };
         if self.participants().all(|part| part.sent.is_some()) {
             return;
@@ -351,7 +349,8 @@ impl Write {
             if place != self.anchor && part.sent.is_none() && is_due {
                 let label = self.label.as_ref().filter(|_| self.receipt == Some(place));
                 let (steps, id) = (part.steps.clone(), label.map(|label| label.id.clone()));
-                let message = ToShard::Prepare { contender, participant: part.slot, steps, id };
+                let (participant, time_left) = (part.slot, deadline.time_left(now));
+                let message = ToShard::Prepare { contender, participant, steps, id, time_left };
                 part.sent = world.send(part.shard, message, now);
             }
         }
@@ -378,9 +377,11 @@ impl Write {
                 let call = self.phase.attempt().unwrap_or_else(name);
                 let (at, steps) = (clock.reading(), guard_check::conditions(&part.steps));
                 let (pass, bulky, voucher) = (Pass::GuardCheck, false, None);
+                // A check is only worth having at once.
+                let time_left = TimeLeft::default();
                 world.send(
                     part.shard,
-                    ToShard::Read { call, at, pass, bulky, voucher, steps },
+                    ToShard::Read { call, at, pass, bulky, voucher, steps, time_left },
                     now,
                 );
             }
@@ -423,7 +424,7 @@ impl Write {
         }
     }
 
-    /// All of the Decide but its steps, which stay with their part.
+    /// All of the Decide but its steps and its time, which are added to each copy that is sent.
     fn decide(&mut self, contender: Contender, above: Timestamp) -> Box<Decide> {
         let receipt = self.receipt.filter(|&place| place != self.anchor);
         Box::new(Decide {
@@ -434,6 +435,7 @@ impl Write {
             participants: self.participants().map(|part| part.slot).collect(),
             outputs: self.parts.merge().collect(),
             above,
+            time_left: TimeLeft::default(),
         })
     }
 
@@ -545,9 +547,6 @@ impl Write {
             Refusal::Expired => Progress::Done(Answer::Expired),
             Refusal::Blocked => self.give_up(Answer::Unavailable, world),
             Refusal::DiskFull => self.give_up(Answer::DiskFull, world),
-            Refusal::Busy if now - self.submitted >= world.tuning.busy => {
-                self.give_up(Answer::Overloaded, world)
-            }
             Refusal::Busy => {
                 // The pause grows with the wait so far, so a full queue is not asked ever harder.
                 let pause = (now - self.submitted).max(world.tuning.sweep);

@@ -35,7 +35,7 @@ pub use blob::{Blob, integer};
 pub use envelope::{Address, Envelope, Message, Place};
 pub use identity::{ClusterId, GroupId, NodeId, ReplicaId};
 pub use slot::Slot;
-pub use time::{Clock, Instant, Timestamp};
+pub use time::{Clock, Instant, TimeLeft, Timestamp};
 
 /// A map whose order depends only on what was put in it, so that a seed replays exactly.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

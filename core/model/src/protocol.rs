@@ -13,14 +13,14 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::attempt::{Attempt, Contender};
 use crate::{
-    Blob, NodeId, ReplicaId, Slot, Timestamp,
+    Blob, NodeId, ReplicaId, Slot, TimeLeft, Timestamp,
     order::{Order, Report},
     receipt::{Label, Receipt},
     step::{Fault, Output, Step},
     survey::{Scope, Survey},
 };
 
-/// A message for a shard's leader.
+/// A message for a shard's leader. One that has `time_left` is refused if it has waited that long.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToShard {
     /// Claim these steps' keys, and the receipt if `id` lives here.
@@ -30,6 +30,7 @@ pub enum ToShard {
         participant: Slot,
         steps: Vec<Step>,
         id: Option<Blob>,
+        time_left: TimeLeft,
     },
     Decide(Box<Decide>),
     /// From a coordinator that knows that the attempt will never commit.
@@ -65,6 +66,7 @@ pub enum ToShard {
         call: Attempt,
         id: Blob,
         receipt: Option<Receipt>,
+        time_left: TimeLeft,
     },
     /// Run steps on the snapshot at `at`.
     Read {
@@ -75,6 +77,7 @@ pub enum ToShard {
         bulky: bool,
         voucher: Option<Voucher>,
         steps: Vec<Step>,
+        time_left: TimeLeft,
     },
     /// Do you lead? Asked of every replica of a shard that has gone quiet.
     Hail,
@@ -150,6 +153,7 @@ pub struct Decide {
     pub participants: Vec<Slot>,
     /// The highest clock among the participants.
     pub above: Timestamp,
+    pub time_left: TimeLeft,
 }
 
 /// What a participant needs to finish a committed attempt.
@@ -261,7 +265,7 @@ pub enum Refusal {
     Failed(Fault),
     /// The ID has this receipt.
     Settled(Box<Receipt>),
-    /// Someone pushed the attempt, or it waited too long for its keys. Another may succeed.
+    /// Someone pushed the attempt, or its time ran out while it waited. Another may succeed.
     Wounded,
     /// A queue was full.
     Busy,

@@ -54,7 +54,7 @@ pub enum Request {
     /// A read that fails if it is large, because it can then be made in another way. Several merged
     /// commands can go one by one, and an intersection can look members up.
     MergedRead(Vec<Step>),
-    /// One of several requests that serve one command, whose time has been running since `begun`.
+    /// A request whose time has been running since `begun`, because its command arrived then.
     Sequel {
         begun: Instant,
         request: Box<Request>,

@@ -29,6 +29,26 @@ impl ops::Sub for Instant {
     }
 }
 
+/// How long a request may still wait, in milliseconds. It carries a deadline from one node to another,
+/// whose clocks need not agree.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeLeft(pub u16);
+
+impl TimeLeft {
+    /// It is rounded up, so that the receiver does not give up before the sender has.
+    #[inline]
+    pub fn until(deadline: Instant, now: Instant) -> TimeLeft {
+        let milliseconds = deadline.0.saturating_sub(now.0).div_ceil(1_000_000);
+        TimeLeft(milliseconds.try_into().unwrap_or(u16::MAX))
+    }
+
+    /// The deadline by the clock of a receiver that has it `now`.
+    #[inline]
+    pub fn deadline(self, now: Instant) -> Instant {
+        Instant(now.0.saturating_add(u64::from(self.0) * 1_000_000))
+    }
+}
+
 /// A place in the order of commits and snapshots. It resembles wall time, and never decides safety.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -112,7 +112,8 @@ mod tests {
         let read = |number, keys| {
             let step = Step { key: "k".into(), op: Op::Count, position: 1, answered: true };
             let (call, at, steps) = (attempt(number), Timestamp(0), vec![step; keys]);
-            ToShard::Read { call, at, pass: Pass::First, bulky: false, voucher: None, steps }
+            let (pass, time_left) = (Pass::First, Default::default());
+            ToShard::Read { call, at, pass, bulky: false, voucher: None, steps, time_left }
         };
         let mut limiter = StepLimiter::default();
         let reads = [read(1, 2000), read(2, 20_000), read(3, 20_000), read(4, 2000)];

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use slab::Slab;
 use tallyport_model::{
-    Address, Blob, Clock, HashMap, Instant, Timestamp,
+    Address, Blob, Clock, HashMap, Instant, TimeLeft, Timestamp,
     codec::{self, Malformed},
     protocol::{Attempt, ToCoordinator, ToShard},
     rows::{MAX_ENTRY_BYTES, Query, Row},
@@ -29,7 +29,7 @@ use crate::{
     settle::Intent,
     survey::{self, Listing},
     view::{self, Visit},
-    write::Job,
+    write::{Job, Requester},
 };
 
 pub struct Leader {
@@ -153,14 +153,19 @@ impl Leader {
         if !layout::can_name_keys_of(&message) || self.batch_is_at_limit() {
             return;
         }
+        let now = clock.now();
+        let requester = |left: TimeLeft| Requester { from, deadline: left.deadline(now) };
         match message {
-            ToShard::Prepare { contender, participant, steps, id } => {
-                self.prepare(from, contender, participant, steps, id, clock)
+            ToShard::Prepare { contender, participant, steps, id, time_left } => {
+                self.prepare(requester(time_left), contender, participant, steps, id, clock)
             }
-            ToShard::Decide(decide) => self.decide(from, decide, clock),
-            ToShard::Seal { call, id, receipt } => self.seal(from, call, &id, receipt, clock),
-            ToShard::Read { call, at, pass, bulky, voucher, steps } => {
-                let asking = Asking { from, call, at, pass, bulky, voucher };
+            ToShard::Decide(decide) => self.decide(requester(decide.time_left), decide, clock),
+            ToShard::Seal { call, id, receipt, time_left } => {
+                self.seal(requester(time_left), call, &id, receipt, clock)
+            }
+            ToShard::Read { call, at, pass, bulky, voucher, steps, time_left } => {
+                let deadline = time_left.deadline(now);
+                let asking = Asking { from, call, at, pass, bulky, voucher, deadline };
                 self.read(asking, steps, clock);
             }
             ToShard::Release { attempt } => self.abort(attempt, clock),

@@ -121,9 +121,6 @@ pub struct Tuning {
     pub resend: Duration,
     /// How long an anchor may ignore pushes before requests for the intent's keys are refused.
     pub stuck: Duration,
-    /// How long a write waits for its keys before it is sent back to try again.
-    pub write_patience: Duration,
-    pub read_patience: Duration,
     /// How often all of the above are looked at.
     pub sweep: Duration,
     /// How long overwritten versions can still be read.
@@ -168,8 +165,6 @@ impl Default for Tuning {
             suspicion: ms(1000),
             resend: ms(200),
             stuck: ms(1500),
-            write_patience: ms(800),
-            read_patience: ms(2000),
             sweep: ms(20),
             history: ms(1000),
             floor_lag: ms(3000),

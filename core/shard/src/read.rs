@@ -29,12 +29,12 @@ pub struct Asking {
     pub pass: Pass,
     pub bulky: bool,
     pub voucher: Option<Voucher>,
+    pub deadline: Instant,
 }
 
 pub struct Reader {
     asking: Asking,
     plan: Plan,
-    arrived: Instant,
     /// The round that confirms this leader, or 0 if none is needed.
     round: u64,
     loads: usize,
@@ -51,10 +51,10 @@ impl Leader {
         if self.readers.contains_key(&asking.call) {
             return;
         }
-        let (plan, arrived) = (Plan::new(steps, None, &mut self.cache), clock.now());
+        let plan = Plan::new(steps, None, &mut self.cache);
         let (position, locks) = (None, Vec::new());
         let mut reader =
-            Reader { asking, plan, arrived, round: 0, loads: 0, position, locks, blocked_by: 0 };
+            Reader { asking, plan, round: 0, loads: 0, position, locks, blocked_by: 0 };
         if self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked {
             probe::reached("a shard is too busy to read");
             return self.turn_away(reader, Refusal::Busy);
@@ -237,9 +237,8 @@ impl Leader {
         if self.readers.is_empty() {
             return;
         }
-        let patience = self.tuning.read_patience;
         let is_hopeless = |reader: &Reader| {
-            reader.arrived + patience <= now
+            reader.asking.deadline <= now
                 || reader.blocked_by > 0 && self.has_stuck_writer(&reader.locks)
         };
         let hopeless = self.readers.iter().filter(|(_, reader)| is_hopeless(reader));

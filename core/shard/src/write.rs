@@ -24,8 +24,16 @@ use crate::{
 /// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
 const HOT_REMINDER: u16 = 8;
 
+/// Who has asked for a job, and when that coordinator stops waiting for it to run.
+#[derive(Clone, Copy)]
+pub struct Requester {
+    pub from: Address,
+    pub deadline: Instant,
+}
+
 pub struct Job {
     from: Address,
+    deadline: Instant,
     attempt: Attempt,
     priority: Attempt,
     task: Task,
@@ -51,7 +59,7 @@ enum Task {
 
 impl Job {
     fn new(
-        from: Address,
+        Requester { from, deadline }: Requester,
         attempt: Attempt,
         priority: Attempt,
         task: Task,
@@ -60,6 +68,7 @@ impl Job {
     ) -> Job {
         Job {
             from,
+            deadline,
             attempt,
             priority,
             task,
@@ -102,7 +111,7 @@ impl Job {
 impl Leader {
     pub(crate) fn prepare(
         &mut self,
-        from: Address,
+        requester: Requester,
         contender: Contender,
         participant: Slot,
         steps: Vec<Step>,
@@ -116,7 +125,7 @@ impl Leader {
         }
         let plan = self.plan_unless_busy(steps, id.as_ref());
         self.begin(
-            from,
+            requester,
             attempt,
             contender.priority(),
             Task::Prepare(contender, participant),
@@ -125,12 +134,17 @@ impl Leader {
         );
     }
 
-    pub(crate) fn decide(&mut self, from: Address, mut decide: Box<Decide>, clock: &mut Clock) {
+    pub(crate) fn decide(
+        &mut self,
+        requester: Requester,
+        mut decide: Box<Decide>,
+        clock: &mut Clock,
+    ) {
         let (attempt, priority) = (decide.contender.attempt, decide.contender.priority());
         if let Some((record, batch)) = self.ledger.record(attempt) {
             probe::reached("a Decide finds a record");
             let message = ToCoordinator::Decided { attempt, result: record.result.clone() };
-            return self.outbox.send_after(batch, Effect::Reply { to: from, message });
+            return self.outbox.send_after(batch, Effect::Reply { to: requester.from, message });
         }
         // A large Decide is slow, and so is sent again. It must not be planned again.
         if self.jobs.contains_key(&attempt) {
@@ -139,31 +153,32 @@ impl Leader {
         let steps = std::mem::take(&mut decide.steps);
         let label = decide.label.as_ref().filter(|_| decide.receipt_at.is_none());
         let plan = self.plan_unless_busy(steps, label.map(|label| &label.id));
-        self.begin(from, attempt, priority, Task::Decide(decide), plan, clock);
+        self.begin(requester, attempt, priority, Task::Decide(decide), plan, clock);
     }
 
     pub(crate) fn seal(
         &mut self,
-        from: Address,
+        requester: Requester,
         call: Attempt,
         id: &Blob,
         receipt: Option<Receipt>,
         clock: &mut Clock,
     ) {
         let plan = Plan::new(Vec::new(), Some(id), &mut self.cache);
-        self.begin(from, call, call, Task::Seal(receipt), plan, clock);
+        self.begin(requester, call, call, Task::Seal(receipt), plan, clock);
     }
 
     /// Nobody asked for this job, and nobody is told how it ends.
     pub(crate) fn expire(&mut self, attempt: Attempt, plan: Plan, clock: &mut Clock) {
-        let (nobody, oldest) =
-            (Address { node: NodeId(0), place: Place::Agent }, Attempt::default());
+        let from = Address { node: NodeId(0), place: Place::Agent };
+        let nobody = Requester { from, deadline: clock.now() + self.tuning.suspicion };
+        let oldest = Attempt::default();
         self.advance(Job::new(nobody, attempt, oldest, Task::Expire, plan, clock.now()), clock);
     }
 
     fn begin(
         &mut self,
-        from: Address,
+        requester: Requester,
         attempt: Attempt,
         priority: Attempt,
         task: Task,
@@ -174,7 +189,7 @@ impl Leader {
             return plan.finish(&mut self.cache);
         }
         clock.observe(attempt.birth);
-        let job = Job::new(from, attempt, priority, task, plan, clock.now());
+        let job = Job::new(requester, attempt, priority, task, plan, clock.now());
         if self.is_busy() {
             probe::reached("a shard is too busy to write");
             return self.refuse(job, Refusal::Busy, clock);

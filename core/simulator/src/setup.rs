@@ -81,8 +81,6 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         shard.suspicion => [millis(200), millis(500)];
         shard.resend => [millis(20), millis(100)];
         shard.stuck => [millis(500)];
-        shard.write_patience => [millis(50)];
-        shard.read_patience => [millis(500)];
         shard.history => [millis(20), millis(200)];
         shard.floor_lag => [millis(10), millis(100), millis(500)];
         shard.ceiling_lead => [millis(0), millis(5), seconds(5), seconds(60)];
@@ -95,6 +93,7 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         placement.calm_after => [millis(300), seconds(1)];
         placement.rest_per_node => [seconds(1)];
 
+        coordinator.deadline => [millis(1500)];
         coordinator.resend => [millis(100)];
         coordinator.outcome_grace => [millis(0), millis(5)];
         coordinator.heat => [millis(100)];

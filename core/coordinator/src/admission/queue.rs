@@ -182,11 +182,7 @@ impl AdmissionQueue {
         if let Some(outage) = outage {
             // An election is not overload, and its backlog gets the same chance as a burst.
             (self.standing, self.overloaded_until) = (None, now);
-            return if outage >= tuning.leaderless {
-                3 * tuning.sweep
-            } else {
-                tuning.queue_timeout
-            };
+            return if outage >= tuning.deadline { 3 * tuning.sweep } else { tuning.queue_timeout };
         }
         let fresh = Standing {
             began: now,

@@ -271,13 +271,18 @@ impl Leader {
         }
     }
 
+    /// Refuses the jobs whose deadlines have passed, whatever they are waiting for.
     pub(crate) fn sweep_jobs(&mut self, clock: &mut Clock) {
-        let (now, patience) = (clock.now(), self.tuning.write_patience);
         Work::EntryVisited.count_many(self.jobs.len());
-        let expired =
-            self.jobs.values().filter(|job| job.is_queued && job.arrived + patience <= now);
+        // Nobody is waiting to hear of an expiry, so its loads may take as long as they need.
+        let may_end = |job: &&Job| job.is_queued || !matches!(job.task, Task::Expire);
+        let expired = self.jobs.values().filter(|job| job.deadline <= clock.now()).filter(may_end);
         for attempt in expired.map(|job| job.attempt).collect::<Vec<_>>() {
-            self.cancel(attempt, clock);
+            probe::reached("a parked job runs out of time");
+            let job = self.jobs.remove(&attempt).expect("it was just found");
+            let is_blocked =
+                self.locks_held_against(&job).any(|(lock, it)| lock.has_stuck_holder(it.mode));
+            self.refuse(job, if is_blocked { Refusal::Blocked } else { Refusal::Wounded }, clock);
         }
     }
 }

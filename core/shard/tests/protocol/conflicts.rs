@@ -184,7 +184,7 @@ fn a_stream_of_sharers_does_not_starve_an_older_writer() {
 
 #[test]
 fn a_waiter_that_gives_up_lets_those_behind_it_through() {
-    let mut rig = Rig::tuned(|it| it.shard.write_patience = std::time::Duration::from_millis(300));
+    let mut rig = Rig::tuned(|it| it.coordinator.deadline = std::time::Duration::from_millis(300));
     rig.prepare("SET a 1, SET b 1");
     rig.send("SET b 2, SET b2 2");
     rig.kill_coordinator();

@@ -53,7 +53,7 @@ fn a_decide_that_comes_after_a_push_commits_nothing() {
 
 #[test]
 fn a_parked_decide_that_is_pushed_commits_nothing_on_waking() {
-    let mut rig = Rig::tuned(|tuning| tuning.shard.write_patience = Duration::from_secs(5));
+    let mut rig = Rig::new();
     let transfer = rig.prepare(TRANSFER);
     rig.kill_coordinator();
     rig.fail_over('a');

@@ -2,7 +2,12 @@
 
 use std::time::Duration;
 
-use crate::rig::{Kind::*, Rig, TRANSFER, WAITING};
+use tallyport_model::{Instant, Timestamp, request::Request};
+
+use crate::{
+    rig::{Kind::*, Rig, TRANSFER, WAITING},
+    script,
+};
 
 /// Shards here take no time, so a window that followed their rate would never be full.
 fn with_fixed_window(requests: usize) -> Rig {
@@ -168,16 +173,40 @@ fn when_large_requests_fill_their_memory_small_ones_are_still_taken() {
 
 #[test]
 fn a_write_that_runs_out_of_time_waiting_at_its_anchor_is_told_that_it_had_no_effect() {
-    let mut rig = Rig::tuned(|it| {
-        it.shard.write_patience = Duration::from_secs(10);
-        it.shard.stuck = Duration::from_secs(10);
-    });
+    let mut rig = Rig::tuned(|it| it.shard.stuck = Duration::from_secs(10));
     rig.delay(Push);
     rig.prepare("SET a 1, SET b 1");
     rig.kill_coordinator();
     let waiter = rig.send("SET b 2");
     assert_eq!(rig.wait(waiter), "Overloaded");
     rig.allow(Push);
+    assert_eq!(rig.run("GET b"), "10");
+}
+
+#[test]
+fn a_write_that_arrived_long_ago_waits_only_for_the_rest_of_its_time_and_has_no_effect() {
+    for age in [500, 1500, 1995, 2500] {
+        let mut rig = Rig::tuned(|it| it.shard.stuck = Duration::from_secs(10));
+        rig.delay(Push);
+        rig.prepare("SET a 1, SET b 1");
+        rig.kill_coordinator();
+        rig.pass(age);
+        let request = Box::new(script::request("SET b 2", Timestamp(0)));
+        let waiter = rig.submit(Request::Sequel { begun: Instant(0), request });
+        rig.pass(2050_u64.saturating_sub(age));
+        assert_eq!(rig.answer(waiter), "Overloaded", "after {age} ms");
+        rig.allow(Push);
+        assert_eq!(rig.run("GET b"), "10");
+    }
+}
+
+#[test]
+fn a_write_that_is_still_loading_at_its_deadline_has_no_effect() {
+    let mut rig = Rig::new();
+    rig.fail_over('b');
+    rig.shard('b').stalls.loads = true;
+    assert_eq!(rig.run("ADD b 1"), "Overloaded");
+    rig.shard('b').stalls.loads = false;
     assert_eq!(rig.run("GET b"), "10");
 }
 

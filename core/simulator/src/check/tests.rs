@@ -32,6 +32,7 @@ impl Story {
             let sent = &self.history.calls[call];
             let attempt = Attempt { birth: at, incarnation: call as u64 };
             let decide = Decide {
+                time_left: Default::default(),
                 contender: Contender { attempt, first_birth: at, anchor: Slot(0) },
                 steps: sent.steps().to_vec(),
                 outputs: Vec::new(),

@@ -1,0 +1,43 @@
+//! The one deadline of a request, which runs from its arrival and travels with its messages.
+//!
+//! Until the deadline a request may wait, retry and start attempts. At the deadline every wait ends,
+//! in the coordinator and in the shards alike, and the answer is that the request had no effect.
+//! What a shard had already run by then only has to be logged and reported, so its reply is awaited
+//! for a little longer. Only a fault can make that reply late, and the outcome unknown.
+
+use tallyport_model::{Instant, TimeLeft};
+
+use crate::Tuning;
+
+#[derive(Debug, Clone, Copy)]
+pub struct Deadline {
+    waits_end: Instant,
+    replies_due: Instant,
+}
+
+impl Deadline {
+    pub fn after(arrived: Instant, tuning: &Tuning) -> Deadline {
+        let waits_end = arrived + tuning.deadline;
+        Deadline { waits_end, replies_due: waits_end + tuning.reply_grace }
+    }
+
+    /// Whether it is too late to start anything, or to go on waiting for a turn.
+    pub fn has_passed(self, now: Instant) -> bool {
+        now >= self.waits_end
+    }
+
+    /// Whether it is too late even to wait for a reply.
+    pub fn is_overdue(self, now: Instant) -> bool {
+        now >= self.replies_due
+    }
+
+    /// Whether a task must give up, which is later if it `awaits_reply`.
+    pub fn ends_task(self, awaits_reply: bool, now: Instant) -> bool {
+        if awaits_reply { self.is_overdue(now) } else { self.has_passed(now) }
+    }
+
+    /// How long a shard may keep a message that is sent now waiting.
+    pub fn time_left(self, now: Instant) -> TimeLeft {
+        TimeLeft::until(self.waits_end, now)
+    }
+}
