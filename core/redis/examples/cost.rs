@@ -11,6 +11,8 @@ use tallyport_model::{
 };
 use tallyport_redis::{Call, Response, Session};
 
+const NOW: tallyport_model::Instant = tallyport_model::Instant(0);
+
 const TRADE: &str = "TXN {104729}0191f3a2-7c1e-7b32-a1d4-5e6f7a8b9c0d \
     IF wallet:{104729} GE 30 HIF inv:{7919} sword-12 EXISTS \
     ADD wallet:{104729} -30 ADD wallet:{7919} 30 \
@@ -36,9 +38,9 @@ fn measure(name: &str, commands: &str, depth: u32) {
     let mut time = || {
         let start = Instant::now();
         for _ in 0..ROUNDS {
-            session.receive(black_box(bytes.as_bytes()));
-            while let Some(Call::Request(request)) = session.poll() {
-                session.respond(Response::Answer(answer(black_box(request))));
+            session.receive(black_box(bytes.as_bytes()), NOW);
+            while let Some((id, Call::Request(request))) = session.poll(NOW) {
+                session.respond(id, Response::Answer(answer(black_box(request))));
             }
             session.written(black_box(session.output()).len());
         }
@@ -55,7 +57,7 @@ fn encode(command: &str) -> String {
 fn answer(request: Request) -> Answer {
     let value = Output::Text("70".into());
     match request {
-        Request::Read(steps) => {
+        Request::Read(steps) | Request::MergedRead(steps) => {
             Answer::Snapshot { at: Timestamp(1), outputs: vec![value; steps.len()] }
         }
         Request::Write { steps, label } => Answer::Final(Outcome::Committed {

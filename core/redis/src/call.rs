@@ -5,7 +5,23 @@ use tallyport_model::{
     request::{Answer, Request},
 };
 
-use crate::{Password, SlowLogCall, SlowLogResponse, UserEdit};
+use crate::{Password, SlowLogCall, SlowLogResponse, UserEdit, pipeline::Sequence};
+
+/// Says which of a session's calls a response is for. It may be used again once it is answered.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CallId(pub(crate) Caller);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Caller {
+    /// The command that was compiled last, which is not in the pipeline.
+    Current,
+    /// The pipeline's batch of plain commands.
+    Batch,
+    /// A command in the pipeline that goes by itself.
+    Queued(Sequence),
+    /// An `ASYNC` command, by its place among those that are unanswered.
+    Async(usize),
+}
 
 /// Each call must get exactly one [`Response`], of the kind that it names.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use slab::Slab;
 use tallyport_model::{
-    Blob,
+    Blob, Instant,
     order::{Order, Pin},
     request::{Outcome, Request},
 };
@@ -15,7 +15,6 @@ use crate::{
     error::Result,
     limits::{MAX_ASYNC, MAX_ASYNC_REPLY_BYTES},
     outcome,
-    pipeline::Sequence,
     resp::{Protocol, Replies},
     shape::Shape,
 };
@@ -26,6 +25,8 @@ pub struct Client {
     pub name: Blob,
     /// The command that was run or started last, or the first of a batch.
     pub command: &'static str,
+    /// When the node read that command.
+    pub read_at: Instant,
     pub library_name: Blob,
     pub library_version: Blob,
     pub access: Access,
@@ -72,25 +73,14 @@ pub enum Awaited {
     Retention(Option<u32>),
 }
 
-/// Which of a session's overlapping requests a response is for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Stub(pub(crate) Owner);
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Owner {
-    /// A place in [`Overlap::unanswered`].
-    Async(usize),
-    Pipeline(Sequence),
-}
-
 /// A connection's `ASYNC` commands.
 #[derive(Default)]
 pub struct Overlap {
     /// The client's number for each unanswered command, and what it waits for.
     pub unanswered: Slab<(i64, Awaited)>,
-    /// A request that the node has yet to collect. No further command is compiled until it has,
-    /// since a command's steps may take hundreds of times its bytes.
-    pub uncollected: Option<(Stub, Request)>,
+    /// A request that the node has yet to collect, with its place. No further command is compiled
+    /// until it has, since a command's steps may take hundreds of times its bytes.
+    pub uncollected: Option<(usize, Request)>,
     /// A running average, once there has been a reply that was no error.
     reply_bytes: Option<usize>,
 }
@@ -104,8 +94,7 @@ impl Overlap {
 
     /// Whether a command must wait for earlier ones to be answered.
     pub fn holds_back(&self, is_async: bool) -> bool {
-        // A pipelined request that is uncollected has been compiled with others already.
-        matches!(self.uncollected, Some((Stub(Owner::Async(_)), _)))
+        self.uncollected.is_some()
             || self.len() >= if is_async { MAX_ASYNC } else { 1 }
             || !self.has_room_for_replies(self.len())
     }
@@ -181,9 +170,6 @@ fn confine(request: Request, pin: Pin) -> Result<Request> {
     match request {
         Request::Read(steps) => Ok(Request::ReadPinned(pin, steps)),
         Request::Survey(scope) => Ok(Request::SurveyPinned(pin, scope)),
-        Request::Sequel { begun, request } => {
-            Ok(Request::Sequel { begun, request: Box::new(confine(*request, pin)?) })
-        }
         Request::Order { order: Order::Export(..) | Order::Retain(None), .. } => Ok(request),
         _ => Err("ERR only keys can be read inside a snapshot; send SNAPSHOT END first".into()),
     }

@@ -166,9 +166,8 @@ impl Errand {
         ending: Option<Awaited>,
         client: &mut Client,
     ) -> Result {
-        let begun = self.begun.expect("the moment is asked first");
         self.ending = ending;
-        client.request(Request::Sequel { begun, request: Box::new(request) }, Awaited::Errand(self))
+        client.request(request, Awaited::Errand(self))
     }
 
     fn inquiry(&mut self) -> &mut Inquiry {

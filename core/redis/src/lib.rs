@@ -1,5 +1,5 @@
 //! The Redis protocol: bytes become [`Request`](tallyport_model::request::Request)s, and answers
-//! become bytes. It knows nothing of sockets, shards or time.
+//! become bytes. It knows nothing of sockets or shards, and is told the time.
 //!
 //! ```text
 //! bytes -> resp::Parser -> commands -> steps ---------> the node
@@ -13,6 +13,7 @@
 //! |---|---|
 //! | `session`, `resume` | commands in order; a response becomes its reply |
 //! | `pipeline` | which commands may be in flight together |
+//! | `arrivals` | when each command's time began to run |
 //! | `commands` | the table, a file for each family |
 //! | `client`, `access`, `rules` | a connection's state; what its user may do; `ACL SETUSER` |
 //! | `errand`, `inquiry` | commands that must read before they know their steps |
@@ -21,6 +22,7 @@
 //! | `resp` | the wire format |
 
 mod access;
+mod arrivals;
 mod block;
 mod call;
 mod client;
@@ -40,8 +42,7 @@ mod session;
 mod shape;
 
 pub use access::Policy;
-pub use call::{Call, Fact, Location, Moment, Response};
-pub use client::Stub;
+pub use call::{Call, CallId, Fact, Location, Moment, Response};
 pub use commands::overlap::LoadShedder;
 pub use commands::slowlog::{RequestSummary, SlowLogCall, SlowLogResponse, SlowRequest};
 pub use outcome::explain;

@@ -49,6 +49,9 @@ pub const MAX_BATCH_WRITE_STEPS: usize = 1000;
 pub const MAX_BATCH_WRITE_BYTES: usize = 96 << 10;
 /// Pipelined reads share a request of at most this many steps.
 pub const MAX_MERGED_STEPS: usize = 128;
+/// When the oldest command has been served this many times in a row, with no failure, the commands
+/// behind them count as having been read no earlier than the first of those times.
+pub const PROMPT_RUN: usize = 128;
 /// With this many `ASYNC` commands unanswered, the next waits its turn.
 pub const MAX_ASYNC: usize = 16_384;
 /// It also waits while their replies would come to this much, judging by the last few.

@@ -15,7 +15,7 @@ use std::{
     collections::{BinaryHeap, VecDeque},
 };
 
-use tallyport_model::{Blob, HashMap, probe, request::Request, step::Step};
+use tallyport_model::{Blob, HashMap, Instant, probe, request::Request, step::Step};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::batch::Batching;
@@ -54,8 +54,6 @@ pub struct Pipeline {
     reply_bytes: usize,
     /// The node may allow less than [`MAX_PIPELINE_BYTES`].
     pub allowance: Option<usize>,
-    /// Where in the input the command that was started last ends.
-    pub last_started_end: u64,
 }
 
 /// What a session knows of a command that has just been compiled.
@@ -65,6 +63,7 @@ pub struct Source {
     /// Its size as sent, and where in the connection's input it ends.
     pub bytes: usize,
     pub end: u64,
+    pub read_at: Instant,
 }
 
 #[derive(Default)]
@@ -137,22 +136,15 @@ impl Pipeline {
 
     /// The request of the next command with an ID, if one may start.
     pub fn start_with_id(&mut self, client: &mut Client) -> Option<(Sequence, Request)> {
-        while let Some(&Reverse(sequence)) = self.ready.peek()
-            && self.may_start(sequence)
-            && client.overlap.has_room_for_replies(self.in_flight)
-        {
-            self.ready.pop();
-            self.in_flight += 1;
-            let request = self.start_alone(sequence, client);
-            match client.vet(Call::Request(request)) {
-                Ok(Call::Request(request)) => return Some((sequence, request)),
-                Ok(_) => unreachable!("a request is still one after it has been vetted"),
-                Err(error) => {
-                    self.finish_with_id(client, sequence, Response::Refused(error.0.into_owned()));
-                }
-            }
+        let &Reverse(sequence) = self.ready.peek()?;
+        let has_room =
+            sequence == self.first || client.overlap.has_room_for_replies(self.in_flight);
+        if !has_room || !self.may_start(sequence) {
+            return None;
         }
-        None
+        self.ready.pop();
+        self.in_flight += 1;
+        Some((sequence, self.start_alone(sequence, client)))
     }
 
     pub fn finish_with_id(&mut self, client: &mut Client, sequence: Sequence, response: Response) {
@@ -160,6 +152,10 @@ impl Pipeline {
         if let Some(bytes) = self.answer(client, sequence, response) {
             client.overlap.note_reply(bytes);
         }
+    }
+
+    pub fn source(&self, sequence: Sequence) -> Source {
+        self.entries[(sequence - self.first) as usize].source
     }
 
     fn push(&mut self, mut entry: Entry) -> Sequence {
@@ -199,8 +195,8 @@ impl Pipeline {
     }
 
     fn note_start(&mut self, sequence: Sequence, client: &mut Client) {
-        let Source { name, end, .. } = self.entry(sequence).source;
-        (client.command, self.last_started_end) = (name, end);
+        let Source { name, read_at, .. } = self.entry(sequence).source;
+        (client.command, client.read_at) = (name, read_at);
     }
 
     /// Makes a command's reply, and returns its size unless the command failed as a whole.

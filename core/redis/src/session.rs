@@ -7,13 +7,18 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
-use tallyport_model::request::{Answer, Request};
+use tallyport_model::{
+    Instant,
+    request::{Answer, Request},
+};
 
 use crate::{
-    Call, LoadShedder, Policy, RequestSummary, Response,
+    Call, CallId, LoadShedder, Policy, RequestSummary, Response,
     access::{Access, NOT_LOGGED_IN},
+    arrivals::Arrivals,
     block::Block,
-    client::{Awaited, Client, Owner, Stub},
+    call::Caller,
+    client::{Awaited, Client},
     commands::{self, Command, Run, connection::FOR_STRANGERS, overlap},
     errand::Errand,
     error::{Error, Limit, Result},
@@ -31,26 +36,34 @@ use crate::{
 /// unanswered. None of them changes how an earlier command is checked, or how its reply is written.
 const COMPILED_AHEAD: [&str; 7] = ["txn", "outcome", "peek", "multi", "txid", "exec", "discard"];
 
-/// The server's side of one client connection.
+/// The server's side of one client connection. Bytes and the time go in; calls and bytes come out.
+/// Any number of calls may be in flight, and they may be answered in any order.
 ///
 /// ```
-/// # use tallyport_model::{Timestamp, request::Answer, step::Output};
+/// # use tallyport_model::{Instant, Timestamp, request::Answer, step::Output};
 /// # use tallyport_redis::{Call, Response, Session};
 /// let mut session = Session::new(1);
-/// session.receive(b"GET wallet\r\n");
-/// assert!(matches!(session.poll(), Some(Call::Request(_))));
+/// session.receive(b"GET wallet\r\n", Instant(0));
+/// let Some((id, Call::Request(_))) = session.poll(Instant(0)) else { panic!() };
 ///
 /// let outputs = vec![Output::Text("70".into())];
-/// session.respond(Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs }));
-/// assert_eq!(session.poll(), None);
+/// session.respond(id, Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs }));
+/// assert_eq!(session.poll(Instant(0)), None);
 /// assert_eq!(session.output(), b"$2\r\n70\r\n");
 /// ```
 pub struct Session {
     parser: Parser,
     client: Client,
     pipeline: Pipeline,
-    /// How many bytes the client has sent.
-    received: u64,
+    /// The command that was compiled last.
+    current: Source,
+    arrivals: Arrivals,
+    /// Whether something has happened since a poll last found nothing to do.
+    needs_poll: bool,
+    /// Whether the oldest command has been served since the last poll.
+    has_served: bool,
+    /// Whether a write has left the output full since the last poll.
+    is_client_stalled: bool,
     /// The bytes of the commands that were run since the output was last written.
     run_bytes: usize,
 }
@@ -63,7 +76,11 @@ impl Session {
             parser: Parser::default(),
             client,
             pipeline: Pipeline::default(),
-            received: 0,
+            current: Source::default(),
+            arrivals: Arrivals::default(),
+            has_served: false,
+            needs_poll: false,
+            is_client_stalled: false,
             run_bytes: 0,
         }
     }
@@ -84,23 +101,37 @@ impl Session {
         self.pipeline.allowance = Some(bytes);
     }
 
-    /// Takes bytes from the client. Nothing runs until [`Session::poll`].
-    pub fn receive(&mut self, bytes: &[u8]) {
-        if !self.client.closing {
-            self.received += bytes.len() as u64;
-            self.parser.receive(bytes);
+    /// Takes the bytes that were read from the client just now. Nothing runs until [`Session::poll`].
+    pub fn receive(&mut self, bytes: &[u8], now: Instant) {
+        if self.client.closing || bytes.is_empty() {
+            return;
         }
+        if self.parser.is_starved() {
+            self.arrivals.forget_reads();
+        }
+        self.arrivals.note_read(bytes.len(), now);
+        self.parser.receive(bytes);
+        self.needs_poll = true;
     }
 
-    /// Runs commands until one needs the node. Call it after each `receive`, `respond` and
-    /// `written`. `None` means that the session awaits a response, input, or the next `written`.
-    pub fn poll(&mut self) -> Option<Call> {
-        while let Some(call) = self.next_call() {
-            match self.client.vet(call) {
-                Ok(call) => return Some(call),
-                Err(error) => self.respond(Response::Refused(error.0.into_owned())),
+    /// Runs commands until one needs the node. After each `receive`, `respond` and `written`, call it
+    /// until it returns nothing. The session has no timers, so it need not be called otherwise.
+    pub fn poll(&mut self, now: Instant) -> Option<(CallId, Call)> {
+        self.note_progress(now);
+        while let Some((id, call)) = self.next_call() {
+            // An `ASYNC` command was vetted as it was compiled.
+            let is_vetted = matches!(id, Caller::Async(_));
+            match if is_vetted { Ok(call) } else { self.client.vet(call) } {
+                Ok(Call::Request(request)) => {
+                    // With no input left, a lone request is all that there is to do.
+                    self.needs_poll = self.is_pipelining() || self.parser.backlog() > 0;
+                    return Some((CallId(id), Call::Request(self.qualify(id, request, now))));
+                }
+                Ok(call) => return Some((CallId(id), call)),
+                Err(error) => self.respond(CallId(id), Response::Refused(error.0.into_owned())),
             }
         }
+        self.needs_poll = false;
         // The length that a command announces counts, so no memory is ever set aside for this one.
         self.client.closing |= !self.is_logged_in()
             && self.parser.is_starved()
@@ -113,24 +144,55 @@ impl Session {
         self.client.access.user_name().is_some()
     }
 
-    fn next_call(&mut self) -> Option<Call> {
-        loop {
-            while self.client.awaited.is_none() && self.may_run() && self.run_next().is_some() {}
-            if self.pipeline.is_empty() {
-                return self.client.call.take();
-            }
-            if self.is_output_full() || self.has_async() {
-                return None;
-            }
-            if let Some((sequence, request)) = self.pipeline.start_with_id(&mut self.client) {
-                self.client.overlap.uncollected = Some((Stub(Owner::Pipeline(sequence)), request));
-                return None;
-            }
-            // Commands that were refused just now may have emptied it.
-            if !self.pipeline.is_empty() {
-                return self.pipeline.start_batch(&mut self.client).map(Call::Request);
-            }
+    /// Whether [`Session::poll`] may have something to do.
+    pub fn needs_poll(&self) -> bool {
+        self.needs_poll
+    }
+
+    fn note_progress(&mut self, now: Instant) {
+        if std::mem::take(&mut self.has_served) {
+            self.arrivals.note_served(self.parser.backlog() > 2 * MAX_READ_AHEAD_BYTES, now);
         }
+        if self.is_client_stalled {
+            self.arrivals.restart(now);
+            self.is_client_stalled = self.is_output_full();
+        }
+    }
+
+    fn next_call(&mut self) -> Option<(Caller, Call)> {
+        while self.client.awaited.is_none() && self.may_run() && self.run_next().is_some() {}
+        if let Some((place, request)) = self.client.overlap.uncollected.take() {
+            return Some((Caller::Async(place), Call::Request(request)));
+        }
+        if self.pipeline.is_empty() {
+            let call = self.client.call.take()?;
+            (self.client.command, self.client.read_at) = (self.current.name, self.current.read_at);
+            return Some((Caller::Current, call));
+        }
+        if self.is_output_full() {
+            return None;
+        }
+        if let Some((sequence, request)) = self.pipeline.start_with_id(&mut self.client) {
+            return Some((Caller::Queued(sequence), Call::Request(request)));
+        }
+        Some((Caller::Batch, Call::Request(self.pipeline.start_batch(&mut self.client)?)))
+    }
+
+    /// Tells the node how long a request's command has waited already, and whether it is a read that
+    /// had better fail than be large: merged commands can go singly, and an intersection can look
+    /// members up.
+    fn qualify(&self, caller: Caller, request: Request, now: Instant) -> Request {
+        let has_fallback = match caller {
+            Caller::Batch => self.pipeline.batch_len() > 1,
+            Caller::Current => matches!(self.client.awaited, Some(Awaited::WholeSets(..))),
+            Caller::Queued(_) | Caller::Async(_) => false,
+        };
+        let begun = self.arrivals.begun(self.client.read_at);
+        let request = match request {
+            Request::Read(steps) if has_fallback => Request::MergedRead(steps),
+            request => request,
+        };
+        if begun < now { Request::Sequel { begun, request: Box::new(request) } } else { request }
     }
 
     /// Runs or queues the next command, unless it has not arrived or must wait for earlier ones.
@@ -169,19 +231,34 @@ impl Session {
         }
         // A call that is not queued stays with the client until the pipeline is empty.
         let backlog = self.parser.backlog();
+        let end = self.arrivals.received() - backlog as u64;
+        client.read_at = self.arrivals.read_at(end);
+        self.current = Source { name: client.command, bytes, end, read_at: client.read_at };
         if (is_behind_others || backlog > 0) && bytes < LARGE_COMMAND_BYTES {
-            let source =
-                Source { name: client.command, bytes, end: self.received - backlog as u64 };
-            self.pipeline.enqueue(client, source);
+            self.pipeline.enqueue(client, self.current);
         }
         Some(())
     }
 
-    /// Answers the call that [`Session::poll`] last returned.
-    pub fn respond(&mut self, response: Response) {
-        if self.pipeline.batch_len() > 0 {
-            return self.pipeline.finish_batch(&mut self.client, response);
+    /// Answers a call that [`Session::poll`] has returned.
+    pub fn respond(&mut self, id: CallId, response: Response) {
+        use Answer::{Overloaded, Unavailable, Unknown};
+        let has_failed = matches!(response, Response::Answer(Overloaded | Unavailable | Unknown));
+        let (unsent, client) = (self.client.replies.unsent().len(), &mut self.client);
+        match id.0 {
+            Caller::Current => self.finish_current(response),
+            Caller::Batch => self.pipeline.finish_batch(client, response),
+            Caller::Queued(sequence) => self.pipeline.finish_with_id(client, sequence, response),
+            Caller::Async(place) => overlap::finish(client, place, response),
         }
+        if has_failed {
+            self.arrivals.note_failure();
+        }
+        self.has_served = !has_failed && (self.has_served || self.output().len() > unsent);
+        self.needs_poll = true;
+    }
+
+    fn finish_current(&mut self, response: Response) {
         let awaited = self.client.awaited.take().expect("a response follows a call");
         let shows_read_size = matches!(awaited, Awaited::Lone(_) | Awaited::WholeSets(..))
             && matches!(response, Response::Answer(Answer::Snapshot { .. }))
@@ -198,7 +275,7 @@ impl Session {
     /// says so, and returns how many. Calling it is optional, and only makes those answers cheaper.
     pub fn shed_async(&mut self, most: usize, refuses: &mut LoadShedder) -> usize {
         let client = &self.client;
-        let is_busy = client.awaited.is_some() || self.has_async() || self.is_pipelining();
+        let is_busy = client.awaited.is_some() || self.is_pipelining();
         if is_busy || client.closing || client.block.open || client.access.user_name().is_none() {
             return 0;
         }
@@ -215,25 +292,6 @@ impl Session {
         refused
     }
 
-    /// The request that [`Session::poll`] has stopped at, if it is one of those that may be in flight
-    /// beside others: an `ASYNC` command, or a pipelined one with an ID. Poll again after taking it.
-    pub fn take_async(&mut self) -> Option<(Stub, Request)> {
-        self.client.overlap.uncollected.take()
-    }
-
-    pub fn has_async(&self) -> bool {
-        self.client.overlap.uncollected.is_some()
-    }
-
-    pub fn respond_async(&mut self, stub: Stub, response: Response) {
-        match stub.0 {
-            Owner::Async(place) => overlap::finish(&mut self.client, place, response),
-            Owner::Pipeline(sequence) => {
-                self.pipeline.finish_with_id(&mut self.client, sequence, response);
-            }
-        }
-    }
-
     /// Bytes for the client. Send them even while a call is in flight: a client that has seen
     /// `QUEUED` is less likely to resend its block.
     pub fn output(&self) -> &[u8] {
@@ -242,8 +300,11 @@ impl Session {
 
     /// The first `count` bytes of the output have been sent.
     pub fn written(&mut self, count: usize) {
+        self.needs_poll |= self.must_yield();
         self.client.replies.mark_sent(count);
         self.run_bytes = 0;
+        self.is_client_stalled |= self.is_output_full();
+        self.needs_poll &= !self.is_output_full() || self.client.call.is_some();
     }
 
     /// Whether to read from the client. Ask again after each [`Session::poll`].
@@ -259,11 +320,18 @@ impl Session {
         !self.client.closing && (is_needed || self.parser.backlog() < room)
     }
 
-    /// How many of the bytes received come after the command that was started last.
-    pub fn unread_bytes(&self) -> usize {
-        match self.is_pipelining() {
-            true => (self.received - self.pipeline.last_started_end) as usize,
-            false => self.parser.backlog(),
+    /// When the node read the command whose call [`Session::poll`] has just returned.
+    pub fn read_at(&self) -> Instant {
+        self.client.read_at
+    }
+
+    /// The commands that are served by the call that [`Session::poll`] has just returned, each as the
+    /// offset in the input at which it ends. For a block, that is its `EXEC`.
+    pub fn commands_of(&self, id: CallId) -> Vec<u64> {
+        match id.0 {
+            Caller::Current | Caller::Async(_) => vec![self.current.end],
+            Caller::Queued(sequence) => vec![self.pipeline.source(sequence).end],
+            Caller::Batch => self.pipeline.batch_sources().map(|source| source.end).collect(),
         }
     }
 
@@ -288,6 +356,7 @@ impl Session {
         let can = !self.client.block.open && !self.is_waiting() && !is(self.parser.name(), "async");
         if can {
             self.parser.refuse(Limit::Memory);
+            self.needs_poll = true;
         }
         can
     }
@@ -300,21 +369,6 @@ impl Session {
     /// Whether there may be further requests to take even though a call is in flight.
     pub fn is_pipelining(&self) -> bool {
         !self.pipeline.is_empty()
-    }
-
-    /// Whether the command at the head of the pipeline was in the last call too, and so has used up
-    /// some of the time in which its reply is due.
-    pub fn is_retrying(&self) -> bool {
-        self.pipeline.is_retrying()
-    }
-
-    /// Whether the read in flight will be tried in another way if it is too large, and so had better
-    /// fail than be large. Merged commands are tried singly, and an intersection by looking members up.
-    pub fn has_fallback(&self) -> bool {
-        match self.pipeline.batch_len() {
-            0 => matches!(self.client.awaited, Some(Awaited::WholeSets(..))),
-            commands => commands > 1,
-        }
     }
 
     /// Whether the last reply has been sent, and the connection should be closed.
@@ -338,12 +392,15 @@ impl Session {
         };
         let Client { replies, block, overlap, .. } = &self.client;
         let commands = self.pipeline.memory() + block.memory() + overlap.memory() + errand;
-        self.parser.memory() + replies.memory() + commands
+        self.parser.memory() + self.arrivals.memory() + replies.memory() + commands
     }
 
     fn may_run(&self) -> bool {
-        let must_yield = self.is_output_full() || self.run_bytes >= MAX_RUN_BYTES;
-        !(self.client.closing || must_yield || self.pipeline.is_full())
+        !(self.client.closing || self.must_yield() || self.pipeline.is_full())
+    }
+
+    fn must_yield(&self) -> bool {
+        self.is_output_full() || self.run_bytes >= MAX_RUN_BYTES
     }
 
     fn is_output_full(&self) -> bool {
@@ -421,15 +478,21 @@ mod tests {
     use super::*;
     use crate::limits::MAX_MERGED_STEPS;
 
+    const NOW: Instant = Instant(0);
+
     /// How many reads go in each of a long pipeline's first two requests.
     fn widths(value_bytes: usize) -> [usize; 2] {
         let mut session = Session::new(1);
-        session.receive("GET k\r\n".repeat(1000).as_bytes());
+        session.receive("GET k\r\n".repeat(1000).as_bytes(), NOW);
         [(); 2].map(|()| {
-            let Some(Call::Request(Request::Read(steps))) = session.poll() else { panic!() };
+            let Some((id, Call::Request(Request::Read(steps) | Request::MergedRead(steps)))) =
+                session.poll(NOW)
+            else {
+                panic!()
+            };
             let value = tallyport_model::step::Output::Text("v".repeat(value_bytes)[..].into());
             let (at, outputs) = (Default::default(), vec![value; steps.len()]);
-            session.respond(Response::Answer(Answer::Snapshot { at, outputs }));
+            session.respond(id, Response::Answer(Answer::Snapshot { at, outputs }));
             session.written(session.output().len());
             steps.len()
         })
@@ -438,36 +501,41 @@ mod tests {
     #[test]
     fn a_refusal_is_not_taken_for_a_small_reply() {
         let mut session = Session::new(1);
-        session.receive("GET k\r\n".repeat(100).as_bytes());
+        session.receive("GET k\r\n".repeat(100).as_bytes(), NOW);
         for _ in 0..2 {
-            let Some(Call::Request(Request::Read(steps))) = session.poll() else { panic!() };
+            let Some((id, Call::Request(Request::Read(steps) | Request::MergedRead(steps)))) =
+                session.poll(NOW)
+            else {
+                panic!()
+            };
             assert_eq!(steps.len(), 1);
-            session.respond(Response::Answer(Answer::Overloaded));
+            session.respond(id, Response::Answer(Answer::Overloaded));
         }
     }
 
     /// How many of a long run of `ASYNC` reads are in flight, once the first hundreds are answered.
     fn overlapping(value_bytes: usize) -> usize {
-        let (mut session, mut stubs) = (Session::new(1), Vec::new());
-        session.receive("ASYNC 1 GET k\r\n".repeat(crate::limits::MAX_ASYNC + 1000).as_bytes());
+        let (mut session, mut ids) = (Session::new(1), Vec::new());
+        session
+            .receive("ASYNC 1 GET k\r\n".repeat(crate::limits::MAX_ASYNC + 1000).as_bytes(), NOW);
         for _ in 0..300 {
-            while let (None, Some((stub, _))) = (session.poll(), session.take_async()) {
-                stubs.push(stub);
+            while let Some((id, _)) = session.poll(NOW) {
+                ids.push(id);
             }
             let value = tallyport_model::step::Output::Text("v".repeat(value_bytes)[..].into());
             let answer = Answer::Snapshot { at: Default::default(), outputs: vec![value] };
-            session.respond_async(stubs.pop().unwrap(), Response::Answer(answer));
+            session.respond(ids.pop().unwrap(), Response::Answer(answer));
             session.written(session.output().len());
         }
-        stubs.len() + 1
+        ids.len() + 1
     }
 
     #[test]
     fn a_long_backlog_with_short_replies_is_run_a_part_at_a_time() {
         let mut session = Session::new(1);
-        session.receive(format!("CONFIG GET {}\r\n", "z".repeat(4087)).repeat(640).as_bytes());
+        session.receive(format!("CONFIG GET {}\r\n", "z".repeat(4087)).repeat(640).as_bytes(), NOW);
         for _ in 0..10 {
-            assert_eq!((session.poll(), session.poll()), (None, None));
+            assert_eq!((session.poll(NOW), session.poll(NOW)), (None, None));
             assert_eq!(session.output(), "*0\r\n".repeat(64).as_bytes());
             session.written(session.output().len());
         }

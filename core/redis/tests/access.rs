@@ -25,6 +25,9 @@ impl Hasher for Transparent {
     }
 }
 
+/// Time stands still unless a test says otherwise.
+const NOW: Instant = Instant(0);
+
 /// A session, on a node that keeps users and has no data to give.
 struct Rig {
     session: Session,
@@ -42,10 +45,10 @@ impl Rig {
 
     /// Pipelines commands that are separated by `;`.
     fn say(&mut self, commands: &str) -> String {
-        self.session.receive(format!("{}\r\n", commands.replace(';', "\r\n")).as_bytes());
-        while let Some(call) = self.session.poll() {
+        self.session.receive(format!("{}\r\n", commands.replace(';', "\r\n")).as_bytes(), NOW);
+        while let Some((id, call)) = self.session.poll(NOW) {
             let response = self.respond(call);
-            self.session.respond(response);
+            self.session.respond(id, response);
         }
         let output = String::from_utf8_lossy(self.session.output()).replace("\r\n", " ");
         self.session.written(self.session.output().len());
@@ -157,16 +160,17 @@ fn a_stranger_can_greet_with_a_password_and_cannot_hoard() {
     assert!(rig.say("ACL SETUSER default off; RESET; PING").ends_with("required."));
     assert!(rig.say("HELLO 3 AUTH ann pw SETNAME till; CLIENT INFO").contains("user=ann resp=3"));
     rig.say("RESET");
-    rig.session.receive(format!("*2\r\n$4\r\nAUTH\r\n$99999\r\n{}", "x".repeat(20_000)).as_bytes());
-    assert!(rig.session.poll().is_none() && rig.session.is_finished());
+    rig.session
+        .receive(format!("*2\r\n$4\r\nAUTH\r\n$99999\r\n{}", "x".repeat(20_000)).as_bytes(), NOW);
+    assert!(rig.session.poll(NOW).is_none() && rig.session.is_finished());
 }
 
 #[test]
 fn a_connection_that_has_not_logged_in_is_closed_for_announcing_a_large_argument() {
     let mut rig = Rig::with("+@all");
     rig.say("ACL SETUSER default off; RESET");
-    rig.session.receive(b"*2\r\n$4\r\nAUTH\r\n$1048576\r\nx");
-    assert!(rig.session.poll().is_none() && rig.session.is_finished());
+    rig.session.receive(b"*2\r\n$4\r\nAUTH\r\n$1048576\r\nx", NOW);
+    assert!(rig.session.poll(NOW).is_none() && rig.session.is_finished());
     assert_eq!(rig.session.large_command(), None);
 }
 
@@ -174,7 +178,7 @@ fn a_connection_that_has_not_logged_in_is_closed_for_announcing_a_large_argument
 fn a_large_write_may_be_pipelined_behind_a_login() {
     let mut rig = Rig::with("+@all ~*");
     rig.say("ACL SETUSER default off; RESET");
-    rig.session.receive(b"AUTH ann pw\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048576\r\n");
+    rig.session.receive(b"AUTH ann pw\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048576\r\n", NOW);
     assert_eq!(rig.say("x"), "+OK");
     assert!(rig.session.large_command().is_some() && !rig.session.is_finished());
 }
@@ -184,8 +188,8 @@ fn a_connection_that_has_not_logged_in_cannot_pile_up_input_or_replies() {
     let mut rig = Rig::with("+@all");
     rig.say("ACL SETUSER default off; RESET");
     while rig.session.wants_input() {
-        rig.session.receive("PING\r\n".repeat(1000).as_bytes());
-        assert!(rig.session.poll().is_none());
+        rig.session.receive("PING\r\n".repeat(1000).as_bytes(), NOW);
+        assert!(rig.session.poll(NOW).is_none());
     }
     assert!(rig.session.buffered_bytes() < 100 << 10);
 }
@@ -207,13 +211,12 @@ fn a_forbidden_command_in_a_pipeline_fails_alone_and_none_of_it_reaches_the_node
     let mut rig = Rig::with("~mine* +@all");
     let commands =
         "SET mine1 v|SET mine2 v|SET theirs v|SET mine3 v|TXN mine SET theirs v|SET mine4 v|";
-    rig.session.receive(commands.replace('|', "\r\n").as_bytes());
+    rig.session.receive(commands.replace('|', "\r\n").as_bytes(), NOW);
     let mut written = Vec::new();
-    while let Some(Call::Request(Request::Write { steps, .. })) = rig.session.poll() {
-        assert!(!rig.session.is_retrying(), "a refusal takes none of a command's time");
+    while let Some((id, Call::Request(Request::Write { steps, .. }))) = rig.session.poll(NOW) {
         written.extend(steps.iter().map(|step| String::from_utf8_lossy(&step.key).into_owned()));
         let outcome = Outcome::Committed { outputs: Vec::new(), memo: Default::default() };
-        rig.session.respond(Response::Answer(Answer::Final(outcome)));
+        rig.session.respond(id, Response::Answer(Answer::Final(outcome)));
     }
     assert_eq!(written, ["mine1", "mine2", "mine3", "mine4"]);
     let replies = String::from_utf8_lossy(rig.session.output());

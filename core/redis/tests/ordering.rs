@@ -4,11 +4,14 @@
 
 use proptest::{collection::vec, prelude::*, sample::select};
 use tallyport_model::{
-    Blob, Timestamp,
+    Blob, Instant, Timestamp,
     request::{Answer, Outcome, Request},
     step::{Fault, Output, Reason, Step},
 };
-use tallyport_redis::{Call, Response, Session, Stub};
+use tallyport_redis::{Call, CallId, Response, Session};
+
+/// Time stands still unless a test says otherwise.
+const NOW: Instant = Instant(0);
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Kind {
@@ -91,7 +94,7 @@ impl Command {
 }
 
 struct InFlight {
-    stub: Option<Stub>,
+    id: CallId,
     call: Call,
     commands: Vec<usize>,
 }
@@ -113,19 +116,14 @@ impl Model {
     }
 
     fn start_all(&mut self) {
-        loop {
-            match (self.session.poll(), self.session.take_async()) {
-                (Some(call), None) => self.start(None, call),
-                (None, Some((stub, request))) => self.start(Some(stub), Call::Request(request)),
-                (None, None) => break,
-                _ => panic!("a poll made two requests"),
-            }
+        while let Some((id, call)) = self.session.poll(NOW) {
+            self.start(id, call);
         }
         self.output.extend_from_slice(self.session.output());
         self.session.written(self.session.output().len());
     }
 
-    fn start(&mut self, stub: Option<Stub>, call: Call) {
+    fn start(&mut self, id: CallId, call: Call) {
         let commands = self.commands_in(&call);
         assert!(commands.is_sorted(), "a batch keeps the order sent");
         for &later in &commands {
@@ -138,7 +136,7 @@ impl Model {
                 );
             }
         }
-        self.in_flight.push(InFlight { stub, call, commands });
+        self.in_flight.push(InFlight { id, call, commands });
     }
 
     fn is_waiting(&self, n: usize) -> bool {
@@ -155,7 +153,9 @@ impl Model {
                 let first = (0..).find(|&n| asks(&self.commands[n]) && self.is_waiting(n));
                 first.into_iter().collect()
             }
-            Call::Request(Request::Read(steps) | Request::Write { steps, .. }) => {
+            Call::Request(
+                Request::Read(steps) | Request::MergedRead(steps) | Request::Write { steps, .. },
+            ) => {
                 let number = |step: &Step| str::from_utf8(step.op.field()?).ok()?.parse().ok();
                 steps.iter().map(|step| number(step).unwrap()).collect()
             }
@@ -166,8 +166,7 @@ impl Model {
     }
 
     fn answer(&mut self, choice: usize, error: Option<&str>) {
-        let InFlight { stub, call, commands } =
-            self.in_flight.remove(choice % self.in_flight.len());
+        let InFlight { id, call, commands } = self.in_flight.remove(choice % self.in_flight.len());
         let is_write = matches!(call, Call::Request(Request::Write { .. }));
         let error = error.filter(|error| match *error {
             "WRONGTYPE" | "UNKNOWN" => is_write,
@@ -185,10 +184,7 @@ impl Model {
             self.expected[n] = Some(self.commands[n].replies(n, error));
         }
         let response = error.map_or_else(|| success(call), failure);
-        match stub {
-            Some(stub) => self.session.respond_async(stub, response),
-            None => self.session.respond(response),
-        }
+        self.session.respond(id, response);
     }
 
     fn replies(&self) -> String {
@@ -204,7 +200,7 @@ fn success(call: Call) -> Response {
     };
     Response::Answer(match call {
         Call::Admin { mut arguments, .. } => return Response::Admin(Ok(arguments.remove(0))),
-        Call::Request(Request::Read(steps)) => {
+        Call::Request(Request::Read(steps) | Request::MergedRead(steps)) => {
             Answer::Snapshot { at: Timestamp(1), outputs: outputs(steps) }
         }
         Call::Request(Request::Write { steps, label }) => {
@@ -251,7 +247,7 @@ proptest! {
         let input: String = commands.iter().enumerate().map(|(n, it)| it.text(n)).collect();
         let (mut input, mut model) = (input.as_bytes(), Model::new(commands));
         for (bytes, choice, error) in rounds.into_iter().cycle() {
-            model.session.receive(input.split_off(..bytes.min(input.len())).unwrap());
+            model.session.receive(input.split_off(..bytes.min(input.len())).unwrap(), NOW);
             model.start_all();
             if !model.in_flight.is_empty() {
                 model.answer(choice, error);
@@ -270,18 +266,23 @@ proptest! {
 fn a_key_is_not_forgotten_while_its_command_is_in_flight() {
     let mut session = Session::new(1);
     let mut in_flight = std::collections::VecDeque::new();
-    session.receive(b"TXN first SET k0 v\r\n");
+    let mut started = 0;
+    session.receive(b"TXN first SET k0 v\r\n", NOW);
     for n in 0..5000 {
-        session.receive(format!("TXN a{n} SET k{} v\r\nTXN b{n} SET k{n} v\r\n", n + 1).as_bytes());
-        while let (None, Some((stub, request))) = (session.poll(), session.take_async()) {
+        session.receive(
+            format!("TXN a{n} SET k{} v\r\nTXN b{n} SET k{n} v\r\n", n + 1).as_bytes(),
+            NOW,
+        );
+        while let Some((id, Call::Request(request))) = session.poll(NOW) {
             let Request::Write { steps, .. } = &request else { panic!("{request:?}") };
             assert!(in_flight.iter().all(|(_, key)| *key != steps[0].key), "{request:?}");
-            in_flight.push_back((stub, steps[0].key.clone()));
+            started += 1;
+            in_flight.push_back((id, steps[0].key.clone()));
         }
         while in_flight.len() > 8 {
-            session.respond_async(in_flight.pop_front().unwrap().0, failure("UNKNOWN"));
+            session.respond(in_flight.pop_front().unwrap().0, failure("UNKNOWN"));
         }
         session.written(session.output().len());
     }
-    assert!(session.unread_bytes() < 1000, "the session has fallen behind");
+    assert!(started >= 9990, "the session has fallen behind");
 }

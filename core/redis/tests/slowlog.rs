@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
+    Instant,
     stages::{Stage, StageTimes},
     users::{DEFAULT_USER, KeyPattern},
 };
@@ -10,16 +11,19 @@ use tallyport_redis::{
     Call, Policy, RequestSummary, Response, Session, SlowLogCall, SlowLogResponse, SlowRequest,
 };
 
+/// Time stands still unless a test says otherwise.
+const NOW: Instant = Instant(0);
+
 /// Runs a command. Returns what it asked of the slow log, which gave this response, and its reply.
 fn ask(
     session: &mut Session,
     line: &str,
     response: SlowLogResponse,
 ) -> (Option<SlowLogCall>, String) {
-    session.receive(format!("{line}\r\n").as_bytes());
-    let call = session.poll().map(|call| {
+    session.receive(format!("{line}\r\n").as_bytes(), NOW);
+    let call = session.poll(NOW).map(|(id, call)| {
         let Call::SlowLog(call) = call else { panic!("{call:?}") };
-        session.respond(Response::SlowLog(response));
+        session.respond(id, Response::SlowLog(response));
         call
     });
     let reply = String::from_utf8_lossy(session.output()).replace("\r\n", " ");
@@ -29,11 +33,8 @@ fn ask(
 
 fn summary_of(lines: &str) -> RequestSummary {
     let mut session = Session::new(1);
-    session.receive(format!("CLIENT SETNAME shop\r\n{lines}\r\n").as_bytes());
-    let request = match session.poll() {
-        Some(Call::Request(request)) => request,
-        _ => session.take_async().unwrap().1,
-    };
+    session.receive(format!("CLIENT SETNAME shop\r\n{lines}\r\n").as_bytes(), NOW);
+    let Some((_, Call::Request(request))) = session.poll(NOW) else { panic!() };
     session.summarize(&request, "10.0.0.7:5000".parse().ok())
 }
 

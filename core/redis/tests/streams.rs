@@ -9,6 +9,9 @@ use tallyport_model::{
 };
 use tallyport_redis::{Call, Moment, Response, Session, limits::*};
 
+/// Time stands still unless a test says otherwise.
+const NOW: Instant = Instant(0);
+
 /// A session, a client that reads every reply, and a node on which each key holds its own name,
 /// except that `dead` is on a shard with no majority.
 struct Rig {
@@ -29,7 +32,7 @@ impl Rig {
         while !rest.is_empty() && !rig.session.is_finished() {
             assert!(rig.session.wants_input(), "an idle session must not stall");
             let size = rest.len().min(*sizes.next().unwrap());
-            rig.session.receive(rest.split_off(..size).unwrap());
+            rig.session.receive(rest.split_off(..size).unwrap(), NOW);
             rig.settle();
         }
         rig
@@ -37,33 +40,31 @@ impl Rig {
 
     fn settle(&mut self) {
         loop {
-            let call = self.session.poll();
+            let call = self.session.poll(NOW);
             self.most_buffered = self.most_buffered.max(self.session.buffered_bytes());
             // A slow socket: it takes about half of what it is offered.
             let taken = self.session.output().len().div_ceil(2);
             self.replies.extend_from_slice(&self.session.output()[..taken]);
             self.session.written(taken);
-            if let Some((stub, request)) = self.session.take_async() {
-                let response = Response::Answer(self.answer(request));
-                self.session.respond_async(stub, response);
-                assert!(call.is_none());
+            let Some((id, call)) = call else {
+                if taken == 0 {
+                    return;
+                }
                 continue;
-            }
+            };
             let response = match call {
-                None if taken == 0 => return,
-                None => continue,
-                Some(Call::Request(request)) => Response::Answer(self.answer(request)),
-                Some(Call::Locate(_)) => Response::Location(None),
-                Some(Call::Admin { verb, .. }) => Response::Admin(Err(verb)),
-                Some(Call::Verify { .. }) => Response::Verified(None),
-                Some(Call::EditUsers(_)) => Response::UsersEdited { removed: 0 },
-                Some(Call::Moment) => {
+                Call::Request(request) => Response::Answer(self.answer(request)),
+                Call::Locate(_) => Response::Location(None),
+                Call::Admin { verb, .. } => Response::Admin(Err(verb)),
+                Call::Verify { .. } => Response::Verified(None),
+                Call::EditUsers(_) => Response::UsersEdited { removed: 0 },
+                Call::Moment => {
                     Response::Moment(Moment { now: Instant(0), wall: Timestamp(0), serial: 0 })
                 }
-                Some(Call::SlowLog(_)) => Response::Refused("ERR there is no log".into()),
-                Some(Call::Facts) => Response::Facts(vec![]),
+                Call::SlowLog(_) => Response::Refused("ERR there is no log".into()),
+                Call::Facts => Response::Facts(vec![]),
             };
-            self.session.respond(response);
+            self.session.respond(id, response);
         }
     }
 
@@ -329,8 +330,8 @@ fn every_command_refuses_a_pattern_that_is_too_costly_before_it_asks_anything() 
     for command in commands.into_iter().chain(["ACL SETUSER ann ~"]) {
         for pattern in [&complex, &"a".repeat(MAX_KEY_BYTES + 1)] {
             let mut session = Session::new(1);
-            session.receive(format!("{command}{pattern}\r\n").as_bytes());
-            assert_eq!(session.poll(), None, "{command}");
+            session.receive(format!("{command}{pattern}\r\n").as_bytes(), NOW);
+            assert_eq!(session.poll(NOW), None, "{command}");
             assert!(
                 String::from_utf8_lossy(session.output()).contains("the limit is"),
                 "{command}"
@@ -358,10 +359,10 @@ fn a_request_holds_only_a_few_comparisons() {
 #[test]
 fn async_commands_are_compiled_no_sooner_than_they_are_collected() {
     let mut session = Session::new(1);
-    session.receive("ASYNC 1 GET a\r\n".repeat(3).as_bytes());
-    for _ in 0..3 {
-        assert_eq!(session.poll(), None);
-        assert!(session.take_async().is_some() && session.take_async().is_none());
+    session.receive("ASYNC 1 GET a\r\n".repeat(3).as_bytes(), NOW);
+    for end in [15, 30, 45] {
+        let (id, _) = session.poll(NOW).unwrap();
+        assert_eq!(session.commands_of(id), [end], "it is the last to have been compiled");
     }
 }
 
@@ -371,8 +372,8 @@ fn a_client_that_sends_faster_than_it_is_served_is_held_back() {
         let (mut session, mut accepted) = (Session::new(1), 0);
         let burst = command.repeat(1000);
         while session.wants_input() {
-            session.receive(&burst);
-            session.poll();
+            session.receive(&burst, NOW);
+            session.poll(NOW);
             accepted += burst.len();
             assert!(accepted < 2 * MAX_STALLED_INPUT_BYTES);
         }
@@ -388,28 +389,26 @@ fn a_client_that_sends_faster_than_it_is_served_is_held_back() {
 fn replies_that_wait_behind_a_slow_command_are_bounded() {
     let mut session = Session::new(1);
     let transactions: String = (0..1000).map(|n| format!("TXN {n} GET k{n}\r\n")).collect();
-    session.receive(transactions.as_bytes());
-    assert_eq!(session.poll(), None);
-    let (slow, _) = session.take_async().unwrap();
+    session.receive(transactions.as_bytes(), NOW);
+    let (slow, _) = session.poll(NOW).unwrap();
     let large = || {
         let outputs = vec![Output::Text(Blob::new(&[b'v'; 60 << 10]))];
         Response::Answer(Answer::Final(Outcome::Committed { outputs, memo: Blob::default() }))
     };
-    while let (None, Some((stub, _))) = (session.poll(), session.take_async()) {
-        session.respond_async(stub, large());
+    while let Some((id, _)) = session.poll(NOW) {
+        session.respond(id, large());
     }
     assert!(session.output().is_empty());
     assert!(session.buffered_bytes() < MAX_ASYNC_REPLY_BYTES + (1 << 20));
 
-    session.respond_async(slow, large());
+    session.respond(slow, large());
     let mut replies = 0;
     while session.is_waiting() || !session.output().is_empty() {
         replies += count_replies(session.output());
         session.written(session.output().len());
-        let started =
-            std::iter::from_fn(|| session.poll().is_none().then(|| session.take_async())?);
-        for (stub, _) in started.collect::<Vec<_>>() {
-            session.respond_async(stub, large());
+        let started = std::iter::from_fn(|| session.poll(NOW));
+        for (id, _) in started.collect::<Vec<_>>() {
+            session.respond(id, large());
         }
     }
     assert_eq!(replies, 1000);
@@ -419,11 +418,11 @@ fn replies_that_wait_behind_a_slow_command_are_bounded() {
 fn a_large_command_behind_others_waits_in_the_socket() {
     let mut session = Session::new(1);
     let large = encode(["SET", "k", &"v".repeat(MAX_VALUE_BYTES)]);
-    session.receive(&[b"DEL a\r\n", &large[..MAX_READ_AHEAD_BYTES]].concat());
-    session.poll().expect("the DEL starts");
+    session.receive(&[b"DEL a\r\n", &large[..MAX_READ_AHEAD_BYTES]].concat(), NOW);
+    let (id, _) = session.poll(NOW).expect("the DEL starts");
     assert!(!session.wants_input() && session.large_command().is_none());
-    session.respond(Response::Answer(Answer::Unknown));
-    assert_eq!(session.poll(), None);
+    session.respond(id, Response::Answer(Answer::Unknown));
+    assert_eq!(session.poll(NOW), None);
     assert!(session.wants_input() && session.large_command().is_some());
 }
 
@@ -460,9 +459,9 @@ fn the_memos_of_earlier_releases_still_give_their_replies() {
     let slice = Output::Fields(members.into_iter().collect());
     let outputs = vec![text.clone(), text, Output::Integer(1024), slice];
     let mut session = Session::new(1);
-    session.receive(b"OUTCOME t\r\n");
-    session.poll().expect("it asks for the outcome");
-    session.respond(Response::Answer(Answer::Final(Outcome::Committed { outputs, memo })));
+    session.receive(b"OUTCOME t\r\n", NOW);
+    let (id, _) = session.poll(NOW).expect("it asks for the outcome");
+    session.respond(id, Response::Answer(Answer::Final(Outcome::Committed { outputs, memo })));
     let reply = String::from_utf8_lossy(session.output()).replace("\r\n", " ");
     assert_eq!(reply, "*2 $9 committed *3 :5 $2 sw *2 $10 2147483648 *1 $1 m ");
 }

@@ -35,36 +35,43 @@ transcripts!(
     txn, watches
 );
 
+/// Time stands still unless a test says otherwise.
+const NOW: Instant = Instant(0);
+
 fn play(transcript: &str) {
     let (mut session, mut node, mut call) = (Session::new(7), Node::default(), None);
-    let mut stubs = Vec::new();
+    let (mut last, mut overlapping) = (None, Vec::new());
     for (line, number) in transcript.lines().chain(["~ the end"]).zip(1..) {
         let Some((mark, text)) = line.split_once(' ').filter(|(mark, _)| *mark != "#") else {
             continue;
         };
         if mark == ">" {
-            session.receive(format!("{text}\r\n").as_bytes());
+            session.receive(format!("{text}\r\n").as_bytes(), NOW);
             continue;
         }
-        call = call.or_else(|| session.poll());
+        call = call.or_else(|| session.poll(NOW));
         let output = String::from_utf8_lossy(session.output()).replace("\r\n", " ");
         session.written(session.output().len());
         assert_eq!(output.trim_end(), if mark == "<" { text } else { "" }, "line {number}");
         if mark == "<" {
             continue;
         }
-        let shown = call.take().map(|call| node.show(call)).unwrap_or_default();
-        assert_eq!(shown, if mark == "?" { text } else { "" }, "line {number}");
-        let overlapped = session.take_async().map(|(stub, request)| {
-            stubs.push(stub);
-            node.show(Call::Request(request))
-        });
-        assert_eq!(overlapped.as_deref(), (mark == "&").then_some(text), "line {number}");
+        // A call that is marked `?` is answered by `!`, and one that is marked `&` by its number.
+        if matches!(mark, "?" | "&") {
+            let (id, call) = call.take().unwrap_or_else(|| panic!("no call at line {number}"));
+            assert_eq!(node.show(call), text, "line {number}");
+            if mark == "?" {
+                last = Some(id)
+            } else {
+                overlapping.push(id)
+            }
+            continue;
+        }
+        assert_eq!(call.take().map(|(_, call)| node.show(call)), None, "line {number}");
         match mark {
-            "?" | "&" => {}
-            "!" => session.respond(node.response(text)),
+            "!" => session.respond(last.take().unwrap(), node.response(text)),
             "~" => session = Session::new(7),
-            nth => session.respond_async(stubs[nth.parse::<usize>().unwrap()], node.response(text)),
+            nth => session.respond(overlapping[nth.parse::<usize>().unwrap()], node.response(text)),
         }
     }
 }
@@ -81,7 +88,9 @@ impl Node {
     fn show(&mut self, call: Call) -> String {
         self.asked_about = None;
         let text = match call {
-            Call::Request(Request::Read(steps)) => format!("read {}", show_steps(&steps)),
+            Call::Request(Request::Read(steps) | Request::MergedRead(steps)) => {
+                format!("read {}", show_steps(&steps))
+            }
             Call::Request(Request::Write { steps, label }) => {
                 let label = label.map(|label| self.show_label(label)).unwrap_or_default();
                 format!("write {label}{}", show_steps(&steps))
@@ -91,9 +100,6 @@ impl Node {
             }
             Call::Request(Request::Outcome { id }) => {
                 format!("outcome {:?}", self.asked_about.insert(id))
-            }
-            Call::Request(Request::Sequel { begun, request }) => {
-                format!("since {} {}", begun.0 / 1_000_000, self.show(Call::Request(*request)))
             }
             Call::Request(Request::Survey(scope)) => format!("survey {scope:?}"),
             Call::Request(Request::ReadPinned(_, steps)) => {

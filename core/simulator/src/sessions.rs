@@ -2,7 +2,7 @@
 //! is a call in the history like any other, and the commands and their reply are recorded as well.
 
 use tallyport_model::{Instant, request::Request};
-use tallyport_redis::{Call, Moment, Response, Session};
+use tallyport_redis::{Call, CallId, Moment, Response, Session};
 
 use crate::{
     dice::wall_time,
@@ -14,6 +14,7 @@ use crate::{
 /// A connection that waits for the answer to a call.
 pub struct Connection {
     session: Session,
+    awaited: Option<CallId>,
     /// Its place in [`History::conversations`](crate::history::History::conversations).
     conversation: usize,
     machine: usize,
@@ -29,7 +30,7 @@ impl Run {
         let conversation = self.cluster.history.conversations.len();
         say!(self.cluster, "m{machine} conversation {conversation} {commands:?}");
         let mut session = Session::new(conversation as u64);
-        session.receive(&encode(&commands));
+        session.receive(&encode(&commands), process.clock.read(self.cluster.now));
         let (worker, clock_origin) = (self.dice.bits() as usize, process.clock.origin);
         let (sent, calls) = (self.cluster.now, Vec::new());
         self.cluster.history.conversations.push(Conversation {
@@ -38,14 +39,23 @@ impl Run {
             calls,
             reply: None,
         });
-        self.poll(Connection { session, conversation, machine, worker, clock_origin });
+        self.poll(Connection {
+            session,
+            awaited: None,
+            conversation,
+            machine,
+            worker,
+            clock_origin,
+        });
     }
 
     /// Gives an ended call's answer to its session. Returns whether a session had made the call.
     pub fn resume_session(&mut self, call: usize) -> bool {
         let Some(mut connection) = self.connections.remove(&call) else { return false };
         if let Some(answer) = self.cluster.history.calls[call].answer() {
-            connection.session.respond(Response::Answer(answer.clone()));
+            connection
+                .session
+                .respond(connection.awaited.unwrap(), Response::Answer(answer.clone()));
             self.poll(connection);
         }
         true
@@ -61,9 +71,12 @@ impl Run {
         let (wall, serial) = (wall_time(now) + process.wall_error, conversation as u64);
         let moment = Moment { now: process.clock.read(now), wall, serial };
         loop {
-            match connection.session.poll() {
-                Some(Call::Moment) => connection.session.respond(Response::Moment(moment)),
-                Some(Call::Request(request)) => {
+            match connection.session.poll(moment.now) {
+                Some((id, Call::Moment)) => {
+                    connection.session.respond(id, Response::Moment(moment))
+                }
+                Some((id, Call::Request(request))) => {
+                    connection.awaited = Some(id);
                     let (request, begun) = without_deadline(request);
                     let call = self.cluster.request_of(machine, worker, request, begun);
                     self.cluster.history.conversations[conversation].calls.push(call);

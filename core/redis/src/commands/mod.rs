@@ -162,9 +162,10 @@ mod tests {
     /// the block goes straight to the ID's outcome, whatever the command would have asked first.
     fn fingerprint(command: &str) -> u64 {
         let mut session = Session::new(1);
-        session.receive(format!("WATCH\r\nMULTI\r\nTXID id\r\n{command}\r\nEXEC\r\n").as_bytes());
-        match session.poll() {
-            Some(Call::Request(Request::Abort { label, .. })) => label.fingerprint,
+        let block = format!("WATCH\r\nMULTI\r\nTXID id\r\n{command}\r\nEXEC\r\n");
+        session.receive(block.as_bytes(), Default::default());
+        match session.poll(Default::default()) {
+            Some((_, Call::Request(Request::Abort { label, .. }))) => label.fingerprint,
             other => panic!("{command} led to {other:?}"),
         }
     }

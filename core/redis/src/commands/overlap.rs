@@ -10,7 +10,7 @@ use tallyport_model::request::Request;
 use super::{Keys, Run, resolve, txn};
 use crate::{
     Call, Response,
-    client::{Awaited, Client, Owner, Stub},
+    client::{Awaited, Client},
     error::Result,
     inquiry::DEFERRED,
     outcome::OVERLOADED,
@@ -26,8 +26,8 @@ pub fn begin(client: &mut Client, arguments: Arguments) -> Result {
     let number = integer(&arguments[0])?;
     match compile(client, arguments.skip(1)) {
         Ok((request, awaited)) => {
-            let stub = Stub(Owner::Async(client.overlap.unanswered.insert((number, awaited))));
-            client.overlap.uncollected = Some((stub, request));
+            let place = client.overlap.unanswered.insert((number, awaited));
+            client.overlap.uncollected = Some((place, request));
         }
         Err(error) => {
             head_reply(client, number);

@@ -11,7 +11,7 @@ use tallyport_model::{
     step::{Op, Output, Reason, Step},
 };
 
-use super::{Entry, Pipeline, Sequence, id_and_steps};
+use super::{Entry, Pipeline, Sequence, Source, id_and_steps};
 use crate::{
     Response,
     client::{Awaited, Client},
@@ -26,8 +26,6 @@ pub struct Batching {
     /// How many of the first plain commands are in flight, and whether as a transaction.
     in_flight: usize,
     is_write: bool,
-    /// Whether the first plain command was in a batch that has just failed.
-    is_retrying: bool,
     /// How many reads may go together: as many as would fill the output, judging by the last.
     /// The first goes alone, since nothing is known of its size.
     read_width: usize,
@@ -38,13 +36,7 @@ pub struct Batching {
 
 impl Default for Batching {
     fn default() -> Batching {
-        Batching {
-            in_flight: 0,
-            is_write: false,
-            is_retrying: false,
-            read_width: 1,
-            write_width: 1,
-        }
+        Batching { in_flight: 0, is_write: false, read_width: 1, write_width: 1 }
     }
 }
 
@@ -59,8 +51,9 @@ impl Pipeline {
         self.batching.in_flight
     }
 
-    pub fn is_retrying(&self) -> bool {
-        self.batching.is_retrying
+    /// The commands of the batch in flight.
+    pub fn batch_sources(&self) -> impl Iterator<Item = Source> {
+        self.plain_entries().take(self.batch_len()).map(|entry| entry.source)
     }
 
     /// The request for the next plain commands, if they may start.
@@ -88,8 +81,6 @@ impl Pipeline {
             (std::mem::take(&mut self.batching.in_flight), self.batching.is_write);
         let has_succeeded = has_succeeded(&response);
         let must_retry = count > 1 && !has_succeeded && may_succeed_apart(&response, is_write);
-        // A request that the session itself refused has taken no time.
-        self.batching.is_retrying = must_retry && !matches!(response, Response::Refused(_));
         if is_write && !has_succeeded {
             self.batching.write_width = 1;
         }

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Envelope, GroupId, Instant, Message, NodeId, Slot, Timestamp,
+    Envelope, GroupId, HashMap, Instant, Message, NodeId, Slot, Timestamp,
     placement::AdminRequest,
     protocol::{Attempt, ToShard},
     request::{Request, Ticket},
 };
 use tallyport_node::{Config, Effect, Input, Tuning, Worker};
 use tallyport_placement::Identity;
-use tallyport_redis::{Call, Response, Session};
+use tallyport_redis::{Call, CallId, Response, Session};
 
 use super::forge::Specimens;
 use crate::{
@@ -30,6 +30,8 @@ pub struct Node {
     worker: Option<Worker>,
     pub disk: Disk,
     sessions: Vec<Session>,
+    /// Which session made each request in flight, and for which call.
+    calls: HashMap<Ticket, (usize, CallId)>,
     pub specimens: Specimens,
     /// Every name in the command table.
     pub commands: Vec<String>,
@@ -57,8 +59,17 @@ impl Node {
         [0, 6000, 12_000, u16::MAX].into_iter().for_each(|slot| specimens.add(Slot(slot)));
         [HERE, NodeId(2), NodeId(3)].into_iter().for_each(|node| specimens.add(node));
         let commands = command_names();
-        let mut node =
-            Node { now, worker, disk, sessions, specimens, commands, tickets: 3, backup };
+        let mut node = Node {
+            calls: HashMap::default(),
+            now,
+            worker,
+            disk,
+            sessions,
+            specimens,
+            commands,
+            tickets: 3,
+            backup,
+        };
         node.start();
         let init = AdminRequest::Init { nodes: 1, shards: Some(SHARDS) };
         node.take(Input::Admin(Ticket(u64::MAX), init));
@@ -95,6 +106,7 @@ impl Node {
             tuning: Tuning::default(),
         };
         self.worker = Worker::new(config, &self.disk.recover(), Instant(self.now.0)).ok();
+        self.calls.clear();
         self.sessions = (0..3).map(Session::new).collect();
         self.pass(millis(300));
     }
@@ -104,7 +116,7 @@ impl Node {
         if session.is_finished() {
             *session = Session::new(connection as u64);
         }
-        session.receive(bytes);
+        session.receive(bytes, Instant(self.now.0));
         self.turn();
     }
 
@@ -143,11 +155,15 @@ impl Node {
         for event in self.disk.advance(self.now) {
             worker.handle(now, Input::Disk(event));
         }
-        for (session, ticket) in self.sessions.iter_mut().zip((0..).map(Ticket)) {
-            while let Some(call) = session.poll() {
+        for (connection, session) in self.sessions.iter_mut().enumerate() {
+            while let Some((id, call)) = session.poll(now) {
                 match call {
-                    Call::Request(request) => worker.handle(now, Input::Request(ticket, request)),
-                    _ => session.respond(Response::Refused("ERR only a server can".into())),
+                    Call::Request(request) => {
+                        self.tickets += 1;
+                        self.calls.insert(Ticket(self.tickets), (connection, id));
+                        worker.handle(now, Input::Request(Ticket(self.tickets), request));
+                    }
+                    _ => session.respond(id, Response::Refused("ERR only a server can".into())),
                 }
             }
             session.written(session.output().len());
@@ -161,9 +177,9 @@ impl Node {
     fn carry_out(&mut self, effect: Effect) {
         let specimens = &mut self.specimens;
         match effect {
-            Effect::Answer(Ticket(number), answer) => {
-                if let Some(session) = self.sessions.get_mut(number as usize) {
-                    session.respond(Response::Answer(answer));
+            Effect::Answer(ticket, answer) => {
+                if let Some((connection, id)) = self.calls.remove(&ticket) {
+                    self.sessions[connection].respond(id, Response::Answer(answer));
                 }
             }
             Effect::Disk(request) => self.disk.submit(request, self.now),
@@ -186,8 +202,8 @@ impl Node {
 
 fn command_names() -> Vec<String> {
     let mut session = Session::new(0);
-    session.receive(b"COMMAND LIST\r\n");
-    assert!(session.poll().is_none());
+    session.receive(b"COMMAND LIST\r\n", Instant(0));
+    assert!(session.poll(Instant(0)).is_none());
     let reply = String::from_utf8_lossy(session.output());
     let names: Vec<_> = reply.lines().skip(2).step_by(2).map(String::from).collect();
     assert!(names.contains(&"txn".into()), "{reply}");

@@ -1,13 +1,13 @@
 //! One worker's client connections.
 //!
-//! A connection gets at most one read, one write and a few calls in a turn, however much it has
-//! pipelined, and is not read at all while its replies go untaken. Connections are served in
+//! A connection gets at most one read and one write in a turn, however much it has pipelined,
+//! and is not read at all while its replies go untaken. Connections are served in
 //! rotation, so no client delays another even when a turn has no time for all of them.
 //! Large commands wait in their sockets until there is memory for them; see [`large_requests`].
 //! When a node's connections together hold too much memory, the greediest are closed.
 //!
 //! A connection with many requests in flight is written only now and then, so that its replies share
-//! packets. Here a pipelined command with an ID is handled just as an `ASYNC` one is.
+//! packets. How its commands are ordered, batched and timed is up to its [`Session`].
 
 mod large_requests;
 mod timing;
@@ -15,6 +15,7 @@ mod timing;
 use std::{
     collections::VecDeque,
     io::ErrorKind,
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -28,25 +29,17 @@ use tallyport_model::{
     HashMap, Instant,
     request::{Answer, Request, Ticket},
 };
-use tallyport_redis::{Call, LoadShedder, Policy, Response, Session, Stub};
+use tallyport_redis::{Call, CallId, LoadShedder, Policy, Response, Session};
 
 use self::large_requests::{Arriving, LargeRequests};
-use self::timing::{InputTimes, RequestTimes};
+use self::timing::RequestTimes;
 use crate::{slowlog::SlowLog, socket::Socket};
 
 /// The most that one connection may have read in a turn.
 const READ_PER_TURN: usize = 64 << 10;
-/// The most calls that one connection may make in a turn, when they are answered at once.
-const CALLS_PER_TURN: u8 = 8;
-/// A connection goes to the back of the rotation after this many `ASYNC` requests.
-const ASYNC_PER_VISIT: u8 = 32;
-/// A request that is refused on arrival hears so only after this long, unless more are behind it.
-/// Reading and answering one request costs as much as serving it, and an overloaded node could
-/// otherwise spend all of its time refusing the same few thousand clients.
-const REFUSAL_DELAY: Duration = Duration::from_millis(50);
-/// What a second try adds to a request's deadline, which leaves it short of the promised 3 seconds.
-const SECOND_TRY: Duration = Duration::from_millis(250);
-/// While this many `ASYNC` requests are in flight, more replies will soon be ready.
+/// A connection goes to the back of the rotation after this many calls.
+const CALLS_PER_VISIT: usize = 32;
+/// While this many requests are in flight, more replies will soon be ready.
 const WORTH_GATHERING: usize = 8;
 /// For so long after a write, or until they fill a packet, they are gathered.
 const GATHER_FOR: Duration = Duration::from_micros(500);
@@ -106,26 +99,17 @@ impl ClientLoad {
 struct Connection {
     socket: Socket,
     session: Session,
-    input_times: InputTimes,
-    /// A call that has had to wait for the next turn.
-    deferred: Option<Call>,
-    /// The call in flight.
-    ticket: Option<Ticket>,
-    /// The `ASYNC` requests in flight.
-    stubs: HashMap<Ticket, Stub>,
+    address: Option<SocketAddr>,
+    /// The calls in flight.
+    calls: HashMap<Ticket, CallId>,
     /// When their replies may next be written, and whether some are waiting for that.
     write_at: Instant,
     gathering: bool,
-    /// When the last call was made.
-    called: Instant,
-    /// Until when a refusal is held back.
-    refusal_due: Instant,
     /// Whether it is in `Clients::listed`, and in `Clients::rotation`.
     listed: bool,
     in_rotation: bool,
     /// Whether it has been read in this turn.
     was_read: bool,
-    calls_left: u8,
     /// The client will send no more, but may still be waiting for replies.
     ended: bool,
     /// Its part of [`Clients::buffered`].
@@ -148,23 +132,6 @@ impl Connection {
         let was = std::mem::replace(&mut self.is_pipelining, self.session.is_pipelining());
         *pipelining = *pipelining + usize::from(self.is_pipelining) - usize::from(was);
     }
-
-    /// The session's next call that is not `ASYNC`, if it has one.
-    fn start_call(&mut self, ticket: Ticket, now: Instant) -> Option<Call> {
-        let call = self.deferred.take().or_else(|| self.session.poll())?;
-        (self.ticket, self.refusal_due) = (Some(ticket), Instant(0));
-        self.calls_left -= 1;
-        let begun = now.min(std::mem::replace(&mut self.called, now) + SECOND_TRY);
-        Some(match call {
-            Call::Request(request) if self.session.is_retrying() => {
-                Call::Request(Request::Sequel { begun, request: Box::new(request) })
-            }
-            Call::Request(Request::Read(steps)) if self.session.has_fallback() => {
-                Call::Request(Request::MergedRead(steps))
-            }
-            call => call,
-        })
-    }
 }
 
 pub struct Clients {
@@ -178,10 +145,8 @@ pub struct Clients {
     listed: Vec<usize>,
     /// Connections that may have input to read or a call to make, with the next at the front.
     rotation: VecDeque<usize>,
-    /// How many `ASYNC` requests the one at the front has made since it got there.
-    visit_length: u8,
-    /// Connections whose refusals are held back, and until when.
-    refusals: VecDeque<(Instant, usize)>,
+    /// How many calls the one at the front has made since it got there.
+    visit_length: usize,
     /// Connections whose replies are gathering, and until when.
     gathering: Vec<(Instant, usize)>,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
@@ -221,7 +186,6 @@ impl Clients {
             listed: Vec::new(),
             rotation: VecDeque::new(),
             visit_length: 0,
-            refusals: VecDeque::new(),
             gathering: Vec::new(),
             farewells: Vec::new(),
             calls: 0,
@@ -234,20 +198,15 @@ impl Clients {
 
     pub fn accept(&mut self, socket: Socket, client_id: u64) {
         let key = self.connections.insert(Connection {
-            input_times: InputTimes::new(socket.peer_address()),
+            address: socket.peer_address(),
             socket,
             session: Session::new(client_id).under(self.policy.clone()),
-            deferred: None,
-            ticket: None,
-            stubs: HashMap::default(),
+            calls: HashMap::default(),
             write_at: Instant(0),
             gathering: false,
-            called: Instant(0),
-            refusal_due: Instant(0),
             listed: false,
             in_rotation: false,
             was_read: false,
-            calls_left: CALLS_PER_TURN,
             ended: false,
             buffered: 0,
             arriving: None,
@@ -301,44 +260,35 @@ impl Clients {
         let visit_length = std::mem::take(&mut self.visit_length) + 1;
         let connection = &mut self.connections[key];
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));
-        if connection.calls_left == 0 || self.closing {
+        if self.closing {
             return None;
         }
-        if let Some(refuses) = shedder.filter(|_| connection.deferred.is_none()) {
-            let most = ASYNC_PER_VISIT.into();
-            if connection.session.shed_async(most, refuses) == most {
-                self.add_to_rotation(key);
-                return None;
-            }
+        if let Some(refuses) = shedder
+            && connection.session.shed_async(CALLS_PER_VISIT, refuses) == CALLS_PER_VISIT
+        {
+            self.add_to_rotation(key);
+            return None;
         }
+        let polled = connection.session.poll(now);
+        connection.update_count(&mut self.pipelining);
+        let (id, call) = polled?;
         self.calls += 1;
         let ticket = Ticket((self.calls << 8 | self.worker as u64) << KEY_BITS | key as u64);
-        let call = connection.start_call(ticket, now);
-        connection.update_count(&mut self.pipelining);
-        if let Some(call) = call {
-            if let Call::Request(request) = &call {
-                let source = (&connection.session, &mut connection.input_times);
-                self.times.start((ticket, request), source, now);
-                self.charge_if_large(key, ticket);
-            }
-            if self.connections[key].session.is_pipelining() {
-                self.add_to_rotation(key);
-            }
-            return Some((ticket, call));
+        connection.calls.insert(ticket, id);
+        if let Call::Request(request) = &call {
+            self.times.start((ticket, request), (&connection.session, connection.address), now);
+            self.charge_if_large(key, ticket);
         }
-        let (stub, request) = connection.session.take_async()?;
-        connection.stubs.insert(ticket, stub);
-        let source = (&connection.session, &mut connection.input_times);
-        self.times.start((ticket, &request), source, now);
-        connection.in_rotation = true;
-        self.charge_if_large(key, ticket);
-        if visit_length < ASYNC_PER_VISIT {
-            self.visit_length = visit_length;
-            self.rotation.push_front(key);
-        } else {
-            self.rotation.push_back(key);
+        if self.connections[key].session.needs_poll() {
+            self.connections[key].in_rotation = true;
+            if visit_length < CALLS_PER_VISIT {
+                self.visit_length = visit_length;
+                self.rotation.push_front(key);
+            } else {
+                self.rotation.push_back(key);
+            }
         }
-        Some((ticket, Call::Request(request)))
+        Some((ticket, call))
     }
 
     fn charge_if_large(&mut self, key: usize, ticket: Ticket) {
@@ -355,10 +305,7 @@ impl Clients {
         let connection = &mut self.connections[key];
         if connection.may_read() && !std::mem::replace(&mut connection.was_read, true) {
             match connection.socket.read(&mut scratch[..READ_PER_TURN]) {
-                Ok(bytes) => {
-                    connection.input_times.note_read(bytes.len(), &connection.session, now);
-                    connection.session.receive(bytes);
-                }
+                Ok(bytes) => connection.session.receive(bytes, now),
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => connection.ended = true,
                 Err(_) => {
                     self.close(key);
@@ -373,26 +320,15 @@ impl Clients {
     pub fn respond(&mut self, ticket: Ticket, response: Response) {
         self.large_requests.release(ticket);
         let key = key_of(ticket);
-        let mut connection = self.connections.get_mut(key);
-        if let Some(connection) = &mut connection
-            && connection.ticket.take_if(|awaited| *awaited == ticket).is_some()
-        {
-            let is_refusal = response == Response::Answer(Answer::Overloaded);
-            if is_refusal && connection.calls_left < CALLS_PER_TURN {
-                connection.refusal_due = connection.called + REFUSAL_DELAY;
-                self.refusals.push_back((connection.refusal_due, key));
-            }
-            connection.session.respond(response);
-        } else if let Some(connection) = connection
-            && let Some(stub) = connection.stubs.remove(&ticket)
-        {
-            connection.session.respond_async(stub, response);
-        } else {
+        let caller =
+            self.connections.get_mut(key).and_then(|it| Some((it.calls.remove(&ticket)?, it)));
+        let Some((id, connection)) = caller else {
             if let Response::Answer(Answer::Pinned(pin)) = response {
                 self.farewells.push(Request::Unpin(pin));
             }
             return;
-        }
+        };
+        connection.session.respond(id, response);
         self.add_to_rotation(key);
         self.list(key);
     }
@@ -403,11 +339,6 @@ impl Clients {
             let (_, key) = self.gathering.swap_remove(place);
             if let Some(connection) = self.connections.get_mut(key) {
                 connection.gathering = false;
-                self.list(key);
-            }
-        }
-        while let Some((_, key)) = self.refusals.pop_front_if(|(due, _)| *due <= now) {
-            if self.connections.contains(key) {
                 self.list(key);
             }
         }
@@ -425,31 +356,22 @@ impl Clients {
 
     /// When some replies will have waited for long enough, or a large command will have waited.
     pub fn deadline(&self) -> Option<Instant> {
-        self.gathering
-            .iter()
-            .chain(self.refusals.front())
-            .map(|&(until, _)| until)
-            .chain(self.large_requests.recheck_at)
-            .min()
+        self.gathering.iter().map(|&(until, _)| until).chain(self.large_requests.recheck_at).min()
     }
 
     /// Stops taking calls, and says whether all those taken have been answered.
     pub fn wind_down(&mut self) -> bool {
         self.closing = true;
-        self.connections
-            .iter()
-            .all(|(_, connection)| connection.ticket.is_none() && connection.stubs.is_empty())
+        self.connections.iter().all(|(_, connection)| connection.calls.is_empty())
     }
 
     fn flush_one(&mut self, key: usize, now: Instant) {
         let Some(connection) = self.connections.get_mut(key) else { return };
         let Connection { socket, session, .. } = connection;
-        let gathers = connection.stubs.len() >= WORTH_GATHERING
+        let gathers = connection.calls.len() >= WORTH_GATHERING
             && now < connection.write_at
             && (1..FULL_PACKET).contains(&session.output().len());
-        if now < connection.refusal_due && !self.closing {
-            // It is listed again when the refusal is due.
-        } else if !gathers {
+        if !gathers {
             let Ok(written) = socket.write(session.output()) else { return self.close(key) };
             session.written(written);
             if written > 0 {
@@ -459,13 +381,8 @@ impl Clients {
             self.gathering.push((connection.write_at, key));
         }
 
-        // The session may have stopped for want of room or of calls, and no event will say so.
-        let unsent = session.output().len();
-        if !self.closing && connection.deferred.is_none() {
-            connection.deferred = session.poll();
-        }
-        let has_more = (connection.deferred.is_some() || session.has_async()) && !self.closing
-            || session.output().len() > unsent;
+        // The session may have stopped for want of room, and no event will say so.
+        let has_more = session.needs_poll() && !self.closing;
         match session.large_command() {
             None => self.large_requests.dequeue(key, &mut connection.arriving),
             Some(_) if connection.arriving.is_some() => {}
@@ -474,13 +391,12 @@ impl Clients {
         let may_read = socket.is_readable() && connection.may_read();
         connection.update_count(&mut self.pipelining);
         let session = &connection.session;
-        let idle = !session.is_waiting() && session.output().is_empty();
+        let idle = !has_more && !session.is_waiting() && session.output().is_empty();
         if session.is_finished() || connection.ended && idle {
             return self.close(key);
         }
         self.buffered = self.buffered - connection.buffered + session.buffered_bytes();
         connection.buffered = session.buffered_bytes();
-        connection.calls_left = CALLS_PER_TURN;
         (connection.listed, connection.was_read) = (false, false);
         if has_more || may_read {
             self.add_to_rotation(key);
@@ -538,13 +454,9 @@ impl Clients {
 
     fn close(&mut self, key: usize) {
         self.large_requests.dequeue(key, &mut self.connections[key].arriving);
-        let Connection { session, deferred, buffered, is_pipelining, .. } =
-            self.connections.remove(key);
+        let Connection { session, buffered, is_pipelining, .. } = self.connections.remove(key);
         self.pipelining -= usize::from(is_pipelining);
-        self.farewells.extend(match deferred {
-            Some(Call::Request(unpin @ Request::Unpin(_))) => Some(unpin),
-            _ => session.close(),
-        });
+        self.farewells.extend(session.close());
         self.buffered -= buffered;
         self.load.connections[self.worker].fetch_sub(1, Relaxed);
     }

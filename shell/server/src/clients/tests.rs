@@ -115,32 +115,6 @@ fn when_memory_runs_out_only_the_hoarder_is_closed() {
 }
 
 #[test]
-fn a_read_that_is_retried_alone_does_not_get_its_time_over_again() {
-    let (mut node, mut events) = (Node::new(usize::MAX), Events::with_capacity(16));
-    let mut client = node.connect();
-    client.write_all(b"GET first\r\nGET a\r\nGET b\r\n").unwrap();
-    let at = |seconds| Instant(0) + Duration::from_secs(seconds);
-    let (first, _) = loop {
-        node.poll.poll(&mut events, None).unwrap();
-        events.iter().for_each(|event| node.clients.note(event));
-        if let Some(call) = node.next_call(at(1)) {
-            break call;
-        }
-    };
-    let snapshot = Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil] };
-    node.clients.respond(first, Response::Answer(snapshot));
-    let (mut ticket, _) = node.next_call(at(1)).expect("the other two, together");
-    let mut refuse = |now| {
-        node.clients.respond(ticket, Response::Answer(Answer::Unavailable));
-        let (next, Call::Request(request)) = node.next_call(now).unwrap() else { panic!() };
-        ticket = next;
-        request
-    };
-    assert!(matches!(refuse(at(3)), Request::Sequel { begun, .. } if begun == at(1) + SECOND_TRY));
-    assert!(matches!(refuse(at(4)), Request::Read(_)), "the next has only now reached the head");
-}
-
-#[test]
 fn more_async_commands_than_run_at_once_are_each_answered_once_and_before_what_follows() {
     let mut node = Node::new(usize::MAX);
     let requests: String = (0..20_000).map(|n| format!("ASYNC {n} GET k\r\n")).collect();

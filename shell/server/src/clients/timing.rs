@@ -3,7 +3,7 @@
 //! The time is the worker's own, which is read once a turn, so a fast request costs no system call
 //! and no allocation: only a summary that is put in a table and taken out again.
 
-use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use tallyport_model::{
     HashMap, Instant,
@@ -13,44 +13,6 @@ use tallyport_model::{
 use tallyport_redis::{RequestSummary, Session, SlowRequest};
 
 use crate::{slowlog::SlowLog, system};
-
-/// Further reads are counted as part of the last, so a trickle of bytes cannot use up memory.
-const MAX_READS_REMEMBERED: usize = 16;
-
-/// When the input that one connection has yet to run was read.
-pub struct InputTimes {
-    client_address: Option<SocketAddr>,
-    received: u64,
-    /// For each read, the value of `received` after it, and its time.
-    reads: VecDeque<(u64, Instant)>,
-}
-
-impl InputTimes {
-    pub fn new(client_address: Option<SocketAddr>) -> InputTimes {
-        InputTimes { client_address, received: 0, reads: VecDeque::new() }
-    }
-
-    /// `session` has yet to be given these bytes.
-    pub fn note_read(&mut self, bytes: usize, session: &Session, now: Instant) {
-        if bytes == 0 {
-            return;
-        }
-        self.forget_before(self.received.saturating_sub(session.unread_bytes() as u64));
-        self.received += bytes as u64;
-        self.reads.truncate(MAX_READS_REMEMBERED - 1);
-        self.reads.push_back((self.received, now));
-    }
-
-    /// When the end of the command that the session has just run was read.
-    fn arrival(&mut self, session: &Session) -> Option<Instant> {
-        self.forget_before(self.received.saturating_sub(session.unread_bytes() as u64));
-        self.reads.front().map(|&(_, time)| time)
-    }
-
-    fn forget_before(&mut self, offset: u64) {
-        while self.reads.pop_front_if(|(end, _)| *end < offset).is_some() {}
-    }
-}
 
 /// One worker's requests in flight. One whose client has gone is still logged, if it was slow.
 pub struct RequestTimes {
@@ -75,12 +37,12 @@ impl RequestTimes {
     pub fn start(
         &mut self,
         (ticket, request): (Ticket, &Request),
-        (session, input): (&Session, &mut InputTimes),
+        (session, address): (&Session, Option<SocketAddr>),
         now: Instant,
     ) {
         if self.log.threshold().is_some() {
-            let summary = session.summarize(request, input.client_address);
-            let arrived = input.arrival(session).unwrap_or(now);
+            let summary = session.summarize(request, address);
+            let arrived = session.read_at();
             self.in_flight.insert(ticket, Started { summary, arrived, pipeline: now - arrived });
         }
     }
@@ -129,18 +91,17 @@ mod tests {
         let at = |millis| Instant(0) + Duration::from_millis(millis);
         let log = Arc::new(SlowLog::new(1));
         let mut times = RequestTimes::new(log.clone(), 0);
-        let (mut session, mut input) = (Session::new(1), InputTimes::new(None));
+        let mut session = Session::new(1);
         let reads = [(0, "SET a 1\r\nSET b 1\r\nSET c"), (90, " 1\r\n"), (200, "SET d 1\r\n")];
         let mut reads = reads.into_iter().peekable();
         for (start, end) in [(0, 100), (100, 101), (101, 130), (200, 201)] {
             while let Some((time, bytes)) = reads.next_if(|(time, _)| *time <= start) {
-                input.note_read(bytes.len(), &session, at(time));
-                session.receive(bytes.as_bytes());
+                session.receive(bytes.as_bytes(), at(time));
             }
-            let Some(Call::Request(request)) = session.poll() else { panic!() };
-            times.start((Ticket(start), &request), (&session, &mut input), at(start));
+            let Some((id, Call::Request(request))) = session.poll(at(start)) else { panic!() };
+            times.start((Ticket(start), &request), (&session, None), at(start));
             times.finish(Ticket(start), &Answer::Overloaded, at(end));
-            session.respond(Response::Answer(Answer::Overloaded));
+            session.respond(id, Response::Answer(Answer::Overloaded));
         }
         let SlowLogResponse::Entries(entries) = log.serve(SlowLogCall::Get(9)) else { panic!() };
         let millis = |entry: &SlowRequest| {

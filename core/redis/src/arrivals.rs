@@ -1,0 +1,81 @@
+//! When each command's time began to run.
+//!
+//! A command has one deadline, which runs from when the node read its last byte, so the waits along
+//! a pipeline do not add up. That must not make commands fail merely because their client sends far
+//! ahead, as a bulk load does. In two cases, therefore, input that the node holds counts as if it
+//! were still in the socket: while the client is not taking its replies, and while it lies far behind
+//! commands that are all being served promptly.
+
+use std::collections::VecDeque;
+
+use tallyport_model::Instant;
+
+use crate::limits::PROMPT_RUN;
+
+#[derive(Default)]
+pub struct Arrivals {
+    /// How many bytes the client has sent.
+    received: u64,
+    /// For each read that has input left to compile, the value of `received` after it, and its time.
+    reads: VecDeque<(u64, Instant)>,
+    /// No command's time runs from before this.
+    floor: Instant,
+    /// How many times in a row the oldest command has been served, and when that run began.
+    run: usize,
+    run_began: Instant,
+}
+
+impl Arrivals {
+    pub fn note_read(&mut self, bytes: usize, now: Instant) {
+        self.received += bytes as u64;
+        self.reads.push_back((self.received, now));
+    }
+
+    /// No command ends in the input that is left, so it does not matter when that was read.
+    pub fn forget_reads(&mut self) {
+        self.reads.clear();
+        self.reads.shrink_to(4);
+    }
+
+    pub fn received(&self) -> u64 {
+        self.received
+    }
+
+    /// When the node read the command that ends at this offset. Earlier ones are forgotten.
+    pub fn read_at(&mut self, end: u64) -> Instant {
+        while self.reads.pop_front_if(|(read_end, _)| *read_end < end).is_some() {}
+        self.reads.front().expect("a command ends in some read").1
+    }
+
+    /// When the time of a command that was read at `read_at` began to run.
+    pub fn begun(&self, read_at: Instant) -> Instant {
+        read_at.max(self.floor)
+    }
+
+    /// The client has left its replies untaken until now, which is no fault of its commands.
+    pub fn restart(&mut self, now: Instant) {
+        self.floor = now;
+    }
+
+    /// The oldest command has been served. After a whole run of those, the commands that are still
+    /// waiting count as read when the run began. `is_far_ahead` says that the node holds more input
+    /// than it would have read by choice, in which case a single command makes a run.
+    pub fn note_served(&mut self, is_far_ahead: bool, now: Instant) {
+        if self.run == 0 {
+            self.run_began = now;
+        }
+        self.run += 1;
+        if self.run == PROMPT_RUN || is_far_ahead {
+            (self.floor, self.run) = (self.floor.max(self.run_began), 0);
+        }
+    }
+
+    /// A request has failed for want of time or of a shard, so those behind it get no extra time.
+    pub fn note_failure(&mut self) {
+        self.run = 0;
+    }
+
+    pub fn memory(&self) -> usize {
+        self.reads.capacity() * size_of::<(u64, Instant)>()
+    }
+}

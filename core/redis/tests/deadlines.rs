@@ -1,0 +1,143 @@
+//! Each command has one deadline, which runs from when the node read it.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Instant, Timestamp,
+    request::{Answer, Outcome, Request},
+    step::Output,
+};
+use tallyport_redis::{Call, CallId, Moment, Response, Session, limits::*};
+
+/// A session and a clock that counts milliseconds.
+struct Rig {
+    session: Session,
+    now: u64,
+}
+
+impl Rig {
+    fn new(commands: &str) -> Rig {
+        let mut rig = Rig { session: Session::new(1), now: 0 };
+        rig.send(commands);
+        rig
+    }
+
+    fn instant(&self) -> Instant {
+        Instant(0) + Duration::from_millis(self.now)
+    }
+
+    fn send(&mut self, commands: &str) {
+        self.session.receive(commands.replace('|', "\r\n").as_bytes(), self.instant());
+    }
+
+    /// The next request, and from when its time runs.
+    fn poll(&mut self) -> Option<(CallId, Request, u64)> {
+        let now = self.instant();
+        match self.session.poll(now)? {
+            (id, Call::Request(Request::Sequel { begun, request })) => {
+                Some((id, *request, begun.0 / 1_000_000))
+            }
+            (id, Call::Request(request)) => Some((id, request, self.now)),
+            (id, _) => {
+                let moment = Moment { now, wall: Timestamp(now.0), serial: 0 };
+                self.session.respond(id, Response::Moment(moment));
+                self.poll()
+            }
+        }
+    }
+
+    /// Answers the next request after `millis`, and returns from when its time ran.
+    fn answer(&mut self, millis: u64, answer: impl FnOnce(&Request) -> Answer) -> Option<u64> {
+        let (id, request, begun) = self.poll()?;
+        self.now += millis;
+        self.session.respond(id, Response::Answer(answer(&request)));
+        Some(begun)
+    }
+
+    fn take_replies(&mut self) {
+        self.session.written(self.session.output().len());
+    }
+}
+
+fn success(request: &Request) -> Answer {
+    let outputs = |steps: &[tallyport_model::step::Step]| {
+        vec![Output::Nil; steps.iter().filter(|step| step.answered).count()]
+    };
+    match request {
+        Request::Read(steps) | Request::MergedRead(steps) => {
+            Answer::Snapshot { at: Timestamp(1), outputs: outputs(steps) }
+        }
+        Request::Write { steps, .. } => {
+            Answer::Final(Outcome::Committed { outputs: outputs(steps), memo: Default::default() })
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
+fn on_one_key(count: usize) -> String {
+    (0..count).map(|n| format!("TXN {n} SET k v|")).collect()
+}
+
+#[test]
+fn waits_do_not_add_up_behind_a_key_a_batch_or_a_command_that_goes_alone() {
+    for commands in [&on_one_key(4), "GET a|GET b|GET c|GET d|", "WATCH a|KEYS *|RENAME a b|DEL a|"]
+    {
+        let mut rig = Rig::new(commands);
+        assert_eq!(rig.answer(700, |_| Answer::Unavailable), Some(0));
+        rig.send("WATCH later|");
+        let begun: Vec<_> =
+            std::iter::from_fn(|| rig.answer(700, |_| Answer::Unavailable)).collect();
+        let (later, earlier) = begun.split_last().unwrap();
+        assert!(earlier.len() >= 3 && earlier.iter().all(|&it| it == 0), "{commands}: {begun:?}");
+        assert_eq!(*later, 700, "{commands}");
+    }
+}
+
+#[test]
+fn a_long_pipeline_that_is_being_served_does_not_run_out_of_time() {
+    let mut rig = Rig::new(&on_one_key(3000));
+    for served in 0..3000 {
+        let (now, begun) = (rig.now, rig.answer(2, success).unwrap());
+        assert!(now - begun <= 4 * PROMPT_RUN as u64, "{served}: {begun} at {now}");
+        assert!(served >= PROMPT_RUN || begun == 0);
+        rig.take_replies();
+    }
+}
+
+#[test]
+fn commands_that_succeed_beside_a_slow_key_give_those_that_wait_for_it_no_extra_time() {
+    let others = |round| (0..200).map(move |n| format!("TXN {round}-{n} DEL {round}-{n}|"));
+    let round = |n| format!("TXN {n} SET slow v|{}", others(n).collect::<String>());
+    let mut rig = Rig::new(&(0..3).map(round).collect::<String>());
+    for _ in 0..3 {
+        let (slow, request, begun) = rig.poll().unwrap();
+        assert_eq!(begun, 0);
+        while rig.answer(1, success).is_some() {}
+        rig.session.respond(slow, Response::Answer(success(&request)));
+        rig.take_replies();
+    }
+}
+
+#[test]
+fn time_does_not_run_while_the_client_leaves_its_replies_untaken() {
+    let mut rig = Rig::new("GET a|GET b|");
+    let outputs = vec![Output::Text("v".repeat(MAX_VALUE_BYTES)[..].into())];
+    rig.answer(1, |_| Answer::Snapshot { at: Timestamp(1), outputs });
+    rig.session.written(10);
+    assert!(rig.poll().is_none());
+    rig.now = 60_000;
+    rig.take_replies();
+    assert_eq!(rig.answer(1, success), Some(60_000));
+}
+
+#[test]
+fn the_oldest_command_starts_however_many_later_ones_are_in_flight() {
+    let later: String = (0..300).map(|n| format!("TXN {n} GET k{n}|")).collect();
+    let mut rig = Rig::new(&format!("SET a 1|TXN first GET a|{later}"));
+    let in_flight: Vec<_> = std::iter::from_fn(|| rig.poll()).collect();
+    let is_plain = |request: &Request| matches!(request, Request::Write { label: None, .. });
+    let (id, request, _) = in_flight.iter().find(|it| is_plain(&it.1)).unwrap();
+    rig.session.respond(*id, Response::Answer(success(request)));
+    let Some((_, Request::Write { label: Some(label), .. }, _)) = rig.poll() else { panic!() };
+    assert_eq!(*label.id, *b"first");
+}
