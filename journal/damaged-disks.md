@@ -28,7 +28,12 @@ These were argued, and only the last was built.
 | Exit, and wait for an operator. | Safe, but one bad disk among healthy peers must heal with no operator step. |
 | Set the files aside at once, and rejoin. | Nothing is deleted, but a fault on two nodes turns both into new members, and an operator must put their files back by hand. |
 | Erase once a majority answers. | That majority may have damage that nothing has read yet. Copying from it is what reads it. |
-| **Ask first, set aside on a majority's word, and delete when all is rebuilt.** | A fault on several nodes moves nothing. It needs room for two copies for a while, so a full disk deletes on the majority's word. |
+| **Ask first, set aside on a majority's word, and delete when all is rebuilt.** | A fault on several nodes moves nothing. It needs room for two copies for a while, so a disk that lacks the room deletes on the majority's word. |
+
+At first "lacks the room" meant that the disk was full. But the planner sends no replica that would fill a disk, so on disks that were 58% used the node never became full, never became whole,
+and waited for ever. Each rule was right alone. We considered having the node work out from the roll call that it was stuck, and rejected it, since its sums would have to agree with the planner's, and where they
+did not, the wait would be back. Instead the planner, which is the one that declines, says `RoomNeeded` once the copies that do fit have finished. So as many shards as possible have been read in full before anything is deleted,
+and the node still needs a fresh roll call that shows a sound majority for every shard.
 
 Only the files' own cluster may answer, and a set in quarantine is named for it. Otherwise a slip in `--join` would let any healthy cluster release them.
 

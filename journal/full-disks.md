@@ -5,8 +5,7 @@ left 3 of 6 shards refusing writes, because the planner evened out replica count
 
 ## The design
 
-- **Deletes pass.** A shard, and the coordinator before it, refuses only steps that may add data. A transaction with an ID is refused even if it only deletes:
-  its receipt is kept for ever, so a client that went on sending such deletes would use up the reserve.
+- **Deletes pass.** A shard, and the coordinator before it, refuses only steps that may add data. Deletes with an ID pass too, [within an allowance](#deletes-with-ids).
 - **Deleted rows are compacted at once** ([`reclaim.rs`](../shell/storage/src/engine/reclaim.rs)). RocksDB frees a row only when later writes push its tombstone down, and a full disk has no later writes.
   Blob files hold rows from the whole key space, so they are collected oldest first, as many at a time as fit.
 - **The planner knows room and sizes** ([`moves.rs`](../core/placement/src/planner/moves.rs)). RocksDB cannot say whose rows its blob files hold, so a shard's size is an estimate:
@@ -66,7 +65,30 @@ Now one thread retries every 2.5 s, and the reopening is gone (commit "Let the e
 So that a lagging follower does not spend its reserve on catching up, a leader leaves it behind while a majority is up to date without it. But a follower whose log has stopped is up to date for as long as nothing commits.
 We found this by reading, after the *full-disk* scenario had a read refused; that run's logs could not show whether it was the cause. The leader now uses every follower after three heartbeats without a commit.
 
+## A write that waited inside RocksDB
+
+Three seconds without space could still stop the engine until `kill -9`, if a write was waiting for a flush when that flush failed. RocksDB's recovery waits for its queue of writers to empty,
+and that writer waits for the recovery. Now no write waits in there: it is given `no_slowdown`, and on `Incomplete` we wait outside and try again. RocksDB can then no longer pace writes, so its gradual slowdown is switched off
+and only its stop remains. [`no_space.rs`](../shell/storage/tests/no_space.rs) builds that very moment on a real file system, and hung before the change.
+
+## Deletes with IDs
+
+A transaction with an ID used to be refused on full disks even if it only deleted, because its receipt is kept for ever. With `--require-ids`, that left no way to delete at all.
+
+| option | verdict |
+|---|---|
+| Let deletes through without an ID while disks are full | It breaks the one thing that the flag promises. |
+| Take every such receipt | An application's routine deletes would use up the reserve in hours, and then nothing could cure the disk. |
+| Take them while half the reserve is left | When another program fills the disk, less than that is left from the start. |
+| Take one only if its transaction removed something | A small key is smaller than its receipt, so that bounds nothing. |
+| **A token bucket on each leader: 10,000, then one a second** | Chosen. That is ten million keys a shard at once, a cure is always possible, and the reserve lasts for days. |
+
+## A log that was kept for a slow follower
+
+A leader kept its log for any follower that was still moving, until its own disk was full: 570 MiB for 6 MB of keys. Cutting at the budget itself would be simplest, but a shard that takes longer to copy
+than the budget takes to write could then never be copied. So the log may exceed its budget by the size of the node's data, beyond which snapshots are cheaper, and by at most half of the disk's room. Past that,
+the disk's requests to trim are urgent and no follower holds them back ([`janitor.rs`](../shell/storage/src/janitor.rs)). The price is that a `--copy-rate` far below the rate of writes can keep a copy from finishing.
+
 ## What is left
 
 Under a fast load the log takes two or three times its budget, because trimming waits for flushes. That space is counted, so it makes a disk full sooner, but it is not given back at once.
-A leader also keeps its log for a follower that is slow but moving, until its own disk is full: one held 809 MiB against a budget of 96.

@@ -229,11 +229,15 @@ impl Write {
         Progress::Waiting
     }
 
-    /// A full shard still takes deletes, since they are how it is cured.
+    /// A full shard still takes deletes, since they are how it is cured. It takes a receipt only for
+    /// a transaction that does nothing else, on any shard.
     fn adds_to_full_shard(&self, world: &World, now: Instant) -> bool {
+        let mut steps = self.parts.parts.iter().flat_map(|part| part.steps.iter());
+        let mut only_deletes = || steps.all(|step| step.is_condition() || step.op.deletes());
         self.parts.parts.iter().enumerate().any(|(place, part)| {
             world.routes.is_full(part.shard, now)
-                && (self.receipt == Some(place) || part.steps.iter().any(|it| it.op.may_add_data()))
+                && (self.receipt == Some(place) && !only_deletes()
+                    || part.steps.iter().any(|it| it.op.may_add_data()))
         })
     }
 

@@ -214,9 +214,11 @@ pub enum Done {
     },
     /// Unasked: the log is over its budget, and would like entries through this index discarded.
     /// The replica does so as far as they are flushed, so the disk should flush too. It holds back
-    /// those that a replica being caught up still needs.
+    /// those that a replica being caught up still needs, unless the request is urgent.
     Trim {
         through: u64,
+        /// The log has outgrown even the allowance for such replicas, and they must take a snapshot.
+        is_urgent: bool,
     },
 }
 

@@ -158,6 +158,9 @@ pub enum Message {
         cluster: ClusterId,
         node: NodeId,
     },
+    /// From the planner: a group is short of a replica, no node has room for it, and this node would
+    /// be given it if it had.
+    RoomNeeded,
 }
 
 /// How well the worst-off group is held by running nodes whose disks are sound.

@@ -126,6 +126,11 @@ impl Op {
         }
     }
 
+    /// Whether it writes, and can only take away from what is stored.
+    pub fn deletes(&self) -> bool {
+        self.writes() && !self.may_add_data()
+    }
+
     pub fn writes(&self) -> bool {
         matches!(self, Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::Edit { .. })
     }

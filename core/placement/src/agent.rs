@@ -381,6 +381,7 @@ impl Agent {
             Message::Invite if self.redundancy.is_unusable() => self.redundancy.invited_by(from),
             _ if self.redundancy.is_unusable() => {}
             Message::RedundancyResponse { .. } => {}
+            Message::RoomNeeded => self.redundancy.note_room_needed(),
             Message::RedundancyQuery { address, node, cluster } => {
                 let map = self.keeper.published();
                 if let Some((map, node)) =

@@ -277,7 +277,7 @@ impl Planner {
         self.fleet.weigh();
         self.fleet.learn_from_overflows(self.ledger.draft(), now);
         let mut seating = Seating::new(self.ledger.draft(), &self.fleet, now);
-        moves::repair(&mut seating, &mut self.ledger, &self.tuning);
+        let short_of_room = moves::repair(&mut seating, &mut self.ledger, &self.tuning);
         moves::relieve_full_disks(&mut seating, &mut self.ledger, &self.tuning);
         self.cursor = moves::balance(&mut seating, &mut self.ledger, self.cursor, &self.tuning);
         let searched = moves::balance_stride(&seating);
@@ -292,6 +292,7 @@ impl Planner {
         if now >= self.invite_at {
             self.invite_at = now + self.tuning.report_every * 2;
             self.invite(now, out);
+            short_of_room.into_iter().for_each(|node| out.send(node, Message::RoomNeeded));
         }
         if now >= self.remember_at {
             self.remember_at = now + self.tuning.remember_marks_every;

@@ -3,7 +3,8 @@
 //! Faults are correlated, so a node never acts on what it alone has seen. Bad files stay in place
 //! until a roll call shows that every group has a live majority without them. Then they are set
 //! aside, and the node rejoins as a new one. They are deleted once every group has all its replicas
-//! again, because making those copies reads, and so checks, what the others hold.
+//! again, because making those copies reads, and so checks, what the others hold. If the rest of
+//! the copies cannot be made for want of the room that they take, a live majority has to be enough.
 
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ pub(crate) struct RedundancyCheck {
     join: Vec<String>,
     /// A member that came looking for whoever had this address before.
     inviter: Option<NodeId>,
+    /// Whether the planner has said, since the last answer, that a repair waits for room here.
+    is_room_needed: bool,
     every: Duration,
     next: Instant,
 }
@@ -34,7 +37,15 @@ impl RedundancyCheck {
     ) -> RedundancyCheck {
         let (condition, quarantined, join) =
             (disk.condition, disk.quarantined.clone(), join.into());
-        RedundancyCheck { condition, quarantined, join, inviter: None, every, next: now }
+        RedundancyCheck {
+            condition,
+            quarantined,
+            join,
+            inviter: None,
+            is_room_needed: false,
+            every,
+            next: now,
+        }
     }
 
     /// Whether the node runs on a temporary disk, and so must do nothing but ask.
@@ -49,6 +60,10 @@ impl RedundancyCheck {
 
     pub fn invited_by(&mut self, node: NodeId) {
         self.inviter = Some(node);
+    }
+
+    pub fn note_room_needed(&mut self) {
+        self.is_room_needed = true;
     }
 
     pub fn deadline(&self, map: Option<&ShardMap>) -> Option<Instant> {
@@ -83,8 +98,9 @@ impl RedundancyCheck {
         is_disk_full: bool,
         out: &mut Outbox,
     ) -> Option<Stop> {
-        // A full disk can be given no replicas until the old files have gone.
-        let enough = if is_disk_full { Redundancy::Majority } else { Redundancy::Full };
+        // Waiting for every replica would be waiting for ever, if the old files are in their way.
+        let is_in_the_way = std::mem::take(&mut self.is_room_needed) || is_disk_full;
+        let enough = if is_in_the_way { Redundancy::Majority } else { Redundancy::Full };
         if redundancy >= enough && self.quarantined.contains(&cluster) {
             self.quarantined.retain(|&other| other != cluster);
             out.effects.push(Effect::DeleteQuarantined(cluster));

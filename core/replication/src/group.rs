@@ -188,7 +188,10 @@ impl Group {
             Done::Fetched { fetch, entries } => self.fetched(fetch, entries),
             Done::Stored { index } => self.stored(index),
             Done::Flushed { index } => self.applier.flushed = self.applier.flushed.max(index),
-            Done::Trim { through } => self.writer.trim_wanted = through,
+            Done::Trim { through, is_urgent } => {
+                self.writer.trim_wanted = through;
+                self.writer.is_trim_urgent = is_urgent;
+            }
             Done::SnapshotOpened { snapshot, applied } => self.snapshot_opened(snapshot, applied),
             Done::SnapshotRead { snapshot, rows, last } => self.snapshot_read(snapshot, rows, last),
             Done::Ingested { chunk } => self.ingested(chunk),

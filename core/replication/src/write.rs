@@ -31,6 +31,8 @@ pub(crate) struct Writer {
     held: VecDeque<(u64, Message)>,
     /// How much of the log the disk would like discarded.
     pub trim_wanted: u64,
+    /// Whether that must go even if a follower still needs it.
+    pub is_trim_urgent: bool,
 }
 
 struct Write {
@@ -51,6 +53,7 @@ impl Writer {
             founders: record.founders.clone(),
             held: VecDeque::new(),
             trim_wanted: 0,
+            is_trim_urgent: false,
         }
     }
 
@@ -157,7 +160,7 @@ impl Group {
     /// Discards what the disk wants gone, as far as the engine has flushed and nobody needs it.
     pub(crate) fn trim(&mut self) {
         let mut through = self.writer.trim_wanted.min(self.applier.flushed);
-        if !self.disk_full {
+        if !self.disk_full && !self.writer.is_trim_urgent {
             through = through.min(self.needed_for_catch_up());
         }
         let Some(applied) = self.applier.applied else { return };

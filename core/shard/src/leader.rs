@@ -63,6 +63,7 @@ pub struct Leader {
     /// Numbers lookups and delegations. It starts at random, so no other leader's lookup matches ours.
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
+    pub(crate) receipt_allowance: crate::full_disk::ReceiptAllowance,
     /// Set during [`Leader::refuse_as_busy`].
     pub(crate) is_shedding: bool,
     pub(crate) counters: Counters,
@@ -123,6 +124,7 @@ impl Leader {
             postponed: VecDeque::new(),
             serial: seed >> 1,
             disk_is_full: false,
+            receipt_allowance: Default::default(),
             is_shedding: false,
             counters: Counters::default(),
             next_sweep: now,

@@ -32,6 +32,7 @@ mod draft;
 mod edit;
 mod expiry;
 mod fields;
+mod full_disk;
 mod head;
 mod history;
 mod key;

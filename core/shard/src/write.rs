@@ -87,9 +87,10 @@ impl Job {
         matches!(self.task, Task::Prepare(..))
     }
 
-    /// A receipt is data too, and is kept for ever.
+    /// A receipt counts here only if it merely fences an ID. For others, see [`crate::full_disk`].
     fn may_add_data(&self) -> bool {
-        self.plan.receipt.is_some() || self.plan.steps.iter().any(|step| step.op.may_add_data())
+        matches!(self.task, Task::Seal(None))
+            || self.plan.steps.iter().any(|step| step.op.may_add_data())
     }
 
     fn waiter(&self) -> LockWaiter {
@@ -282,6 +283,10 @@ impl Leader {
             Ok(None) => {}
             Ok(Some(conflict)) => return self.wait(job, conflict, clock),
             Err(refusal) => return self.refuse(job, refusal, clock),
+        }
+        let needs_allowance = self.disk_is_full && job.plan.receipt.is_some();
+        if needs_allowance && !self.receipt_allowance.take(clock.now()) {
+            return self.refuse(job, Refusal::DiskFull, clock);
         }
         // Any number of parked jobs may wake at once.
         if self.batch_is_full() {

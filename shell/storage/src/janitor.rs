@@ -133,11 +133,19 @@ impl Janitor<'_> {
         }
         (self.last_stride, self.is_purged) = (Instant::now(), false);
         let gap = span / wishes.len().max(1) as u32;
+        let is_urgent = self.shared.log.size() > self.log_limit();
         for (turn, (asker, through)) in (0..).zip(wishes) {
-            self.trims
-                .push_back((self.last_stride + gap * turn, asker.answer(Done::Trim { through })));
+            let trim = asker.answer(Done::Trim { through, is_urgent });
+            self.trims.push_back((self.last_stride + gap * turn, trim));
         }
         Ok(())
+    }
+
+    /// How large the log may grow for the sake of followers that are catching up. Once its excess is
+    /// larger than the data, snapshots are cheaper. Nor may it take much of the room that is left.
+    fn log_limit(&self) -> u64 {
+        let Shared { config, engine, space, .. } = self.shared;
+        config.log_budget + engine.size().min(space.room() / 2)
     }
 
     fn flush(&self) -> Result<(), DiskError> {

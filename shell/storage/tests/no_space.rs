@@ -1,18 +1,18 @@
-//! A file system that really runs out of space. The test starts itself again in a mount namespace of
-//! its own, which needs no root. Where the system forbids that too, it says so and does nothing.
-#![cfg(target_os = "linux")]
+//! A file system that really runs out of space. The tests start themselves again in a mount namespace
+//! of their own, which needs no root. Where the system forbids that too, they are reported as ignored.
 
 use std::{
     env,
     fs::{self, File},
     io::Write,
-    path::Path,
+    path::{Path, PathBuf},
     process::Command,
     sync::mpsc,
     thread,
     time::Duration,
 };
 
+use libtest_mimic::{Arguments, Trial};
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
     disk::{Applied, DiskEvent, DiskRequest, Done, Membership, Position, Work},
@@ -22,38 +22,74 @@ use tallyport_storage::{Config, Disk};
 
 const VOLUME: &str = "TALLYPORT_TEST_VOLUME";
 
-/// Runs a command with a file system of 64 MiB mounted at `$TALLYPORT_TEST_VOLUME`.
+type Test = (&'static str, fn(&Path));
+const TESTS: [Test; 2] = [
+    ("an_engine_that_ran_out_of_space_resumes_when_there_is_some", fail_a_flush),
+    ("a_write_that_waited_for_a_flush_which_failed_does_not_stop_the_engine", fail_a_slow_flush),
+];
+
+fn main() {
+    let can_mount = succeeds_with_volume(&["true"]);
+    if !can_mount {
+        eprintln!("SKIPPED: this system does not allow a mount namespace");
+    }
+    let trial = |test: Test| {
+        let run = move || {
+            run_with_volume(test);
+            Ok(())
+        };
+        Trial::test(test.0, run).with_ignored_flag(!can_mount)
+    };
+    libtest_mimic::run(&Arguments::from_args(), TESTS.map(trial).into()).exit();
+}
+
+fn run_with_volume((name, test): Test) {
+    if let Some(volume) = env::var_os(VOLUME) {
+        return test(&PathBuf::from(volume));
+    }
+    let program = env::current_exe().unwrap();
+    assert!(succeeds_with_volume(&[program.to_str().unwrap(), "--exact", name]));
+}
+
+/// Runs a command with a file system of 256 MiB mounted at `$TALLYPORT_TEST_VOLUME`.
 fn succeeds_with_volume(command: &[&str]) -> bool {
     let dir = tempfile::tempdir().unwrap();
-    let script = format!(r#"mount -t tmpfs -o size=64m none "${VOLUME}" && exec "$@""#);
+    let script = format!(r#"mount -t tmpfs -o size=256m none "${VOLUME}" && exec "$@""#);
     let mut unshare = Command::new("unshare");
     unshare.args(["--map-root-user", "--mount", "sh", "-c", &script, "-"]).args(command);
     unshare.env(VOLUME, dir.path()).status().is_ok_and(|status| status.success())
 }
 
-#[test]
-fn an_engine_that_ran_out_of_space_resumes_when_there_is_some() {
-    match env::var_os(VOLUME) {
-        Some(volume) => run_out_of_space(Path::new(&volume)),
-        None if succeeds_with_volume(&["true"]) => {
-            assert!(succeeds_with_volume(&[env::current_exe().unwrap().to_str().unwrap()]));
-        }
-        None => eprintln!("NOT RUN: this system does not allow a mount namespace"),
-    }
+fn fail_a_flush(volume: &Path) {
+    let rows = vec![Row { name: "\x01sword".into(), value: [3; 8192][..].into() }];
+    run_out_of_space(volume, 0, vec![rows]);
 }
 
-fn run_out_of_space(volume: &Path) {
+/// The first chunk takes long to flush, and nearly fits. Meanwhile the second fills the other write
+/// buffer, so that the third is waiting for that flush when it fails.
+fn fail_a_slow_flush(volume: &Path) {
+    let row = |n: u32, bytes| Row {
+        name: format!("\x01{n:08}").as_str().into(),
+        value: vec![3; bytes][..].into(),
+    };
+    let many = (0..400_000).map(|n| row(n, 100)).collect();
+    run_out_of_space(volume, 35 << 20, vec![many, vec![row(0, 6 << 20)], vec![row(1, 100)]]);
+}
+
+/// Gives the chunks to a disk that has only `free` bytes, and frees the rest a few seconds later.
+fn run_out_of_space(volume: &Path, free: u64, chunks: Vec<Vec<Row>>) {
     let (sender, events) = mpsc::channel();
     let config = Config::new(volume.join("node"), 32 << 20, 1);
     let (disk, _) = Disk::open(&config, move |_, batch| drop(sender.send(batch))).unwrap();
     let mut junk = File::create(volume.join("junk")).unwrap();
     while junk.write_all(&[0; 4096]).is_ok() {}
+    junk.set_len(junk.metadata().unwrap().len() - free).unwrap();
 
     let (group, replica) = (GroupId(0), ReplicaId::new(NodeId(7), 1));
-    let rows = vec![Row { name: "\x01sword".into(), value: [3; 8192][..].into() }];
     let position = Position { term: 1, index: 1 };
     let applied = Applied { replica, position, membership: Membership::default() };
-    let work = [Work::Ingest { chunk: 1, rows }, Work::Install { applied }];
+    let work = (1..).zip(chunks).map(|(chunk, rows)| Work::Ingest { chunk, rows });
+    let work = work.chain([Work::Install { applied }]);
     disk.submit(work.map(|work| DiskRequest::Replica { group, replica, work }));
     // The flush fails, and is tried again several times.
     thread::sleep(Duration::from_secs(4));
@@ -64,5 +100,9 @@ fn run_out_of_space(volume: &Path) {
         std::iter::from_fn(|| events.recv_timeout(Duration::from_secs(40)).ok()).flatten();
     let is_installed =
         |event| matches!(event, DiskEvent::Replica { done: Done::Installed { .. }, .. });
-    assert!(events.any(is_installed), "the engine never resumed");
+    if !events.any(is_installed) {
+        // Closing a disk whose engine is stuck would never end.
+        std::mem::forget(disk);
+        panic!("the engine never resumed");
+    }
 }

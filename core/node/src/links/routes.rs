@@ -73,7 +73,9 @@ impl PeerRoutes {
 /// Whether a working peer soon sends something back. A lost reply is noticed by the node that waits
 /// for it, so replies start no timer, and a node that only answers never pings.
 fn expects_reply(message: &Message) -> bool {
-    use placement::Message::{Changes, DeclaredLost, Inspected, Invite, Map, Present, Started};
+    use placement::Message::{
+        Changes, DeclaredLost, Inspected, Invite, Map, Present, RoomNeeded, Started,
+    };
     match message {
         Message::Coordinator(_) => false,
         Message::Shard(message) => !matches!(
@@ -90,6 +92,7 @@ fn expects_reply(message: &Message) -> bool {
                 | Present { .. }
                 | Map(_)
                 | Invite
+                | RoomNeeded
                 | Started
                 | Inspected { .. }
                 | DeclaredLost { .. }

@@ -12,6 +12,7 @@
 
 use std::{
     cmp::{Ordering, Reverse},
+    collections::BTreeSet,
     sync::Arc,
 };
 
@@ -44,7 +45,14 @@ const SPACE_FOR_REPAIR: u8 = 125;
 const SPACE_FOR_BALANCE: u8 = 200;
 
 /// Replaces replicas that are gone or have to go, and adds those that a group is short of.
-pub(super) fn repair(seating: &mut Seating, ledger: &mut Ledger, tuning: &Tuning) {
+///
+/// Returns the nodes that have finished their copies, and lack only the room to take a replica for
+/// which there is no other place.
+pub(super) fn repair(
+    seating: &mut Seating,
+    ledger: &mut Ledger,
+    tuning: &Tuning,
+) -> BTreeSet<NodeId> {
     let active = seating.seats.iter().filter(|seat| seat.role == Role::Active).count();
     let mut needs = Vec::new();
     for (&group, assignment) in &ledger.draft().groups {
@@ -66,6 +74,7 @@ pub(super) fn repair(seating: &mut Seating, ledger: &mut Ledger, tuning: &Tuning
     needs.sort_by_key(|&(group, ..)| group != GroupId::MAP);
 
     let mut searches = REPAIR_BUDGET.div_ceil(seating.seats.len());
+    let mut short_of_room = BTreeSet::new();
     for (group, leader, doomed) in needs {
         let is_busy = |seat: &Seat| seat.copies >= tuning.repairs_per_node;
         if searches == 0 || is_busy(seating.seat(leader)) {
@@ -73,7 +82,12 @@ pub(super) fn repair(seating: &mut Seating, ledger: &mut Ledger, tuning: &Tuning
         }
         searches -= 1;
         let assignment = &ledger.draft().groups[&group];
-        match (best_place(seating, group, assignment, doomed, tuning), doomed) {
+        let place = best_place(seating, group, assignment, doomed, tuning);
+        if place.is_none() {
+            let idle = candidates(seating, group, assignment, doomed).filter(|it| it.copies == 0);
+            short_of_room.extend(idle.map(|seat| seat.node));
+        }
+        match (place, doomed) {
             (Some(seat), _) if !is_busy(seat) => {
                 probe::reached("placement: a replica is rebuilt");
                 let to = seat.node;
@@ -96,6 +110,7 @@ pub(super) fn repair(seating: &mut Seating, ledger: &mut Ledger, tuning: &Tuning
             _ => {}
         }
     }
+    short_of_room
 }
 
 /// The node that should get the replica which replaces `doomed`, or is added if that is `None`.
@@ -348,6 +363,17 @@ fn vacancies<'a>(
     assignment: &'a Assignment,
     replaced: Option<ReplicaId>,
 ) -> impl Iterator<Item = &'a Seat> {
+    candidates(seating, group, assignment, replaced)
+        .filter(move |seat| seating.has_space(seat, group, SPACE_FOR_REPAIR))
+}
+
+/// The nodes that could take one if they had the space.
+fn candidates<'a>(
+    seating: &'a Seating,
+    group: GroupId,
+    assignment: &'a Assignment,
+    replaced: Option<ReplicaId>,
+) -> impl Iterator<Item = &'a Seat> {
     // A lost replica makes room only as it leaves the target, or its node would be there twice.
     let yields = move |held| {
         seating.is_lost(group, held)
@@ -356,7 +382,6 @@ fn vacancies<'a>(
     };
     seating.seats.iter().filter(move |seat| {
         seat.open
-            && seating.has_space(seat, group, SPACE_FOR_REPAIR)
             && assignment.generation < u16::MAX
             && assignment.replica_on(seat.node).is_none_or(yields)
     })

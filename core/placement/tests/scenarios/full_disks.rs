@@ -113,3 +113,29 @@ fn a_copy_that_is_larger_than_estimated_is_called_off_and_not_repeated() {
     assert!(disks.ever_full[3] && rig.status().healthy);
     assert_eq!((rig.map().version, shards_on(&rig, 3)), (version, vec![]));
 }
+
+/// Node 2 has rejoined beside its old files, which take the room of twelve shards. Returns how many
+/// shards it held when it deleted them.
+fn shards_copied_before_quarantine_is_deleted(capacity: u64) -> usize {
+    let (mut rig, mut disks) = (Rig::formed(3), Disks::new(&[5000, 5000, capacity]));
+    disks.run(&mut rig, seconds(2));
+    let mut disk = rig.empty_disk();
+    disk.quarantined = vec![rig.cluster.unwrap()];
+    rig.restart_with(2, disk);
+    disks.capacities[2] -= 12 * SHARD_BYTES;
+    let end = rig.now + seconds(60);
+    while !rig.nodes[2].disk.quarantined.is_empty() {
+        assert!(rig.now < end, "the old files are kept for ever");
+        disks.run(&mut rig, Duration::from_millis(100));
+    }
+    let copied = shards_on(&rig, 2).len();
+    disks.capacities[2] = capacity;
+    disks.run(&mut rig, seconds(30));
+    assert_eq!((shards_on(&rig, 2).len(), disks.ever_full[2]), (12, false));
+    copied
+}
+
+#[test]
+fn files_in_quarantine_are_deleted_early_only_when_no_more_replicas_fit_beside_them() {
+    assert_eq!([2000, 5000].map(shards_copied_before_quarantine_is_deleted), [7, 12]);
+}

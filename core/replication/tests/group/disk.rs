@@ -23,6 +23,7 @@ pub struct Disk {
     log_queue: VecDeque<Work>,
     engine_queue: VecDeque<Work>,
     pub log_stalled: bool,
+    pub is_log_too_large: bool,
     pub engine_stalled: bool,
     pub log_writes: u64,
 }
@@ -52,7 +53,7 @@ impl Disk {
     pub fn flush_and_trim(&mut self) -> [Done; 2] {
         self.flushed = self.engine.clone();
         let index = self.engine.applied.as_ref().map_or(0, |applied| applied.position.index);
-        [Done::Flushed { index }, Done::Trim { through: index }]
+        [Done::Flushed { index }, Done::Trim { through: index, is_urgent: self.is_log_too_large }]
     }
 
     /// Loses all that is not durable, and returns what a restart finds.

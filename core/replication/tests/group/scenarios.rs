@@ -177,6 +177,21 @@ fn one_snapshot_is_enough_while_the_log_is_written_and_trimmed() {
 }
 
 #[test]
+fn a_log_that_has_grown_too_large_is_kept_for_no_follower() {
+    let mut rig = rig_in_mid_snapshot();
+    rig.nodes[2].disk.engine_stalled = true;
+    rig.write(50);
+    rig.run(500);
+    let committed = rig.report(0).committed;
+    rig.nodes[0].disk.is_log_too_large = true;
+    rig.trim(0);
+    rig.run(100);
+    assert!(rig.report(0).first_index > committed);
+    rig.nodes[2].disk.engine_stalled = false;
+    rig.within(5000, |rig| rig.has_everything(2));
+}
+
+#[test]
 fn the_log_is_kept_for_a_slow_snapshot() {
     let mut rig = rig_in_mid_snapshot();
     probe::take();

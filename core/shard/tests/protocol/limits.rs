@@ -71,6 +71,23 @@ fn full_disks_take_deletes_across_shards_but_nothing_that_adds_data() {
 }
 
 #[test]
+fn full_disks_take_a_burst_of_deletes_with_ids_and_then_only_a_trickle() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("SET a1 1, SET b1 1"), "ok");
+    ['a', 'b'].into_iter().for_each(|shard| rig.shard(shard).leader.refuse_writes(true));
+    assert_eq!(rig.run("ID a-set, SET a2 1"), "DiskFull");
+    assert_eq!(rig.run("ID a-guard, IF b1 GE 2, DEL a1"), "aborted: Guard");
+    assert_eq!(rig.run("ID a-del, DEL a1, DEL b1"), "ok");
+    assert_eq!([rig.run("GET a1"), rig.run("GET b1")], ["nil", "nil"]);
+
+    let taken = (0..20_000).take_while(|n| rig.run(&format!("ID a{n}, DEL a1")) == "ok").count();
+    assert!((9_990..11_000).contains(&taken), "{taken}");
+    assert_eq!([rig.run("DEL a1"), rig.run("ID a-del, DEL a1, DEL b1")], ["ok", "ok"]);
+    rig.pass(1000);
+    assert_eq!(rig.run("ID a-later, DEL a1"), "ok");
+}
+
+#[test]
 fn a_new_leader_pushes_what_it_inherits_a_few_at_a_time() {
     let mut rig =
         Rig::tuned(|it| (it.shard.cleanup_budget, it.coordinator.window_floor) = (10, 1000));

@@ -383,11 +383,16 @@ impl Disk {
                 && log.entries.len() > self.habits.log_budget
                 && let Some(through) = log.last_index()
             {
-                events.push(DiskEvent::Replica { group, replica, done: Done::Trim { through } });
+                let is_urgent = log.entries.len() - self.habits.log_budget > CATCH_UP_ENTRIES;
+                let done = Done::Trim { through, is_urgent };
+                events.push(DiskEvent::Replica { group, replica, done });
             }
         }
     }
 }
+
+/// How far a log may outgrow its budget for the sake of a follower that is catching up.
+const CATCH_UP_ENTRIES: usize = 200;
 
 fn due<T>(queue: &VecDeque<(Time, T)>) -> Time {
     queue.front().map_or(Time::NEVER, |(due, _)| *due)

@@ -4,7 +4,7 @@ use tallyport_model::{
     GroupId,
     disk::DiskEvent,
     placement::StallCause,
-    request::{Answer, Outcome, Request},
+    request::{Answer, Label, Outcome, Request},
     step::{Op, Output},
 };
 
@@ -34,4 +34,21 @@ fn full_shards_refuse_new_data_and_delete_across_shards() {
         panic!()
     };
     assert!(outputs.iter().all(|output| *output == Output::Nil));
+}
+
+#[test]
+fn full_shards_take_a_receipt_only_for_a_transaction_that_deletes() {
+    let mut run = cluster(3);
+    let keys: Vec<_> = (0..SHARDS).map(|shard| run.unused_key(GroupId(shard))).collect();
+    (0..3)
+        .for_each(|machine| run.cluster.post_disk_event(machine, DiskEvent::Space { full: true }));
+    run.pass(seconds(2)).unwrap();
+    let with_id = |id: &str, op: Op| Request::Write {
+        steps: keys.iter().map(|key| step(key, op.clone())).collect(),
+        label: Some(Label { id: id.into(), fingerprint: 1, memo: Default::default() }),
+    };
+    let deleted = run.call(0, with_id("delete", Op::Delete { field: None })).unwrap();
+    assert!(matches!(deleted, Some(Answer::Final(Outcome::Committed { .. }))), "{deleted:?}");
+    let read = run.call(0, with_id("read", Op::Get { field: None })).unwrap();
+    assert_eq!(read, Some(Answer::DiskFull));
 }

@@ -136,7 +136,7 @@ impl Engine {
                 let ledger = self.family(Family::Ledger);
                 batch.put_cf(ledger, keys::applied(group), codec::encode(applied));
             }
-            self.db.write_without_wal(batch)?;
+            self.try_write(batch)?;
             self.note_write(group, counts);
             self.space.note_written(counts.put_bytes);
             Ok(())

@@ -19,10 +19,13 @@ use std::{
     fs,
     path::Path,
     sync::{Arc, Mutex},
+    thread,
     time::{Duration, Instant},
 };
 
-use rocksdb::{Cache, ColumnFamily, DB, ReadOptions, ReadTier, WriteBatch, properties};
+use rocksdb::{
+    Cache, ColumnFamily, DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions, properties,
+};
 use tallyport_model::{
     GroupId,
     codec::{self, Malformed},
@@ -43,6 +46,9 @@ const BOTTOM_LEVEL: i32 = 6;
 /// A flush that fails keeps RocksDB's flushing thread for a second, and RocksDB resumes only once
 /// that thread is idle. Retries that came any faster would keep it from ever resuming.
 const FLUSH_RETRY_DELAY: Duration = Duration::from_millis(2500);
+const STALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A stalled write is tried again this often, since only a write learns that a flush has failed.
+const LONGEST_STALL_WAIT: Duration = Duration::from_millis(200);
 
 pub(crate) struct Engine {
     db: DB,
@@ -77,7 +83,7 @@ impl Engine {
         };
         let db = db.map_err(|error| match error.kind() {
             // The options are always the same, so the manifest has lost its list of families.
-            rocksdb::ErrorKind::InvalidArgument => OpenError::Damaged(format!("engine: {error}")),
+            ErrorKind::InvalidArgument => OpenError::Damaged(format!("engine: {error}")),
             _ => OpenError::from_library(error),
         })?;
         let without_io = reading(ReadTier::BlockCache);
@@ -107,7 +113,7 @@ impl Engine {
         if directory.is_new() {
             let mut batch = WriteBatch::default();
             batch.put_cf(ledger, keys::OWNER, codec::encode(&directory.node()));
-            self.db.write_without_wal(batch)?;
+            self.try_write(batch)?;
             self.try_flush()?;
         }
         self.db.get_cf(ledger, keys::OWNER)
@@ -142,6 +148,7 @@ impl Engine {
 
     /// Deletes these groups' rows, durably.
     pub fn forget(&self, groups: impl Iterator<Item = GroupId>) -> Result<(), OpenError> {
+        // This runs as the disk opens, when no flush is under way for it to wait on.
         let written =
             self.db.write_without_wal(self.removal(groups)).and_then(|()| self.try_flush());
         written.map_err(OpenError::from_library)
@@ -156,6 +163,28 @@ impl Engine {
             while Instant::now() < retry_at && self.space.wait_for_room() {}
             self.try_flush().inspect_err(|_| retry_at = Instant::now() + FLUSH_RETRY_DELAY)
         })
+    }
+
+    /// Fails with `Incomplete` where RocksDB would have waited for a flush or a compaction. A write
+    /// must never wait inside RocksDB: if that flush found no space, RocksDB's recovery would wait
+    /// for the write, and the write for the recovery.
+    fn try_write(&self, batch: WriteBatch) -> Result<(), rocksdb::Error> {
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        options.set_no_slowdown(true);
+        self.db.write_opt(batch, &options)
+    }
+
+    /// Waits a while for RocksDB to take writes again. Returns whether to try again.
+    fn wait_out_stall(&self) -> bool {
+        let is_stalled = || self.db.property_int_value(properties::IS_WRITE_STOPPED) == Ok(Some(1));
+        let give_up_at = Instant::now() + LONGEST_STALL_WAIT;
+        thread::sleep(STALL_POLL_INTERVAL);
+        while is_stalled() && Instant::now() < give_up_at {
+            thread::sleep(STALL_POLL_INTERVAL);
+        }
+        // On a full disk the stall may never end, and must not keep the disk from closing.
+        !(self.space.is_stopping() && self.space.is_full() && is_stalled())
     }
 
     fn try_flush(&self) -> Result<(), rocksdb::Error> {
@@ -206,7 +235,7 @@ impl Engine {
         self.db.cf_handle(family.name()).expect("opened with every family")
     }
 
-    /// Repeats a write while RocksDB is out of space. It resumes by itself when there is room, and
+    /// Repeats a write while RocksDB is stalled or out of space. It resumes by itself when there is room, and
     /// writes the files that failed afresh.
     fn patiently(
         &self,
@@ -215,6 +244,7 @@ impl Engine {
         loop {
             match write() {
                 Err(error) if is_out_of_space(&error) && self.space.wait_for_room() => {}
+                Err(error) if error.kind() == ErrorKind::Incomplete && self.wait_out_stall() => {}
                 result => return Ok(result?),
             }
         }
@@ -226,8 +256,7 @@ fn is_out_of_space(error: &rocksdb::Error) -> bool {
     let text = error.as_ref();
     let is_sync =
         ["While fsync", "While fdatasync", "While sync"].iter().any(|it| text.contains(it));
-    (text.contains("No space left") && !is_sync)
-        || error.kind() == rocksdb::ErrorKind::CompactionTooLarge
+    (text.contains("No space left") && !is_sync) || error.kind() == ErrorKind::CompactionTooLarge
 }
 
 /// `CURRENT` only names the manifest. If it names none that exists, it is pointed at the oldest: a

@@ -18,6 +18,8 @@ use crate::{Config, config::MIB};
 const COMPACTION_NICENESS: i32 = 5;
 /// Values from this size on are written once, beside the tables, and not at every compaction.
 const BLOB_BYTES: u64 = 1024;
+/// With this many files in level 0, writes wait for a compaction.
+const LEVEL_ZERO_LIMIT: i32 = 24;
 
 pub fn cache(config: &Config) -> Cache {
     // This kind takes no lock on a hit. Zero lets it size its own table as it fills.
@@ -76,6 +78,10 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     options.set_disable_auto_compactions(config.is_damaged);
     options.set_write_buffer_size(buffer);
     options.set_max_write_buffer_number(2);
+    // Writes never wait inside RocksDB, so it cannot pace them. It takes them until it must stop.
+    options.set_level_zero_slowdown_writes_trigger(LEVEL_ZERO_LIMIT);
+    options.set_level_zero_stop_writes_trigger(LEVEL_ZERO_LIMIT);
+    options.set_soft_pending_compaction_bytes_limit(0);
     options.set_arena_block_size((buffer / 32).min(1 << 20));
     options.set_max_bytes_for_level_base(4 * buffer as u64);
     // A compaction keeps its inputs until it ends, so it has to fit in the disk's reserve.

@@ -61,7 +61,7 @@ fn the_log_stays_within_its_budget_and_every_crash_finds_what_was_promised() {
             let DiskEvent::Replica { group: GroupId(group), done, .. } = event else { continue };
             match done {
                 Done::Flushed { index } => drop(flushed.insert(group, index)),
-                Done::Trim { through } if group != 3 => {
+                Done::Trim { through, .. } if group != 3 => {
                     trimmed[usize::from(group)] = through.min(flushed[&group]);
                     rig.append(group, Discard::Through(trimmed[usize::from(group)]), vec![]);
                 }
@@ -83,6 +83,25 @@ fn the_log_stays_within_its_budget_and_every_crash_finds_what_was_promised() {
     assert_eq!(trimmed[2], 1);
     let size: u64 = listing(&dir.path().join("log")).iter().map(|(_, size)| size).sum();
     assert!(size < 2 * LOG_BUDGET, "{size} bytes are left of ten budgets");
+}
+
+#[test]
+fn a_replica_that_holds_its_entries_back_is_told_when_it_no_longer_may() {
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    let mut urgencies = Vec::new();
+    for index in 1..=3 * LOG_BUDGET / (32 << 10) {
+        rig.append(0, Discard::Nothing, vec![entry(1, index, 32 << 10)]);
+        rig.checkpoint(0, index, vec![]);
+        // This waits for the thread that decides, which so sees the log as it grows.
+        rig.ask(0, Work::Install { applied: applied(index) });
+        for event in std::mem::take(&mut rig.unasked) {
+            if let DiskEvent::Replica { done: Done::Trim { is_urgent, .. }, .. } = event {
+                urgencies.push(is_urgent);
+            }
+        }
+    }
+    assert_eq!((urgencies.first(), urgencies.last()), (Some(&false), Some(&true)));
 }
 
 /// Recovery's checks must never cry damage over a healthy log, whatever raft-engine has copied

@@ -1,0 +1,32 @@
+//! What a shard still writes while its disks are full.
+//!
+//! Deletes are how a full disk is cured, so they pass, with an ID too. But a receipt is kept for
+//! ever, and an application that went on sending deletes with IDs would use up the disk's reserve.
+//! So receipts draw on a token bucket, which is large enough for a cure and refills very slowly.
+
+use std::time::Duration;
+
+use tallyport_model::Instant;
+
+/// How many receipts a leader may write at once on full disks. Each can be for a thousand deletes.
+const RECEIPT_BURST: u32 = 10_000;
+/// After those, it may write one this often, so that a cure is never impossible.
+const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct ReceiptAllowance {
+    /// When the bucket will be full again.
+    refilled_at: Instant,
+}
+
+impl ReceiptAllowance {
+    /// Takes one token, if there is one.
+    pub fn take(&mut self, now: Instant) -> bool {
+        let refilled_at = self.refilled_at.max(now) + RECEIPT_INTERVAL;
+        let has_token = refilled_at <= now + RECEIPT_INTERVAL * RECEIPT_BURST;
+        if has_token {
+            self.refilled_at = refilled_at;
+        }
+        has_token
+    }
+}
