@@ -318,19 +318,26 @@ impl Cluster {
 
     /// Lets time pass until `limit`, or until there is a notice.
     pub fn step(&mut self, limit: Time) -> Verdict {
+        // An event changes only its own machine's deadline.
+        let mut deadlines: Vec<_> = self.machines.iter().map(Machine::deadline).collect();
         while self.notices.is_empty() {
             ensure!(self.serial < self.max_packets, Recovers, "the network is flooded");
             let arrival = self.packets.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at);
-            let deadlines = self.machines.iter().map(Machine::deadline).zip(0..);
-            let (due, index) = deadlines.min().expect("there are machines");
+            let due = deadlines.iter().copied().min().expect("there are machines");
             self.now = self.now.max(limit.min(arrival).min(due));
-            if arrival <= self.now {
-                self.deliver();
+            let index = if arrival <= self.now {
+                let (_, packet) = self.packets.pop_first().expect("one is due");
+                let receiver = packet.to;
+                self.deliver(packet);
+                receiver
             } else if due <= self.now {
+                let index = deadlines.iter().position(|&it| it == due).expect("it is one of them");
                 self.work(index)?;
+                index
             } else {
                 break;
-            }
+            };
+            deadlines[index] = self.machines[index].deadline();
         }
         Ok(())
     }
@@ -346,8 +353,7 @@ impl Cluster {
         self.now + TURN + self.dice.up_to(self.setup.wake_up)
     }
 
-    fn deliver(&mut self) {
-        let (_, Packet { from, to, node, bytes }) = self.packets.pop_first().expect("one is due");
+    fn deliver(&mut self, Packet { from, to, node, bytes }: Packet) {
         let turn = self.soon();
         let machine = &mut self.machines[to];
         let Some(process) = &mut machine.process else { return };

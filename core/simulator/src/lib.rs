@@ -40,7 +40,7 @@ use std::{
 };
 
 pub use fuzz::fuzz;
-pub use overload::Figures;
+pub use overload::{Figures, Scenario, USUAL_SLOWDOWN};
 pub use promise::{Promise, Verdict, Violation};
 use tallyport_model::{
     probe,
@@ -77,13 +77,13 @@ pub fn simulate_disaster(seed: u64, narrator: Option<Narrator>) -> Report {
     report(&run, verdict)
 }
 
-/// Runs one seed of the overload check, on cores that are `slowdown` times slower than real ones.
+/// Runs one scenario of the overload check.
 pub fn simulate_overload(
+    scenario: Scenario,
     seed: u64,
-    slowdown: u32,
     narrator: Option<Narrator>,
 ) -> (Report, Figures) {
-    let mut overload = OverloadRun::new(seed, slowdown, Trace::new(narrator));
+    let mut overload = OverloadRun::new(scenario, seed, Trace::new(narrator));
     let verdict = catch_panic(|| overload.play());
     (report(&overload.run, verdict), overload.figures)
 }

@@ -120,7 +120,8 @@ const RETRANSMISSION_TIMEOUT: Duration = millis(200);
 
 pub struct Network {
     dice: Dice,
-    latency: Duration,
+    /// What a packet typically takes from one machine to another.
+    pub latency: Duration,
     pub storm: Option<Storm>,
     /// Pairs of machines, from and to, between which nothing passes.
     pub cuts: BTreeSet<(usize, usize)>,

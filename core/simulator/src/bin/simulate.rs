@@ -17,7 +17,9 @@ use std::{
 };
 
 use clap::Parser;
-use tallyport_simulator::{Narrator, Report, simulate, simulate_disaster, simulate_overload};
+use tallyport_simulator::{
+    Narrator, Report, Scenario, USUAL_SLOWDOWN, simulate, simulate_disaster, simulate_overload,
+};
 
 /// Runs whole Tallyport clusters under faults, each from one seed, and checks every promise.
 #[derive(Parser)]
@@ -52,9 +54,12 @@ struct Kind {
     #[arg(long, conflicts_with = "overload")]
     disaster: bool,
     /// How many times slower than real ones the cores of an overload run are.
-    #[arg(long, default_value_t = 4, requires = "overload")]
+    #[arg(long, default_value_t = USUAL_SLOWDOWN, requires = "overload")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     slowdown: u32,
+    /// Make the overload run an item drop of 50,000 purchases a second on this many nodes.
+    #[arg(long, value_name = "NODES", requires = "overload", conflicts_with = "slowdown")]
+    fleet: Option<usize>,
 }
 
 impl Kind {
@@ -66,8 +71,10 @@ impl Kind {
         if !self.overload {
             return simulate(seed, narrator);
         }
-        let (report, figures) = simulate_overload(seed, self.slowdown, narrator);
-        println!("seed {seed}, {figures}");
+        let of_seed = || Scenario::of_seed(seed, self.slowdown);
+        let scenario = self.fleet.map_or_else(of_seed, Scenario::fleet);
+        let (report, figures) = simulate_overload(scenario, seed, narrator);
+        println!("seed {seed}, {scenario}: {figures}");
         report
     }
 }

@@ -18,35 +18,61 @@ use crate::{
 const RESEND_AFTER: Duration = seconds(1);
 const GIVE_UP_AFTER: Duration = seconds(3);
 const BACKOFF: Duration = millis(100);
-/// One client in this many resends until it is served. The others leave when they are refused.
+/// In a surge, one client in this many resends until it is served. The others leave when they are
+/// refused.
 const PERSISTENT_ODDS: usize = 200;
 
-/// How requests arrive.
+/// How the requests of the run's pattern arrive.
 #[derive(Debug, Clone, Copy)]
 pub enum Load {
-    /// So many a second, at random times, whatever the cluster is doing.
+    /// So many a second, at random times, whatever the cluster is doing. Few of them resend.
     Open(f64),
+    /// The same, but each is resent until it is served, so a stall leaves a backlog.
+    Resent(f64),
     /// So many at once. Each is resent until it is served, and then followed by another.
     Closed(usize),
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// It leaves when it is refused, or after three seconds.
+    Impatient,
+    /// It resends until it is served.
+    Persistent,
+    /// It does the same, and needs none of the pattern's keys.
+    Bystander,
+}
+
 /// One request, however many copies of it are sent.
 pub struct Client {
-    request: Request,
+    /// The request is kept for as long as the client waits.
+    request: Option<Request>,
+    pub kind: Kind,
     pub arrived: Time,
-    pub is_persistent: bool,
     /// When it got a final answer.
     pub served: Option<Time>,
-    is_waiting: bool,
     /// When it next sends a copy, unless it is answered first.
     send_at: Time,
 }
 
+impl Client {
+    pub fn latency(&self) -> Option<Duration> {
+        Some(self.served? - self.arrived)
+    }
+}
+
 pub struct Clients {
+    /// In the order of their arrival.
     pub all: Vec<Client>,
+    /// How many clients of the pattern have arrived, and how many of them are waiting.
+    pub arrivals: usize,
+    pub waiting: usize,
+    /// Bystanders a second.
+    pub bystander_rate: f64,
+    /// A machine that clients no longer call, although it runs.
+    pub avoided: Option<usize>,
     traffic: Traffic,
     dice: Dice,
-    pub waiting: usize,
     /// Which client made each call that is unanswered.
     callers: BTreeMap<usize, usize>,
     /// The `send_at` of each client that is waiting.
@@ -55,29 +81,39 @@ pub struct Clients {
 
 impl Clients {
     pub fn new(traffic: Traffic, dice: Dice) -> Clients {
-        let (callers, timers) = Default::default();
-        Clients { all: Vec::new(), traffic, dice, waiting: 0, callers, timers }
+        let (all, callers, timers) = Default::default();
+        let (arrivals, waiting, bystander_rate, avoided) = Default::default();
+        Clients { all, arrivals, waiting, bystander_rate, avoided, traffic, dice, callers, timers }
     }
 
     /// Runs the cluster for this long under this load.
     pub fn offer(&mut self, load: Load, length: Duration, cluster: &mut Cluster) -> Verdict {
         let end = cluster.now + length;
-        let mut next_arrival = cluster.now + self.gap(load);
+        let mut machines = cluster.running();
+        machines.retain(|&machine| Some(machine) != self.avoided);
+        let rate = if let Load::Open(rate) | Load::Resent(rate) = load { rate } else { 0.0 };
+        let mut next_arrival = self.after_gap(cluster.now, rate);
+        let mut next_bystander = self.after_gap(cluster.now, self.bystander_rate);
         while cluster.now < end {
             while next_arrival <= cluster.now {
-                let is_persistent = self.dice.below(PERSISTENT_ODDS) == 0;
-                self.arrive(cluster.now, is_persistent);
-                next_arrival = next_arrival + self.gap(load);
+                let resends =
+                    matches!(load, Load::Resent(_)) || self.dice.below(PERSISTENT_ODDS) == 0;
+                self.arrive(cluster.now, if resends { Kind::Persistent } else { Kind::Impatient });
+                next_arrival = self.after_gap(next_arrival, rate);
+            }
+            while next_bystander <= cluster.now {
+                self.arrive(cluster.now, Kind::Bystander);
+                next_bystander = self.after_gap(next_bystander, self.bystander_rate);
             }
             while matches!(load, Load::Closed(most) if self.waiting < most) {
-                self.arrive(cluster.now, true);
+                self.arrive(cluster.now, Kind::Persistent);
             }
             while let Some(&(due, client)) = self.timers.first().filter(|it| it.0 <= cluster.now) {
                 self.timers.remove(&(due, client));
-                self.send(client, cluster);
+                self.send(client, &machines, cluster);
             }
             let next_timer = self.timers.first().map_or(Time::NEVER, |&(due, _)| due);
-            cluster.step(end.min(next_arrival).min(next_timer))?;
+            cluster.step(end.min(next_arrival).min(next_bystander).min(next_timer))?;
             while let Some(notice) = cluster.notices.pop_front() {
                 self.react(notice, cluster)?;
             }
@@ -85,45 +121,58 @@ impl Clients {
         Ok(())
     }
 
-    /// How those fared who were served within this time.
+    pub fn arrived_in(&self, span: &Range<Time>) -> &[Client] {
+        let first_from = |time| self.all.partition_point(|client| client.arrived < time);
+        &self.all[first_from(span.start)..first_from(span.end)]
+    }
+
+    /// The latencies of the pattern's clients who were served within this time, shortest first.
+    pub fn latencies_of_served(&self, span: &Range<Time>) -> Vec<Duration> {
+        let of_pattern = self.all.iter().filter(|client| client.kind != Kind::Bystander);
+        let served = of_pattern.filter(|client| client.served.is_some_and(|at| span.contains(&at)));
+        let mut latencies: Vec<_> = served.filter_map(Client::latency).collect();
+        latencies.sort_unstable();
+        latencies
+    }
+
+    /// How many of the pattern's clients were served in each second of this time.
+    pub fn goodput(&self, span: &Range<Time>) -> f64 {
+        self.latencies_of_served(span).len() as f64 / (span.end - span.start).as_secs_f64()
+    }
+
     pub fn describe(&self, span: &Range<Time>) -> String {
-        let wait = |it: &Client| Some(it.served.filter(|at| span.contains(at))? - it.arrived);
-        let mut waits: Vec<_> = self.all.iter().filter_map(wait).collect();
-        waits.sort_unstable();
-        let rate = waits.len() as f64 / (span.end - span.start).as_secs_f64();
-        let [p50, p99] =
-            [50, 99].map(|it| waits.get(waits.len() * it / 100).copied().unwrap_or_default());
+        let (rate, latencies) = (self.goodput(span), self.latencies_of_served(span));
+        let [p50, p99] = [50, 99].map(|percent| percentile(&latencies, percent));
         format!("goodput {rate:.0}/s, p50 {p50:.0?}, p99 {p99:.0?}, {} waiting", self.waiting)
     }
 
-    fn gap(&mut self, load: Load) -> Duration {
-        match load {
-            // Uniform, since a logarithm may round differently from one machine to the next.
-            Load::Open(rate) => self.dice.up_to(Duration::from_secs_f64(2.0 / rate)),
-            Load::Closed(_) => seconds(3600),
+    /// The gap is uniform, since a logarithm may round differently from one machine to the next.
+    fn after_gap(&mut self, time: Time, rate: f64) -> Time {
+        if rate == 0.0 {
+            return Time::NEVER;
         }
+        time + self.dice.up_to(Duration::from_secs_f64(2.0 / rate))
     }
 
-    fn arrive(&mut self, now: Time, is_persistent: bool) {
+    fn arrive(&mut self, now: Time, kind: Kind) {
+        let request = if kind == Kind::Bystander {
+            self.traffic.next_of_bystander()
+        } else {
+            (self.arrivals, self.waiting) = (self.arrivals + 1, self.waiting + 1);
+            self.traffic.next()
+        };
         self.timers.insert((now, self.all.len()));
-        self.waiting += 1;
-        self.all.push(Client {
-            request: self.traffic.next(),
-            arrived: now,
-            is_persistent,
-            served: None,
-            is_waiting: true,
-            send_at: now,
-        });
+        let request = Some(request);
+        self.all.push(Client { request, kind, arrived: now, served: None, send_at: now });
     }
 
-    fn send(&mut self, number: usize, cluster: &mut Cluster) {
+    fn send(&mut self, number: usize, machines: &[usize], cluster: &mut Cluster) {
         let client = &self.all[number];
-        if !client.is_persistent && cluster.now - client.arrived >= GIVE_UP_AFTER {
+        if client.kind == Kind::Impatient && cluster.now - client.arrived >= GIVE_UP_AFTER {
             return self.leave(number);
         }
-        let machine = self.dice.pick(&cluster.running());
-        self.callers.insert(cluster.request(machine, client.request.clone()), number);
+        let request = client.request.clone().expect("only a client that waits has a timer");
+        self.callers.insert(cluster.request(self.dice.pick(machines), request), number);
         self.send_again_at(number, cluster.now + RESEND_AFTER);
     }
 
@@ -135,7 +184,8 @@ impl Clients {
             }
             _ => return Ok(()),
         };
-        let Some(number) = self.callers.remove(&call).filter(|&it| self.all[it].is_waiting) else {
+        let caller = self.callers.remove(&call);
+        let Some(number) = caller.filter(|&it| self.all[it].request.is_some()) else {
             return Ok(());
         };
         match cluster.history.calls[call].answer() {
@@ -143,7 +193,9 @@ impl Clients {
                 self.all[number].served = Some(cluster.now);
                 self.leave(number);
             }
-            Some(Answer::Overloaded) if !self.all[number].is_persistent => self.leave(number),
+            Some(Answer::Overloaded) if self.all[number].kind == Kind::Impatient => {
+                self.leave(number)
+            }
             _ => {
                 let pause = BACKOFF / 2 + self.dice.up_to(BACKOFF);
                 self.send_again_at(number, cluster.now + pause);
@@ -158,8 +210,24 @@ impl Clients {
     }
 
     fn leave(&mut self, number: usize) {
-        self.timers.remove(&(self.all[number].send_at, number));
-        self.all[number].is_waiting = false;
-        self.waiting -= 1;
+        let client = &mut self.all[number];
+        self.timers.remove(&(client.send_at, number));
+        client.request = None;
+        self.waiting -= usize::from(client.kind != Kind::Bystander);
     }
+}
+
+/// Of latencies that are sorted.
+pub fn percentile(latencies: &[Duration], percent: usize) -> Duration {
+    latencies.get(latencies.len() * percent / 100).copied().unwrap_or_default()
+}
+
+/// The share of these clients who were served within this time of arriving.
+pub fn share_served_within<'a>(clients: impl Iterator<Item = &'a Client>, limit: Duration) -> f64 {
+    let (mut prompt, mut all) = (0, 0);
+    for client in clients {
+        prompt += u32::from(client.latency().is_some_and(|latency| latency <= limit));
+        all += 1;
+    }
+    f64::from(prompt) / f64::from(all)
 }

@@ -1,5 +1,7 @@
 //! What the clients of an overload run ask for.
 
+use std::time::Duration;
+
 use tallyport_model::{
     Blob,
     request::{Label, Request},
@@ -7,11 +9,12 @@ use tallyport_model::{
 };
 
 use crate::{
-    dice::Dice,
+    dice::{Dice, millis},
     steps::{add, answered, guard, set},
 };
 
 const PLAYERS: usize = 20_000;
+const STOCKS: usize = 200;
 const RACERS: u64 = 200;
 /// Counters start at zero and are never loaded, so every guard allows this much debt.
 const CREDIT: i64 = 1 << 40;
@@ -30,17 +33,43 @@ pub enum Pattern {
     Races,
     /// Each transaction does something random to each of up to three of four hot keys.
     Mixed,
+    /// Every purchase takes a numbered unit of one of 200 stocks, of which a few get most of the
+    /// demand, and pays a fee to one account.
+    Drop,
+    /// Every purchase takes a numbered unit from each of two of those stocks.
+    Bundle,
 }
 
 impl Pattern {
-    pub const ALL: [Pattern; 6] = [
+    pub const ALL: [Pattern; 8] = [
         Pattern::Cold,
         Pattern::NumberedWithFee,
         Pattern::SharedSums,
         Pattern::TwoNumbered,
         Pattern::Races,
         Pattern::Mixed,
+        Pattern::Drop,
+        Pattern::Bundle,
     ];
+
+    /// The least capacity, in requests a second on the usual cores, that any seed may show. Without
+    /// it, a change that made a pattern slow would only make its surges easier to bear.
+    ///
+    /// Each is about three quarters of the least that 288 seeds showed at `68ee86e`. Locks are held
+    /// for round trips, so the floor is lower where packets take more than a millisecond.
+    pub fn floor(self, latency: Duration) -> f64 {
+        let (near, far) = match self {
+            Pattern::Cold => (15_000, 13_000),
+            Pattern::NumberedWithFee => (3_900, 3_900),
+            Pattern::SharedSums => (4_900, 2_500),
+            Pattern::TwoNumbered => (3_000, 2_300),
+            Pattern::Races => (2_800, 1_000),
+            Pattern::Mixed => (230, 90),
+            Pattern::Drop => (5_600, 5_400),
+            Pattern::Bundle => (2_700, 1_500),
+        };
+        f64::from(if latency > millis(1) { far } else { near })
+    }
 }
 
 /// What a transaction of [`Pattern::Mixed`] does to a hot key.
@@ -59,6 +88,8 @@ pub struct Traffic {
     /// Their names are drawn, so that seeds differ in which of them share a shard.
     hot: [Blob; 4],
     touches: Vec<Touch>,
+    /// How many requests have been made, and how many of them were the pattern's.
+    serial: u64,
     made: u64,
 }
 
@@ -66,27 +97,37 @@ impl Traffic {
     pub fn new(pattern: Pattern, mut dice: Dice) -> Traffic {
         let hot = [(); 4].map(|()| format!("hot:{:x}", dice.bits()).as_str().into());
         let all = [Touch::Add, Touch::Guarded, Touch::Numbered, Touch::Unequal, Touch::Read];
-        Traffic { pattern, hot, touches: dice.mix(&all), dice, made: 0 }
+        Traffic { pattern, hot, touches: dice.mix(&all), dice, serial: 0, made: 0 }
     }
 
     pub fn next(&mut self) -> Request {
         self.made += 1;
-        let player = self.dice.below(PLAYERS);
-        if self.pattern == Pattern::Cold && self.dice.chance(0.5) {
+        self.request(self.pattern, 0)
+    }
+
+    /// Bystanders are other players than the pattern's, and their traffic is cold.
+    pub fn next_of_bystander(&mut self) -> Request {
+        self.request(Pattern::Cold, PLAYERS)
+    }
+
+    fn request(&mut self, pattern: Pattern, first_player: usize) -> Request {
+        self.serial += 1;
+        let player = first_player + self.dice.below(PLAYERS);
+        if pattern == Pattern::Cold && self.dice.chance(0.5) {
             return Request::Read(vec![read(&wallet(player), None)]);
         }
-        let mut steps = self.shared_steps();
+        let mut steps = self.shared_steps(pattern, first_player);
         steps.extend(spend(&wallet(player)));
-        let id = format!("{{{player}}}order-{}", self.made).as_str().into();
+        let id = format!("{{{player}}}order-{}", self.serial).as_str().into();
         let label = Label { id, fingerprint: self.dice.bits(), memo: Blob::default() };
         Request::Write { steps, label: Some(label) }
     }
 
     /// A transaction's steps on everything but its own player's wallet.
-    fn shared_steps(&mut self) -> Vec<Step> {
+    fn shared_steps(&mut self, pattern: Pattern, first_player: usize) -> Vec<Step> {
         let ([first, second, ..], dice) = (&self.hot, &mut self.dice);
-        match self.pattern {
-            Pattern::Cold => vec![add(&wallet(dice.below(PLAYERS)), None, 1)],
+        match pattern {
+            Pattern::Cold => vec![add(&wallet(first_player + dice.below(PLAYERS)), None, 1)],
             Pattern::NumberedWithFee => [numbered(first), vec![add(second, None, 1)]].concat(),
             Pattern::SharedSums => {
                 let mut steps = ["a", "b"].map(|field| add(first, Some(field.into()), 1)).to_vec();
@@ -105,6 +146,8 @@ impl Traffic {
                 let keys = &keys[..=dice.below(3)];
                 keys.iter().flat_map(|key| dice.pick(&self.touches).steps(key)).collect()
             }
+            Pattern::Drop => [numbered(&stock(first, dice)), vec![add(second, None, 1)]].concat(),
+            Pattern::Bundle => [(); 2].map(|()| numbered(&stock(first, dice))).concat(),
         }
     }
 }
@@ -123,6 +166,16 @@ impl Touch {
 
 fn wallet(player: usize) -> Blob {
     format!("wallet:{{{player}}}").as_str().into()
+}
+
+/// Draws a stock by Zipf's law: the one of rank `n` is wanted `n` times less often than the first.
+fn stock(prefix: &Blob, dice: &mut Dice) -> Blob {
+    loop {
+        let rank = 1 + dice.below(STOCKS);
+        if dice.below(rank) == 0 {
+            return format!("{}:{rank}", String::from_utf8_lossy(prefix)).as_str().into();
+        }
+    }
 }
 
 fn read(key: &Blob, field: Option<Blob>) -> Step {
