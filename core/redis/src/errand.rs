@@ -60,7 +60,7 @@ impl Errand {
                 if moment.now - *self.begun.get_or_insert(moment.now) > PATIENCE {
                     return settled(Answer::Overloaded).map(drop);
                 }
-                let inquiry = Some(Box::new(Inquiry::new(moment)));
+                let inquiry = Some(Box::new(Inquiry::new(moment, self.block.open)));
                 (self.plan, self.done, self.copied) = (Plan { inquiry, ..Plan::default() }, 0, 0);
             }
             (Response::Answer(Answer::Outdated), _) => {

@@ -27,6 +27,7 @@ pub const DEFERRED: Error = Error(Cow::Borrowed("the command must wait for an an
 
 pub struct Inquiry {
     moment: Moment,
+    is_in_block: bool,
     /// What the current command has been told, and how much of that it has asked for on this run.
     answers: Vec<Answer>,
     asked: usize,
@@ -36,8 +37,15 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    pub fn new(moment: Moment) -> Inquiry {
-        Inquiry { moment, answers: Vec::new(), asked: 0, question: None, spent: (0, 0) }
+    pub fn new(moment: Moment, is_in_block: bool) -> Inquiry {
+        Inquiry {
+            moment,
+            is_in_block,
+            answers: Vec::new(),
+            asked: 0,
+            question: None,
+            spent: (0, 0),
+        }
     }
 
     /// What the command that has just failed wants to know, if that is why it failed.
@@ -60,6 +68,10 @@ impl Plan {
     /// The same for all the commands of a block.
     pub fn moment(&self) -> Result<Moment> {
         Ok(self.inquiry.as_ref().ok_or(DEFERRED)?.moment)
+    }
+
+    pub fn is_in_block(&self) -> bool {
+        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.is_in_block)
     }
 
     pub fn now(&self) -> Result<UnixMillis> {

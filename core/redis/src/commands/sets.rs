@@ -17,7 +17,7 @@ use crate::{
     limits::MAX_KEY_BYTES,
     plan::Plan,
     resp::{Arguments, integer, is},
-    shape::{Algebra, Shape},
+    shape::{self, Algebra, Shape},
 };
 
 const STORE: &str = "destination key...";
@@ -159,7 +159,13 @@ fn smove(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     let exists = Op::Exists { field: None };
     let found = plan.consult(vec![(source, exists), (source, test(member.clone()))])?;
     let [exists, is_member] = [0, 1].map(|place| found[place] == Output::Integer(1));
-    if is_member && source != destination {
+    let mut moves = is_member && source != destination;
+    // If a block's later commands saw half of a move that fails, one of them could be blamed.
+    if moves && plan.is_in_block() {
+        let size = plan.consult(vec![(destination, Op::Look(Look::Cardinality))])?;
+        moves = shape::failure(&size).is_none();
+    }
+    if moves {
         plan.apply(source, remove(member.clone()))?;
         plan.apply(destination, insert(member))?;
     } else if exists {
@@ -208,6 +214,10 @@ fn sintercard(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
 fn store(algebra: Algebra, arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     let (destination, sources) = (&arguments[0], arguments.skip(1));
     let sets = plan.consult(sources.iter().map(|key| (key, Op::Look(Look::Members))).collect())?;
+    if shape::failure(&sets).is_some() {
+        // The request will fail. Writes would be seen by a block's later commands, and get them blamed.
+        return Ok(Shape::Integer(0));
+    }
     let members = algebra.of(&sets);
     let bytes = members.iter().map(|member| destination.len() + member.len()).sum();
     plan.afford(members.len(), bytes)?;
