@@ -26,6 +26,7 @@ pub mod stages;
 pub mod step;
 pub mod succession;
 pub mod survey;
+mod threshold;
 mod time;
 pub mod transport;
 pub mod users;
@@ -35,6 +36,7 @@ pub use blob::{Blob, integer};
 pub use envelope::{Address, Envelope, Message, Place};
 pub use identity::{ClusterId, GroupId, NodeId, ReplicaId};
 pub use slot::Slot;
+pub use threshold::Threshold;
 pub use time::{Clock, Instant, TimeLeft, Timestamp};
 
 /// A map whose order depends only on what was put in it, so that a seed replays exactly.

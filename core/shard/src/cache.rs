@@ -160,7 +160,7 @@ impl Cache {
         let key = &self[id];
         let Value::Hash { fields, bytes } = key.value else { return false };
         fields > self.vast
-            || bytes > LARGE_BYTES as u64
+            || bytes > LARGE_BYTES.get() as u64
             || fields as usize * key.name.len() > MAX_REPEATED_NAME_BYTES
     }
 

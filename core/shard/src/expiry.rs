@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Blob, Clock, Slot, Timestamp,
+    Blob, Clock, Slot, Threshold, Timestamp,
     codec::Malformed,
     probe,
     protocol::{Attempt, Done},
@@ -33,9 +33,9 @@ use crate::{
 /// The number of the one load that reads the index.
 pub const INDEX_LOAD: u64 = u64::MAX;
 /// How many keys one look at the index may expire.
-const PAGE: usize = 256;
+const PAGE: Threshold = Threshold::new(256, 2);
 /// How many overdue keys a request loads at a time, in order that they be deleted.
-const MAX_OVERDUE_LOADS: usize = 32;
+const MAX_OVERDUE_LOADS: Threshold = Threshold::new(32, 1);
 /// How often a shard that has expiring keys looks at the wall clock.
 const PERIOD: Duration = Duration::from_millis(100);
 
@@ -62,7 +62,7 @@ impl Leader {
             probe::reached("a request meets an overdue key");
             if self.cache.load(id, self.cache.part_to_delete(id), sleeper, &mut self.outbox) {
                 loads += 1;
-                if loads == MAX_OVERDUE_LOADS {
+                if loads == MAX_OVERDUE_LOADS.get() {
                     break;
                 }
             } else {
@@ -142,7 +142,7 @@ impl Leader {
             }
             self.start_expiry(key.into(), clock);
         }
-        if let Some(last) = rows.last().filter(|_| Range::is_full(PAGE, &rows)) {
+        if let Some(last) = rows.last().filter(|_| Range::is_full(PAGE.get(), &rows)) {
             self.cache.calendar.resume = Some(Blob::new(&layout::after(&last.name)));
             self.cache.calendar.next_look = clock.now() + self.tuning.sweep;
         }
@@ -151,7 +151,7 @@ impl Leader {
 }
 
 fn page(from: Blob) -> Range {
-    Range { from, prefix: Blob::new(layout::EXPIRIES), limit: PAGE, heads: true }
+    Range { from, prefix: Blob::new(layout::EXPIRIES), limit: PAGE.get(), heads: true }
 }
 
 /// The keys whose expiry a logged row records, for tools that follow a shard's log.

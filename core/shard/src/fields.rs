@@ -9,21 +9,21 @@
 use std::{cell::OnceCell, collections::BTreeMap};
 
 use tallyport_model::{
-    Blob,
+    Blob, Threshold,
     step::{self, MAX_SORTED_FIELDS, Pairs},
 };
 
 use crate::draft::MAX_OUTPUT_BYTES;
 
 /// Beyond either of these, searching and rewriting a buffer costs more than a tree does.
-pub const MAX_PACKED_FIELDS: usize = 128;
+pub const MAX_PACKED_FIELDS: Threshold = Threshold::new(128, 2);
 pub const MAX_PACKED_BYTES: usize = 8 << 10;
 /// Roughly what a field of a tree costs besides its bytes, half-empty nodes included.
 pub const FIELD_OVERHEAD: usize = 144;
 /// A hash with more bytes than this is large, however few its fields.
-pub const LARGE_BYTES: usize = 256 << 10;
+pub const LARGE_BYTES: Threshold = Threshold::new(256 << 10, 100);
 /// A tree with no more fields than this, and no more bytes than that, is not worth thinning.
-const WORTH_SHEDDING: usize = 1024;
+const WORTH_SHEDDING: Threshold = Threshold::new(1024, 3);
 
 /// A field's name, ordered as its row is: by a hash of the name first. That lets a number stand for
 /// a position in a scan, and a random number for a random member.
@@ -226,7 +226,9 @@ impl Fields {
     /// Lets go of those of a large hash's fields that the engine has.
     pub fn shed(&mut self, stored: u64) {
         let Fields::Tree(tree) = self else { return };
-        if tree.fields.len() + tree.ranges.len() <= WORTH_SHEDDING && tree.bytes <= LARGE_BYTES {
+        if tree.fields.len() + tree.ranges.len() <= WORTH_SHEDDING.get()
+            && tree.bytes <= LARGE_BYTES.get()
+        {
             return;
         }
         // The engine may still have fields whose deletion was forgotten. If no more are forgotten,
@@ -301,7 +303,7 @@ pub fn pack<'a>(entries: impl Iterator<Item = Entry<'a>>) -> Pairs {
 }
 
 fn is_small(fields: usize, bytes: usize) -> bool {
-    fields <= MAX_PACKED_FIELDS && bytes <= MAX_PACKED_BYTES
+    fields <= MAX_PACKED_FIELDS.get() && bytes <= MAX_PACKED_BYTES
 }
 
 fn weigh(name_bytes: usize, value: Option<&Blob>) -> usize {

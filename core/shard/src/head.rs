@@ -4,14 +4,14 @@ use std::{borrow::Cow, num::NonZeroI64};
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Blob, Clock, Timestamp,
+    Blob, Clock, Threshold, Timestamp,
     codec::{self, Malformed},
 };
 
 use crate::layout::Space;
 
 /// A longer string has a row of its own, so that heads are cheap to load whatever their keys hold.
-const MAX_INLINE_BYTES: usize = 4 << 10;
+const MAX_INLINE_BYTES: Threshold = Threshold::new(4 << 10, 50);
 /// The most that a head holds besides its string: a version, a size and traits.
 pub const MAX_HEAD_BYTES: usize = 44;
 
@@ -59,7 +59,7 @@ impl Value {
     pub fn is_long_text(&self, space: Space) -> bool {
         space == Space::Data
             && !matches!(self, Value::Hash { .. })
-            && self.bytes() > MAX_INLINE_BYTES
+            && self.bytes() > MAX_INLINE_BYTES.get()
     }
 
     /// The value as its head holds it.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
-    Blob, HashSet, Timestamp, codec,
+    Blob, HashSet, Threshold, Timestamp, codec,
     request::Receipt,
     step::{Fault, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step},
 };
@@ -29,14 +29,14 @@ use crate::{
 };
 
 /// A request that names more fields of one hash than this locks the whole hash.
-const MAX_FIELD_LOCKS: usize = 64;
+const MAX_FIELD_LOCKS: Threshold = Threshold::new(64, 2);
 /// Once a request's steps have taken this much [effort](Draft::effort), any that would take more
 /// fails, since everything else on the thread waits for them.
 const MAX_EFFORT: u64 = 1 << 20;
 /// A request's steps in one shard run in one turn, so it may have no more than this.
 const MAX_STEPS: usize = 125_000;
 /// So many steps fit in a log entry, whatever their keys and values.
-const FEW_STEPS: usize = 16;
+const FEW_STEPS: Threshold = Threshold::new(16, 2);
 
 type Drafts = SmallVec<[Draft; 4]>;
 
@@ -159,7 +159,7 @@ impl Plan {
             let (first, key) = on_key[0];
             let names_only_fields = first.op.field().is_some();
             let by_field = on_key.chunk_by(|(a, _), (b, _)| a.op.field() == b.op.field());
-            let most = if names_only_fields { MAX_FIELD_LOCKS } else { 1 };
+            let most = if names_only_fields { MAX_FIELD_LOCKS.get() } else { 1 };
             if by_field.clone().count() > most || names_only_fields && is_indivisible(key) {
                 requests.push(whole(key, Mode::unshared(writes(on_key))));
                 continue;
@@ -207,7 +207,7 @@ impl Plan {
     pub fn try_out(&self, cache: &Cache) -> Result<Trial, Fault> {
         let too_large = Fault { reason: Reason::TooLarge, position: 0 };
         // An intent logs the steps themselves. A few always fit.
-        let is_long = self.steps.len() > FEW_STEPS;
+        let is_long = self.steps.len() > FEW_STEPS.get();
         if self.excess().is_some() || is_long && codec::encoded_size(&self.steps) > MAX_CHANGE_BYTES
         {
             return Err(too_large);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Blob, Clock, Instant,
+    Blob, Clock, Instant, Threshold,
     codec::{self, Malformed},
     order::{Report, Retention},
     probe,
@@ -28,7 +28,7 @@ use crate::{
 /// The number of the one load that reads receipts.
 pub const RECEIPTS_LOAD: u64 = u64::MAX - 2;
 /// How many receipts are looked at in one sweep, which is what paces their deletion.
-const PAGE: usize = 512;
+const PAGE: Threshold = Threshold::new(512, 5);
 /// The horizon moves at most this many times as fast as the monotonic clock. A wall clock that
 /// jumps ahead would otherwise retire IDs that have yet to be made, and for good.
 const TOP_SPEED: u32 = 2;
@@ -145,7 +145,8 @@ impl Leader {
         if archivist.next_page.take_if(|due| *due <= now).is_some() {
             let prefix = Space::Receipts.prefix();
             let from = archivist.logged.resume.clone().unwrap_or_else(|| prefix.clone());
-            let query = Query::Range(Box::new(Range { from, prefix, limit: PAGE, heads: false }));
+            let query =
+                Query::Range(Box::new(Range { from, prefix, limit: PAGE.get(), heads: false }));
             self.outbox.send(Effect::Load { load: RECEIPTS_LOAD, query });
         }
     }
@@ -164,7 +165,7 @@ impl Leader {
                 self.outbox.log(Change::Delete { row: &row.name });
             }
         }
-        let last = rows.last().filter(|_| Range::is_full(PAGE, rows));
+        let last = rows.last().filter(|_| Range::is_full(PAGE.get(), rows));
         archivist.logged.resume = last.map(|row| Blob::new(&layout::successor(&row.name)));
         if last.is_none() {
             archivist.next_page = Some(now + archivist.period() / 4);

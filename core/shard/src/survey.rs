@@ -5,7 +5,7 @@
 //! key that moves from one kind to the next meanwhile is not missed.
 
 use tallyport_model::{
-    Address, Blob, HashSet,
+    Address, Blob, HashSet, Threshold,
     codec::Malformed,
     order::Pin,
     probe,
@@ -28,7 +28,7 @@ pub const FIRST_LOAD: u64 = 1 << 63;
 /// Further listings are dropped, and their coordinators ask again.
 const MAX_LISTINGS: usize = 256;
 /// A listing that asks for more keys than this gets this many.
-const MAX_NAMES: usize = 2048;
+const MAX_NAMES: Threshold = Threshold::new(2048, 5);
 
 pub struct Listing {
     caller: Caller,
@@ -65,7 +65,7 @@ impl Leader {
         found: Vec<(Cursor, Blob)>,
     ) {
         if self.listings.len() < MAX_LISTINGS {
-            let count = (count as usize).clamp(1, MAX_NAMES);
+            let count = (count as usize).clamp(1, MAX_NAMES.get());
             self.read_heads(
                 Listing { caller, pin, start, count, found },
                 &layout::heads_from(start),

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Bound};
 
 use tallyport_model::{
-    Blob, Timestamp,
+    Blob, Threshold, Timestamp,
     codec::{self, Malformed},
     order::{Content, Entry, Page, Pin, Report},
     protocol::ToCoordinator,
@@ -31,7 +31,7 @@ pub const FIRST_LOAD: u64 = 1 << 62;
 const MAX_VISITS: usize = 256;
 /// A page ends with this many rows, if it has not reached [`Range::MAX_BYTES`]. Trades wait while
 /// a worker converts it.
-const PAGE_ROWS: usize = 1024;
+const PAGE_ROWS: Threshold = Threshold::new(1024, 40);
 
 /// A read that waits for rows.
 pub struct Visit {
@@ -56,7 +56,7 @@ impl Leader {
         let from = bookmark.max(Space::Data.prefix());
         let prefix = Blob::new(&from[..1]);
         if prefix <= Space::Receipts.prefix() {
-            let range = Range { from, prefix, limit: PAGE_ROWS, heads: false };
+            let range = Range { from, prefix, limit: PAGE_ROWS.get(), heads: false };
             let asked = BTreeMap::from([(0, Query::Range(Box::new(range)))]);
             self.visit(Visit { caller, pin, asked, reading: None, room: None });
         }

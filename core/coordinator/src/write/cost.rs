@@ -3,10 +3,13 @@
 //! A shard's admission window counts requests, which is fair only among small ones. A write that
 //! carries many bytes or touches many rows is also admitted by its weight.
 
-use tallyport_model::step::{Edit, MAX_VALUE_BYTES, Op, Step};
+use tallyport_model::{
+    Threshold,
+    step::{Edit, MAX_VALUE_BYTES, Op, Step},
+};
 
 /// Writes that touch no more rows than this are bounded well enough by their number.
-const FEW_ROWS: usize = 128;
+const FEW_ROWS: Threshold = Threshold::new(128, 4);
 /// Each row of a larger write weighs about what it will take in a cache. Each key weighs as much
 /// again, since it has an entry and a lock of its own.
 const ROW_WEIGHT: usize = 160;
@@ -25,7 +28,7 @@ impl Cost {
     #[inline]
     pub fn of(steps: &[Step]) -> Cost {
         let (bytes, rows) = (weigh(steps), steps.iter().map(rows_of).sum::<usize>());
-        if rows <= FEW_ROWS {
+        if rows <= FEW_ROWS.get() {
             return Cost { bytes, has_many_rows: false, keys: 0 };
         }
         let keys = steps.chunk_by(|a, b| a.key == b.key).count();

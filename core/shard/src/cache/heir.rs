@@ -2,7 +2,7 @@
 //! them and keeps them up with the log.
 
 use tallyport_model::{
-    Blob, Instant,
+    Blob, Instant, Threshold,
     codec::Malformed,
     rows::Change,
     succession::{Briefing, Cached},
@@ -19,12 +19,12 @@ use crate::{
 };
 
 /// How many of the cache's places one briefing covers.
-const BRIEFING_PLACES: usize = 512;
+const BRIEFING_PLACES: Threshold = Threshold::new(512, 6);
 
 impl Cache {
     /// Keys take the first free place, so those that are wanted most tend to come first.
     pub fn brief(&self, from: u32) -> Briefing {
-        let end = self.keys.capacity().min(from as usize + BRIEFING_PLACES);
+        let end = self.keys.capacity().min(from as usize + BRIEFING_PLACES.get());
         let keys = (from..end as u32).map(KeyId).filter_map(|id| {
             let key = self.get(id)?;
             let is_hash = matches!(key.value, Value::Hash { .. });

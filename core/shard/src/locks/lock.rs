@@ -9,7 +9,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Instant, Slot, Timestamp, protocol::Attempt, step::DelegationId, work::Work,
+    Instant, Slot, Threshold, Timestamp, protocol::Attempt, step::DelegationId, work::Work,
 };
 
 use super::{
@@ -19,7 +19,7 @@ use super::{
 };
 use crate::Tuning;
 
-const CROWD: usize = 16;
+const CROWD: Threshold = Threshold::new(16, 3);
 const LAST_ATTEMPT: Attempt = Attempt { birth: Timestamp(u64::MAX), incarnation: u64::MAX };
 const LAST_OWNER: Owner = Owner { priority: LAST_ATTEMPT, attempt: LAST_ATTEMPT };
 
@@ -275,7 +275,7 @@ impl Lock {
 
     /// Whether many transactions are holding it or waiting for it at once.
     pub fn is_crowded(&self) -> bool {
-        self.holders.len() + self.waiters.len() >= CROWD
+        self.holders.len() + self.waiters.len() >= CROWD.get()
     }
 
     /// How many writers and readers are waiting.

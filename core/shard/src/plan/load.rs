@@ -5,7 +5,10 @@
 //! rows and in bytes, once the cache has set memory aside for it. Other requests run between waves.
 
 use smallvec::{SmallVec, smallvec};
-use tallyport_model::step::{MAX_VALUE_BYTES, MAX_WRITE_REPLY_BYTES, Op, Step};
+use tallyport_model::{
+    Threshold,
+    step::{MAX_VALUE_BYTES, MAX_WRITE_REPLY_BYTES, Op, Step},
+};
 
 use super::{
     MAX_STEPS, Plan,
@@ -23,17 +26,17 @@ use crate::{
 };
 
 /// A wave ends with this many loads, or when they might return this many bytes.
-const WAVE_LOADS: usize = 1024;
+const WAVE_LOADS: Threshold = Threshold::new(1024, 4);
 const WAVE_BYTES: usize = 16 << 20;
 /// The fewest and the most rows that one page of a hash asks for.
 const MIN_PAGE_ROWS: usize = 2;
-const MAX_PAGE_ROWS: usize = 4096;
+const MAX_PAGE_ROWS: Threshold = Threshold::new(4096, 3);
 /// A request whose deletions would take more memory than this deletes in bulk.
-const BULK_DELETION_BYTES: usize = 8 << 20;
+const BULK_DELETION_BYTES: Threshold = Threshold::new(8 << 20, 500);
 /// See [`Demand::room`].
 const MEMORY_PER_REPLY_BYTE: usize = 4;
 const ROOM_PER_OUTPUT: usize = 32;
-const LARGE_READ_BYTES: usize = 1 << 20;
+const LARGE_READ_BYTES: Threshold = Threshold::new(1 << 20, 200);
 
 /// What a plan is loaded for, which sets its limits.
 #[derive(Clone, Copy)]
@@ -87,7 +90,7 @@ impl Demand {
     /// the memory that it takes here, and for the work of handling each thing that it returns.
     #[inline]
     fn room(&self) -> usize {
-        let if_large = |bytes| if bytes > LARGE_READ_BYTES { bytes } else { 0 };
+        let if_large = |bytes| if bytes > LARGE_READ_BYTES.get() { bytes } else { 0 };
         let handling = if_large(self.outputs * ROOM_PER_OUTPUT);
         (self.reply + handling).max(if_large(self.memory) / MEMORY_PER_REPLY_BYTE)
     }
@@ -154,7 +157,7 @@ impl Plan {
     #[inline]
     fn is_small_and_loaded(&self, cache: &Cache) -> bool {
         let mut bytes = 0;
-        self.steps.len() <= WAVE_LOADS
+        self.steps.len() <= WAVE_LOADS.get()
             && self.keys().all(|id| cache[id].has(&Part::Head))
             && self.steps_with_keys().all(|(step, id)| {
                 let key = &cache[id];
@@ -168,7 +171,7 @@ impl Plan {
                     _ => false,
                 }
             })
-            && bytes <= LARGE_READ_BYTES
+            && bytes <= LARGE_READ_BYTES.get()
     }
 
     /// Whether the steps delete or replace so much that all but the smallest hashes should go
@@ -183,7 +186,7 @@ impl Plan {
             matches!(Need::of(&step.op), Need::Deletion) && !cache.is_vast(*id)
         });
         let memory = deleted.map(|(_, id)| need::memory_for_all(&cache[id].value));
-        memory.sum::<usize>() > BULK_DELETION_BYTES
+        memory.sum::<usize>() > BULK_DELETION_BYTES.get()
     }
 }
 
@@ -278,7 +281,7 @@ impl Loader<'_> {
         }
         let rest = &self.plan.keys[self.progress.heads..];
         if !rest.is_empty() {
-            let missing = rest.iter().copied().filter(is_missing).take(WAVE_LOADS);
+            let missing = rest.iter().copied().filter(is_missing).take(WAVE_LOADS.get());
             let missing: Wave = missing.map(|id| (id, Part::Head)).collect();
             let demand = Demand { memory: self.progress.head_bytes, ..Demand::default() };
             if !wave.is_empty() || !self.exceeds(demand, limits, cache) {
@@ -316,7 +319,7 @@ impl Loader<'_> {
                 Some(part) => {
                     bytes += most_bytes(&part, &cache[id]);
                     wave.push((id, part));
-                    if wave.len() >= WAVE_LOADS || bytes >= WAVE_BYTES {
+                    if wave.len() >= WAVE_LOADS.get() || bytes >= WAVE_BYTES {
                         break;
                     }
                 }
@@ -335,7 +338,7 @@ impl Loader<'_> {
                 let id = self.plan.keys[place];
                 Some((id, missing_from_pool(id, draws, cache)?))
             });
-            wave.extend(pools.take(WAVE_LOADS));
+            wave.extend(pools.take(WAVE_LOADS.get()));
         }
         let demand = Demand { memory: demand.memory + field_bytes, ..demand };
         if !wave.is_empty() && self.exceeds(demand, limits, cache) {
@@ -394,7 +397,7 @@ impl Loader<'_> {
 #[inline]
 pub fn is_deleted_whole(id: KeyId, in_bulk: bool, cache: &Cache) -> bool {
     let Value::Hash { fields, bytes } = cache[id].value else { return false };
-    let is_tiny = fields as usize <= MAX_PACKED_FIELDS && bytes as usize <= MAX_PACKED_BYTES;
+    let is_tiny = fields as usize <= MAX_PACKED_FIELDS.get() && bytes as usize <= MAX_PACKED_BYTES;
     cache.is_vast(id) || in_bulk && !is_tiny
 }
 
@@ -455,7 +458,7 @@ fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> Option<P
 #[inline]
 fn rest_of_hash(id: KeyId, cache: &Cache) -> Part {
     match cache.is_vast(id) {
-        true => page(cache[id].fields.known_until(0), MAX_PAGE_ROWS),
+        true => page(cache[id].fields.known_until(0), MAX_PAGE_ROWS.get()),
         false => Part::AllFields,
     }
 }
@@ -488,7 +491,7 @@ fn missing_from_pool(id: KeyId, draws: &Draws, cache: &Cache) -> Option<Part> {
 }
 
 fn page(from: FieldKey, rows: usize) -> Part {
-    Part::Page { from, rows: rows.clamp(MIN_PAGE_ROWS, MAX_PAGE_ROWS) }
+    Part::Page { from, rows: rows.clamp(MIN_PAGE_ROWS, MAX_PAGE_ROWS.get()) }
 }
 
 /// The most that the engine may return for a part.

@@ -5,12 +5,15 @@
 
 use std::mem::discriminant;
 
-use tallyport_model::step::{self, Op, Output, Step};
+use tallyport_model::{
+    Threshold,
+    step::{self, Op, Output, Step},
+};
 
 use super::{MAX_STEPS, need::Need};
 
 /// A command with fewer fields than this is left as it is.
-const MANY_FIELDS: usize = 256;
+const MANY_FIELDS: Threshold = Threshold::new(256, 3);
 
 /// For each output in the order in which the steps run, its place in the reply.
 pub struct Order(Vec<u32>);
@@ -19,7 +22,7 @@ impl Order {
     /// Sorts the steps, if there are enough of them.
     #[inline]
     pub fn sort(steps: &mut Vec<Step>) -> Option<Order> {
-        let is_worth_it = (MANY_FIELDS..=MAX_STEPS).contains(&steps.len());
+        let is_worth_it = (MANY_FIELDS.get()..=MAX_STEPS).contains(&steps.len());
         is_worth_it.then(|| Order::sort_many(steps))
     }
 
@@ -31,7 +34,7 @@ impl Order {
         };
         let mut numbered: Vec<_> = std::mem::take(steps).into_iter().map(number).collect();
         for command in numbered.chunk_by_mut(|(_, a), (_, b)| are_alike(a, b)) {
-            if command.len() >= MANY_FIELDS {
+            if command.len() >= MANY_FIELDS.get() {
                 // The sort is stable, so steps on one field keep their order.
                 command.sort_by_cached_key(|(_, step)| place(step));
             }

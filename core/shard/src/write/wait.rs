@@ -7,7 +7,7 @@
 //! left to finish. That matters when one write waits for thousands of adds.
 
 use tallyport_model::{
-    Clock, Instant, probe,
+    Clock, Instant, Threshold, probe,
     protocol::{Attempt, Contention, Refusal, ToCoordinator},
     work::Work,
 };
@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// With this many requests waiting for a key, coordinators are told which key it is.
-const CONTENDED_QUEUE: usize = 4;
+const CONTENDED_QUEUE: Threshold = Threshold::new(4, 1);
 
 /// Why a job must wait, in terms of the places of its lock requests.
 pub(super) struct Conflict {
@@ -167,7 +167,8 @@ impl Leader {
 
     /// What to tell one that waits for a lock in this mode, if its queue is long enough to speak of.
     pub(crate) fn contention(&self, id: &LockId, mode: Mode) -> Option<Contention> {
-        let lock = self.locks.get(id).filter(|lock| lock.queue_length() >= CONTENDED_QUEUE)?;
+        let lock =
+            self.locks.get(id).filter(|lock| lock.queue_length() >= CONTENDED_QUEUE.get())?;
         Some(Contention {
             key: self.cache[id.key].name.clone(),
             waiting: lock.queue_length() as u32,

@@ -1,0 +1,35 @@
+//! Sizes at which the core changes its way of doing something, which a simulation can make small.
+//!
+//! A path that is meant for a request of 256 steps is seldom tested, because such requests are slow
+//! to simulate. So each threshold has a second, small value, and each seed chooses which thresholds
+//! take theirs. A server never does. No answer may depend on which value is in use.
+
+use std::cell::Cell;
+
+thread_local! {
+    static SHRUNKEN: Cell<u64> = const { Cell::new(0) };
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Threshold {
+    normal: usize,
+    small: usize,
+}
+
+impl Threshold {
+    pub const fn new(normal: usize, small: usize) -> Threshold {
+        Threshold { normal, small }
+    }
+
+    #[inline]
+    pub fn get(self) -> usize {
+        // Its values choose its bit, so that thresholds need no register. Two may share a bit.
+        let bit = (self.normal + 7 * self.small) % 61;
+        if SHRUNKEN.get() >> bit & 1 == 1 { self.small } else { self.normal }
+    }
+
+    /// From now on, each set bit makes a few thresholds small on this thread. Zero makes none small.
+    pub fn shrink(bits: u64) {
+        SHRUNKEN.set(bits);
+    }
+}
