@@ -9,7 +9,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Envelope, GroupId, Instant, Message, NodeId, Timestamp, codec,
+    Envelope, GroupId, Message, NodeId, Threshold, Timestamp, codec,
     disk::{DiskCondition, DiskEvent, DiskRequest, EntryKind, Work},
     event::Event,
     placement::{AdminAnswer, AdminRequest, Leading, Role, ShardMap},
@@ -22,6 +22,7 @@ use tallyport_node::{Config, Effect, Input, Stop, Worker};
 use tallyport_placement::Identity;
 
 use crate::{
+    campaign::heartbeat,
     cost::TurnCost,
     dice::{Dice, Time, millis_of, wall_time},
     disk::{Contents, Disk, Habits},
@@ -89,6 +90,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(mut dice: Dice, setup: Setup, trace: Trace) -> Cluster {
+        Threshold::shrink(setup.features.small_thresholds);
         let blank = |index| {
             let habits = Habits::draw(&mut dice);
             trace.say(Time::default(), format_args!("m{index} has a disk with {habits:?}"));
@@ -107,7 +109,7 @@ impl Cluster {
             now: Time::default(),
             network: Network::new(dice.fork(), machines.len()),
             pinners: BTreeMap::new(),
-            history: History::of(setup.shards, setup.skew),
+            history: History::of(&setup),
             notices: VecDeque::new(),
             events: Vec::new(),
             ambush: None,
@@ -255,7 +257,7 @@ impl Cluster {
         if request == Request::Pin {
             self.pinners.insert(self.history.calls.len(), (index, worker));
         }
-        self.request_of(index, worker, request, None)
+        self.request_of(index, worker, request)
     }
 
     /// Releases the pin that this call got, if it got one and its machine runs.
@@ -264,27 +266,34 @@ impl Cluster {
             && let Some((index, worker)) = self.pinners.remove(&call)
             && self.machines[index].process.is_some()
         {
-            self.request_of(index, worker, Request::Unpin(pin), None);
+            self.request_of(index, worker, Request::Unpin(pin));
         }
     }
 
-    /// With `begun`, the request serves a command whose time has been running since then.
-    pub fn request_of(
+    fn request_of(&mut self, index: usize, worker: usize, request: Request) -> usize {
+        let call = self.history.send(request, self.now, self.slowest_clock());
+        self.submit(index, worker, call, self.history.calls[call].request.clone())
+    }
+
+    /// Sends the request that a session has made for these exchanges.
+    pub fn request_for(
         &mut self,
         index: usize,
         worker: usize,
-        request: Request,
-        begun: Option<Instant>,
+        mut request: Request,
+        exchanges: Vec<usize>,
     ) -> usize {
+        let call = self.history.send_for(&mut request, exchanges, self.now, self.slowest_clock());
+        self.submit(index, worker, call, request)
+    }
+
+    fn slowest_clock(&self) -> Timestamp {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        let slowest = processes.map(|process| process.slowest_clock(self.now + TURN)).min();
-        let call = self.history.send(request, self.now, slowest.unwrap_or_default());
-        let request = self.history.calls[call].request.clone();
-        say!(self, "m{index} call {call} {request:?}");
-        let request = match begun {
-            Some(begun) => Request::Sequel { begun, request: Box::new(request) },
-            None => request,
-        };
+        processes.map(|process| process.slowest_clock(self.now + TURN)).min().unwrap_or_default()
+    }
+
+    fn submit(&mut self, index: usize, worker: usize, call: usize, request: Request) -> usize {
+        say!(self, "m{index} call {call} {request:?} for {:?}", self.history.calls[call].exchanges);
         let turn = self.soon();
         let process = self.machines[index].process.as_mut().expect("clients call running nodes");
         process.calls.insert(call, self.now.max(process.paused_until));
@@ -321,6 +330,7 @@ impl Cluster {
         // An event changes only its own machine's deadline.
         let mut deadlines: Vec<_> = self.machines.iter().map(Machine::deadline).collect();
         while self.notices.is_empty() {
+            heartbeat();
             ensure!(self.serial < self.max_packets, Recovers, "the network is flooded");
             let arrival = self.packets.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at);
             let due = deadlines.iter().copied().min().expect("there are machines");

@@ -8,11 +8,16 @@ use std::{collections::BTreeMap, hash::BuildHasher};
 use tallyport_model::{
     Blob, GroupId, HashMap, Timestamp,
     protocol::{Attempt, Decide},
-    request::{Answer, Label, Request},
+    request::{Answer, Label, Outcome, Request},
     step::{Op, Step, UnixMillis},
 };
 
-use crate::{dice::Time, steps::step};
+use crate::{
+    dice::Time,
+    setup::Setup,
+    statement::{Reply, Statement},
+    steps::step,
+};
 
 /// Step positions count on from call to call, so that a position names its call too.
 const POSITIONS_PER_CALL: u32 = 20_000;
@@ -28,6 +33,13 @@ pub struct Call {
     pub heard: Option<(Time, Answer)>,
     /// If no client sent it, but a shard deleted a key: the latest that any wall clock had shown.
     pub expiry: Option<UnixMillis>,
+    /// If a session made it: the exchanges that it serves, and the time that the session was told.
+    pub exchanges: Vec<usize>,
+    pub wall: UnixMillis,
+    /// Whether it is a read that asked to fail sooner than be large.
+    pub may_be_too_large: bool,
+    /// What its label held before it was marked.
+    memo: Blob,
 }
 
 impl Call {
@@ -60,29 +72,23 @@ impl Call {
     }
 }
 
-/// A Redis command.
-#[derive(Debug, Clone)]
-pub struct Command {
-    pub name: &'static str,
-    pub arguments: Vec<Blob>,
-}
-
-impl Command {
-    /// Every key of the workload has a hash tag, and no other argument does.
-    pub fn keys(&self) -> impl Iterator<Item = &Blob> {
-        self.arguments.iter().filter(|argument| argument.contains(&b'{'))
-    }
-}
-
-/// A command, or a block of several, that a client sent to a session.
+/// A statement that a client sent to a session, and what came of it.
 #[derive(Debug)]
-pub struct Conversation {
-    pub commands: Vec<Command>,
-    pub sent: Time,
-    /// The calls that the session made for it, in order.
+pub struct Exchange {
+    pub connection: usize,
+    pub statement: Statement,
+    /// The calls that the session made for it, in order. Some may have served others too.
     pub calls: Vec<usize>,
-    /// All that the client heard, unless its connection was lost.
-    pub reply: Option<(Time, String)>,
+    /// A block gets several. The last is the one that matters.
+    pub replies: Vec<Reply>,
+    /// When the last reply came, unless the connection was lost first.
+    pub heard: Option<Time>,
+}
+
+impl Exchange {
+    pub fn new(connection: usize, statement: Statement) -> Exchange {
+        Exchange { connection, statement, calls: Vec::new(), replies: Vec::new(), heard: None }
+    }
 }
 
 /// A status record that some replica found in its committed log.
@@ -98,7 +104,7 @@ pub struct Commit {
 #[derive(Default)]
 pub struct History {
     pub calls: Vec<Call>,
-    pub conversations: Vec<Conversation>,
+    pub exchanges: Vec<Exchange>,
     /// This many calls went to a cluster that has since been replaced, and were judged then.
     pub judged: usize,
     attempts: HashMap<Attempt, usize>,
@@ -109,6 +115,8 @@ pub struct History {
     /// A tighter limit than usual on each call's steps, which leaves positions for more calls.
     pub steps_per_call: Option<u32>,
     pub shards: u16,
+    /// A write with more steps than this may be refused as too large. It is missing if none may.
+    pub max_write_steps: Option<usize>,
     /// The most that any wall clock is ahead.
     pub skew: std::time::Duration,
     /// When the leader of each group and term logged its first entry.
@@ -116,8 +124,9 @@ pub struct History {
 }
 
 impl History {
-    pub fn of(shards: u16, skew: std::time::Duration) -> History {
-        History { shards, skew, ..History::default() }
+    pub fn of(setup: &Setup) -> History {
+        let (shards, skew) = (setup.shards, setup.skew);
+        History { shards, skew, max_write_steps: setup.max_write_steps(), ..History::default() }
     }
 
     /// A new cluster takes over from a backup at `at`, which lacks the keys' later expiries.
@@ -133,26 +142,82 @@ impl History {
 
     /// Records a call, and marks its request so that whatever comes of it can be traced back.
     pub fn send(&mut self, mut request: Request, now: Time, slowest_clock: Timestamp) -> usize {
-        let call = self.calls.len();
-        let positions = self.positions_per_call();
-        let first = call as u32 * positions + 1;
-        let number = |steps: &mut [Step]| {
-            assert!(steps.len() < positions as usize);
-            steps.iter_mut().zip(first..).for_each(|(step, position)| step.position = position);
+        if let Request::Read(steps) | Request::Write { steps, .. } = &mut request {
+            steps.iter_mut().zip(1..).for_each(|(step, position)| step.position = position);
+        }
+        if let Request::Abort { fault, .. } = &mut request {
+            fault.position = 1;
+        }
+        self.send_for(&mut request, Vec::new(), now, slowest_clock)
+    }
+
+    /// The same for a session's request, which is marked in place. Its steps keep their positions
+    /// relative to each other, since a shard treats those of one command differently.
+    pub fn send_for(
+        &mut self,
+        request: &mut Request,
+        exchanges: Vec<usize>,
+        now: Time,
+        slowest_clock: Timestamp,
+    ) -> usize {
+        let (call, positions) = (self.calls.len(), self.positions_per_call());
+        let mark = |position: &mut u32| {
+            assert!(*position < positions);
+            *position += call as u32 * positions;
         };
-        match &mut request {
-            Request::Read(steps) => number(steps),
-            Request::Write { steps, label } => {
-                number(steps);
-                label.iter_mut().for_each(|label| label.memo = memo_of(call));
+        let (mut memo, may_be_too_large) =
+            (Blob::default(), matches!(request, Request::MergedRead(_)));
+        match request {
+            Request::Sequel { request, .. } => {
+                return self.send_for(request, exchanges, now, slowest_clock);
             }
-            Request::Abort { fault, .. } => fault.position = first,
+            Request::Read(steps) | Request::MergedRead(steps) => {
+                steps.iter_mut().for_each(|step| mark(&mut step.position));
+            }
+            Request::Write { steps, label } => {
+                steps.iter_mut().for_each(|step| mark(&mut step.position));
+                if let Some(label) = label {
+                    memo = std::mem::replace(&mut label.memo, memo_of(call));
+                }
+            }
+            Request::Abort { fault, .. } => mark(&mut fault.position),
             _ => {}
         }
+        let request = match request.clone() {
+            Request::MergedRead(steps) => Request::Read(steps),
+            request => request,
+        };
+        exchanges.iter().for_each(|&exchange| self.exchanges[exchange].calls.push(call));
         let reached = self.fastest_at_answers.partition_point(|(_, clock)| *clock <= slowest_clock);
         let follows = self.fastest_at_answers.get(reached).map_or(now, |(answered, _)| *answered);
-        self.calls.push(Call { request, sent: now, follows, heard: None, expiry: None });
+        let (sent, heard, expiry, wall) = (now, None, None, 0);
+        self.calls.push(Call {
+            request,
+            sent,
+            follows,
+            heard,
+            expiry,
+            exchanges,
+            wall,
+            may_be_too_large,
+            memo,
+        });
         call
+    }
+
+    /// A call's answer, with the marks taken out again.
+    pub fn answer_for_session(&self, call: usize) -> Option<Answer> {
+        let mut answer = self.calls[call].answer()?.clone();
+        match &mut answer {
+            Answer::Final(Outcome::Aborted(fault)) => fault.position %= self.positions_per_call(),
+            Answer::Final(Outcome::Committed { memo, .. }) => {
+                if let Some(owner) = tallyport_model::integer(memo) {
+                    *memo = self.calls[owner as usize].memo.clone();
+                }
+            }
+            _ => {}
+        }
+        Some(answer)
     }
 
     /// The call that a step's position belongs to.

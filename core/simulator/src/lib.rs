@@ -7,6 +7,7 @@
 
 mod bandwidth;
 mod budgets;
+mod campaign;
 mod check;
 mod cluster;
 mod cost;
@@ -15,6 +16,7 @@ mod disaster;
 mod disk;
 mod drills;
 mod faults;
+mod features;
 mod fuzz;
 mod history;
 mod link_drills;
@@ -29,6 +31,7 @@ mod scenarios;
 mod sessions;
 mod setup;
 mod sickness;
+mod statement;
 mod steps;
 mod trace;
 mod workload;
@@ -39,6 +42,7 @@ use std::{
     time::Duration,
 };
 
+pub use campaign::{STUCK_AFTER, run_seeds};
 pub use fuzz::fuzz;
 pub use overload::{Figures, Scenario, USUAL_SLOWDOWN};
 pub use promise::{Promise, Verdict, Violation};
@@ -61,6 +65,13 @@ pub struct Report {
     pub answers: BTreeMap<&'static str, u64>,
     /// How often each rare path was taken.
     pub probes: BTreeMap<&'static str, u64>,
+}
+
+impl Report {
+    fn empty() -> Report {
+        let (simulated, answers, probes) = Default::default();
+        Report { verdict: Ok(()), digest: 0, simulated, answers, probes }
+    }
 }
 
 /// Runs one seed, and tells the narrator all that happens.
@@ -101,6 +112,8 @@ fn report(run: &Run, verdict: Verdict) -> Report {
     for call in &run.cluster.history.calls {
         *answers.entry(kind_of_answer(call)).or_default() += 1;
     }
+    let replies = run.cluster.history.exchanges.iter().filter(|exchange| exchange.heard.is_some());
+    answers.insert("Redis replies", replies.count() as u64);
     let digest = run.cluster.trace.digest;
     let simulated = Duration::from_nanos(run.cluster.now.0) - run.skipped;
     Report { verdict, digest, simulated, answers, probes: probe::take() }

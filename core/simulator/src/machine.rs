@@ -19,7 +19,7 @@ use crate::{
     disk::{Contents, Disk},
 };
 
-const ANSWER_WITHIN: Duration = seconds(3);
+pub const ANSWER_WITHIN: Duration = seconds(3);
 
 pub struct Machine {
     pub node: NodeId,

@@ -22,10 +22,14 @@ pub enum Promise {
     Serializable,
     /// While clocks agree, some such order of all commits and snapshots follows real time too.
     StrictOrder,
+    /// The statements of one connection take effect in the order that the interface promises.
+    ConnectionOrder,
     /// The reason given for an abort was true while the request ran: no false "sold out".
     TrueReasons,
     /// `UNAVAILABLE` and `OVERLOADED` mean that nothing happened.
     NoEffect,
+    /// While nothing fails, no request is answered `UNKNOWN`.
+    NoNeedlessUnknown,
     /// A running node answers every request within 3 seconds.
     Answered,
     /// Offered too much, the cluster still serves most of what it could.
@@ -36,6 +40,8 @@ pub enum Promise {
     WithinMemory,
     /// A machine that is slow but not dead loses its leaders within 5 seconds. A busy one does not.
     SlowNodeEvicted,
+    /// No loop goes on for ever inside one turn.
+    TurnsEnd,
     /// No assertion fails.
     NoPanic,
 }

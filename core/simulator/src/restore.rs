@@ -70,7 +70,7 @@ impl Run {
     /// Only the clients and their history outlive the old cluster.
     fn replace_cluster(&mut self, pin: Pin) {
         let trace = mem::replace(&mut self.cluster.trace, Trace::new(None));
-        let new = Run::new(self.dice.bits(), trace);
+        let new = Run::with_features(self.dice.bits(), Some(self.cluster.setup.features), trace);
         let Run { cluster: old, mut workload, .. } = mem::replace(self, new);
         let (mut history, setup) = (old.history, &self.cluster.setup);
         // The checker orders commits by timestamp, so the new clocks must start above the old.
@@ -78,6 +78,7 @@ impl Run {
         self.skipped = seconds(1 + lead.div_ceil(1_000_000_000));
         self.cluster.now = old.now + self.skipped;
         history.continue_from_backup(pin.at, setup.shards, setup.skew);
+        history.max_write_steps = history.max_write_steps.or(setup.max_write_steps());
         workload.shards = setup.shards;
         (self.cluster.history, self.workload) = (history, workload);
     }

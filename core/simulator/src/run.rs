@@ -20,18 +20,21 @@ use crate::{
     dice::{Dice, Time, millis, millis_of, seconds, wall_time},
     disk::Contents,
     faults::{Fault, Repair},
-    history::Command,
+    features::Features,
     machine::Machine,
     network::Storm,
     promise::{Promise, Verdict, Violation, ensure},
-    sessions::Connection,
+    sessions::Connections,
     setup::Setup,
+    statement::Statement,
     trace::{Trace, say},
     workload::Workload,
 };
 
 /// How long a cluster that is left in peace may take to recover from anything.
 const RECOVERY_LIMIT: Duration = seconds(60);
+/// How many clients turn up together in a surge, of which there is one every few seconds of a storm.
+const SURGE: usize = 300;
 const POLL_EVERY: Duration = millis(250);
 
 pub enum Action {
@@ -41,7 +44,7 @@ pub enum Action {
     Visit(usize),
     Request(Request),
     /// A client sends these to a session.
-    Commands(Vec<Command>),
+    Statements(Vec<Statement>),
     /// The client that made this call has done with its pin.
     Unpin(usize),
     /// A fault from the storm's mix.
@@ -59,8 +62,7 @@ pub struct Run {
     serial: u64,
     /// The time between the end of one cluster and the start of the next, in which nothing runs.
     pub skipped: Duration,
-    /// The sessions that wait for these calls.
-    pub connections: BTreeMap<usize, Connection>,
+    pub connections: Connections,
     admin_answers: BTreeMap<Ticket, AdminAnswer>,
     /// Until when clients play, and until when faults from `faults` strike.
     pub play_until: Time,
@@ -80,22 +82,30 @@ pub struct Run {
 
 impl Run {
     pub fn new(seed: u64, trace: Trace) -> Run {
+        Run::with_features(seed, None, trace)
+    }
+
+    /// The seed draws its own features, unless they are given.
+    pub fn with_features(seed: u64, features: Option<Features>, trace: Trace) -> Run {
         let mut dice = Dice::new(seed);
-        let setup = Setup::draw(&mut dice.fork());
+        let mut own = dice.fork();
+        let setup = Setup::draw(&mut own);
+        let features = features.unwrap_or_else(|| Features::draw(&mut own));
+        let setup = setup.with(features, &mut own);
         trace.say(Time::default(), format_args!("seed {seed}: {setup:?}"));
         Run::with_setup(dice, setup, trace)
     }
 
     pub fn with_setup(mut dice: Dice, setup: Setup, trace: Trace) -> Run {
-        let shards = setup.shards;
+        let (shards, features) = (setup.shards, setup.features);
         Run {
             cluster: Cluster::new(dice.fork(), setup, trace),
-            workload: Workload::new(dice.fork(), shards),
+            workload: Workload::new(dice.fork(), shards, features),
             dice,
             agenda: BTreeMap::new(),
             serial: 0,
             skipped: Duration::ZERO,
-            connections: BTreeMap::new(),
+            connections: Connections::default(),
             admin_answers: BTreeMap::new(),
             play_until: Time::default(),
             storm_until: Time::default(),
@@ -109,14 +119,33 @@ impl Run {
     }
 
     pub fn play(&mut self) -> Verdict {
+        self.cluster.setup.features.note();
         self.form()?;
         self.recover()?;
-        let opening = self.workload.opening();
-        self.insist(opening)?;
+        self.workload.opening().into_iter().try_for_each(|request| self.insist(request))?;
         for _ in 0..self.dice.pick(&[1, 1, 2]) {
             self.storm()?;
             self.recover()?;
         }
+        if self.cluster.setup.features.faults {
+            self.run_drills()?;
+        }
+        if self.workload.is_large() && self.dice.chance(0.4) {
+            self.press_on_budgets()?;
+        }
+        self.conclude()?;
+        // A restore counts as a fault, since the shards are out of service while it lasts.
+        if !self.cluster.setup.features.faults {
+            check::nothing_is_unknown(&self.cluster.history)?;
+        }
+        if self.dice.chance(0.15) {
+            self.restore_into_a_new_cluster()?;
+            self.conclude()?;
+        }
+        Ok(())
+    }
+
+    fn run_drills(&mut self) -> Verdict {
         self.drill()?;
         self.recover()?;
         if self.dice.chance(0.4) {
@@ -128,16 +157,7 @@ impl Run {
             self.recover()?;
         }
         self.race_slow_logs()?;
-        self.recover()?;
-        if self.workload.is_large() && self.dice.chance(0.4) {
-            self.press_on_budgets()?;
-        }
-        self.conclude()?;
-        if self.dice.chance(0.15) {
-            self.restore_into_a_new_cluster()?;
-            self.conclude()?;
-        }
-        Ok(())
+        self.recover()
     }
 
     fn conclude(&mut self) -> Verdict {
@@ -151,7 +171,7 @@ impl Run {
 
     /// Runs `init`, perhaps on two nodes at once and in bad weather.
     pub fn form(&mut self) -> Verdict {
-        self.cluster.network.storm = self.dice.chance(0.2).then(|| Storm::draw(&mut self.dice));
+        self.draw_weather(0.2);
         let machines = self.cluster.in_service();
         machines.iter().for_each(|&machine| self.cluster.start(machine));
         let Setup { nodes, shards, .. } = self.cluster.setup;
@@ -174,14 +194,26 @@ impl Run {
 
     pub fn begin_storm(&mut self) {
         let length = millis(self.dice.pick(&[1000, 3000, 7000]));
-        self.faults = self.dice.mix(&Fault::ALL);
-        self.cluster.network.storm = self.dice.chance(0.7).then(|| Storm::draw(&mut self.dice));
+        let features = self.cluster.setup.features;
+        self.faults = self.dice.mix(if features.faults {
+            &Fault::ALL
+        } else {
+            &[Fault::Join, Fault::Decommission]
+        });
+        self.faults.retain(|&fault| features.allows(fault));
+        self.draw_weather(0.7);
         say!(self.cluster, "== storm of {:?} in {:?}", self.faults, self.cluster.network.storm);
         self.may_lose_disk = self.cluster.tolerates_a_failure();
         self.has_lost_disk = false;
         self.storm_until = self.cluster.now + length;
         self.schedule(millis(100), Action::Strike);
         self.let_clients_play(length);
+    }
+
+    /// With this probability, messages become late, lost and repeated.
+    fn draw_weather(&mut self, probability: f64) {
+        let is_bad = self.dice.chance(probability) && self.cluster.setup.features.faults;
+        self.cluster.network.storm = is_bad.then(|| Storm::draw(&mut self.dice));
     }
 
     /// Ends every fault, and waits until the cluster is whole and says so.
@@ -280,6 +312,8 @@ impl Run {
             let open = processes.flat_map(|process| process.calls.keys()).next();
             Ok(open.map(|call| format!("call {call} is open")))
         })?;
+        let stranded = self.connections.unanswered(&self.cluster);
+        ensure!(stranded.is_none(), Answered, "exchange {stranded:?} has no call and no reply");
         for call in self.cluster.pinners.keys().copied().collect::<Vec<_>>() {
             self.cluster.unpin(call);
         }
@@ -408,23 +442,26 @@ impl Run {
                 if self.workload.is_large() {
                     self.cluster.check_budgets()?;
                 }
-                self.act(action);
+                self.act(action)?;
             }
         }
         Ok(())
     }
 
-    fn act(&mut self, action: Action) {
-        let Setup { crowd, crowd_every, fault_every, .. } = self.cluster.setup;
+    fn act(&mut self, action: Action) -> Verdict {
+        let Setup { crowd, crowd_every, fault_every, features, .. } = self.cluster.setup;
         let playing = self.cluster.now < self.play_until;
         match action {
             Action::Crowd if playing => {
                 self.workload.wall = millis_of(wall_time(self.cluster.now));
                 let spread = millis(self.dice.pick(&[1, 10, 50]));
-                for _ in 0..=self.dice.below(crowd) {
+                let is_surge = features.overload
+                    && self.cluster.now < self.storm_until
+                    && self.dice.chance(crowd_every.as_secs_f64() / 2.0);
+                for _ in 0..=if is_surge { SURGE } else { self.dice.below(crowd) } {
                     let mut delay = self.dice.up_to(spread);
-                    if let Some(commands) = self.workload.commands() {
-                        self.schedule(delay, Action::Commands(commands));
+                    if let Some(statements) = self.workload.statements() {
+                        self.schedule(delay, Action::Statements(statements));
                         continue;
                     }
                     for request in self.workload.next() {
@@ -447,11 +484,8 @@ impl Run {
                     self.cluster.request(self.dice.pick(&running), request);
                 }
             }
-            Action::Commands(commands) => {
-                let machine = self.dice.pick(&self.cluster.in_service());
-                self.converse(machine, commands);
-            }
-            Action::Strike if self.cluster.now < self.storm_until => {
+            Action::Statements(statements) => return self.send_statements(statements),
+            Action::Strike if self.cluster.now < self.storm_until && !self.faults.is_empty() => {
                 self.strike_somewhere();
                 let delay = self.dice.around(fault_every);
                 self.schedule(delay, Action::Strike);
@@ -461,11 +495,12 @@ impl Run {
             Action::Repair(repair) => self.repair(repair),
             Action::Crowd | Action::Visit(_) | Action::Request(_) | Action::Strike => {}
         }
+        Ok(())
     }
 
     fn react(&mut self, notice: Notice) -> Verdict {
         match notice {
-            Notice::Ended(call) if self.resume_session(call) => {}
+            Notice::Ended(call) if let Some(verdict) = self.resume_session(call) => verdict?,
             Notice::Ended(call) => {
                 if let Some(Answer::Pinned(_)) = self.cluster.history.calls[call].answer() {
                     let held = millis(self.dice.pick(&[30, 500, 3000]));

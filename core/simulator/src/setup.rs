@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use tallyport_node::Tuning;
 
-use crate::dice::{Dice, millis, seconds};
+use crate::{
+    dice::{Dice, millis, seconds},
+    features::Features,
+};
 
 #[derive(Debug, Clone)]
 pub struct Setup {
@@ -31,11 +34,14 @@ pub struct Setup {
     pub tuning: Tuning,
     /// How many times slower than a real core a worker is. With zero, work takes no time.
     pub slowdown: u32,
+    pub features: Features,
 }
 
 impl Setup {
     /// Machines that may join later.
     pub const SPARES: usize = 2;
+    /// The least that the limit on a write's keys is shrunk to. A drill's writes name fewer.
+    pub const FEW_WRITE_KEYS: usize = 12;
 
     pub fn draw(dice: &mut Dice) -> Setup {
         let (crowd, crowd_every) = dice.pick(&[(2, 30), (8, 70), (30, 250)]);
@@ -53,7 +59,34 @@ impl Setup {
             memory: dice.pick(&[0, 4 << 10, 256 << 10, 16 << 20]),
             tuning: shrunken_tuning(dice),
             slowdown: dice.pick(&[0, 1, 1, 10]),
+            features: Features::scripted(),
         }
+    }
+
+    /// Turns the features on, and changes whatever else it takes for them to be reached.
+    pub fn with(mut self, features: Features, dice: &mut Dice) -> Setup {
+        self.features = features;
+        if !features.faults {
+            // An anchor that forgets attempts while their requests still live must answer `UNKNOWN`.
+            self.tuning.shard.floor_lag = Tuning::default().shard.floor_lag;
+        }
+        if features.overload {
+            self.slowdown = 10;
+        }
+        if features.hot_counters {
+            // Counters are contended across shards, and only by clients that come together.
+            (self.shards, self.crowd_every) = (self.shards.max(2), self.crowd_every * 2);
+            self.crowd *= 2;
+        }
+        if features.large_requests && !features.large_values && dice.chance(0.3) {
+            self.tuning.coordinator.max_write_keys = Setup::FEW_WRITE_KEYS;
+        }
+        self
+    }
+
+    /// A write that has more steps than this may name too many keys.
+    pub fn max_write_steps(&self) -> Option<usize> {
+        Some(self.tuning.coordinator.max_write_keys).filter(|&most| most == Setup::FEW_WRITE_KEYS)
     }
 
     pub fn zone(&self, machine: usize) -> String {

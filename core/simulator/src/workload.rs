@@ -4,6 +4,7 @@
 //! The plays need keep no invariant of their own, because the checker replays them exactly.
 
 mod commands;
+mod counters;
 mod extras;
 mod large;
 mod pins;
@@ -18,7 +19,10 @@ use tallyport_model::{
 
 use crate::{
     dice::Dice,
+    features::Features,
     history::Call,
+    setup::Setup,
+    statement::Statement,
     steps::{add, answered, guard, set, step, take},
 };
 
@@ -42,7 +46,9 @@ const PLAYS: [Play; 11] = [
 
 pub struct Workload {
     dice: Dice,
+    features: Features,
     players: usize,
+    counters: usize,
     shops: usize,
     plays: Vec<Play>,
     read_share: f64,
@@ -52,6 +58,11 @@ pub struct Workload {
     extra_share: f64,
     operator_share: f64,
     command_share: f64,
+    /// Of a pipeline's parts, how many are runs of one command on one hash.
+    run_share: f64,
+    /// Of the changes to hot counters, how many are not adds, and how many are read back.
+    overwrite_share: f64,
+    read_back_share: f64,
     large_share: f64,
     longest_value: usize,
     /// Whether operators set a retention period.
@@ -61,15 +72,21 @@ pub struct Workload {
     pub wall: UnixMillis,
     serial: u64,
     keys: BTreeSet<Blob>,
+    /// The last few statements that had IDs.
+    recent: Vec<Statement>,
 }
 
 impl Workload {
-    pub fn new(mut dice: Dice, shards: u16) -> Workload {
-        let is_large = dice.chance(0.1);
+    pub fn new(mut dice: Dice, shards: u16, features: Features) -> Workload {
+        let (is_large, mut plays) = (features.large_values, dice.mix(&PLAYS));
+        if features.hot_counters {
+            plays.resize(plays.len() * dice.pick(&[2, 5]), Workload::tally);
+        }
         Workload {
             players: dice.pick(&[2, 3, 5, 12, 60]),
             shops: dice.pick(&[1, 2, 4]),
-            plays: dice.mix(&PLAYS),
+            counters: dice.pick(&[1, 2, 6]),
+            plays,
             read_share: dice.pick(&[0.1, 0.3, 0.6]),
             id_share: dice.pick(&[0.0, 0.5, 0.9]),
             twin_share: dice.pick(&[0.0, 0.1, 0.5]),
@@ -80,7 +97,14 @@ impl Workload {
             } else {
                 &[0.0, 0.01, 0.04]
             }),
-            command_share: dice.pick(&[0.0, 0.0, 0.05, 0.3]),
+            command_share: dice.pick(if features.pipelines {
+                &[0.05, 0.15, 0.4]
+            } else {
+                &[0.0, 0.05, 0.3]
+            }),
+            run_share: dice.pick(&[0.0, 0.1, 0.5]),
+            overwrite_share: dice.pick(&[0.0, 0.03, 0.3]),
+            read_back_share: dice.pick(&[0.05, 0.5, 1.0]),
             large_share: if is_large { dice.pick(&[0.2, 0.6]) } else { 0.0 },
             longest_value: dice.pick(&large::LONGEST_VALUES),
             retires: dice.chance(0.4),
@@ -88,6 +112,8 @@ impl Workload {
             wall: 0,
             serial: 0,
             keys: BTreeSet::new(),
+            recent: Vec::new(),
+            features,
             dice,
         }
     }
@@ -98,16 +124,15 @@ impl Workload {
     }
 
     /// Gives everyone something to trade.
-    pub fn opening(&mut self) -> Request {
+    pub fn opening(&mut self) -> Vec<Request> {
         let mut steps = self.restock();
         for player in 0..self.players {
             steps.push(set(&self.key("wallet", player), None, 100.into()));
             steps.push(set(&self.key("bag", player), self.item(), self.fresh_value()));
         }
-        if self.is_large() {
-            steps.extend(self.large_opening());
-        }
-        Request::Write { steps, label: None }
+        let mut parts: Vec<_> = steps.chunks(Setup::FEW_WRITE_KEYS).map(<[Step]>::to_vec).collect();
+        parts.extend(self.is_large().then(|| self.large_opening()));
+        parts.into_iter().map(|steps| Request::Write { steps, label: None }).collect()
     }
 
     /// One request, and those that race it from other nodes under the same ID.

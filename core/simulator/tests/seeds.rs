@@ -1,22 +1,27 @@
 //! Seeds for every build: a few unoptimised, and thousands in release. `simulate run` does more.
 
-use tallyport_simulator::simulate;
+use tallyport_simulator::{Report, STUCK_AFTER, run_seeds, simulate};
 
-fn assert_passes(seed: u64) {
-    if let Err(violation) = simulate(seed, None).verdict {
+fn assert_passed(seed: u64, report: Report) {
+    if let Err(violation) = report.verdict {
         panic!("seed {seed} broke {violation}\nSee it with `simulate replay {seed}`.");
     }
 }
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    const THREADS: u64 = 8;
-    let seeds = if cfg!(debug_assertions) { 16 } else { 2000 };
-    std::thread::scope(|scope| {
-        for first in 0..THREADS {
-            scope.spawn(move || (first..seeds).step_by(THREADS as usize).for_each(assert_passes));
-        }
-    });
+    let (seeds, mut passed) = (if cfg!(debug_assertions) { 16 } else { 2000 }, 0);
+    run_seeds(
+        0..seeds,
+        8,
+        STUCK_AFTER,
+        |seed| simulate(seed, None),
+        |seed, report| {
+            assert_passed(seed, report);
+            passed += 1;
+        },
+    );
+    assert_eq!(passed, seeds);
 }
 
 #[test]
@@ -33,5 +38,5 @@ fn a_seed_always_gives_the_same_run() {
 fn seeds_that_once_failed() {
     [5, 21, 167, 280, 1200, 1692, 1831, 2200, 3822, 7759, 12439, 47455, 82966]
         .into_iter()
-        .for_each(assert_passes);
+        .for_each(|seed| assert_passed(seed, simulate(seed, None)));
 }

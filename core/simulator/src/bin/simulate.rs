@@ -5,20 +5,18 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     io::{self, Write},
+    ops::Range,
     panic,
-    path::Path,
+    path::{Path, PathBuf},
     process::{self, ExitCode},
-    sync::{
-        Mutex,
-        atomic::{AtomicU64, Ordering},
-    },
     thread,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use clap::Parser;
 use tallyport_simulator::{
-    Narrator, Report, Scenario, USUAL_SLOWDOWN, simulate, simulate_disaster, simulate_overload,
+    Narrator, Report, STUCK_AFTER, Scenario, USUAL_SLOWDOWN, run_seeds, simulate,
+    simulate_disaster, simulate_overload,
 };
 
 /// Runs whole Tallyport clusters under faults, each from one seed, and checks every promise.
@@ -34,6 +32,19 @@ enum Command {
         /// How many to run at once [default: one for each core].
         #[arg(long)]
         jobs: Option<usize>,
+        #[command(flatten)]
+        kind: Kind,
+    },
+    /// Runs new seeds until it is stopped, and appends each failure to a file.
+    Soak {
+        /// The first seed [default: made from the time, so that no two soaks overlap].
+        #[arg(long)]
+        from: Option<u64>,
+        /// How many to run at once [default: one for each core].
+        #[arg(long)]
+        jobs: Option<usize>,
+        #[arg(long, default_value = "failed-seeds.txt")]
+        failures: PathBuf,
         #[command(flatten)]
         kind: Kind,
     },
@@ -63,6 +74,16 @@ struct Kind {
 }
 
 impl Kind {
+    /// What `replay` needs in order to run a seed of this kind.
+    fn flags(self) -> String {
+        match self {
+            Kind { disaster: true, .. } => " --disaster".into(),
+            Kind { fleet: Some(nodes), .. } => format!(" --overload --fleet {nodes}"),
+            Kind { overload: true, slowdown, .. } => format!(" --overload --slowdown {slowdown}"),
+            _ => String::new(),
+        }
+    }
+
     fn simulate(self, seed: u64, narrator: Option<Narrator>) -> Report {
         SEED.set(seed);
         if self.disaster {
@@ -85,6 +106,7 @@ thread_local! {
 
 #[derive(Default)]
 struct Totals {
+    seeds: u64,
     failed: u64,
     simulated: Duration,
     answers: BTreeMap<&'static str, u64>,
@@ -98,6 +120,7 @@ impl Totals {
             println!("seed {seed} FAILED at {:.3?}: {violation}", report.simulated);
             self.failed += 1;
         }
+        self.seeds += 1;
         self.simulated += report.simulated;
         for (kind, count) in report.answers {
             *self.answers.entry(kind).or_default() += count;
@@ -113,28 +136,25 @@ fn main() -> ExitCode {
         eprint!("seed {}:", SEED.get());
         usual(panic);
     }));
+    let cores = thread::available_parallelism().map_or(1, usize::from);
     let passed = match Command::parse() {
         Command::Run { seeds, from, jobs, kind } => {
-            let cores = thread::available_parallelism().map_or(1, usize::from);
-            run(from, seeds, jobs.unwrap_or(cores), kind)
+            run(from..from + seeds, jobs.unwrap_or(cores), kind)
+        }
+        Command::Soak { from, jobs, failures, kind } => {
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            soak(from.unwrap_or(now.as_secs() * 1_000_000), jobs.unwrap_or(cores), &failures, kind)
         }
         Command::Replay { seed, kind } => replay(seed, kind),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(from: u64, seeds: u64, jobs: usize, kind: Kind) -> bool {
-    let (next, totals) = (AtomicU64::new(from), Mutex::new(Totals::default()));
-    let work = || {
-        let claim = || Some(next.fetch_add(1, Ordering::Relaxed));
-        for seed in std::iter::from_fn(claim).take_while(|&seed| seed < from + seeds) {
-            let report = kind.simulate(seed, None);
-            totals.lock().expect("adding does not panic").add(seed, report);
-        }
-    };
-    thread::scope(|scope| (0..jobs).for_each(|_| drop(scope.spawn(work))));
+fn run(seeds: Range<u64>, jobs: usize, kind: Kind) -> bool {
+    let (mut totals, simulate) = (Totals::default(), move |seed| kind.simulate(seed, None));
+    run_seeds(seeds, jobs, STUCK_AFTER, simulate, |seed, report| totals.add(seed, report));
 
-    let Totals { failed, simulated, answers, probes } = totals.into_inner().expect("all are done");
+    let Totals { seeds, failed, simulated, answers, probes } = totals;
     println!("seeds that reached each rare path:");
     let mut marked: BTreeSet<_> = probes.keys().map(|probe| probe.to_string()).collect();
     // Away from the sources, paths that no seed reached cannot be listed.
@@ -145,6 +165,37 @@ fn run(from: u64, seeds: u64, jobs: usize, kind: Kind) -> bool {
     println!("answers: {answers:?}");
     println!("{failed} of {seeds} seeds failed, in {} s of simulated time", simulated.as_secs());
     failed == 0
+}
+
+/// It returns only if the file cannot be written, or every thread is stuck in a seed.
+fn soak(from: u64, jobs: usize, failures: &Path, kind: Kind) -> bool {
+    let mut file = match fs::OpenOptions::new().create(true).append(true).open(failures) {
+        Ok(file) => file,
+        Err(error) => {
+            eprintln!("cannot open {}: {error}", failures.display());
+            return false;
+        }
+    };
+    println!("running seeds from {from}; failures go to {}", failures.display());
+    let mut totals = Totals::default();
+    run_seeds(
+        from..u64::MAX,
+        jobs,
+        STUCK_AFTER,
+        move |seed| kind.simulate(seed, None),
+        |seed, report| {
+            if let Err(violation) = &report.verdict
+                && let Err(error) = writeln!(file, "replay {seed}{}  # {violation}", kind.flags())
+            {
+                eprintln!("cannot write to {}: {error}", failures.display());
+            }
+            totals.add(seed, report);
+            if totals.seeds % 1000 == 0 {
+                println!("{} of {} seeds failed", totals.failed, totals.seeds);
+            }
+        },
+    );
+    false
 }
 
 fn replay(seed: u64, kind: Kind) -> bool {

@@ -1,198 +1,210 @@
-//! Redis commands that read before they write must behave as if they ran at one moment.
+//! What each Redis command and `TXN` clause does and replies when nothing else is going on.
 //!
-//! The replay checks that the steps of each request were carried out. This checks that they were the
-//! right steps: a model of the command itself must give the same reply and leave the same values.
+//! It shares no code with the session, so it also checks that commands become the right steps.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
-    Blob,
-    request::Answer,
-    step::{Edit, Op, Output},
+    Blob, integer,
+    step::{Edit, Op, Output, Reason, Test, UnixMillis},
 };
 
-use super::{Replay, sequential::Value, timeline::Timeline};
-use crate::{
-    dice::Time,
-    history::{Command, Conversation},
-    promise::{Verdict, ensure},
-};
+use super::sequential::Value;
+use crate::statement::{Command, Reply, Statement};
 
-/// The values of the keys that a conversation names.
-pub type Values = BTreeMap<Blob, Value>;
+/// Some keys and their values, and the time from which a new lifetime counts.
+#[derive(Debug, Clone, Default)]
+pub struct Model {
+    pub values: BTreeMap<Blob, Value>,
+    pub wall: UnixMillis,
+}
 
-impl Replay<'_> {
-    /// The values after all the commits that have been replayed so far.
-    pub(super) fn latest_values(&self, conversation: &Conversation) -> Values {
-        self.values(conversation, Timeline::latest)
-    }
-
-    /// Judges a conversation that has just committed, on keys that held `before`.
-    pub(super) fn check_committed(&self, number: usize, before: Values) -> Verdict {
-        let conversation = &self.history.conversations[number];
-        check_success(number, conversation, before, self.latest_values(conversation))
-    }
-
-    /// Judges a reply that no commit explains.
-    pub(super) fn judge_conversation(&self, number: usize) -> Verdict {
-        let conversation = &self.history.conversations[number];
-        let commits = conversation.calls.iter().filter(|call| self.committed.contains_key(call));
-        let commits = commits.count();
-        ensure!(commits <= 1, OneOutcome, "conversation {number} committed {commits} times");
-        let Some((heard, reply)) = conversation.reply.as_ref().filter(|_| commits == 0) else {
-            return Ok(());
-        };
-        let last_answer = conversation.calls.last().and_then(|&call| self.calls[call].answer());
-        match (error_code(reply), last_answer) {
-            (Some("UNKNOWN" | "UNAVAILABLE" | "OVERLOADED"), _) => Ok(()),
-            (Some(_), _) => {
-                let keys = Vec::from_iter(self.latest_values(conversation).into_keys());
-                let is_true = self.could_refuse(conversation, *heard, &keys, &mut Values::new());
-                ensure!(is_true, TrueReasons, "conversation {number} heard {reply:?}");
-                Ok(())
+impl Model {
+    /// Runs a statement that has commands. For a `TXN`, it returns just the array of values.
+    pub fn run(&mut self, statement: &Statement) -> Result<Reply, Reason> {
+        let commands = statement.commands();
+        let replies = commands.iter().map(|command| self.apply(command));
+        let mut replies = replies.collect::<Result<Vec<_>, _>>()?;
+        Ok(match statement {
+            Statement::Block { id, .. } => {
+                Reply::Array(id.iter().map(|_| Reply::ok()).chain(replies).collect())
             }
-            // A command that finds nothing to do takes effect when it reads.
-            (None, Some(Answer::Snapshot { at, .. })) => {
-                let values = self.values(conversation, |timeline| timeline.value_at(*at));
-                check_success(number, conversation, values.clone(), values)
+            Statement::Txn { .. } => {
+                let reads = replies.into_iter().zip(commands).filter(|(_, it)| it.is_read());
+                Reply::Array(reads.map(|(reply, _)| reply).collect())
             }
-            (None, _) => {
-                let detail = format!("conversation {number} heard {reply:?}, which no log holds");
-                Err(crate::Promise::Durable.broken(detail))
-            }
-        }
-    }
-
-    /// Whether the commands fail on some values that they could have met. `chosen` has a value for
-    /// each key that is not in `keys`.
-    fn could_refuse(
-        &self,
-        conversation: &Conversation,
-        heard: Time,
-        keys: &[Blob],
-        chosen: &mut Values,
-    ) -> bool {
-        let Some((key, others)) = keys.split_first() else {
-            return run(&conversation.commands, &mut chosen.clone()).is_none();
-        };
-        let unwritten = Timeline::default();
-        let timeline = self.keys.get(key).unwrap_or(&unwritten);
-        timeline.seen_between(None, conversation.sent, heard).any(|value| {
-            chosen.insert(key.clone(), value.clone());
-            self.could_refuse(conversation, heard, others, chosen)
+            _ => replies.remove(0),
         })
     }
 
-    fn values(&self, conversation: &Conversation, pick: impl Fn(&Timeline) -> &Value) -> Values {
-        let value = |key: &Blob| self.keys.get(key).map(&pick).cloned().unwrap_or_default();
-        let keys = conversation.commands.iter().flat_map(Command::keys);
-        keys.map(|key| (key.clone(), value(key))).collect()
-    }
-}
-
-fn check_success(
-    number: usize,
-    conversation: &Conversation,
-    mut values: Values,
-    after: Values,
-) -> Verdict {
-    let Conversation { commands, reply, .. } = conversation;
-    let expected = run(commands, &mut values);
-    ensure!(
-        expected.is_some() && values == after,
-        Serializable,
-        "conversation {number} {commands:?} left {after:?}, and not {values:?} with {expected:?}"
-    );
-    let reply = reply.as_ref().map(|(_, reply)| reply);
-    let is_right = reply.is_none_or(|reply| {
-        error_code(reply) == Some("UNKNOWN") || Some(reply) == expected.as_ref()
-    });
-    ensure!(is_right, Serializable, "conversation {number} heard {reply:?}, and not {expected:?}");
-    Ok(())
-}
-
-/// The first word of the last line, if that is an error.
-fn error_code(reply: &str) -> Option<&str> {
-    reply.lines().last()?.strip_prefix('-')?.split(' ').next()
-}
-
-/// All the bytes that the client gets, unless a command fails.
-fn run(commands: &[Command], values: &mut Values) -> Option<String> {
-    let replies = commands.iter().map(|command| apply(command, values));
-    let replies: String = replies.collect::<Option<_>>()?;
-    Some(match commands.len() {
-        1 => replies,
-        count => format!("+OK\r\n{}*{count}\r\n{replies}", "+QUEUED\r\n".repeat(count)),
-    })
-}
-
-/// What Redis does and replies.
-fn apply(Command { name, arguments }: &Command, values: &mut Values) -> Option<String> {
-    let exists = |key| values[key] != Value::Missing;
-    let count = match (*name, &arguments[..]) {
-        ("RENAME" | "RENAMENX", [source, _]) if !exists(source) => return None,
-        ("RENAMENX" | "COPY", [_, destination]) if exists(destination) => 0,
-        ("RENAME" | "RENAMENX", [source, destination]) => {
-            let moved = values.insert(source.clone(), Value::Missing)?;
-            values.insert(destination.clone(), moved);
-            1
-        }
-        ("COPY" | "SMOVE", [source, ..]) if !exists(source) => 0,
-        ("COPY", [source, destination, ..]) => {
-            values.insert(destination.clone(), values[source].clone());
-            1
-        }
-        ("SMOVE", [source, destination, member]) => {
-            members(&values[destination])?;
-            let is_member = members(&values[source])?.contains(member);
-            if is_member && source != destination {
-                edit(values, source, Edit::Remove(member.clone()))?;
-                edit(values, destination, Edit::Insert(member.clone()))?;
+    /// A missing key that a command needs counts as a failed guard.
+    pub fn apply(&mut self, Command { name, arguments }: &Command) -> Result<Reply, Reason> {
+        let field = |field: &Blob| Some(field.clone());
+        let number = |word: &Blob| integer(word).expect("the workload sends a number here");
+        match (*name, &arguments[..]) {
+            ("GET", [key]) => self.step(key, Op::Get { field: None }),
+            ("HGET", [key, name]) => self.step(key, Op::Get { field: field(name) }),
+            ("MGET", keys) => self.each(keys.iter().map(|key| (key, Op::GetIfText))),
+            ("HMGET", [key, names @ ..]) => {
+                self.each(names.iter().map(|name| (key, Op::Get { field: field(name) })))
             }
-            is_member.into()
+            ("HGETALL", [key]) => self.step(key, Op::Fields),
+            ("HLEN", [key]) => self.step(key, Op::Count),
+            ("SCARD", [key]) => Ok(Reply::Integer(members(&self.values[key])?.len() as i64)),
+            ("EXISTS", keys) => self.sum(keys.iter().map(|key| (key, Op::Exists { field: None }))),
+            ("SET", [key, value, _px, lifetime]) => {
+                let text = Box::new(Value::Text(value.clone()));
+                self.put(key, Value::Expiring(text, self.wall + number(lifetime)));
+                Ok(Reply::ok())
+            }
+            ("SET" | "MSET", pairs) => {
+                pairs.chunks(2).for_each(|it| self.put(&it[0], Value::Text(it[1].clone())));
+                Ok(Reply::ok())
+            }
+            ("HSET", [key, pairs @ ..]) => {
+                let set = |it: &[Blob]| Op::Set { field: field(&it[0]), value: it[1].clone() };
+                self.sum(pairs.chunks(2).map(|pair| (key, set(pair))))
+            }
+            ("DEL", keys) => self.sum(keys.iter().map(|key| (key, Op::Delete { field: None }))),
+            ("HDEL", [key, names @ ..]) => {
+                self.sum(names.iter().map(|name| (key, Op::Delete { field: field(name) })))
+            }
+            ("SADD", [key, added @ ..]) => {
+                self.sum(added.iter().map(|member| (key, edit(Edit::Insert(member.clone())))))
+            }
+            ("INCR", [key]) => self.step(key, Op::Add { field: None, amount: 1 }),
+            ("INCRBY" | "ADD", [key, amount]) => {
+                self.step(key, Op::Add { field: None, amount: number(amount) })
+            }
+            ("HINCRBY" | "HADD", [key, name, amount]) => {
+                self.step(key, Op::Add { field: field(name), amount: number(amount) })
+            }
+            ("IF", [key, words @ ..]) => {
+                self.step(key, Op::Guard { field: None, test: test(words) })
+            }
+            ("HIF", [key, name, words @ ..]) => {
+                self.step(key, Op::Guard { field: field(name), test: test(words) })
+            }
+            ("PEXPIRE", [key, lifetime]) => {
+                Ok(self.expire(key, Some(self.wall + number(lifetime))))
+            }
+            ("PERSIST", [key]) => Ok(self.expire(key, None)),
+            ("RENAME", _) => self.apply_across_keys(name, arguments).map(|_| Reply::ok()),
+            _ => self.apply_across_keys(name, arguments).map(Reply::Integer),
         }
-        ("MSETNX", [one, _, other, _]) if exists(one) || exists(other) => 0,
-        ("MSETNX", [one, first, other, second]) => {
-            values.insert(one.clone(), Value::Text(first.clone()));
-            values.insert(other.clone(), Value::Text(second.clone()));
-            1
-        }
-        ("SUNIONSTORE" | "SINTERSTORE" | "SDIFFSTORE", [destination, one, other]) => {
-            let (one, other) = (&members(&values[one])?, &members(&values[other])?);
-            let result = match *name {
-                "SUNIONSTORE" => one | other,
-                "SINTERSTORE" => one & other,
-                _ => one - other,
-            };
-            let size = result.len() as i64;
-            let stored = if size == 0 { Value::Missing } else { Value::Set(result) };
-            values.insert(destination.clone(), stored);
-            size
-        }
-        ("SADD", [key, member]) => edit(values, key, Edit::Insert(member.clone()))?,
-        ("DEL", [key]) => step(values, key, Op::Delete { field: None })?,
-        ("HSET", [key, field, value]) => {
-            step(values, key, Op::Set { field: Some(field.clone()), value: value.clone() })?
-        }
-        _ => panic!("the workload never sends {name} {arguments:?}"),
-    };
-    Some(if *name == "RENAME" { "+OK\r\n".into() } else { format!(":{count}\r\n") })
-}
+    }
 
-fn members(value: &Value) -> Option<BTreeSet<Blob>> {
-    match value {
-        Value::Missing => Some(BTreeSet::new()),
-        Value::Set(members) => Some(members.clone()),
-        Value::Expiring(value, _) => members(value),
-        Value::Text(_) | Value::Hash(_) => None,
+    /// The commands in which what becomes of one key depends on another.
+    fn apply_across_keys(&mut self, name: &str, arguments: &[Blob]) -> Result<i64, Reason> {
+        let exists = |key| self.values[key] != Value::Missing;
+        Ok(match (name, arguments) {
+            ("RENAME" | "RENAMENX", [source, _]) if !exists(source) => return Err(Reason::Guard),
+            ("RENAMENX" | "COPY", [_, destination]) if exists(destination) => 0,
+            ("COPY" | "SMOVE", [source, ..]) if !exists(source) => 0,
+            ("RENAME" | "RENAMENX" | "COPY", [source, destination, ..]) => {
+                let value = self.values[source].clone();
+                if name != "COPY" {
+                    self.put(source, Value::Missing);
+                }
+                self.put(destination, value);
+                1
+            }
+            ("SMOVE", [source, destination, member]) => {
+                members(&self.values[destination])?;
+                let is_member = members(&self.values[source])?.contains(member);
+                if is_member && source != destination {
+                    self.step(source, edit(Edit::Remove(member.clone())))?;
+                    self.step(destination, edit(Edit::Insert(member.clone())))?;
+                }
+                is_member.into()
+            }
+            ("MSETNX", pairs) if pairs.iter().step_by(2).any(exists) => 0,
+            ("MSETNX", pairs) => {
+                pairs.chunks(2).for_each(|it| self.put(&it[0], Value::Text(it[1].clone())));
+                1
+            }
+            ("SUNIONSTORE" | "SINTERSTORE" | "SDIFFSTORE", [destination, one, other]) => {
+                let (one, other) = (&members(&self.values[one])?, &members(&self.values[other])?);
+                let result = match name {
+                    "SUNIONSTORE" => one | other,
+                    "SINTERSTORE" => one & other,
+                    _ => one - other,
+                };
+                let size = result.len() as i64;
+                self.put(destination, if size == 0 { Value::Missing } else { Value::Set(result) });
+                size
+            }
+            _ => panic!("the workload never sends {name} {arguments:?}"),
+        })
+    }
+
+    fn expire(&mut self, key: &Blob, at: Option<UnixMillis>) -> Reply {
+        let (value, was_expiring) = match self.values[key].clone() {
+            Value::Missing => return Reply::Integer(0),
+            Value::Expiring(value, _) => (*value, true),
+            value => (value, false),
+        };
+        match at {
+            Some(at) => self.put(key, Value::Expiring(Box::new(value), at)),
+            None => self.put(key, value),
+        }
+        Reply::Integer((was_expiring || at.is_some()).into())
+    }
+
+    fn put(&mut self, key: &Blob, value: Value) {
+        self.values.insert(key.clone(), value);
+    }
+
+    fn step(&mut self, key: &Blob, op: Op) -> Result<Reply, Reason> {
+        let value = self.values.get_mut(key).expect("the model has every key of its commands");
+        Ok(match value.apply(&op)? {
+            Output::Integer(number) => Reply::Integer(number),
+            Output::Text(text) => Reply::Bulk(text),
+            Output::Fields(pairs) => {
+                let words = pairs.iter().flat_map(|(name, value)| [name, value]);
+                Reply::Array(words.map(|word| Reply::Bulk(word.into())).collect())
+            }
+            _ => Reply::Nil,
+        })
+    }
+
+    fn each<'a>(&mut self, steps: impl Iterator<Item = (&'a Blob, Op)>) -> Result<Reply, Reason> {
+        steps.map(|(key, op)| self.step(key, op)).collect::<Result<_, _>>().map(Reply::Array)
+    }
+
+    /// How many of the steps found something to do.
+    fn sum<'a>(&mut self, steps: impl Iterator<Item = (&'a Blob, Op)>) -> Result<Reply, Reason> {
+        let counts = steps.map(|(key, op)| Ok(i64::from(self.step(key, op)? == Reply::Integer(1))));
+        counts.sum::<Result<_, _>>().map(Reply::Integer)
     }
 }
 
-fn edit(values: &mut Values, key: &Blob, edit: Edit) -> Option<i64> {
-    step(values, key, Op::Edit { field: None, edit: Box::new(edit) })
+/// Whether what the command does to one key can depend on another.
+pub fn works_across_keys(command: &Command) -> bool {
+    !["MGET", "MSET", "DEL", "EXISTS"].contains(&command.name)
 }
 
-fn step(values: &mut Values, key: &Blob, op: Op) -> Option<i64> {
-    let Ok(Output::Integer(count)) = values.get_mut(key)?.apply(&op) else { return None };
-    Some(count)
+fn test(words: &[Blob]) -> Test {
+    let bound = || integer(&words[1]).expect("the workload sends a number here");
+    match &*words[0] {
+        b"EXISTS" => Test::Exists,
+        b"ABSENT" => Test::Absent,
+        b"NE" => Test::NotEqual(words[1].clone()),
+        b"GE" => Test::AtLeast(bound()),
+        b"LT" => Test::Less(bound()),
+        _ => panic!("the workload never tests {words:?}"),
+    }
+}
+
+fn members(value: &Value) -> Result<BTreeSet<Blob>, Reason> {
+    match value {
+        Value::Missing => Ok(BTreeSet::new()),
+        Value::Set(members) => Ok(members.clone()),
+        Value::Expiring(value, _) => members(value),
+        Value::Text(_) | Value::Hash(_) => Err(Reason::WrongType),
+    }
+}
+
+fn edit(edit: Edit) -> Op {
+    Op::Edit { field: None, edit: Box::new(edit) }
 }

@@ -5,8 +5,10 @@
 //! [strict]. Promises about time are checked while the cluster runs, in the drills.
 
 mod commands;
+mod connection_order;
 mod extras;
 mod pins;
+mod replies;
 mod samples;
 mod sequential;
 mod strict;
@@ -30,32 +32,42 @@ use crate::{
     dice::Time,
     history::{Call, Commit, History, memo_of},
     promise::{Promise, Verdict, ensure},
+    statement::Reply,
 };
 
 pub fn check(history: &History) -> Verdict {
     let mut replay = Replay::new(history);
-    let conversations: HashMap<usize, usize> = (history.conversations.iter().enumerate())
-        .flat_map(|(number, it)| it.calls.iter().map(move |&call| (call, number)))
-        .collect();
     for commit in history.commits() {
-        let conversation = conversations.get(&commit.call).copied();
-        let before = conversation.map(|it| (it, replay.latest_values(&history.conversations[it])));
+        let call = &history.calls[commit.call];
+        let before = (!call.exchanges.is_empty()).then(|| replay.latest_model(call));
         replay.commit(commit)?;
-        if let Some((conversation, before)) = before {
-            replay.check_committed(conversation, before)?;
+        if let Some(before) = before {
+            replay.replay_statements(commit.call, before)?;
         }
     }
-    (0..history.conversations.len()).try_for_each(|number| replay.judge_conversation(number))?;
+    (0..history.exchanges.len()).try_for_each(|number| replay.judge_reply(number))?;
     for (number, call) in history.calls.iter().enumerate().skip(history.judged) {
         replay.judge(number, call)?;
         if let Some((answered, Answer::Snapshot { at, .. })) = call.heard
             && let Request::Read(steps) = &call.request
+            && !is_refused_as_large(call)
         {
             let accesses = steps.iter().map(|step| (step, Access::Read)).collect();
             replay.events.push(Event { at, is_snapshot: true, call: number, answered, accesses });
         }
     }
+    replay.check_connection_order()?;
     strict::check(&history.calls, replay.events)
+}
+
+/// For a run in which nothing failed. Overload and moves may refuse a request, and no more.
+pub fn nothing_is_unknown(history: &History) -> Verdict {
+    let call = history.calls.iter().position(|call| call.answer() == Some(&Answer::Unknown));
+    ensure!(call.is_none(), NoNeedlessUnknown, "call {call:?} heard UNKNOWN, with no fault");
+    let is_unknown = |reply: &Reply| reply.error_code() == Some("UNKNOWN");
+    let exchange = history.exchanges.iter().position(|it| it.replies.iter().any(is_unknown));
+    ensure!(exchange.is_none(), NoNeedlessUnknown, "exchange {exchange:?} heard UNKNOWN");
+    Ok(())
 }
 
 struct Replay<'a> {
@@ -67,6 +79,8 @@ struct Replay<'a> {
     committed_ids: HashMap<&'a Blob, usize>,
     /// The first final answer that anyone heard for each ID, and when.
     outcomes: HashMap<&'a Blob, (Time, &'a Outcome)>,
+    /// For each exchange that was part of a commit: that call, and what the model replies.
+    right_replies: HashMap<usize, (usize, Reply)>,
     events: Vec<Event<'a>>,
 }
 
@@ -82,8 +96,17 @@ impl<'a> Replay<'a> {
                 }
             }
         }
-        let (committed, committed_ids, events) = Default::default();
-        Replay { calls: &history.calls, history, keys, committed, committed_ids, outcomes, events }
+        let (committed, committed_ids, right_replies, events) = Default::default();
+        Replay {
+            calls: &history.calls,
+            history,
+            keys,
+            committed,
+            committed_ids,
+            outcomes,
+            right_replies,
+            events,
+        }
     }
 
     fn commit(&mut self, commit: Commit) -> Verdict {
@@ -167,6 +190,7 @@ impl<'a> Replay<'a> {
         }
         let Some((heard, answer)) = &call.heard else { return Ok(()) };
         match (answer, &call.request) {
+            _ if is_refused_as_large(call) => Ok(()),
             (Answer::Snapshot { at, outputs }, Request::Read(steps)) => {
                 self.check_snapshot(number, steps, *at, outputs)?;
                 self.check_recency(number, steps.iter(), *at)
@@ -320,6 +344,7 @@ impl<'a> Replay<'a> {
                     "call {number} heard {fault:?}, and committed"
                 );
                 let truthful = match owner {
+                    None if fault.reason == Reason::TooLarge => self.could_be_too_large(call),
                     Some(owner) => self.could_fail(&self.calls[owner], *fault, heard),
                     None => self.calls.iter().any(|other| {
                         let fences = matches!(other.request, Request::Outcome { .. });
@@ -332,26 +357,39 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// The call whose doing this outcome is, if it is not a fence.
+    /// The call whose doing this outcome is, if the outcome says.
     fn owner(&self, hearer: usize, outcome: &Outcome) -> Option<usize> {
         match outcome {
             Outcome::Committed { memo, .. } if memo.is_empty() => Some(hearer),
             Outcome::Committed { memo, .. } => tallyport_model::integer(memo)
                 .map(|call| call as usize)
                 .filter(|&call| memo_of(call) == *memo),
-            Outcome::Aborted(Fault { reason: Reason::Fenced, .. }) => None,
+            Outcome::Aborted(Fault { reason: Reason::Fenced | Reason::TooLarge, .. }) => None,
             Outcome::Aborted(fault) => Some(self.history.call_at(fault.position)),
         }
     }
 
-    /// Whether the blamed step fails in that way on some value that the call could have met.
+    /// Whether the call, or another under its ID, may name more keys than a write is allowed.
+    fn could_be_too_large(&self, call: &Call) -> bool {
+        let twins =
+            self.calls.iter().filter(|other| call.id().is_some() && other.id() == call.id());
+        let mut sizes = twins.chain([call]).map(|call| call.steps().len());
+        self.history.max_write_steps.is_some_and(|most| sizes.any(|steps| steps > most))
+    }
+
+    /// Whether some step in the blamed position could have failed in that way.
     fn could_fail(&self, call: &Call, fault: Fault, heard: Time) -> bool {
         if let Request::Abort { fault: asked, .. } = call.request {
             return fault == asked;
         }
-        let Some(blamed) = call.steps().iter().find(|step| step.position == fault.position) else {
-            return false;
-        };
+        let mut blamed =
+            (0..call.steps().len()).filter(|&it| call.steps()[it].position == fault.position);
+        blamed.any(|place| self.could_step_fail(call, place, fault, heard))
+    }
+
+    /// Whether the step fails in that way on some value that the call could have met.
+    fn could_step_fail(&self, call: &Call, place: usize, fault: Fault, heard: Time) -> bool {
+        let (before, blamed) = (&call.steps()[..place], &call.steps()[place]);
         let timeline = &self.keys[&blamed.key];
         if let Op::Watch { since } = blamed.op {
             let changed = timeline.later_than(since).iter().any(|version| version.sent <= heard);
@@ -359,11 +397,11 @@ impl<'a> Replay<'a> {
                 && self.may_have_lost_track(&blamed.key, since, heard);
             return fault.reason == Reason::Watch && (changed || unknowable);
         }
-        let earlier = |step: &&Step| step.key == blamed.key && step.position < blamed.position;
+        let earlier = |step: &&Step| step.key == blamed.key;
         timeline.seen_between(blamed.op.field(), call.sent, heard).any(|value| {
             let mut value = value.clone();
             // Any step at fault may be blamed, so an earlier one may have failed too.
-            call.steps().iter().filter(earlier).for_each(|step| drop(value.apply(&step.op)));
+            before.iter().filter(earlier).for_each(|step| drop(value.apply(&step.op)));
             value.apply(&blamed.op) == Err(fault.reason)
         })
     }
@@ -386,6 +424,12 @@ impl<'a> Replay<'a> {
                 && elections.any(|(_, at)| (call.sent..=heard).contains(at))
         })
     }
+}
+
+/// Whether a read has failed as a whole, as it asked to if it was large.
+fn is_refused_as_large(call: &Call) -> bool {
+    let Some(Answer::Snapshot { outputs, .. }) = call.answer() else { return false };
+    call.may_be_too_large && outputs.iter().all(|it| *it == Output::Failed(Reason::TooLarge))
 }
 
 fn same_body(one: &Call, other: &Call) -> bool {

@@ -1,32 +1,221 @@
-//! Redis commands that must read before they can say what they write. These go through a real
-//! session, alone or in a block with the plain writes that they depend on.
+//! What clients that speak Redis send: lone commands, blocks and `TXN`s, alone or in pipelines.
 
 use tallyport_model::Blob;
 
 use super::Workload;
-use crate::history::Command;
+use crate::statement::{Command, Statement};
+
+/// How many statements with IDs are remembered, to be sent again or asked after.
+const RECENT_IDS: usize = 16;
 
 impl Workload {
-    /// The commands of a client that speaks Redis, if the next client is one. Several make a block.
-    pub fn commands(&mut self) -> Option<Vec<Command>> {
+    /// What the next client sends without waiting for a reply, if it is one that speaks Redis.
+    pub fn statements(&mut self) -> Option<Vec<Statement>> {
         if !self.dice.chance(self.command_share) {
             return None;
         }
+        if !self.features.pipelines {
+            return Some(vec![self.statement()]);
+        }
+        let (length, mut statements) = (self.dice.pick(&[1, 2, 4, 8, 20]), Vec::new());
+        while statements.len() < length {
+            match self.dice.chance(self.run_share) {
+                true => statements.extend(self.run_on_one_hash().into_iter().map(Statement::Lone)),
+                false => statements.push(self.statement()),
+            }
+        }
+        Some(statements)
+    }
+
+    fn statement(&mut self) -> Statement {
+        if !self.dice.chance(self.id_share) {
+            return match self.dice.below(6) {
+                0 => self.block(None),
+                _ => Statement::Lone(self.command()),
+            };
+        }
+        if !self.recent.is_empty() && self.dice.chance(0.15) {
+            let earlier = self.dice.pick(&self.recent);
+            let id = earlier.id().expect("only those with IDs are remembered").clone();
+            return self.dice.pick(&[earlier, Statement::Outcome(id.clone()), Statement::Peek(id)]);
+        }
+        self.serial += 1;
+        let id = Blob::from(format!("{{{}}}sale-{}", self.player(), self.serial).as_str());
+        let statement = match self.dice.chance(0.25) {
+            true => self.block(Some(id)),
+            false => Statement::Txn { id, clauses: self.clauses() },
+        };
+        if self.recent.len() == RECENT_IDS {
+            self.recent.remove(0);
+        }
+        self.recent.push(statement.clone());
+        statement
+    }
+
+    fn block(&mut self, id: Option<Blob>) -> Statement {
+        // A command that reads before it writes must see the block's earlier writes to its keys.
+        let (keys, is_entangled) = (self.three_keys(), self.dice.chance(0.4));
+        let next = |_| match is_entangled {
+            true => self.command_across_keys(keys.clone()),
+            false => self.command(),
+        };
+        let mut commands: Vec<_> = [(); 4].map(next).into();
+        commands.truncate(self.dice.pick(&[1, 2, 2, 4]));
+        if self.features.large_requests && self.dice.chance(0.3) {
+            // Junk is seldom a number.
+            commands.push(Command::new("INCR", [self.owned("junk")]));
+        }
+        let watches = self.features.guards && self.dice.chance(0.2);
+        Statement::Block { id, watched: Vec::from_iter(watches.then(|| self.any_key())), commands }
+    }
+
+    fn command(&mut self) -> Command {
+        match self.dice.below(10) {
+            0..=3 if self.features.hot_counters => self.command_on_counter(),
+            4 | 5 if self.features.large_requests => self.large_command(),
+            6 if self.features.expiry => self.command_on_expiry(),
+            7 => {
+                let keys = self.three_keys();
+                self.command_across_keys(keys)
+            }
+            _ => self.plain_command(),
+        }
+    }
+
+    fn plain_command(&mut self) -> Command {
+        let (key, other, value) = (self.any_key(), self.any_key(), self.fresh_value());
+        let amount = Blob::from(self.dice.between(-2, 5));
+        let (name, arguments) = match (self.field_for(&key), self.dice.below(8)) {
+            (_, 0) => ("MGET", vec![key, other]),
+            (_, 1) => (self.dice.pick(&["EXISTS", "DEL"]), vec![key, other]),
+            (None, 2 | 3) => ("GET", vec![key]),
+            (None, 4) => ("SET", vec![key, value]),
+            (None, 5) => ("MSET", vec![key, value.clone(), self.owned("flag"), value]),
+            (None, _) => ("INCRBY", vec![key, amount]),
+            (Some(field), 2) => ("HGET", vec![key, field]),
+            (Some(_), 3) => (self.dice.pick(&["HGETALL", "HLEN"]), vec![key]),
+            (Some(field), 4) => ("HSET", vec![key, field, value]),
+            (Some(field), 5) => ("HDEL", vec![key, field]),
+            (Some(field), _) => ("HINCRBY", vec![key, field, amount]),
+        };
+        Command::new(name, arguments)
+    }
+
+    /// A client takes a serial number, or looks at the last one.
+    fn command_on_counter(&mut self) -> Command {
+        match (self.counter(), self.dice.chance(0.75)) {
+            ((key, None), true) => Command::new("INCR", [key]),
+            ((key, None), false) => Command::new("GET", [key]),
+            ((key, Some(field)), true) => Command::new("HINCRBY", [key, field, 1.into()]),
+            ((key, Some(field)), false) => Command::new("HGET", [key, field]),
+        }
+    }
+
+    fn command_on_expiry(&mut self) -> Command {
+        let is_hot = self.features.hot_counters && self.dice.chance(0.4);
+        let key = if is_hot { self.counter().0 } else { self.fleeting_key() };
+        let lifetime = Blob::from(self.dice.pick(&[5, 100, 1500, 100_000_000]));
+        match self.dice.below(4) {
+            0 => Command::new("PERSIST", [key]),
+            1 => {
+                Command::new("SET", [self.owned("flag"), self.fresh_value(), "PX".into(), lifetime])
+            }
+            _ => Command::new("PEXPIRE", [key, lifetime]),
+        }
+    }
+
+    /// Many keys, often of one shard, or many fields or members of one key.
+    fn large_command(&mut self) -> Command {
+        let name = self.dice.pick(&["MSET", "MSETNX", "MSETNX", "MGET", "DEL", "HSET", "HMGET"]);
+        let name = self.dice.pick(&[name, name, name, "HDEL", "SADD"]);
+        let (count, owner, is_spread) =
+            (self.dice.pick(&[5, 5, 14]), self.player(), self.dice.chance(0.3));
+        let mut arguments = match name {
+            "HSET" | "HMGET" | "HDEL" => vec![self.key("bag", owner)],
+            "SADD" => vec![self.key("guild", owner)],
+            _ => Vec::new(),
+        };
+        let names_keys = arguments.is_empty();
+        for _ in 0..count {
+            let (name_of_part, owner) = (
+                format!("part{}", self.dice.below(16)),
+                if is_spread { self.player() } else { owner },
+            );
+            arguments.push(match names_keys {
+                true => self.key(&name_of_part, owner),
+                false => name_of_part.as_str().into(),
+            });
+            arguments.extend(name.contains("SET").then(|| self.fresh_value()));
+        }
+        Command::new(name, arguments)
+    }
+
+    /// The same command for several fields in a row, as a client that loops over a hash sends.
+    fn run_on_one_hash(&mut self) -> Vec<Command> {
+        let key = if self.features.hot_counters { self.serials() } else { self.owned("bag") };
+        let (count, kind) = (self.dice.pick(&[3, 6]), self.dice.below(6));
+        let next = |_| match (key.clone(), self.member()) {
+            (key, field) if kind == 0 => Command::new("HSET", [key, field, self.fresh_value()]),
+            (key, field) if kind <= 2 => Command::new("HGET", [key, field]),
+            (key, field) => Command::new("HINCRBY", [key, field, 1.into()]),
+        };
+        (0..count).map(next).collect()
+    }
+
+    fn clauses(&mut self) -> Vec<Command> {
+        let mut clauses = Vec::new();
+        for _ in 0..self.dice.pick(&[1, 2, 4]) {
+            let is_hot = self.features.hot_counters && self.dice.chance(0.7);
+            let (key, field) = if is_hot { self.counter() } else { self.any_place() };
+            let clause = |names: [&'static str; 2], rest: &[Blob]| {
+                let place = [key.clone()].into_iter().chain(field.clone());
+                Command::new(names[usize::from(field.is_some())], place.chain(rest.to_vec()))
+            };
+            if self.features.guards && self.dice.chance(0.3) {
+                clauses.push(clause(["IF", "HIF"], &self.test()));
+            }
+            clauses.push(match self.dice.below(if is_hot { 20 } else { 4 }) {
+                0 => clause(["SET", "HSET"], &[self.fresh_value()]),
+                1 if !is_hot => clause(["DEL", "HDEL"], &[]),
+                _ => clause(["ADD", "HADD"], &[self.dice.between(-2, 5).into()]),
+            });
+            if (self.features.delegation || !is_hot) && self.dice.chance(0.3) {
+                clauses.push(clause(["GET", "HGET"], &[]));
+            }
+        }
+        clauses
+    }
+
+    fn test(&mut self) -> Vec<Blob> {
+        match self.dice.below(8) {
+            0 => vec![self.dice.pick(&["EXISTS", "EXISTS", "ABSENT"]).into()],
+            1 => vec!["NE".into(), self.dice.between(0, 3).into()],
+            2 | 3 => vec!["LT".into(), self.dice.pick(&[10, 1000]).into()],
+            _ => vec!["GE".into(), self.dice.between(-3, 3).into()],
+        }
+    }
+
+    fn any_place(&mut self) -> (Blob, Option<Blob>) {
+        let key = self.any_key();
+        let field = self.field_for(&key);
+        (key, field)
+    }
+
+    fn three_keys(&mut self) -> [Blob; 3] {
         let is_large = self.dice.chance(self.large_share / 4.0);
-        let keys = [(); 3].map(|()| match self.dice.below(2) {
+        [(); 3].map(|()| match self.dice.below(2) {
             _ if is_large => self.large_key(),
             0 => self.owned("guild"),
             _ => self.fleeting_key(),
-        });
-        let count = self.dice.pick(&[1, 1, 2, 4]);
-        Some((0..count).map(|_| self.command(keys.clone())).collect())
+        })
     }
 
-    fn command(&mut self, mut keys: [Blob; 3]) -> Command {
+    /// A command that must read before it can say what it writes, or a write that it depends on.
+    fn command_across_keys(&mut self, mut keys: [Blob; 3]) -> Command {
         self.dice.shuffle(&mut keys);
         let ([a, b, c], member, value) = (keys, self.member(), self.fresh_value());
         let store = self.dice.pick(&["SUNIONSTORE", "SINTERSTORE", "SDIFFSTORE"]);
-        let (name, arguments) = match self.dice.below(14) {
+        let (name, arguments) = match self.dice.below(15) {
             0 | 1 => ("RENAME", vec![a, b]),
             2 => ("RENAMENX", vec![a, b]),
             3 if a != b => ("COPY", vec![a, b]),
@@ -36,6 +225,7 @@ impl Workload {
             8 | 9 => (store, vec![a, b, c]),
             10 => ("DEL", vec![a]),
             11 => ("HSET", vec![a, member, value]),
+            12 => ("SCARD", vec![a]),
             _ => ("SADD", vec![a, member]),
         };
         Command { name, arguments }

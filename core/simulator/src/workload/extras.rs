@@ -187,6 +187,7 @@ impl Workload {
         let longest = self.dice.pick(&[10, 300, 3000, 30_000]);
         let at = self.wall + self.dice.between(0, longest);
         match self.dice.below(10) {
+            _ if !self.features.expiry => Lifetime::Forever,
             0 => Lifetime::Forever,
             1 => Lifetime::Unchanged,
             2 => Lifetime::Over(self.wall),
