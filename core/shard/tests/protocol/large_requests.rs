@@ -115,10 +115,10 @@ fn appends_to_large_strings_wait_for_earlier_ones_to_commit_before_anything_is_l
 
 #[test]
 fn a_failure_is_reported_even_if_the_read_that_checks_it_needs_room() {
-    let mut rig = Rig::tuned(|it| it.shard.bulky = 1);
+    let mut rig = Rig::new();
     assert_eq!(rig.run("GET d"), "nil");
     assert_eq!(rig.run("SET b word"), "ok");
-    let consulted: Vec<_> = (0..8).map(|number| format!("UNCHANGED d{number}")).collect();
-    let line = format!("{}, ADD b 1", consulted.join(", "));
+    // A read needs room once it has more than 32,768 outputs, however small they are.
+    let line = "UNCHANGED d, ".repeat(33_000) + "ADD b 1";
     assert_eq!(rig.run(&line), "aborted: NotInteger");
 }
