@@ -15,7 +15,6 @@ use tallyport_model::{
     protocol::{Done, Refusal},
     request::MAX_RECEIPT_BYTES,
     rows::MAX_ENTRY_BYTES,
-    step::Output,
 };
 
 use crate::{
@@ -48,8 +47,7 @@ impl Leader {
     /// `APPEND` will be one, or that a reply will be large. So those leave half of each batch to others.
     #[inline]
     pub(crate) fn has_room_for(&self, trial: &Trial) -> bool {
-        let bytes =
-            trial.edited_bytes as usize + trial.outputs.iter().map(Output::size).sum::<usize>();
+        let bytes = trial.edited_bytes as usize + trial.outputs.size();
         bytes <= self.tuning.bulky || !self.batch_is_half_full()
     }
 

@@ -23,7 +23,7 @@ use tallyport_model::{
 use crate::{
     Leader, Tuning,
     locks::{Delegation, LockId, LockRequest, Mode},
-    plan::Plan,
+    plan::{Plan, RequestIndex, RequestOutputs},
 };
 
 /// On an anchor: what the committed members of each recent delegation have added.
@@ -101,17 +101,19 @@ impl Leader {
     pub(crate) fn join_delegations(
         &mut self,
         anchor: Slot,
-        delegated: Vec<(LockId, i64, Vec<usize>)>,
-        outputs: &mut [Output],
+        delegated: Vec<DelegatedCounter>,
+        outputs: &mut RequestOutputs,
         clock: &mut Clock,
     ) {
-        for (lock, mut amount, places) in delegated {
+        for DelegatedCounter { lock, mut amount, outputs: indexes } in delegated {
             let now = self.counter(&lock).expect("only an integer is delegated");
             let delegation = self.delegation_of(&lock, anchor, now, clock);
+            assert_eq!(now, delegation.value(), "only its members change a delegated counter");
+            assert!(!indexes.is_empty(), "a member's amount travels with one of its outputs");
             // Some members may have been resolved already, and the anchor counts those too.
-            let resolved = now.wrapping_sub(delegation.base);
-            for place in places {
-                let (value, is_text) = match &outputs[place] {
+            let resolved = delegation.resolved;
+            for index in indexes {
+                let (value, is_text) = match &outputs[index] {
                     Output::Integer(value) => (*value, false),
                     Output::Text(text) => (integer(text).expect("it is a counter"), true),
                     other => unreachable!("a counter gave {other:?}"),
@@ -119,7 +121,7 @@ impl Leader {
                 let (value, amount) = (value.wrapping_sub(resolved), std::mem::take(&mut amount));
                 let delegated =
                     DelegatedValue { delegation: delegation.id, value, is_text, amount };
-                outputs[place] = Output::Delegated(Box::new(delegated));
+                outputs[index] = Output::Delegated(Box::new(delegated));
             }
         }
     }
@@ -137,28 +139,40 @@ impl Leader {
         }
         self.serial += 1;
         let name = DelegationId { began: clock.reading(), serial: self.serial };
-        let delegation = Delegation { id: name, anchor, base };
+        let delegation = Delegation { id: name, anchor, base, resolved: 0 };
         self.locks.delegate(id, delegation);
         delegation
     }
 }
 
-/// Each counter that a plan is to hold by delegation, what it adds, and the places of its outputs.
-pub fn delegated_counters(plan: &Plan, requests: &[LockRequest]) -> Vec<(LockId, i64, Vec<usize>)> {
+/// A counter that a plan is to hold by delegation.
+pub struct DelegatedCounter {
+    lock: LockId,
+    /// All that the plan adds to it.
+    amount: i64,
+    /// The outputs that return its value.
+    outputs: Vec<RequestIndex>,
+}
+
+pub fn delegated_counters(plan: &Plan, requests: &[LockRequest]) -> Vec<DelegatedCounter> {
     let mut counters = Vec::new();
-    for request in requests.iter().filter(|request| request.mode == Mode::Delegated) {
-        let amount = request.escrow.expect("only operations on a counter are delegated").amount();
-        counters.push((request.lock.clone(), amount, Vec::new()));
+    for request in requests {
+        if let Some(amount) = request.delegated_amount() {
+            counters.push(DelegatedCounter {
+                lock: request.lock.clone(),
+                amount,
+                outputs: Vec::new(),
+            });
+        }
     }
     if !counters.is_empty() {
-        let answered = plan.steps_with_keys().filter(|(step, _)| step.answered);
-        for (place, (step, key)) in answered.enumerate() {
+        for (index, step, key) in plan.answered_steps() {
             // Requests are in order of key and field.
             let wanted = (key, step.op.field());
             let found =
-                counters.binary_search_by(|(it, ..)| (it.key, it.field.as_ref()).cmp(&wanted));
+                counters.binary_search_by(|it| (it.lock.key, it.lock.field.as_ref()).cmp(&wanted));
             if let Ok(found) = found {
-                counters[found].2.push(place);
+                counters[found].outputs.push(index);
             }
         }
     }

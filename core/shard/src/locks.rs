@@ -59,9 +59,15 @@ impl LockRequest {
         LockRequest { lock, mode, escrow: None, needs_exact_value: false }
     }
 
-    /// Whether its steps could share their counter if they did not return its value.
+    /// Whether its steps could share their counter if they did not return its value. The anchor
+    /// learns a member's amount from such an output, so steps that have none cannot be a member.
     pub fn can_be_delegated(&self) -> bool {
-        self.mode == Mode::Exclusive && self.escrow.is_some()
+        self.mode == Mode::Exclusive && self.escrow.is_some_and(|escrow| escrow.returns_value)
+    }
+
+    /// What it adds to its counter, if it asks for delegation.
+    pub fn delegated_amount(&self) -> Option<i64> {
+        self.escrow.filter(|_| self.mode == Mode::Delegated).map(|escrow| escrow.amount())
     }
 
     /// Its part of the counter's pool, if it holds the counter together with others.
@@ -212,6 +218,15 @@ impl LockTable {
     /// Begins a delegation, and wakes those that were waiting to be part of one with that anchor.
     pub fn delegate(&mut self, id: &LockId, delegation: Delegation) {
         self.change(id, |lock| lock.delegate(delegation));
+    }
+
+    /// Notes that a holder's writes have been applied, before it is released.
+    pub fn note_resolved(&mut self, requests: &[LockRequest]) {
+        for request in requests {
+            if let Some(amount) = request.delegated_amount() {
+                self.get_mut(&request.lock).expect("it is held").note_resolved(amount);
+            }
+        }
     }
 
     /// Whether this holder is part of a delegation for which an older request is waiting.

@@ -15,8 +15,11 @@ use tallyport_model::{
     step::{Fault, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step},
 };
 
-pub use self::load::Limits;
-use self::order::Order;
+use self::order::{Order, PlanIndex};
+pub use self::{
+    load::Limits,
+    order::{RequestIndex, RequestOutputs},
+};
 use crate::{
     batch_limit::MAX_CHANGE_BYTES,
     cache::{Cache, KeyId, Stamp},
@@ -41,6 +44,7 @@ const FEW_STEPS: Threshold = Threshold::new(16, 2);
 type Drafts = SmallVec<[Draft; 4]>;
 
 pub struct Plan {
+    /// In the order in which they run, which may not be that of the request.
     pub steps: Vec<Step>,
     /// The steps' keys, sorted and distinct.
     keys: SmallVec<[KeyId; 4]>,
@@ -62,7 +66,8 @@ struct Extras {
 /// What a plan's steps would do.
 pub struct Trial {
     drafts: Drafts,
-    pub outputs: Vec<Output>,
+    /// Empty in a replay, which answers nobody.
+    pub outputs: RequestOutputs,
     pub edited_bytes: u32,
 }
 
@@ -121,10 +126,8 @@ impl Plan {
     }
 
     #[inline]
-    fn restore_order(&self, outputs: &mut Vec<Output>) {
-        if let Some(Extras { order: Some(order), .. }) = self.extras.as_deref() {
-            order.restore(outputs);
-        }
+    fn order(&self) -> Option<&Order> {
+        self.extras.as_ref()?.order.as_ref()
     }
 
     pub fn finish(mut self, cache: &mut Cache) {
@@ -139,6 +142,14 @@ impl Plan {
 
     pub fn steps_with_keys(&self) -> impl Iterator<Item = (&Step, KeyId)> {
         self.steps.iter().zip(self.places.iter().map(|&place| self.keys[place as usize]))
+    }
+
+    /// Each step that has an output, with its key and the index of that output.
+    pub fn answered_steps(&self) -> impl Iterator<Item = (RequestIndex, &Step, KeyId)> {
+        let answered = self.steps_with_keys().filter(|(step, _)| step.answered);
+        answered.zip(0..).map(|((step, key), number)| {
+            (Order::request_index(self.order(), PlanIndex(number)), step, key)
+        })
     }
 
     /// The batch that must commit before anything about these keys is revealed.
@@ -212,8 +223,8 @@ impl Plan {
         {
             return Err(too_large);
         }
-        let mut trial = self.run(cache, |_, _| true)?;
-        self.restore_order(&mut trial.outputs);
+        let (mut trial, outputs) = self.run(cache, |_, _| true)?;
+        trial.outputs = Order::restore(self.order(), outputs);
         let drafts = self.keys.iter().zip(&trial.drafts).filter(|(_, draft)| draft.written);
         let changed: usize = drafts.map(|(&key, draft)| draft.logged_bytes(&cache[key])).sum();
         if changed > MAX_CHANGE_BYTES { Err(too_large) } else { Ok(trial) }
@@ -222,10 +233,15 @@ impl Plan {
     /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail, and
     /// have kept what it changes as it was, so they log no more than the trial allowed for.
     pub fn replay(&self, cache: &Cache) -> Trial {
-        self.run(cache, |step, _| step.op.writes()).expect("an intent's writes stay possible")
+        self.run(cache, |step, _| step.op.writes()).expect("an intent's writes stay possible").0
     }
 
-    fn run(&self, cache: &Cache, chosen: impl Fn(&Step, KeyId) -> bool) -> Result<Trial, Fault> {
+    /// Runs the chosen steps. Their outputs are returned apart, in the order in which they ran.
+    fn run(
+        &self,
+        cache: &Cache,
+        chosen: impl Fn(&Step, KeyId) -> bool,
+    ) -> Result<(Trial, Vec<Output>), Fault> {
         let mut drafts: Drafts = self.keys.iter().map(|&key| Draft::of(&cache[key])).collect();
         self.fit_to_keys(&mut drafts, cache);
         let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
@@ -243,7 +259,9 @@ impl Plan {
             }
         }
         drafts.iter_mut().for_each(Draft::finish);
-        Ok(Trial { drafts, outputs, edited_bytes: spent.built as u32 })
+        let trial =
+            Trial { drafts, outputs: RequestOutputs::default(), edited_bytes: spent.built as u32 };
+        Ok((trial, outputs))
     }
 
     /// Tells each draft what was not loaded of its key.
@@ -265,10 +283,13 @@ impl Plan {
     }
 
     /// Runs the steps on the snapshot at `at`, unless that is too long ago.
-    pub fn read(&self, at: Timestamp, cache: &Cache) -> Option<Vec<Output>> {
+    pub fn read(&self, at: Timestamp, cache: &Cache) -> Option<RequestOutputs> {
         let too_large = Output::Failed(Reason::TooLarge);
         if self.excess().is_some() {
-            return Some(vec![too_large; self.steps.iter().filter(|step| step.answered).count()]);
+            return Some(Order::restore(
+                self.order(),
+                vec![too_large; self.answered_steps().count()],
+            ));
         }
         let rewound = self.keys.iter().map(|&key| cache.rewind(key, at));
         let mut drafts: Drafts = rewound.collect::<Option<_>>()?;
@@ -288,8 +309,7 @@ impl Plan {
                 outputs.push(if size <= MAX_OUTPUT_BYTES { output } else { too_large.clone() });
             }
         }
-        self.restore_order(&mut outputs);
-        Some(outputs)
+        Some(Order::restore(self.order(), outputs))
     }
 
     /// The receipt already stored under this plan's ID.

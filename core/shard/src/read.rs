@@ -19,7 +19,7 @@ use crate::{
     Effect, Leader,
     cache::Sleeper,
     locks::{LockId, Mode},
-    plan::{Limits, Plan},
+    plan::{Limits, Plan, RequestOutputs},
 };
 
 pub struct Asking {
@@ -127,12 +127,12 @@ impl Leader {
         if let (Pass::GuardCheck, Some(outputs)) = (reader.asking.pass, &mut outputs) {
             self.hide_unsettled(&reader.plan, outputs);
         }
-        let bytes: usize = outputs.iter().flatten().map(Output::size).sum();
+        let bytes = outputs.as_ref().map_or(0, RequestOutputs::size);
         if bytes > room {
             return self.ask_for_room(reader, bytes);
         }
         let Reader { asking: Asking { from, call, at, .. }, plan, round, .. } = reader;
-        let reading = Reading { at, newest, outputs };
+        let reading = Reading { at, newest, outputs: outputs.map(RequestOutputs::into_reply) };
         let ceiling = self.ledger.cover(at, &self.tuning, &mut self.outbox);
         let batch = ceiling.max(plan.certain_after(&self.cache));
         let message = ToCoordinator::Read { call, result: Ok(reading) };
@@ -146,11 +146,10 @@ impl Leader {
     }
 
     /// Hides what a guard check found on the keys that an intent may have changed already.
-    fn hide_unsettled(&self, plan: &Plan, outputs: &mut [Output]) {
-        let answered = plan.steps_with_keys().filter(|(step, _)| step.answered);
-        for ((step, key), output) in answered.zip(outputs) {
+    fn hide_unsettled(&self, plan: &Plan, outputs: &mut RequestOutputs) {
+        for (index, step, key) in plan.answered_steps() {
             if self.locks.pending_write(key, step.op.field()).is_some() {
-                *output = Output::Nil;
+                outputs[index] = Output::Nil;
             }
         }
     }

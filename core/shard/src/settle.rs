@@ -215,6 +215,7 @@ impl Leader {
             (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: 0 });
         let trial = plan.replay(&self.cache);
         plan.commit(trial, &intent.requests, stamp, &mut self.cache, &mut self.outbox);
+        self.locks.note_resolved(&intent.requests);
         self.note_emptied(plan);
         if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {
             plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);

@@ -11,7 +11,7 @@ use tallyport_model::{
     order::{Content, Entry, Page, Pin, Report},
     protocol::ToCoordinator,
     rows::{Query, Range, Row},
-    step::{Output, Step},
+    step::Step,
     survey::{Scope, Survey},
 };
 
@@ -150,9 +150,9 @@ fn report_of(plan: &Plan, cache: &Cache, room: usize) -> Report {
         return bulky(bytes);
     }
     let Some(outputs) = plan.read(Timestamp(u64::MAX), cache) else { return Report::Lost };
-    match outputs.iter().map(Output::size).sum() {
+    match outputs.size() {
         bytes if bytes > room => bulky(bytes),
-        _ => Report::Outputs(outputs),
+        _ => Report::Outputs(outputs.into_reply()),
     }
 }
 

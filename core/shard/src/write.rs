@@ -316,8 +316,8 @@ impl Leader {
                 let delegated = delegation::delegated_counters(&plan, &requests);
                 self.log_intent(from, contender, participant, plan, requests, clock);
                 self.join_delegations(contender.anchor, delegated, &mut trial.outputs, clock);
-                self.count_reply(trial.outputs.iter().map(Output::size).sum());
-                let done = Done { at: clock.reading(), outputs: trial.outputs };
+                self.count_reply(trial.outputs.size());
+                let done = Done { at: clock.reading(), outputs: trial.outputs.into_reply() };
                 ToCoordinator::Prepared {
                     attempt,
                     result: Ok(done),
@@ -356,7 +356,7 @@ impl Leader {
         requests: &[LockRequest],
         clock: &mut Clock,
     ) -> Result<Done, Refusal> {
-        let mut own = std::mem::take(&mut trial.outputs).into_iter();
+        let mut own = std::mem::take(&mut trial.outputs).into_reply().into_iter();
         let gaps = std::mem::take(&mut decide.outputs).into_iter();
         let mut outputs: Vec<_> = gaps.filter_map(|known| known.or_else(|| own.next())).collect();
         let Some(delegated) = self.delegated_sums.evaluate(&mut outputs) else {

@@ -22,10 +22,12 @@ pub struct Escrow {
     /// The steps that set those bounds.
     too_low: Option<Fault>,
     too_high: Option<Fault>,
+    /// Whether any of the steps returns the counter's value.
+    pub returns_value: bool,
 }
 
 /// What all the attempts that are pending on one counter come to.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Pool {
     /// The sums of the debits and of the credits.
     falls: i128,
@@ -36,7 +38,7 @@ pub struct Pool {
 }
 
 /// How many attempts set each limit. The limits of a 64-bit integer bind everybody, and are left out.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq)]
 struct Limits(BTreeMap<i128, u32>);
 
 impl Limits {
@@ -100,8 +102,16 @@ pub enum Verdict {
 impl Escrow {
     /// None unless all of the steps are operations on a counter.
     pub fn of<'a>(steps: impl Iterator<Item = &'a Step>) -> Option<Escrow> {
-        let mut escrow = Escrow { amount: 0, least: MIN, most: MAX, too_low: None, too_high: None };
+        let mut escrow = Escrow {
+            amount: 0,
+            least: MIN,
+            most: MAX,
+            too_low: None,
+            too_high: None,
+            returns_value: false,
+        };
         for step in steps {
+            escrow.returns_value |= step.answered && !step.is_condition();
             let (least, most, reason) = match step.is_counter_operation().then_some(&step.op)? {
                 Op::Get { .. } => continue,
                 Op::Add { amount, .. } => {

@@ -34,6 +34,15 @@ pub struct Delegation {
     pub anchor: Slot,
     /// The counter's value when the first of them was granted it.
     pub base: i64,
+    /// What the members that have committed and been resolved here have added since.
+    pub resolved: i64,
+}
+
+impl Delegation {
+    /// What the counter holds now, since only members can change it.
+    pub fn value(&self) -> i64 {
+        self.base.wrapping_add(self.resolved)
+    }
 }
 
 /// The state of one key or field that is held or waited for.
@@ -110,6 +119,11 @@ impl Lock {
 
     pub(super) fn delegate(&mut self, delegation: Delegation) {
         (self.delegation, self.has_new_delegation) = (Some(delegation), true);
+    }
+
+    pub(super) fn note_resolved(&mut self, amount: i64) {
+        let delegation = self.delegation.as_mut().expect("a member has a delegation");
+        delegation.resolved = delegation.resolved.wrapping_add(amount);
     }
 
     fn holders_in_the_way(

@@ -2,8 +2,12 @@
 //!
 //! Fields are stored by a hash of their names, so in the order given each would be a cache miss, in
 //! the leader's tree and again in the engine. Steps of one kind on different fields commute.
+//!
+//! A step therefore has two places: one in the request and one in the plan. Outputs leave a plan
+//! only as [`RequestOutputs`], which nothing but a [`RequestIndex`] can index, and only this module
+//! can make one of those. So a count of the plan's steps cannot be used to find an output.
 
-use std::mem::discriminant;
+use std::{mem::discriminant, ops};
 
 use tallyport_model::{
     Threshold,
@@ -15,8 +19,45 @@ use super::{MAX_STEPS, need::Need};
 /// A command with fewer fields than this is left as it is.
 const MANY_FIELDS: Threshold = Threshold::new(256, 3);
 
-/// For each output in the order in which the steps run, its place in the reply.
-pub struct Order(Vec<u32>);
+/// An answered step's place among those of its request, in the order in which they were sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RequestIndex(u32);
+
+/// An answered step's place among those of its plan, in the order in which they run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct PlanIndex(pub u32);
+
+/// The outputs of a request's answered steps, in the order in which those were sent.
+#[derive(Default)]
+pub struct RequestOutputs(Vec<Output>);
+
+impl RequestOutputs {
+    /// How many bytes of values they return.
+    pub fn size(&self) -> usize {
+        self.0.iter().map(Output::size).sum()
+    }
+
+    pub fn into_reply(self) -> Vec<Output> {
+        self.0
+    }
+}
+
+impl ops::Index<RequestIndex> for RequestOutputs {
+    type Output = Output;
+
+    fn index(&self, index: RequestIndex) -> &Output {
+        &self.0[index.0 as usize]
+    }
+}
+
+impl ops::IndexMut<RequestIndex> for RequestOutputs {
+    fn index_mut(&mut self, index: RequestIndex) -> &mut Output {
+        &mut self.0[index.0 as usize]
+    }
+}
+
+/// Maps each [`PlanIndex`] to its [`RequestIndex`]. A plan that has none runs its steps as they came.
+pub(super) struct Order(Vec<RequestIndex>);
 
 impl Order {
     /// Sorts the steps, if there are enough of them.
@@ -40,18 +81,27 @@ impl Order {
             }
         }
         let outputs = numbered.iter().filter(|(_, step)| step.answered);
-        let order = Order(outputs.map(|(number, _)| number - 1).collect());
+        let order = Order(outputs.map(|(number, _)| RequestIndex(number - 1)).collect());
         // Copying puts what the steps point to in their new order too, for the passes that follow.
         *steps = numbered.iter().map(|(_, step)| step.clone()).collect();
         order
     }
 
-    /// Puts the outputs of all the steps in the order in which the steps came.
-    pub fn restore(&self, outputs: &mut Vec<Output>) {
-        let sorted = std::mem::replace(outputs, vec![Output::Nil; self.0.len()]);
-        for (output, &place) in sorted.into_iter().zip(&self.0) {
-            outputs[place as usize] = output;
+    #[inline]
+    pub fn request_index(order: Option<&Order>, index: PlanIndex) -> RequestIndex {
+        order.map_or(RequestIndex(index.0), |order| order.0[index.0 as usize])
+    }
+
+    /// Puts the outputs of all the answered steps back in the order of the request.
+    #[inline]
+    pub fn restore(order: Option<&Order>, as_run: Vec<Output>) -> RequestOutputs {
+        let Some(order) = order else { return RequestOutputs(as_run) };
+        assert_eq!(as_run.len(), order.0.len(), "every answered step has an output");
+        let mut outputs = RequestOutputs(vec![Output::Nil; as_run.len()]);
+        for (output, &index) in as_run.into_iter().zip(&order.0) {
+            outputs[index] = output;
         }
+        outputs
     }
 }
 

@@ -1,8 +1,15 @@
 //! Transactions that read back a counter on a participant share it, if they have the same anchor.
 
-use tallyport_model::request::Ticket;
+use tallyport_model::{
+    Timestamp,
+    request::{Request, Ticket},
+    step::Step,
+};
 
-use crate::rig::{Kind::*, Pending, Rig, WAITING};
+use crate::{
+    rig::{Kind::*, Pending, Rig, WAITING},
+    script,
+};
 
 /// Its anchor is `c`. It returns a serial number from each of two shards.
 const PAIR: &str = "ADD c 1, GET c, ADD b 1, GET b";
@@ -142,4 +149,53 @@ fn a_member_that_waits_at_its_anchor_for_an_older_attempt_gives_way_to_it() {
     assert_eq!([rig.answer(older), rig.answer(member)], [WAITING; 2]);
     rig.pass(100);
     assert_eq!([rig.answer(older), rig.outputs(member)], ["ok", "6"]);
+}
+
+/// The write that a line spells, with each of its steps changed.
+fn write_with(line: &str, change: impl Fn(&mut Step)) -> Request {
+    let Request::Write { mut steps, label } = script::request(line, Timestamp(0)) else {
+        panic!("{line:?} is no write");
+    };
+    steps.iter_mut().for_each(change);
+    Request::Write { steps, label }
+}
+
+/// A pipeline's commands share one position, so a long run of them on one hash is sorted by field.
+#[test]
+fn a_member_whose_steps_are_sorted_has_the_right_outputs_corrected() {
+    let mut rig = with_fixed_anchors();
+    assert_eq!(rig.run("SET bag.serial 0, SET bag.name ann, SET bag.guild red"), "ok");
+    let reads = ", GET bag.name, GET bag.serial, GET bag.guild".repeat(100);
+    let line = format!("ADD c 1, GET c, ADD bag.serial 1, GET bag.serial{reads}");
+    let holder = rig.prepare("SET a2 1, SET bag.serial 0");
+    let members = [(); 2].map(|()| rig.submit(write_with(&line, |step| step.position = 1)));
+    assert_eq!(rig.decide(&holder), "ok");
+    let expected = [1, 2].map(|n| format!("1{n} {n}{}", format!(" ann {n} red").repeat(100)));
+    assert_eq!(sorted_outputs(&mut rig, members.into_iter()), expected);
+}
+
+#[test]
+fn steps_that_return_nothing_join_no_delegation() {
+    let mut rig = with_fixed_anchors();
+    let holder = rig.prepare("SET a2 1, SET b 10");
+    let line = "ADD b 1, GET b, SET d a-value-long-enough-to-make-this-the-anchor";
+    let silent = rig.submit(write_with(line, |step| step.answered = false));
+    let member = rig.send(line);
+    assert_eq!([rig.decide(&holder), rig.wait(silent), rig.wait(member)], ["ok"; 3]);
+    assert_eq!(rig.outputs(member), "12");
+}
+
+#[test]
+fn a_guard_check_whose_steps_are_sorted_hides_the_right_outputs() {
+    let mut rig = Rig::new();
+    let holder = rig.prepare("SET a2 1, SET c 1");
+    rig.delay(Resolve);
+    assert_eq!(rig.run("SET a 1, SET d.0 1"), "ok");
+    let others: String = (1..300).map(|field| format!(", IF d.{field} GE 0")).collect();
+    let line = format!("IF d.0 GE 1{others}, SET c 2");
+    let waiter = rig.submit(write_with(&line, |step| step.position = 1));
+    rig.pass(50);
+    assert_eq!((&*rig.answer(waiter), rig.sent(Read) > 0), (WAITING, true));
+    rig.allow(Resolve);
+    assert_eq!([rig.decide(&holder), rig.wait(waiter)], ["ok", "ok"]);
 }
