@@ -6,6 +6,7 @@
 mod attempt;
 mod blob;
 pub mod codec;
+pub mod consistency;
 pub mod disk;
 mod envelope;
 pub mod event;

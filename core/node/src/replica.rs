@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
     Address, GroupId, Instant, Message, NodeId, Place, ReplicaId,
+    consistency::Consistency,
     disk::{DiskCondition, DiskEvent, DiskUsage, Done},
     placement::{Assignment, Leading, StallCause},
     probe,
@@ -365,6 +366,11 @@ impl Replica {
             Step::Evaluate if self.office.is_loading() => StallCause::EngineRead,
             Step::Evaluate => StallCause::Unknown,
         }
+    }
+
+    pub fn verify(&self, now: Instant) -> Consistency {
+        let Some(leader) = self.office.leader() else { return Ok(()) };
+        leader.verify(now).map_err(|fault| format!("the leader of {:?}: {fault}", self.group))
     }
 
     pub fn state(&self, now: Instant) -> ReplicaState {

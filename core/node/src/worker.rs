@@ -5,6 +5,7 @@ use std::{time::Duration, vec::Drain};
 use tallyport_model::{
     Envelope, GroupId, Instant, Message, NodeId, Place, Timestamp,
     codec::Malformed,
+    consistency::Consistency,
     disk::{DiskEvent, Done, Recovered},
     health::PacketCount,
     placement,
@@ -211,6 +212,11 @@ impl Worker {
     pub fn clock(&self, now: Instant) -> Timestamp {
         let post = &self.around.post;
         post.clock.reading() + (now - post.now())
+    }
+
+    /// Checks the consistency of the worker's state, just after a turn. It is too slow for a server.
+    pub fn verify(&self) -> Consistency {
+        self.roster.iter().try_for_each(|replica| replica.verify(self.around.post.now()))
     }
 
     pub fn report(&self) -> Report {

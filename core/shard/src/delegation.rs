@@ -16,8 +16,11 @@
 use std::collections::VecDeque;
 
 use tallyport_model::{
-    Clock, HashMap, Instant, Slot, Timestamp, integer, probe,
+    Clock, HashMap, Instant, Slot, Timestamp,
+    consistency::Consistency,
+    integer, probe,
     step::{DelegatedValue, DelegationId, Output},
+    verify,
 };
 
 use crate::{
@@ -83,6 +86,16 @@ impl DelegatedSums {
     pub fn is_empty(&self) -> bool {
         self.sums.is_empty()
     }
+
+    /// Checks that each sum will be forgotten exactly once.
+    pub fn verify(&self) -> Consistency {
+        let are_kept = self.begun.iter().all(|(_, it)| self.sums.contains_key(it));
+        verify!(
+            are_kept && self.begun.len() == self.sums.len(),
+            "the delegated sums are mislisted"
+        );
+        Ok(())
+    }
 }
 
 // The participant's side.
@@ -124,6 +137,29 @@ impl Leader {
                 outputs[index] = Output::Delegated(Box::new(delegated));
             }
         }
+    }
+
+    /// Checks that the members of each delegation have its anchor, and that only they have changed
+    /// its counter.
+    pub(crate) fn verify_delegations(&self) -> Consistency {
+        for (attempt, intent) in &self.intents {
+            for LockRequest { lock, mode, .. } in &intent.requests {
+                let delegation = self.locks.get(lock).and_then(|it| it.delegation());
+                verify!(
+                    delegation.map(|it| it.anchor)
+                        == (*mode == Mode::Delegated).then_some(intent.anchor),
+                    "{attempt:?} holds {lock:?} in {mode:?}, under {delegation:?}"
+                );
+                // A field of a large hash may have left the cache.
+                if let Some((delegation, value)) = delegation.zip(self.counter(lock)) {
+                    verify!(
+                        value == delegation.value(),
+                        "{lock:?} is {value} under {delegation:?}"
+                    );
+                }
+            }
+        }
+        Ok(())
     }
 
     fn delegation_of(

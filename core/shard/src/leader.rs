@@ -7,9 +7,12 @@ use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, HashMap, Instant, TimeLeft, Timestamp,
     codec::{self, Malformed},
+    consistency::Consistency,
     protocol::{Attempt, ToCoordinator, ToShard},
     rows::{MAX_ENTRY_BYTES, Query, Row},
     succession::Briefing,
+    verify,
+    work::Work,
 };
 
 use crate::{
@@ -54,8 +57,8 @@ pub struct Leader {
     pub(crate) delegated_sums: DelegatedSums,
     /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
     pub(crate) unlogged_intents: VecDeque<(u64, Attempt, Timestamp)>,
-    /// Jobs whose grace towards younger holders ends then.
-    pub(crate) wounds_due: VecDeque<(Instant, Attempt)>,
+    /// Jobs whose coordinators are to be told then, if they are still waiting for a lock.
+    pub(crate) wait_notices_due: VecDeque<(Instant, Attempt)>,
     /// Readers whose intents are to be looked up then, if they are still waiting.
     pub(crate) lookups_due: VecDeque<(Instant, Attempt)>,
     /// Committed intents whose writes wait for room in a log entry. Each is here at most once.
@@ -103,6 +106,7 @@ impl Leader {
         clock.observe(ledger.start());
         let mut leader = Leader {
             delegated_sums: DelegatedSums::new(ledger.marks().highest_commit),
+            locks: LockTable::new(&tuning),
             tuning,
             cache,
             ledger,
@@ -116,10 +120,9 @@ impl Leader {
             visits: Slab::new(),
             restoration,
             archivist: Archivist::new(now),
-            locks: LockTable::default(),
             large_edits: Vec::new(),
             unlogged_intents: VecDeque::new(),
-            wounds_due: VecDeque::new(),
+            wait_notices_due: VecDeque::new(),
             lookups_due: VecDeque::new(),
             postponed: VecDeque::new(),
             serial: seed >> 1,
@@ -243,8 +246,9 @@ impl Leader {
 
     pub fn tick(&mut self, clock: &mut Clock) {
         let now = clock.now();
-        while let Some((_, attempt)) = self.wounds_due.pop_front_if(|(due, _)| *due <= now) {
-            self.end_grace(attempt, now);
+        self.wound_younger_holders(now);
+        while let Some((_, attempt)) = self.wait_notices_due.pop_front_if(|(due, _)| *due <= now) {
+            self.send_wait_notice(attempt);
         }
         while let Some((_, call)) = self.lookups_due.pop_front_if(|(due, _)| *due <= now) {
             self.look_up_for_reader(call, clock);
@@ -291,7 +295,8 @@ impl Leader {
             calendar,
             self.archivist.deadline(),
             self.batch_due,
-            due(&self.wounds_due),
+            self.locks.next_wound_due(),
+            due(&self.wait_notices_due),
             due(&self.lookups_due),
         ];
         let first = dues.iter().fold(never, |first, due| first.min(due.unwrap_or(never)));
@@ -368,6 +373,26 @@ impl Leader {
             cached_bytes: self.cache.bytes(),
             counters: self.counters,
         }
+    }
+
+    /// Checks that the lock table, the delegations and the ledger are consistent, in themselves and
+    /// with each other. A [`Leader::tick`] that was due before `now` must have been made.
+    pub fn verify(&self, now: Instant) -> Consistency {
+        Work::EntryVisited.count_many(self.intents.len() + self.jobs.len() + self.ledger.len());
+        let held = self.intents.values().flat_map(|intent| {
+            intent.requests.iter().map(move |request| (&intent.holder, request))
+        });
+        self.locks.verify(held, self.jobs.values().flat_map(Job::queued_requests), now)?;
+        self.verify_delegations()?;
+        self.delegated_sums.verify()?;
+        for (attempt, job) in &self.jobs {
+            verify!(job.will_be_woken(), "nothing will wake the job of {attempt:?}");
+            verify!(!self.intents.contains_key(attempt), "{attempt:?} both waits and holds");
+        }
+        for attempt in self.intents.keys() {
+            verify!(!self.ledger.has_resolved(*attempt), "{attempt:?} is resolved and still holds");
+        }
+        self.ledger.verify()
     }
 
     pub(crate) fn unlogged_bytes(&self) -> usize {

@@ -16,11 +16,13 @@ use smallvec::SmallVec;
 use tallyport_model::{
     Blob, HashMap, HashSet, Instant, Slot, Timestamp,
     codec::{self, Malformed},
+    consistency::Consistency,
     probe,
     protocol::{Attempt, Commit, Done, Refusal, ToShard},
     request::{Outcome, Receipt},
     rows::Change,
     step::Output,
+    verify,
 };
 
 use crate::{
@@ -380,5 +382,49 @@ impl Ledger {
         }
         page.resolved.iter().for_each(|attempt| _ = self.resolved.remove(attempt));
         page
+    }
+}
+
+// Consistency.
+impl Ledger {
+    /// Checks the indexes and the counts against the pages.
+    pub fn verify(&self) -> Consistency {
+        let (mut records, mut resolved, mut output_bytes, mut unripe) = (0, 0, 0, 0);
+        for (&number, page) in &self.pages {
+            self.verify_page(number, page).map_err(|fault| format!("page {number}: {fault}"))?;
+            records += page.decided.len();
+            resolved += page.resolved.len();
+            output_bytes += page.decided.iter().map(|it| it.record.output_bytes()).sum::<usize>();
+            unripe += usize::from(!page.ripe && number != self.open_page);
+        }
+        verify!(records == self.records.len(), "a record is on no page");
+        verify!(resolved == self.resolved.len(), "a resolved attempt is on no page");
+        verify!(output_bytes == self.output_bytes, "the records' outputs are miscounted");
+        verify!(unripe == self.ripening.len(), "a page will never be collected");
+        let is_logged = self.lines.is_empty();
+        verify!(is_logged != self.pages.contains_key(&self.open_page), "the open page has no row");
+        verify!(self.marks.floor >= self.logged_marks.floor, "the floor has fallen");
+        Ok(())
+    }
+
+    fn verify_page(&self, number: u64, page: &Page) -> Consistency {
+        for (place, Filed { attempt, record, .. }) in page.decided.iter().enumerate() {
+            let position = self.records.get(attempt).map(|it| (it.page, it.place));
+            verify!(position == Some((number, place)), "{attempt:?} cannot be found");
+            let Ok(done) = &record.result else { continue };
+            verify!(
+                done.at <= self.marks.highest_commit,
+                "{attempt:?} is above the highest commit"
+            );
+            let is_relative = |output: &Output| matches!(output, Output::Delegated(_));
+            verify!(!done.outputs.iter().any(is_relative), "{attempt:?} has an unfinished output");
+        }
+        verify!(page.resolved.iter().all(|it| self.has_resolved(*it)), "an attempt is forgotten");
+        // An earlier leader had every acknowledgement for the pages before the mark.
+        let unresolved = page.decided.iter().filter(|it| !it.record.unresolved.is_empty()).count();
+        let owing = if number < self.marks.first_owing { 0 } else { unresolved };
+        verify!(page.owing == owing, "it counts {} unresolved commits of {owing}", page.owing);
+        verify!(!page.ripe || owing > 0, "it is finished and was not collected");
+        Ok(())
     }
 }

@@ -111,7 +111,7 @@ pub struct Tuning {
     /// How long a write waits for a lock before its coordinator is told, and before it wounds the
     /// younger holders. Every deadlock lasts this long.
     pub wound_grace: Duration,
-    /// For how long a delegation takes new members, and for how long they are safe from wounds.
+    /// For how long from its start a delegation takes new members, and they are safe from wounds.
     pub delegation_interval: Duration,
     pub delegation_grace: Duration,
     /// How long a reader hopes for a Resolve before the status record is looked up.

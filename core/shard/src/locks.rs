@@ -9,6 +9,11 @@
 //! because it is done in an instant and delays none of them. And when a lock is granted, everybody
 //! who is waiting for it in the same mode joins in, as in a phase-fair reader-writer lock.
 //!
+//! Deadlock is avoided by wound-wait. Whenever a lock gains a holder or a waiter, the table sets a
+//! timer on it, and when that is due every holder that is younger than a waiter with which it
+//! conflicts is [to be wounded](LockTable::take_holders_to_wound). That does not depend on how the
+//! holder got past the waiter, nor on which of its locks the waiter sleeps on.
+//!
 //! No operation here looks at more than a few holders or waiters, unless it ends the wait of each
 //! one that it looks at. A key with thousands of them therefore costs no more for each request than
 //! a key with ten.
@@ -18,6 +23,9 @@ mod heat;
 mod lock;
 mod mode;
 mod small_set;
+mod verify;
+
+use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{Blob, HashMap, Instant, Slot, Timestamp, protocol::Attempt, step::Fault};
 
@@ -27,7 +35,7 @@ pub use self::{
     lock::{Delegation, Lock},
     mode::Mode,
 };
-use crate::cache::KeyId;
+use crate::{Tuning, cache::KeyId};
 
 /// What a lock protects: a whole key, or one field of a hash.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,8 +57,8 @@ pub struct LockRequest {
     pub mode: Mode,
     /// The amount and the bounds, if its steps are all operations on a counter.
     pub escrow: Option<Escrow>,
-    /// Set once its guards have been found to depend on how pending adds end. Younger adds must
-    /// then queue behind it, so that the counter's range can narrow.
+    /// Set once it has been found to depend on how pending adds end. Younger adds must then queue
+    /// behind it, so that the counter's range can narrow.
     pub needs_exact_value: bool,
 }
 
@@ -89,7 +97,8 @@ pub enum LockResult {
     Granted,
     /// It conflicts with a holder or with an older waiter.
     Waits,
-    /// It waits because its guards depend on how pending adds end.
+    /// It waits because its guards, or whether there is a counter at all, depend on how pending adds
+    /// end.
     Uncertain,
     /// It could share the counter, but too many do already.
     Crowded,
@@ -128,6 +137,8 @@ impl LockWaiter {
 pub struct LockHolder {
     pub owner: Owner,
     pub status: HolderStatus,
+    /// Whether an earlier leader granted its locks.
+    pub is_inherited: bool,
     /// The attempt will commit above this timestamp, if at all. It is unset until the intent's
     /// `Prepared` leaves, and until then the intent is in no reader's way.
     pub commits_above: Option<Timestamp>,
@@ -144,14 +155,32 @@ pub enum HolderStatus {
 }
 
 /// Every lock that is held or waited for. The keys are pinned by the plans that asked for them.
-#[derive(Default)]
 pub struct LockTable {
     locks: HashMap<LockId, Box<Lock>>,
     /// The locks whose waiters may be able to go on. Each is here at most once.
     to_wake: Vec<LockId>,
+    /// The locks' wound timers. An entry that differs from its lock's `wound_due` is obsolete.
+    wound_timers: BTreeSet<(Instant, LockId)>,
+    grace: Grace,
+}
+
+/// How long holders are safe from wounds. See [`Tuning::wound_grace`].
+#[derive(Clone, Copy)]
+struct Grace {
+    ordinary: Duration,
+    delegated: Duration,
 }
 
 impl LockTable {
+    pub fn new(tuning: &Tuning) -> LockTable {
+        LockTable {
+            locks: HashMap::default(),
+            to_wake: Vec::new(),
+            wound_timers: BTreeSet::new(),
+            grace: Grace { ordinary: tuning.wound_grace, delegated: tuning.delegation_grace },
+        }
+    }
+
     pub fn get(&self, id: &LockId) -> Option<&Lock> {
         self.locks.get(id).map(|lock| &**lock)
     }
@@ -178,7 +207,7 @@ impl LockTable {
 
     pub fn grant(&mut self, holder: &LockHolder, requests: &[LockRequest], now: Instant) {
         for request in requests {
-            self.locks.entry(request.lock.clone()).or_default().add_holder(holder, request, now);
+            self.add_to(&request.lock, now, |lock| lock.add_holder(holder, request, now));
         }
     }
 
@@ -203,9 +232,9 @@ impl LockTable {
     }
 
     /// Makes younger requests yield to this one on all of its locks.
-    pub fn enqueue(&mut self, waiter: LockWaiter, requests: &[LockRequest]) {
+    pub fn enqueue(&mut self, waiter: LockWaiter, requests: &[LockRequest], now: Instant) {
         for request in requests {
-            self.locks.entry(request.lock.clone()).or_default().enqueue(waiter, request);
+            self.add_to(&request.lock, now, |lock| lock.enqueue(waiter, request));
         }
     }
 
@@ -229,11 +258,30 @@ impl LockTable {
         }
     }
 
-    /// Whether this holder is part of a delegation for which an older request is waiting.
-    pub fn delegation_blocks_older(&self, holder: &LockHolder, requests: &[LockRequest]) -> bool {
-        let delegated = requests.iter().filter(|request| request.mode == Mode::Delegated);
-        let mut oldest = delegated.filter_map(|request| self.get(&request.lock)?.oldest_waiter());
-        oldest.any(|waiter| waiter.priority <= holder.owner.priority)
+    /// When [`LockTable::take_holders_to_wound`] may next have any to give.
+    pub fn next_wound_due(&self) -> Option<Instant> {
+        self.wound_timers.first().map(|(due, _)| *due)
+    }
+
+    /// The holders whose grace is over, and that are in the way of an older waiter. One may be given
+    /// more than once.
+    pub fn take_holders_to_wound(&mut self, now: Instant) -> Vec<Attempt> {
+        let mut victims = Vec::new();
+        while self.next_wound_due().is_some_and(|due| due <= now) {
+            let (due, id) = self.wound_timers.pop_first().expect("it was just found");
+            let Some(lock) = self.locks.get_mut(&id).filter(|it| it.wound_due == Some(due)) else {
+                continue;
+            };
+            lock.wound_due = None;
+            // A delegation may have begun since the timer was set.
+            if lock.is_in_delegation_grace(now, self.grace.delegated) {
+                let due = lock.set_wound_timer(now, self.grace.delegated);
+                self.wound_timers.extend(due.map(|due| (due, id)));
+            } else {
+                victims.extend(lock.holders_to_wound());
+            }
+        }
+        victims
     }
 
     /// Forgets a reader that has given up. The lock may have let it go already.
@@ -266,6 +314,16 @@ impl LockTable {
 
     pub fn is_empty(&self) -> bool {
         self.locks.is_empty()
+    }
+
+    /// The only way in which a lock gains a holder or a waiter, so that none escapes wound-wait.
+    #[inline]
+    fn add_to(&mut self, id: &LockId, now: Instant, add: impl FnOnce(&mut Lock)) {
+        let lock = self.locks.entry(id.clone()).or_default();
+        add(lock);
+        if let Some(due) = lock.set_wound_timer(now + self.grace.ordinary, self.grace.delegated) {
+            self.wound_timers.insert((due, id.clone()));
+        }
     }
 
     fn change(&mut self, id: &LockId, change: impl FnOnce(&mut Lock)) {

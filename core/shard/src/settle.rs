@@ -132,12 +132,14 @@ impl Leader {
         logged_in: u64,
     ) -> &mut Intent {
         let (attempt, priority) = (contender.attempt, contender.priority());
-        let commits_above = (logged_in == 0).then_some(Timestamp(0));
+        let is_inherited = logged_in == 0;
+        let commits_above = is_inherited.then_some(Timestamp(0));
         let owner = Owner { priority, attempt };
-        let holder = LockHolder { owner, status: HolderStatus::Running, commits_above };
+        let holder =
+            LockHolder { owner, status: HolderStatus::Running, is_inherited, commits_above };
         self.locks.grant(&holder, &requests, arrived);
         // An inherited intent has already stood through an election.
-        let suspect_at = arrived + self.tuning.suspicion / if logged_in == 0 { 4 } else { 1 };
+        let suspect_at = arrived + self.tuning.suspicion / if is_inherited { 4 } else { 1 };
         let intent = Intent {
             anchor: contender.anchor,
             participant,
@@ -375,7 +377,7 @@ impl Leader {
     /// Pushes the attempts that have stood too long, whether or not anyone wants their keys.
     pub(crate) fn sweep_intents(&mut self, clock: &Clock) {
         let now = clock.now();
-        let (mut overdue, mut awaited, mut to_wound) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut overdue, mut awaited) = (Vec::new(), Vec::new());
         for (&attempt, intent) in &mut self.intents {
             let is_stuck = intent.pushed.is_some_and(|(first, _)| first + self.tuning.stuck <= now);
             if is_stuck && intent.holder.status != HolderStatus::Stuck {
@@ -388,11 +390,6 @@ impl Leader {
                 let harmless = locks.all(|lock| lock.queue_length() == 0);
                 overdue.push((last_push, harmless, attempt));
             }
-            if intent.arrived + self.tuning.delegation_grace <= now
-                && self.locks.delegation_blocks_older(&intent.holder, &intent.requests)
-            {
-                to_wound.push(attempt);
-            }
             if intent.lookup.is_some() {
                 awaited.push(attempt);
             }
@@ -402,9 +399,6 @@ impl Leader {
         for (.., attempt) in overdue.into_iter().take(self.tuning.cleanup_budget) {
             probe::reached("an overdue intent is pushed");
             self.push(attempt, now);
-        }
-        for attempt in to_wound {
-            self.wound(attempt, now);
         }
         for attempt in awaited {
             self.look_up(attempt, clock);

@@ -46,8 +46,6 @@ pub struct Job {
     is_queued: bool,
     /// The one of `requests` whose lock will wake it.
     sleeps_on: Option<usize>,
-    /// Whether its grace towards younger holders is over.
-    wounds: bool,
 }
 
 enum Task {
@@ -78,7 +76,6 @@ impl Job {
             loads: 0,
             is_queued: false,
             sleeps_on: None,
-            wounds: false,
         }
     }
 
@@ -91,6 +88,17 @@ impl Job {
     fn may_add_data(&self) -> bool {
         matches!(self.task, Task::Seal(None))
             || self.plan.steps.iter().any(|step| step.op.may_add_data())
+    }
+
+    /// The requests with which it is queued, each with whether it sleeps on that one.
+    pub fn queued_requests(&self) -> impl Iterator<Item = (LockWaiter, &LockRequest, bool)> {
+        let queued = self.requests.iter().enumerate().filter(|_| self.is_queued);
+        queued.map(|(place, request)| (self.waiter(), request, self.sleeps_on == Some(place)))
+    }
+
+    /// Whether a lock or a load will wake it.
+    pub fn will_be_woken(&self) -> bool {
+        self.sleeps_on.is_some() || self.loads > 0
     }
 
     fn waiter(&self) -> LockWaiter {
@@ -272,7 +280,7 @@ impl Leader {
             self.jobs.insert(job.attempt, job);
             return;
         }
-        self.choose_locks(&mut job);
+        self.choose_locks(&mut job, clock.now());
         if let Some(refusal) = self.repeat_receipt(&job.plan) {
             return self.refuse(job, refusal, clock);
         }

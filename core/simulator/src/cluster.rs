@@ -29,7 +29,7 @@ use crate::{
     history::History,
     machine::{LocalClock, Machine, Process, Thread},
     network::{Kind, Network},
-    promise::{Verdict, ensure},
+    promise::{Promise, Verdict, ensure},
     setup::Setup,
     trace::{Trace, say},
 };
@@ -218,6 +218,7 @@ impl Cluster {
                 unsent: None,
                 restless_turns: 0,
                 cpu_time: Duration::ZERO,
+                unverified_turns: 0,
             }
         };
         machine.process = Some(Process {
@@ -422,7 +423,9 @@ impl Cluster {
             *restless_turns = if is_restless { *restless_turns + 1 } else { 0 };
             ensure!(*restless_turns < MAX_RESTLESS_TURNS, Recovers, "a worker on m{index} spins");
             (thread.stuck_until, thread.next_turn) = (self.now + length, self.now + length);
-            return Ok(());
+            return thread
+                .verify()
+                .map_err(|it| Promise::Consistent.broken(format!("m{index}: {it}")));
         };
         let deadline = thread.worker.deadline().map_or(Time::NEVER, |due| process.clock.when(due));
         thread.next_turn = (if had_input { self.now } else { deadline }).max(self.now + TURN);

@@ -8,8 +8,10 @@ use std::{
 
 use tallyport_model::{
     GroupId, Instant, NodeId, Place, Timestamp,
+    consistency::Consistency,
     disk::{DiskCondition, DiskEvent, Recovered},
     placement::ShardMap,
+    work::Work,
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 
@@ -20,6 +22,8 @@ use crate::{
 };
 
 pub const ANSWER_WITHIN: Duration = seconds(3);
+/// A worker with fewer intents, jobs and records than this is verified after every turn.
+const ENTRIES_VERIFIED_EACH_TURN: u64 = 512;
 
 pub struct Machine {
     pub node: NodeId,
@@ -63,11 +67,25 @@ pub struct Thread {
     pub restless_turns: u32,
     /// What all its turns have cost.
     pub cpu_time: Duration,
+    /// How many turns are to pass before its state is verified again.
+    pub unverified_turns: u64,
 }
 
 impl Thread {
     pub fn has_input(&self) -> bool {
         !self.inbox.is_empty() || !self.requests.is_empty()
+    }
+
+    /// Checks the worker's state after a turn. A very large state, as under overload, is checked
+    /// less often in proportion to its size, or the checks would take nearly all of a run's time.
+    pub fn verify(&mut self) -> Consistency {
+        if self.unverified_turns > 0 {
+            self.unverified_turns -= 1;
+            return Ok(());
+        }
+        let result = self.worker.verify();
+        self.unverified_turns = Work::EntryVisited.take() / ENTRIES_VERIFIED_EACH_TURN;
+        result
     }
 
     /// Gives the worker its inputs as the server's driver does: new requests last, and only while

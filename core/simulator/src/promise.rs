@@ -42,6 +42,9 @@ pub enum Promise {
     SlowNodeEvicted,
     /// No loop goes on for ever inside one turn.
     TurnsEnd,
+    /// After every turn, each worker's state is consistent. In particular, no waiter for a lock is
+    /// left behind a younger holder that it is not about to wound.
+    Consistent,
     /// No assertion fails.
     NoPanic,
 }

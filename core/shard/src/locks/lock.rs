@@ -6,16 +6,19 @@
 use std::{
     collections::BTreeSet,
     ops::Bound::{Excluded, Unbounded},
+    time::Duration,
 };
 
 use tallyport_model::{
-    Instant, Slot, Threshold, Timestamp, protocol::Attempt, step::DelegationId, work::Work,
+    Instant, Slot, Threshold, Timestamp, consistency::Consistency, protocol::Attempt,
+    step::DelegationId, verify, work::Work,
 };
 
 use super::{
     HolderStatus, LockHolder, LockRequest, LockResult, LockWaiter, Mode, Owner,
     escrow::{Pool, Verdict},
     small_set::SmallSet,
+    verify::Users,
 };
 use crate::Tuning;
 
@@ -77,6 +80,8 @@ pub struct Lock {
 
     /// Whether it is on the table's list of locks to wake.
     pub(super) is_to_wake: bool,
+    /// When its waiters are next to be compared with its holders.
+    pub(super) wound_due: Option<Instant>,
 }
 
 // Holders.
@@ -102,15 +107,41 @@ impl Lock {
 
     /// Whether a request in this mode would be waiting for an intent whose anchor does not answer.
     pub fn has_stuck_holder(&self, mode: Mode) -> bool {
-        self.holders_in_the_way(HolderStatus::Stuck, mode, Attempt::default()).next().is_some()
+        let mut modes = self.held_modes().filter(|&held| mode.interferes_with(held));
+        modes.any(|held| {
+            self.holders_from(HolderStatus::Stuck, held, Attempt::default()).next().is_some()
+        })
     }
 
-    /// The holders that an older request in this mode should wound, and that nobody has yet. The
-    /// members of a delegation are given longer, so they are left to the sweep.
-    pub fn holders_to_wound(&self, mode: Mode, priority: Attempt) -> impl Iterator<Item = Attempt> {
-        let is_delegated = self.delegation.is_some();
-        self.holders_in_the_way(HolderStatus::Running, mode, priority)
-            .take_while(move |_| !is_delegated)
+    /// The holders that conflict with an older waiter, and have not been wounded yet. Whatever is
+    /// younger than any waiter of a class is younger than the oldest, so only that one is looked at.
+    pub(super) fn holders_to_wound(&self) -> impl Iterator<Item = Attempt> {
+        oldest_of_each_class(&self.waiters).flat_map(move |((_, wanted), waiter)| {
+            let modes = self.held_modes().filter(move |&held| wanted.conflicts_with(held));
+            modes.flat_map(move |held| {
+                self.holders_from(HolderStatus::Running, held, waiter.priority)
+            })
+        })
+    }
+
+    /// If it has both holders and waiters, sees that they are compared at `earliest`, or as soon
+    /// after as the grace of a delegation allows. Returns the time if the timer was changed.
+    #[inline]
+    pub(super) fn set_wound_timer(
+        &mut self,
+        earliest: Instant,
+        delegation_grace: Duration,
+    ) -> Option<Instant> {
+        if self.waiters.is_empty() || !self.is_held() {
+            return None;
+        }
+        let is_spared = self.is_in_delegation_grace(earliest, delegation_grace);
+        let due = if is_spared { self.held_since + delegation_grace } else { earliest };
+        self.wound_due.is_none_or(|set| due < set).then(|| *self.wound_due.insert(due))
+    }
+
+    pub(super) fn is_in_delegation_grace(&self, now: Instant, grace: Duration) -> bool {
+        self.is_held_in(Mode::Delegated) && now < self.held_since + grace
     }
 
     pub fn delegation(&self) -> Option<&Delegation> {
@@ -118,6 +149,7 @@ impl Lock {
     }
 
     pub(super) fn delegate(&mut self, delegation: Delegation) {
+        assert!(self.delegation.is_none(), "a counter is delegated to one anchor at a time");
         (self.delegation, self.has_new_delegation) = (Some(delegation), true);
     }
 
@@ -126,17 +158,16 @@ impl Lock {
         delegation.resolved = delegation.resolved.wrapping_add(amount);
     }
 
-    fn holders_in_the_way(
+    /// The holders with this status and mode that are no older than `oldest`.
+    fn holders_from(
         &self,
         status: HolderStatus,
         mode: Mode,
         oldest: Attempt,
     ) -> impl Iterator<Item = Attempt> {
         let first = Owner { priority: oldest, attempt: Attempt::default() };
-        let modes = self.held_modes().filter(move |&held| mode.interferes_with(held));
-        let range =
-            move |held| self.holders.range((status, held, first)..=(status, held, LAST_OWNER));
-        modes.flat_map(range).map(|(_, _, owner)| owner.attempt)
+        let range = self.holders.range((status, mode, first)..=(status, mode, LAST_OWNER));
+        range.map(|(_, _, owner)| owner.attempt)
     }
 
     fn held_modes(&self) -> impl Iterator<Item = Mode> {
@@ -147,6 +178,8 @@ impl Lock {
         if !self.is_held() {
             self.held_since = now;
         }
+        let is_member = request.mode == Mode::Delegated;
+        assert!(is_member || self.delegation.is_none(), "only members hold a delegated counter");
         self.held[request.mode as usize] += 1;
         if let Some(escrow) = request.shared_escrow() {
             self.pool.add(escrow);
@@ -232,7 +265,7 @@ impl Lock {
         }
         let escrow = request.escrow.as_ref().expect("only modes on a counter come this far");
         match counter().map(|value| escrow.judge(value, &self.pool)) {
-            None => LockResult::Waits,
+            None => LockResult::Uncertain,
             Some(Verdict::Granted) if self.holders.len() >= tuning.max_sharers => {
                 LockResult::Crowded
             }
@@ -304,7 +337,8 @@ impl Lock {
     }
 
     pub(super) fn enqueue(&mut self, waiter: LockWaiter, request: &LockRequest) {
-        self.waiters.insert(entry(waiter, request));
+        let is_new = self.waiters.insert(entry(waiter, request));
+        assert!(is_new, "{waiter:?} joined one queue twice");
         self.exclusive_waiters += usize::from(waiter.holds && request.mode == Mode::Exclusive);
     }
 
@@ -404,5 +438,35 @@ impl Lock {
 
     pub(super) fn is_unused(&self) -> bool {
         self.holders.is_empty() && self.queue_length() == 0 && !self.is_to_wake
+    }
+}
+
+// Consistency.
+impl Lock {
+    /// Checks every index against those who should be in it.
+    pub(super) fn verify(&self, users: &Users) -> Consistency {
+        let mut expected = Lock::default();
+        for (holder, request) in &users.holders {
+            expected.add_holder(holder, request, self.held_since);
+        }
+        for &(waiter, request, is_asleep) in &users.waiters {
+            expected.enqueue(waiter, request);
+            if is_asleep {
+                expected.sleep(waiter, request);
+            }
+        }
+        verify!(self.holders.iter().eq(expected.holders.iter()), "its holders are not its intents");
+        verify!(self.held == expected.held, "it miscounts its holders");
+        verify!(self.pool == expected.pool, "its pool is not the sum of its pending adds");
+        verify!(self.writers.iter().eq(expected.writers.iter()), "it misplaces a pending write");
+        verify!(self.waiters == expected.waiters, "its waiters are not the jobs that want it");
+        verify!(self.exclusive_waiters == expected.exclusive_waiters, "it miscounts its waiters");
+        verify!(self.sleepers == expected.sleepers, "its sleepers are not the jobs that it wakes");
+        verify!(self.sleepers_by_anchor == expected.sleepers_by_anchor, "it misplaces a sleeper");
+        verify!(!self.is_unused(), "it is kept although nobody uses it");
+        let first_reader = self.readers.first().filter(|_| !self.is_to_wake);
+        let is_blocked = |&(position, _): &(Timestamp, Attempt)| self.blocks_reader(position);
+        verify!(first_reader.is_none_or(is_blocked), "a reader waits for no writer");
+        Ok(())
     }
 }

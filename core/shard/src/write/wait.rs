@@ -25,13 +25,13 @@ const CONTENDED_QUEUE: Threshold = Threshold::new(4, 1);
 pub(super) struct Conflict {
     /// The first that cannot be granted.
     first: usize,
-    /// Those whose guards depend on how pending adds end.
+    /// Those that depend on how pending adds end.
     uncertain: Vec<usize>,
 }
 
 impl Leader {
     /// Works out which locks the job needs, which depends on its keys as they are now.
-    pub(super) fn choose_locks(&mut self, job: &mut Job) {
+    pub(super) fn choose_locks(&mut self, job: &mut Job, now: Instant) {
         // A hash's expiry ends with its last field, so while it has one, writes to different fields
         // do not commute.
         let mut requests = job.plan.lock_requests(|key| self.cache[key].traits.expires.is_some());
@@ -47,7 +47,7 @@ impl Leader {
         if requests.len() != job.requests.len() || !pairs.all(|(a, b)| is_same(a, b)) {
             probe::reached("a waiting job comes to need other locks");
             self.locks.dequeue(job.waiter(), &job.requests);
-            self.locks.enqueue(job.waiter(), &requests);
+            self.locks.enqueue(job.waiter(), &requests, now);
             job.requests = requests;
         }
     }
@@ -98,25 +98,22 @@ impl Leader {
             if let Some(refusal) = self.reason_not_to_wait(&job) {
                 return self.refuse(job, refusal, clock);
             }
-            self.locks.enqueue(waiter, &job.requests);
+            self.locks.enqueue(waiter, &job.requests, now);
             job.is_queued = true;
             self.counters.conflicts += 1;
-            self.wounds_due.push_back((now + self.tuning.wound_grace, job.attempt));
+            self.wait_notices_due.push_back((now + self.tuning.wound_grace, job.attempt));
         }
         for place in conflict.uncertain {
             probe::reached("an add waits for others to end");
             if !job.requests[place].needs_exact_value {
                 self.locks.dequeue(waiter, &job.requests[place..=place]);
                 job.requests[place].needs_exact_value = true;
-                self.locks.enqueue(waiter, &job.requests[place..=place]);
+                self.locks.enqueue(waiter, &job.requests[place..=place], now);
             }
         }
         let request = &job.requests[conflict.first];
         self.locks.get_mut(&request.lock).expect("it is queued there").sleep(waiter, request);
         job.sleeps_on = Some(conflict.first);
-        if job.wounds {
-            self.wound_younger_holders(&job, now);
-        }
         self.jobs.insert(job.attempt, job);
     }
 
@@ -151,18 +148,15 @@ impl Leader {
         })
     }
 
-    /// The job has waited long enough for it to be worth telling others.
-    pub(crate) fn end_grace(&mut self, attempt: Attempt, now: Instant) {
-        let Some(mut job) = self.jobs.remove(&attempt) else { return };
-        job.wounds = true;
-        self.wound_younger_holders(&job, now);
+    /// The job has waited long enough for it to be worth telling its coordinator.
+    pub(crate) fn send_wait_notice(&mut self, attempt: Attempt) {
+        let Some(job) = self.jobs.get(&attempt) else { return };
         if !matches!(job.task, Task::Expire) {
             let request = job.sleeps_on.map(|place| &job.requests[place]);
             let contended = request.and_then(|it| self.contention(&it.lock, it.mode));
             let message = ToCoordinator::Waiting { call: attempt, contended };
             self.outbox.send(Effect::Reply { to: job.from, message });
         }
-        self.jobs.insert(attempt, job);
     }
 
     /// What to tell one that waits for a lock in this mode, if its queue is long enough to speak of.
@@ -176,15 +170,13 @@ impl Leader {
         })
     }
 
-    fn wound_younger_holders(&mut self, job: &Job, now: Instant) {
-        let locks = self.locks_held_against(job);
-        let victims = locks.flat_map(|(lock, it)| lock.holders_to_wound(it.mode, job.priority));
-        for victim in victims.collect::<Vec<_>>() {
+    pub(crate) fn wound_younger_holders(&mut self, now: Instant) {
+        for victim in self.locks.take_holders_to_wound(now) {
             self.wound(victim, now);
         }
     }
 
-    pub(crate) fn wound(&mut self, attempt: Attempt, now: Instant) {
+    fn wound(&mut self, attempt: Attempt, now: Instant) {
         Work::EntryVisited.count();
         let intent = self.intents.get_mut(&attempt).expect("a lock goes with its intent");
         if intent.holder.status != HolderStatus::Running {

@@ -128,6 +128,21 @@ fn a_deadlock_through_a_waiting_decide_ends_with_the_younger_giving_way() {
 }
 
 #[test]
+fn a_younger_attempt_that_joins_a_group_past_an_older_waiter_gives_way_to_it() {
+    let mut rig = Rig::tuned(|tuning| tuning.shard.hot = u32::MAX);
+    let holder = rig.prepare("SET a 1, SET b 0");
+    let first_adder = rig.send("SET a1 1, ADD b 1");
+    // This one takes `c` and waits for `b`. The joiner waits for both.
+    let older = rig.send("SET a2 1, SET b 5, SET c 5");
+    let joiner = rig.send("SET a3 1, ADD b 1, SET c 6");
+    rig.pass(10);
+    assert_eq!([rig.decide(&holder), rig.answer(first_adder)], ["ok", "ok"]);
+    rig.pass(5);
+    assert_eq!([rig.answer(older), rig.answer(joiner)], ["ok", "ok"]);
+    assert_eq!(rig.run("GET b, GET c"), "6 6");
+}
+
+#[test]
 fn a_false_guard_is_refused_at_once_whatever_else_is_locked() {
     // The guard is on the locked key's shard, on the anchor, and on another participant.
     for guard in ["IF b2 EQ 1", "IF a EQ 1", "IF c EQ 1"] {

@@ -118,6 +118,7 @@ impl Shard {
                 message => messages.push(message),
             }
         }
+        assert_eq!(self.leader.verify(now), Ok(()));
         busy
     }
 

@@ -1,0 +1,121 @@
+//! The lock table's check of its own consistency.
+//!
+//! It starts from the intents and the jobs, and not from the table's indexes, and it states each
+//! rule afresh, so that it does not share the mistakes of the code that it checks.
+
+use tallyport_model::{HashMap, Instant, consistency::Consistency, verify};
+
+use super::{
+    HolderStatus, Lock, LockHolder, LockId, LockRequest, LockTable, LockWaiter, Mode, Owner,
+};
+
+/// Those who should hold one lock, and those who should be waiting for it.
+#[derive(Default)]
+pub(super) struct Users<'a> {
+    pub holders: Vec<(&'a LockHolder, &'a LockRequest)>,
+    /// Each with whether it sleeps on this lock.
+    pub waiters: Vec<(LockWaiter, &'a LockRequest, bool)>,
+}
+
+impl LockTable {
+    /// Checks the table against every request that is held, and every request that is queued with
+    /// whether its job sleeps on it. Timers that were due before `now` must have been run.
+    pub fn verify<'a>(
+        &self,
+        held: impl Iterator<Item = (&'a LockHolder, &'a LockRequest)>,
+        queued: impl Iterator<Item = (LockWaiter, &'a LockRequest, bool)>,
+        now: Instant,
+    ) -> Consistency {
+        let mut users = HashMap::<&LockId, Users>::default();
+        held.for_each(|it| users.entry(&it.1.lock).or_default().holders.push(it));
+        queued.for_each(|it| users.entry(&it.1.lock).or_default().waiters.push(it));
+        for (id, lock) in &self.locks {
+            let users = users.remove(id).unwrap_or_default();
+            self.verify_lock(id, lock, &users, now).map_err(|fault| format!("{id:?}: {fault}"))?;
+        }
+        verify!(users.is_empty(), "{:?} are in use and not in the table", users.keys());
+        let to_wake = self.locks.values().filter(|lock| lock.is_to_wake).count();
+        verify!(to_wake == self.to_wake.len(), "the list of locks to wake is wrong");
+        Ok(())
+    }
+
+    fn verify_lock(&self, id: &LockId, lock: &Lock, users: &Users, now: Instant) -> Consistency {
+        lock.verify(users)?;
+        users.verify_holders_are_compatible()?;
+        if !lock.is_to_wake {
+            users.verify_sleepers_have_cause()?;
+        }
+        let Some((waiter, holder)) = users.find_unwounded() else { return Ok(()) };
+        let is_on_time = |due: Instant| {
+            // A delegation's grace runs from when its first member was granted the counter.
+            let is_spared =
+                lock.is_in_delegation_grace(Instant(due.0.saturating_sub(1)), self.grace.delegated);
+            now <= due && (due <= now + self.grace.ordinary || is_spared)
+        };
+        let timer = lock.wound_due.filter(|&due| self.wound_timers.contains(&(due, id.clone())));
+        verify!(
+            timer.is_some_and(is_on_time),
+            "{waiter:?} waits behind the younger {holder:?}, which it is not about to wound"
+        );
+        Ok(())
+    }
+}
+
+impl Users<'_> {
+    /// The modes that are held, each with its youngest holder that passes `chosen`.
+    fn youngest_holders(&self, chosen: impl Fn(&LockHolder) -> bool) -> Vec<(Mode, Owner)> {
+        let youngest = |mode| {
+            let holders =
+                self.holders.iter().filter(|(it, request)| request.mode == mode && chosen(it));
+            Some((mode, holders.map(|(holder, _)| holder.owner).max()?))
+        };
+        Mode::ALL.into_iter().filter_map(youngest).collect()
+    }
+
+    /// A new leader holds the counters of inherited members exclusively, so those may conflict.
+    fn verify_holders_are_compatible(&self) -> Consistency {
+        let granted = self.youngest_holders(|holder| !holder.is_inherited);
+        for (holder, request) in &self.holders {
+            for &(mode, other) in granted.iter().filter(|(_, other)| *other != holder.owner) {
+                let are_members = (mode, request.mode) == (Mode::Delegated, Mode::Delegated);
+                verify!(
+                    are_members || !mode.conflicts_with(request.mode),
+                    "{other:?} holds it in {mode:?} while {holder:?} holds it in {:?}",
+                    request.mode
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// A sleeper waits for a holder or an older waiter. Otherwise nothing would ever wake it.
+    fn verify_sleepers_have_cause(&self) -> Consistency {
+        let sleepers = self.waiters.iter().filter(|(.., is_asleep)| *is_asleep);
+        let Some((oldest, request, _)) = sleepers.min_by_key(|(waiter, ..)| waiter.owner) else {
+            return Ok(());
+        };
+        let conflicts = |other: Mode| request.queued_mode().conflicts_with(other);
+        let mut older = self.waiters.iter().filter(|(it, ..)| it.owner < oldest.owner);
+        verify!(
+            self.holders.iter().any(|(_, held)| conflicts(held.mode))
+                || older.any(|(_, wanted, _)| conflicts(wanted.queued_mode())),
+            "{oldest:?} sleeps, although nothing is in its way"
+        );
+        Ok(())
+    }
+
+    /// A waiter, and a younger holder that is in its way and has not been wounded.
+    fn find_unwounded(&self) -> Option<(Owner, Owner)> {
+        if self.waiters.is_empty() {
+            return None;
+        }
+        let running = self.youngest_holders(|holder| holder.status == HolderStatus::Running);
+        self.waiters.iter().find_map(|(waiter, request, _)| {
+            let is_in_the_way = |(mode, holder): &&(Mode, Owner)| {
+                request.queued_mode().conflicts_with(*mode)
+                    && waiter.owner.priority < holder.priority
+            };
+            running.iter().find(is_in_the_way).map(|(_, holder)| (waiter.owner, *holder))
+        })
+    }
+}
