@@ -436,6 +436,7 @@ impl Coordinator {
     /// Hands a call its reply, if there is one, and lets it do all that it can.
     fn drive(&mut self, place: usize, reply: Option<(GroupId, ToCoordinator)>, clock: &mut Clock) {
         let (task, world) = (&mut self.calls[place].task, &mut self.world);
+        let _activity = task.enter();
         let progress = reply.and_then(|(shard, reply)| task.receive(shard, reply, world, clock));
         self.proceed(place, progress, clock);
     }

@@ -2,6 +2,7 @@
 
 use tallyport_model::{
     Clock, GroupId, Instant,
+    activity::{self, Action, RequestName, Scope},
     protocol::{Attempt, ToCoordinator},
     request::{Answer, Request},
 };
@@ -121,6 +122,15 @@ impl Task {
     /// Whether [`Task::poll_while_queued`] could end it.
     pub fn has_conditions(&self) -> bool {
         matches!(self, Task::Write(write) if write.has_conditions())
+    }
+
+    /// Names this task's request in the log if the thread fails before the scope ends.
+    pub fn enter(&self) -> Scope {
+        let parts = self.parts().into_iter().flat_map(|parts| &parts.parts);
+        let steps = parts.map(|part| part.steps.len()).sum();
+        let id = if let Task::Write(write) = self { write.id() } else { None };
+        let name = RequestName { attempt: self.current(), id, steps, keys: None };
+        activity::enter_request(Action::Coordinate, name)
     }
 
     pub fn is_read(&self) -> bool {

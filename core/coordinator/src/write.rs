@@ -119,6 +119,11 @@ impl Write {
         }
     }
 
+    /// The client's ID for the transaction, if it gave one.
+    pub fn id(&self) -> Option<&[u8]> {
+        self.label.as_ref().map(|label| &*label.id)
+    }
+
     pub fn stage(&self) -> Stage {
         match self.phase {
             _ if self.unproven_failure.is_some() => Stage::Read,

@@ -3,6 +3,7 @@
 //! Nothing here does anything by itself. Start with [`request`] for what a client may ask, and
 //! [`protocol`] for how coordinators and shards settle it.
 
+pub mod activity;
 mod attempt;
 mod blob;
 pub mod codec;

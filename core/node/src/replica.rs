@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
     Address, GroupId, Instant, Message, NodeId, Place, ReplicaId,
+    activity::{self, Scope},
     consistency::Consistency,
     disk::{DiskCondition, DiskEvent, DiskUsage, Done},
     placement::{Assignment, Leading, StallCause},
@@ -70,6 +71,12 @@ impl Replica {
 
     pub fn leader(&self) -> Option<NodeId> {
         self.raft.leader().map(ReplicaId::node)
+    }
+
+    /// Names this replica in the log if the thread fails before the scope ends.
+    #[inline]
+    fn enter(&self) -> Scope {
+        activity::enter_replica(self.group, self.raft.committed())
     }
 
     fn has_won(&self) -> bool {
@@ -166,10 +173,12 @@ impl Replica {
     }
 
     pub fn replicate(&mut self, from: NodeId, message: replication::Message) {
+        let _activity = self.enter();
         self.raft.receive(from, message);
     }
 
     pub fn disk_done(&mut self, replica: ReplicaId, done: Done, around: &mut Surroundings) {
+        let _activity = self.enter();
         match done {
             done if replica == self.id() && self.is_for_inspector(&done) => {
                 self.continue_inspection(done, around);
@@ -185,6 +194,7 @@ impl Replica {
     }
 
     pub fn serve(&mut self, from: Address, mut message: ToShard, around: &mut Surroundings) {
+        let _activity = self.enter();
         // Replicas that cannot write at all cannot keep a leader either, so they speak for themselves.
         if self.raft.is_full()
             && matches!(message, ToShard::Hail | ToShard::Prepare { .. } | ToShard::Decide(_))
@@ -214,6 +224,7 @@ impl Replica {
 
     /// The start of a turn: runs timers, and acts on what has arrived.
     pub fn wake(&mut self, around: &mut Surroundings) {
+        let _activity = self.enter();
         let now = around.post.now();
         // An election comes first, so that a new leader is aimed before it moves any replica.
         self.relay_raft(around);
@@ -237,11 +248,13 @@ impl Replica {
     }
 
     pub fn relay(&mut self, around: &mut Surroundings, quick_load: &mut QuickLoad) {
+        let _activity = self.enter();
         self.office.relay(around, quick_load);
     }
 
     /// The end of a turn: makes one log entry and one confirmation round of all that it did.
     pub fn flush(&mut self, around: &mut Surroundings, quick_load: &mut QuickLoad) {
+        let _activity = self.enter();
         if !self.office.is_open() {
             return;
         }

@@ -8,7 +8,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use tallyport_model::{
-    Instant,
+    Instant, activity,
     request::{Answer, Request},
 };
 
@@ -422,6 +422,7 @@ fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
     }
     client.command = command.name;
     let arguments = words.skip(1);
+    let _activity = activity::enter_command(command.name, arguments.len());
     dispatch(client, command, arguments).or_else(|error| match command.run {
         Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if error == DEFERRED => {
             Errand::start(Block::of_one(compile, arguments), client)

@@ -305,7 +305,8 @@ impl Group {
         self.raft.store()
     }
 
-    pub(crate) fn committed(&self) -> u64 {
+    /// The index of the last entry that this replica knows to be committed.
+    pub fn committed(&self) -> u64 {
         self.raft.raft_log.committed
     }
 

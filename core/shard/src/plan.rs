@@ -10,7 +10,10 @@ use std::collections::BTreeMap;
 
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
-    Blob, HashSet, Threshold, Timestamp, codec,
+    Blob, HashSet, Threshold, Timestamp,
+    activity::{self, Action, RequestName, Scope},
+    codec,
+    protocol::Attempt,
     request::Receipt,
     step::{Fault, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step},
 };
@@ -133,6 +136,19 @@ impl Plan {
     pub fn finish(mut self, cache: &mut Cache) {
         self.stop_loading(cache);
         self.keys().for_each(|key| cache.unpin(key));
+    }
+
+    /// Names this plan's request in the log if the thread fails before the scope ends.
+    #[inline]
+    pub fn enter(&self, action: Action, attempt: Attempt, id: Option<&[u8]>) -> Scope {
+        let (steps, keys) = (self.steps.len(), Some(self.keys.len()));
+        activity::enter_request(action, RequestName { attempt: Some(attempt), id, steps, keys })
+    }
+
+    /// The client's ID for the request, if its receipt is on this shard.
+    #[inline]
+    pub fn id<'a>(&self, cache: &'a Cache) -> Option<&'a [u8]> {
+        self.receipt.map(|receipt| &*cache[receipt].name)
     }
 
     /// Every key, the receipt included.

@@ -9,7 +9,9 @@
 //! the values at its timestamp, which the logged ceiling lets even a deposed leader vouch for.
 
 use tallyport_model::{
-    Address, Clock, Instant, Timestamp, probe,
+    Address, Clock, Instant, Timestamp,
+    activity::Action,
+    probe,
     protocol::{Attempt, Pass, Reading, Refusal, ToCoordinator, Voucher},
     step::{Output, Step},
     work::Work,
@@ -72,6 +74,7 @@ impl Leader {
 
     /// Takes a read as far as it can go: to its reply, or back among the parked.
     fn serve(&mut self, mut reader: Reader, clock: &mut Clock) {
+        let _activity = reader.plan.enter(Action::Read, reader.asking.call, None);
         Work::ShardAttempt.count();
         let room = if reader.asking.bulky { usize::MAX } else { self.tuning.bulky };
         reader.loads = reader.plan.load(

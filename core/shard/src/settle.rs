@@ -9,6 +9,7 @@ use std::borrow::Cow;
 use serde::{Serialize, Serializer};
 use tallyport_model::{
     Address, Blob, Clock, Instant, Slot, Timestamp,
+    activity::Action,
     codec::{self, Malformed},
     probe,
     protocol::{Attempt, Commit, Contender, Lookup, Refusal, Status, ToShard},
@@ -117,6 +118,7 @@ impl Leader {
         let (first_birth, anchor, participant, steps, id): (_, _, _, Vec<Step>, Option<Blob>) =
             codec::decode(row)?;
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
+        let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let requests = plan.lock_requests(|_| false);
         self.hold(Contender { attempt, first_birth, anchor }, participant, plan, requests, now, 0);
         Ok(())
@@ -191,6 +193,7 @@ impl Leader {
             self.intents.insert(attempt, intent);
             return;
         }
+        let _activity = intent.plan.enter(Action::Resolve, attempt, intent.plan.id(&self.cache));
         intent.loads = intent.plan.load(
             Sleeper::Intent(attempt),
             Limits::Replay,

@@ -5,7 +5,9 @@
 mod wait;
 
 use tallyport_model::{
-    Address, Blob, Clock, Instant, NodeId, Place, Slot, probe,
+    Address, Blob, Clock, Instant, NodeId, Place, Slot,
+    activity::{Action, Scope},
+    probe,
     protocol::{Attempt, Contender, Decide, Done, Refusal, ToCoordinator},
     request::{Outcome, Receipt, max_reply_bytes},
     step::{Fault, Output, Reason, Step},
@@ -14,7 +16,7 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
-    cache::{Sleeper, Stamp},
+    cache::{Cache, Sleeper, Stamp},
     delegation,
     ledger::{OwedReceipt, Record},
     locks::{Lock, LockRequest, LockWaiter, Mode, Owner},
@@ -99,6 +101,16 @@ impl Job {
     /// Whether a lock or a load will wake it.
     pub fn will_be_woken(&self) -> bool {
         self.sleeps_on.is_some() || self.loads > 0
+    }
+
+    fn enter(&self, cache: &Cache) -> Scope {
+        let (action, id) = match &self.task {
+            Task::Prepare(..) => (Action::Prepare, self.plan.id(cache)),
+            Task::Decide(decide) => (Action::Decide, decide.label.as_ref().map(|it| &*it.id)),
+            Task::Seal(_) => (Action::Seal, self.plan.id(cache)),
+            Task::Expire => (Action::Expire, None),
+        };
+        self.plan.enter(action, self.attempt, id)
     }
 
     fn waiter(&self) -> LockWaiter {
@@ -252,6 +264,7 @@ impl Leader {
 
     /// Takes a job as far as it can go: to its end, or back among the parked.
     fn advance(&mut self, mut job: Job, clock: &mut Clock) {
+        let _activity = job.enter(&self.cache);
         Work::ShardAttempt.count();
         self.stop_sleeping(&mut job);
         if self.is_too_old(&job) {

@@ -17,6 +17,7 @@ use tallyport_redis::{Call, LoadShedder, Location, Moment, Response};
 use crate::{
     admin,
     clients::{self, Clients},
+    crash::TurnCounter,
     inquiries::Heard,
     mail::{Mail, Notice},
     mailbox::{MAIL, Sleeper},
@@ -120,9 +121,10 @@ impl Driver {
         self.turn(self.post.node.now());
     }
 
-    pub fn run(mut self) {
+    pub fn run(mut self, turns: &TurnCounter) {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         while !self.exiting {
+            turns.begin_turn();
             self.sleeper.sleep(self.time_to_spare(), &mut events, &mut self.mail);
             let now = self.post.node.now();
             self.worker.set_wall(now, system::wall_time());

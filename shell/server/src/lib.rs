@@ -4,6 +4,7 @@
 //! door (main thread)   accepts connections, checks peers' greetings, hears signals
 //! driver × T           one Worker, its clients and its links; waits for nothing but events
 //! porter, warden       TLS handshakes and password hashes, which are too slow for a worker
+//! watchdog             ends the process if a worker stays in one turn for many seconds
 //! disk threads         tallyport_storage; their results come back as mail
 //! ```
 //!
@@ -15,6 +16,7 @@ mod admin;
 mod background;
 mod clients;
 mod config;
+mod crash;
 mod door;
 mod driver;
 mod files;
@@ -56,6 +58,7 @@ pub fn run(config: &Config) -> Result<()> {
         config.security.as_ref().is_none_or(|security| users::Argon.is_hash(&security.admin_hash)),
         "admin.hash is damaged; copy it again from where `tallyport certs` made it"
     );
+    crash::log_panics();
     let mut door = Door::open(config)?;
     let dir = config.dir.display();
     let mut files = DataFiles::new(config);

@@ -13,6 +13,7 @@ use tallyport_placement::Identity;
 use crate::{
     clients::ClientLoad,
     config::Config,
+    crash::TurnWatchdog,
     door::Door,
     driver::Driver,
     files::{self, DataFiles},
@@ -105,10 +106,17 @@ pub fn live(config: &Config, files: &mut DataFiles, door: &mut Door) -> Result<E
     drop(recovered);
     drivers[0].recall();
 
+    let watchdog = &TurnWatchdog::default();
     std::thread::scope(|scope| {
+        let (running, all_finished) = std::sync::mpsc::channel();
         let started = drivers.into_iter().enumerate().try_for_each(|(index, driver)| {
             let thread = std::thread::Builder::new().name(format!("worker-{index}"));
-            thread.spawn_scoped(scope, || driver.run()).map(drop)
+            let running = running.clone();
+            thread.spawn_scoped(scope, move || driver.run(&watchdog.enroll(running))).map(drop)
+        });
+        let started = started.and_then(|()| {
+            let thread = std::thread::Builder::new().name("watchdog".into());
+            thread.spawn_scoped(scope, move || watchdog.run(&all_finished)).map(drop)
         });
         let started = started.and_then(|()| {
             let thread = std::thread::Builder::new().name("porter".into());

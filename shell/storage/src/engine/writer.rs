@@ -6,7 +6,7 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use rocksdb::Snapshot;
 use tallyport_model::{
-    Blob, GroupId, HashMap, HashSet,
+    Blob, GroupId, HashMap, HashSet, activity,
     disk::{Applied, DiskEvent, Done},
     rows::{Query, Row},
 };
@@ -89,6 +89,12 @@ fn copy(shared: &Shared, chunks: &Receiver<Chunk>) {
 impl Writer<'_> {
     fn perform(&mut self, asker: Asker, job: Job) -> Result<(), DiskError> {
         let (engine, group) = (&self.shared.engine, asker.group);
+        let _activity = match &job {
+            Job::Checkpoint { applied, .. } => {
+                Some(activity::enter_replica(group, applied.position.index))
+            }
+            _ => None,
+        };
         match job {
             Job::Checkpoint { .. } if self.broken.contains(&group) => {}
             Job::Checkpoint { bodies, applied } => match Net::of(&bodies) {

@@ -1,0 +1,209 @@
+//! What a thread is working on, so that a crash or an endless turn can be blamed on its request.
+//!
+//! Code that takes up a request or a replica *enters* an activity, which lasts until the returned
+//! [`Scope`] is dropped. Nothing in the core reads them. The server logs them when a thread panics,
+//! and when a worker is stuck. They hold no keys, values or arguments, which may be secret.
+//!
+//! A stuck thread cannot speak for itself, so the record is made of atomics that another can read.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+};
+
+use crate::{GroupId, protocol::Attempt};
+
+/// Activities that are nested more deeply than this are not recorded.
+const MAX_DEPTH: usize = 4;
+/// An ID or a command's name is cut to this many words of 8 bytes.
+const TEXT_WORDS: usize = 8;
+
+/// What is being done with a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Action {
+    Coordinate,
+    Prepare,
+    Decide,
+    Seal,
+    Expire,
+    Read,
+    /// Applying the writes of an intent that has committed.
+    Resolve,
+    /// Taking over an intent that an earlier leader logged.
+    Inherit,
+}
+
+/// How each [`Action`] is described, in order.
+const ACTIONS: [&str; 8] = [
+    "coordinating",
+    "preparing",
+    "deciding",
+    "settling the ID of",
+    "expiring a key by",
+    "reading for",
+    "applying the intent of",
+    "inheriting the intent of",
+];
+const REPLICA: u64 = ACTIONS.len() as u64;
+const COMMAND: u64 = REPLICA + 1;
+
+/// What names a request. Only its coordinator, its anchor and its receipt's shard know its ID, but
+/// all of its shards know its attempt.
+pub struct RequestName<'a> {
+    pub attempt: Option<Attempt>,
+    pub id: Option<&'a [u8]>,
+    pub steps: usize,
+    /// How many different keys the steps name, where that has been worked out.
+    pub keys: Option<usize>,
+}
+
+/// Ends an activity when it is dropped.
+#[must_use = "the activity ends when this is dropped"]
+pub struct Scope(());
+
+/// Enters the work of a replica whose log is committed up to `log_index`.
+#[inline]
+pub fn enter_replica(group: GroupId, log_index: u64) -> Scope {
+    enter(REPLICA, [group.0.into(), log_index, 0, 0], &[])
+}
+
+/// Enters the handling of a client's command, whose name comes from the command table.
+#[inline]
+pub fn enter_command(name: &'static str, arguments: usize) -> Scope {
+    enter(COMMAND, [arguments as u64, 0, 0, 0], name.as_bytes())
+}
+
+#[inline]
+pub fn enter_request(action: Action, name: RequestName) -> Scope {
+    let Attempt { birth, incarnation } = name.attempt.unwrap_or_default();
+    let numbers = [birth.0, incarnation, name.steps as u64, name.keys.unwrap_or(0) as u64];
+    enter(action as u64, numbers, name.id.unwrap_or_default())
+}
+
+/// The calling thread's activities, for it or any other thread to describe later.
+pub fn of_this_thread() -> Arc<Activities> {
+    CURRENT.with(Arc::clone)
+}
+
+thread_local! {
+    static CURRENT: Arc<Activities> = Arc::default();
+}
+
+/// One thread's activities, outermost first. Only that thread writes them.
+#[derive(Default)]
+pub struct Activities {
+    depth: AtomicUsize,
+    frames: [Frame; MAX_DEPTH],
+}
+
+#[derive(Default)]
+struct Frame {
+    kind: AtomicU64,
+    numbers: [AtomicU64; 4],
+    text_length: AtomicUsize,
+    text: [AtomicU64; TEXT_WORDS],
+}
+
+#[inline]
+fn enter(kind: u64, numbers: [u64; 4], text: &[u8]) -> Scope {
+    CURRENT.with(|current| {
+        let depth = current.depth.load(Relaxed);
+        if let Some(frame) = current.frames.get(depth) {
+            frame.set(kind, numbers, text);
+        }
+        current.depth.store(depth + 1, Relaxed);
+    });
+    Scope(())
+}
+
+impl Drop for Scope {
+    #[inline]
+    fn drop(&mut self) {
+        CURRENT.with(|current| current.depth.store(current.depth.load(Relaxed) - 1, Relaxed));
+    }
+}
+
+impl Activities {
+    /// One line for the log, which is empty if the thread is in no activity. If the thread is
+    /// entering activities meanwhile, the line may mix two of them.
+    pub fn describe(&self) -> String {
+        let frames = self.frames.iter().take(self.depth.load(Relaxed));
+        frames.map(Frame::describe).collect::<Vec<_>>().join(", ")
+    }
+}
+
+impl Frame {
+    #[inline]
+    fn set(&self, kind: u64, numbers: [u64; 4], text: &[u8]) {
+        self.kind.store(kind, Relaxed);
+        self.numbers.iter().zip(numbers).for_each(|(slot, number)| slot.store(number, Relaxed));
+        self.text_length.store(text.len(), Relaxed);
+        let (whole, rest) = text.as_chunks::<8>();
+        let last = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+        let words = whole.iter().map(|&bytes| u64::from_le_bytes(bytes)).chain([last]);
+        self.text.iter().zip(words).for_each(|(slot, word)| slot.store(word, Relaxed));
+    }
+
+    fn describe(&self) -> String {
+        let (kind, text) = (self.kind.load(Relaxed), self.text());
+        match (kind, self.numbers.each_ref().map(|number| number.load(Relaxed))) {
+            (REPLICA, [group, index, ..]) if group == GroupId::MAP.0.into() => {
+                format!("in the shard map at log index {index}")
+            }
+            (REPLICA, [shard, index, ..]) => format!("in shard {shard} at log index {index}"),
+            (COMMAND, [arguments, ..]) => {
+                format!("running {} with {arguments} arguments", text.to_uppercase())
+            }
+            (action, [birth, incarnation, steps, keys]) => {
+                let action = ACTIONS[action as usize];
+                let if_known = |is_known: bool, words| if is_known { words } else { String::new() };
+                let keys = if_known(keys > 0, format!(" on {keys} keys"));
+                let id = if_known(!text.is_empty(), format!(" with ID \"{text}\""));
+                let attempt = if_known(birth > 0, format!(" (attempt {birth}-{incarnation:x})"));
+                format!("{action} a request of {steps} steps{keys}{id}{attempt}")
+            }
+        }
+    }
+
+    fn text(&self) -> String {
+        let length = self.text_length.load(Relaxed);
+        let bytes = self.text.iter().flat_map(|word| word.load(Relaxed).to_le_bytes());
+        let bytes: Vec<u8> = bytes.take(length).collect();
+        format!("{}{}", bytes.escape_ascii(), if length > bytes.len() { "..." } else { "" })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Timestamp;
+
+    #[test]
+    fn another_thread_can_describe_nested_activities_until_they_end() {
+        let activities = of_this_thread();
+        let describe =
+            || std::thread::scope(|it| it.spawn(|| activities.describe()).join().unwrap());
+        let replica = enter_replica(GroupId(3), 812);
+        let attempt = Some(Attempt { birth: Timestamp(9), incarnation: 255 });
+        let name = RequestName { attempt, id: Some(b"{ann}order\n17"), steps: 7, keys: Some(4) };
+        let request = enter_request(Action::Inherit, name);
+        assert_eq!(
+            describe(),
+            "in shard 3 at log index 812, inheriting the intent of a request of 7 steps on 4 keys \
+             with ID \"{ann}order\\n17\" (attempt 9-ff)"
+        );
+        drop(request);
+        assert_eq!(describe(), "in shard 3 at log index 812");
+        drop(replica);
+        assert_eq!(describe(), "");
+    }
+
+    #[test]
+    fn a_long_id_is_cut_short() {
+        let name = RequestName { attempt: None, id: Some(&[b'x'; 99]), steps: 2, keys: None };
+        let _scope = enter_request(Action::Coordinate, name);
+        let expected =
+            format!("coordinating a request of 2 steps with ID \"{}...\"", "x".repeat(64));
+        assert_eq!(of_this_thread().describe(), expected);
+    }
+}
