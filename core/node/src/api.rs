@@ -85,8 +85,8 @@ pub enum Input {
     Note(Note),
     /// For worker 0 only: what the node says of itself in any [`AdminAnswer::Overview`].
     Vitals(Bytes),
-    /// For worker 0 only: take no more requests, finish those under way, hand over every
-    /// leadership, and then emit [`Stop::Drained`].
+    /// For worker 0 only: hand over every leadership, and then emit [`Stop::Drained`]. Requests
+    /// are served throughout, so that no client is refused on a connection that is still open.
     Drain,
 }
 
@@ -172,7 +172,7 @@ pub struct Report {
     pub disk_full: bool,
     /// Its neighbours find this node slow, so it is kept from leading.
     pub slow: bool,
-    /// It was told to drain, and turns requests away.
+    /// It was told to drain.
     pub draining: bool,
     pub requests_in_flight: usize,
     /// The hottest first, each with its exclusive requests a second across the cluster.

@@ -65,9 +65,9 @@ impl Bulletins {
         self.stirred.then_some(self.next)
     }
 
-    pub fn send_if_due(&mut self, roster: &mut Roster, desk_finished: bool, post: &mut Post) {
+    pub fn send_if_due(&mut self, roster: &mut Roster, is_draining: bool, post: &mut Post) {
         let now = post.now();
-        let drained = desk_finished && !roster.iter().any(Replica::could_hand_over);
+        let drained = is_draining && !roster.iter().any(Replica::could_hand_over);
         if now < self.next && drained == self.sent.as_ref().is_some_and(|sent| sent.drained) {
             return;
         }

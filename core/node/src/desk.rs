@@ -8,7 +8,7 @@ use tallyport_model::{
     Address, GroupId, Instant, Message, NodeId, Place, Slot,
     placement::ShardMap,
     protocol::{ToCoordinator, ToShard},
-    request::{Answer, Request, Ticket},
+    request::{Request, Ticket},
 };
 
 use crate::{Config, Effect, Location, post::Post};
@@ -20,7 +20,7 @@ pub(crate) struct Desk {
     coordinator: Coordinator,
     place: Place,
     map: Option<Arc<ShardMap>>,
-    closed: bool,
+    is_draining: bool,
     /// The `LOCATE`s that wait, at most one for each connection, and until when.
     seekers: Vec<(Ticket, GroupId, Instant)>,
 }
@@ -43,7 +43,7 @@ impl Desk {
             coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone()),
             place: Place::Coordinator(config.index),
             map: None,
-            closed: false,
+            is_draining: false,
             seekers: Vec::new(),
         }
     }
@@ -62,23 +62,16 @@ impl Desk {
         self.map.as_ref().is_some_and(|map| group.0 < map.shards)
     }
 
-    /// Turns new requests away, so that the node can exit without leaving intents behind.
-    pub fn close(&mut self) {
-        self.closed = true;
+    /// The node is about to stop. It goes on serving for as long as its clients are connected.
+    pub fn begin_drain(&mut self) {
+        self.is_draining = true;
     }
 
-    pub fn is_closed(&self) -> bool {
-        self.closed
-    }
-
-    pub fn is_finished(&self) -> bool {
-        self.closed && self.coordinator.in_flight() == 0
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Request, post: &mut Post) {
-        if self.closed {
-            return post.emit(Effect::Answer(ticket, Answer::Unavailable));
-        }
         self.coordinator.submit(ticket, request, &mut post.clock);
     }
 

@@ -45,6 +45,6 @@ pub(crate) struct Bulletin {
     pub mark: u64,
     /// Every replica is running, and knows that its disk is not old.
     pub cleared: bool,
-    /// The worker was told to drain, and has nothing left to finish or hand over.
+    /// The worker was told to drain, and has nothing left to hand over.
     pub drained: bool,
 }

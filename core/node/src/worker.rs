@@ -226,7 +226,7 @@ impl Worker {
             log_memory: self.roster.log_budget.used(),
             disk_full: self.roster.is_disk_full(),
             slow: self.roster.is_slow(post.node),
-            draining: desk.is_closed(),
+            draining: desk.is_draining(),
             requests_in_flight: desk.coordinator().in_flight(),
             hot_keys: desk.coordinator().hot_keys(post.now()),
             replicas: self.roster.iter().map(|replica| replica.state(post.now())).collect(),
@@ -257,7 +257,7 @@ impl Worker {
             self.roster.share_memory(self.cache_allowance);
             self.bulletins.hurry();
         }
-        self.bulletins.send_if_due(&mut self.roster, desk.is_finished(), post);
+        self.bulletins.send_if_due(&mut self.roster, desk.is_draining(), post);
     }
 
     fn take(&mut self, input: Input) {
@@ -427,7 +427,7 @@ impl Worker {
             Directive::Reroute(peer, relays) => self.around.post.routes.set_relays(peer, relays),
             Directive::SlowNodes(nodes) => self.roster.set_slow_nodes(nodes),
             Directive::Drain => {
-                self.around.desk.close();
+                self.around.desk.begin_drain();
                 self.roster.touch_all().for_each(Replica::hand_over);
             }
         }

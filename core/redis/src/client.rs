@@ -13,7 +13,7 @@ use crate::{
     block::{Block, Exec},
     errand::Errand,
     error::Result,
-    limits::{MAX_ASYNC, MAX_ASYNC_REPLY_BYTES},
+    limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
     outcome,
     resp::{Protocol, Replies},
     shape::Shape,
@@ -35,6 +35,8 @@ pub struct Client {
     pub block: Block,
     /// Between `SNAPSHOT BEGIN` and `END`.
     pub pin: Option<Pin>,
+    /// After `CLIENT UNORDERED ON`.
+    pub is_unordered: bool,
     /// No more commands will run.
     pub closing: bool,
     /// A call that the node has yet to collect.
@@ -101,7 +103,7 @@ impl Overlap {
 
     /// Whether another request may join so many in flight, judging by the size of recent replies.
     pub fn has_room_for_replies(&self, in_flight: usize) -> bool {
-        in_flight * self.reply_bytes.unwrap_or(Self::FIRST_GUESS) < MAX_ASYNC_REPLY_BYTES
+        in_flight * self.reply_bytes.unwrap_or(Self::FIRST_GUESS) < MAX_IN_FLIGHT_BYTES
     }
 
     pub fn note_reply(&mut self, bytes: usize) {

@@ -3,12 +3,10 @@
 //! The commands are compiled in order, and whatever one [asks](crate::inquiry) is found out before
 //! the next begins. Then all the steps go as one request, which commits only if no key that was
 //! consulted has changed. If one has, nothing happened and the errand starts again. All of its
-//! requests share one deadline.
-
-use std::time::Duration;
+//! requests share the command's deadline, which is what ends an errand that keeps starting again.
 
 use tallyport_model::{
-    Instant, probe,
+    probe,
     request::{Answer, Request},
     step::{Fault, Op, Output, Reason, Step},
 };
@@ -23,13 +21,11 @@ use crate::{
     plan::Plan,
 };
 
-/// After this long it does not start again, so that its last try has the time to finish.
-const PATIENCE: Duration = Duration::from_millis(1500);
-
 pub struct Errand {
     /// A command outside `MULTI` is a block that is not open.
     block: Block,
-    begun: Option<Instant>,
+    /// Whether it has made any request yet.
+    has_asked: bool,
     plan: Plan,
     /// How many of the block's deferred commands, and of its other steps, are in the plan.
     done: usize,
@@ -44,7 +40,7 @@ impl Errand {
     pub fn start(block: Block, client: &mut Client) -> Result {
         let errand = Errand {
             block,
-            begun: None,
+            has_asked: false,
             plan: Plan::default(),
             done: 0,
             copied: 0,
@@ -57,9 +53,6 @@ impl Errand {
     pub fn resume(mut self: Box<Self>, response: Response, client: &mut Client) -> Result {
         match (response, self.ending.take()) {
             (Response::Moment(moment), _) => {
-                if moment.now - *self.begun.get_or_insert(moment.now) > PATIENCE {
-                    return settled(Answer::Overloaded).map(drop);
-                }
                 let inquiry = Some(Box::new(Inquiry::new(moment, self.block.open)));
                 (self.plan, self.done, self.copied) = (Plan { inquiry, ..Plan::default() }, 0, 0);
             }
@@ -167,6 +160,11 @@ impl Errand {
         client: &mut Client,
     ) -> Result {
         self.ending = ending;
+        // A command that needed only the time is now like any other, and may join the pipeline.
+        if let Some(ending) = self.ending.take_if(|_| !self.has_asked) {
+            return client.request(request, ending);
+        }
+        self.has_asked = true;
         client.request(request, Awaited::Errand(self))
     }
 

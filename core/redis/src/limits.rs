@@ -41,29 +41,20 @@ pub const MAX_FAILED_LOGINS: u8 = 3;
 /// its input is read ahead, and how much of its output may be unsent.
 pub const MAX_STRANGER_BYTES: usize = 16 << 10;
 
-/// A session compiles no further ahead while its queued commands and held replies take this much.
-pub const MAX_PIPELINE_BYTES: usize = 256 << 10;
-/// Pipelined writes without an ID share a transaction of at most this many steps,
-pub const MAX_BATCH_WRITE_STEPS: usize = 1000;
-/// and of at most this many bytes as sent.
-pub const MAX_BATCH_WRITE_BYTES: usize = 96 << 10;
-/// Pipelined reads share a request of at most this many steps.
-pub const MAX_MERGED_STEPS: usize = 128;
+/// The most that a connection may have in queued commands and held replies. No further request
+/// starts while the replies in flight would come to this much, judging by the last few.
+pub const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
+/// A pipeline has at most this many steps in a batch, and this many other requests in flight.
+pub const PIPELINE_WIDTH: usize = 1000;
 /// When the oldest command has been served this many times in a row, with no failure, the commands
 /// behind them count as having been read no earlier than the first of those times.
 pub const PROMPT_RUN: usize = 128;
 /// With this many `ASYNC` commands unanswered, the next waits its turn.
 pub const MAX_ASYNC: usize = 16_384;
-/// It also waits while their replies would come to this much, judging by the last few.
-pub const MAX_ASYNC_REPLY_BYTES: usize = 4 << 20;
-/// With this much output unsent, a session runs no more commands.
-pub const MAX_UNSENT_BYTES: usize = 256 << 10;
-/// Having run this many bytes of commands, a session runs no more until its output is next written.
-/// A long backlog is thus spread over many turns, however short its replies are.
-pub const MAX_RUN_BYTES: usize = 256 << 10;
-/// With this much input waiting its turn, a session wants no more.
-pub const MAX_READ_AHEAD_BYTES: usize = 64 << 10;
-/// The same, while output is stuck. Many clients send a whole pipeline before they read any
+/// The unit in which a connection is served. It is the most that is read at once, that is read ahead,
+/// that is run between two writes, that goes in one batch, and that may be unsent before commands stop.
+pub const BUFFER_BYTES: usize = 64 << 10;
+/// How much is read ahead while output is stuck. Many clients send a whole pipeline before they read any
 /// reply, and would wait for us while we waited for them.
 pub const MAX_STALLED_INPUT_BYTES: usize = 32 << 20;
 /// A command of this size or more is large: the node reads it only when it has the memory.

@@ -1,33 +1,35 @@
 //! The commands of one connection that are under way together, and the order among them.
 //!
-//! A command with an ID starts as soon as the earlier commands that share a key or the ID with it
-//! have been answered. A *plain* command, which has no ID, also follows all earlier plain ones: they
-//! go in [batches](batch), one batch at a time. A reply that is ready early is held until those
-//! before it have been written.
+//! A command with an ID starts as soon as the earlier commands that [share a key](key_order) or the
+//! ID with it have been answered. A *plain* command, which has no ID, also follows all earlier plain
+//! ones: they go in [batches](batch), one batch at a time. After `CLIENT UNORDERED ON` no command is
+//! plain and none waits for another. A reply that is ready early is held until those before it have
+//! been written.
 //!
 //! Only a command that is one request, on keys that it names, is queued here. The session runs any
 //! other once the pipeline is empty.
 
 mod batch;
+mod key_order;
 
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
 };
 
-use tallyport_model::{Blob, HashMap, Instant, probe, request::Request, step::Step};
-use xxhash_rust::xxh3::xxh3_64;
+use tallyport_model::{
+    Blob, Instant, probe,
+    request::Request,
+    step::{Op, Step},
+};
 
-use self::batch::Batching;
 pub use self::batch::has_succeeded;
+use self::{batch::Batching, key_order::KeyOrder};
 use crate::{
     Call, Response,
     client::{Awaited, Client},
-    limits::{MAX_ASYNC_REPLY_BYTES, MAX_PIPELINE_BYTES},
+    limits::{MAX_IN_FLIGHT_BYTES, PIPELINE_WIDTH},
 };
-
-/// Fewer keys than this are not worth clearing away while the pipeline is in use.
-const KEYS_BEFORE_PRUNING: usize = 128;
 
 /// An empty pipeline keeps room for so many commands.
 const IDLE_CAPACITY: usize = 16;
@@ -40,10 +42,8 @@ pub struct Pipeline {
     /// The commands whose replies have not been written, in the order sent. The first is unanswered.
     entries: VecDeque<Entry>,
     first: Sequence,
-    /// The last command to name each key or ID, by its hash. A collision only makes a command wait.
-    last_to_name: HashMap<u64, Sequence>,
-    keys_after_pruning: usize,
-    /// The commands with an ID that may start, earliest first, and how many others are in flight.
+    key_order: KeyOrder,
+    /// The commands that are not plain and may start, earliest first, and how many others are in flight.
     ready: BinaryHeap<Reverse<Sequence>>,
     in_flight: usize,
     /// The unanswered plain commands, in the order sent.
@@ -52,7 +52,7 @@ pub struct Pipeline {
     /// The memory that the entries' requests take, and that their replies take.
     request_bytes: usize,
     reply_bytes: usize,
-    /// The node may allow less than [`MAX_PIPELINE_BYTES`].
+    /// The node may allow less than [`MAX_IN_FLIGHT_BYTES`].
     pub allowance: Option<usize>,
 }
 
@@ -74,7 +74,7 @@ struct Entry {
     /// Nothing, once the command has been answered.
     awaited: Option<Awaited>,
     reply: Vec<u8>,
-    has_id: bool,
+    is_plain: bool,
     must_go_alone: bool,
     /// How many unanswered commands it waits for because of a key, and which wait for it.
     blockers: u32,
@@ -88,14 +88,18 @@ impl Pipeline {
         self.entries.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn is_full(&self) -> bool {
-        let most = self.allowance.unwrap_or(usize::MAX).min(MAX_PIPELINE_BYTES);
+        let most = self.allowance.unwrap_or(usize::MAX).min(MAX_IN_FLIGHT_BYTES);
         self.request_bytes + self.reply_bytes > most
     }
 
     pub fn memory(&self) -> usize {
         let spare_entries = self.entries.capacity() - self.entries.len();
-        let keys = self.last_to_name.capacity() * size_of::<(u64, Sequence)>();
+        let keys = self.key_order.memory();
         self.request_bytes + self.reply_bytes + spare_entries * size_of::<Entry>() + keys
     }
 
@@ -109,18 +113,24 @@ impl Pipeline {
             unreachable!("only a request is awaited so")
         };
         let (id, steps) = id_and_steps(&request);
+        let is_plain = id.is_none() && !client.is_unordered;
         let copies = steps.iter().map(|step| size_of::<Step>() + step.key.len());
         let sequence = self.push(Entry {
             source,
             awaited: Some(awaited),
-            has_id: id.is_some(),
+            is_plain,
             must_go_alone: batch::must_go_alone(steps),
             bytes: source.bytes + copies.sum::<usize>(),
             ..Entry::default()
         });
-        let keys = steps.chunk_by(|a, b| a.key == b.key).map(|run| &run[0].key);
-        keys.chain(id).for_each(|name| self.order_after_last_to_name(name, sequence));
-        if id.is_none() {
+        if !client.is_unordered {
+            for run in steps.chunk_by(|a, b| a.key == b.key) {
+                let adds = |step: &Step| matches!(step.op, Op::Add { .. }) && !step.answered;
+                self.order_by(&run[0].key, sequence, id.is_some() && run.iter().all(adds));
+            }
+            id.inspect(|id| self.order_by(id, sequence, false));
+        }
+        if is_plain {
             self.plain.push_back(sequence);
         } else if self.entry(sequence).blockers == 0 {
             self.ready.push(Reverse(sequence));
@@ -134,12 +144,12 @@ impl Pipeline {
         self.push(Entry { reply, ..Entry::default() });
     }
 
-    /// The request of the next command with an ID, if one may start.
-    pub fn start_with_id(&mut self, client: &mut Client) -> Option<(Sequence, Request)> {
+    /// The request of the next command that is not plain, if one may start. The oldest always may.
+    pub fn start_single(&mut self, client: &mut Client) -> Option<(Sequence, Request)> {
         let &Reverse(sequence) = self.ready.peek()?;
         let has_room =
-            sequence == self.first || client.overlap.has_room_for_replies(self.in_flight);
-        if !has_room || !self.may_start(sequence) {
+            self.in_flight < PIPELINE_WIDTH && client.overlap.has_room_for_replies(self.in_flight);
+        if !(has_room || sequence == self.first) || !self.may_start(sequence) {
             return None;
         }
         self.ready.pop();
@@ -147,7 +157,7 @@ impl Pipeline {
         Some((sequence, self.start_alone(sequence, client)))
     }
 
-    pub fn finish_with_id(&mut self, client: &mut Client, sequence: Sequence, response: Response) {
+    pub fn finish_single(&mut self, client: &mut Client, sequence: Sequence, response: Response) {
         self.in_flight -= 1;
         if let Some(bytes) = self.answer(client, sequence, response) {
             client.overlap.note_reply(bytes);
@@ -169,24 +179,27 @@ impl Pipeline {
         &mut self.entries[(sequence - self.first) as usize]
     }
 
-    /// It is enough to wait for the last, because that is answered after all the others.
-    fn order_after_last_to_name(&mut self, name: &Blob, sequence: Sequence) {
-        let last = self.last_to_name.insert(xxh3_64(name), sequence);
-        let Some(last) = last.filter(|last| (self.first..sequence).contains(last)) else { return };
-        let has_id = self.entry(sequence).has_id;
-        let earlier = self.entry(last);
-        // Two plain commands are in order already, and may share a batch.
-        let must_wait = earlier.awaited.is_some() && (has_id || earlier.has_id);
-        if must_wait && earlier.dependents.last() != Some(&sequence) {
-            probe::reached("a pipelined command waits for another on its key");
-            earlier.dependents.push(sequence);
-            self.entry(sequence).blockers += 1;
+    /// Makes a command wait for the unanswered ones that it follows because of this key or ID.
+    fn order_by(&mut self, name: &[u8], sequence: Sequence, only_adds: bool) {
+        let (queued, is_plain) = (self.first..sequence, self.entry(sequence).is_plain);
+        for earlier in self.key_order.record(name, sequence, only_adds) {
+            if !queued.contains(&earlier) {
+                continue;
+            }
+            let earlier = self.entry(earlier);
+            // Two plain commands are in order already, and may share a batch.
+            let must_wait = earlier.awaited.is_some() && !(is_plain && earlier.is_plain);
+            if must_wait && earlier.dependents.last() != Some(&sequence) {
+                probe::reached("a pipelined command waits for another on its key");
+                earlier.dependents.push(sequence);
+                self.entry(sequence).blockers += 1;
+            }
         }
     }
 
     /// While many replies are held, only the command that they are waiting for may start.
     fn may_start(&self, sequence: Sequence) -> bool {
-        sequence == self.first || self.reply_bytes < MAX_ASYNC_REPLY_BYTES
+        sequence == self.first || self.reply_bytes < MAX_IN_FLIGHT_BYTES
     }
 
     fn start_alone(&mut self, sequence: Sequence, client: &mut Client) -> Request {
@@ -213,7 +226,7 @@ impl Pipeline {
         for dependent in std::mem::take(&mut self.entry(sequence).dependents) {
             let entry = self.entry(dependent);
             entry.blockers -= 1;
-            if entry.blockers == 0 && entry.has_id {
+            if entry.blockers == 0 && !entry.is_plain {
                 self.ready.push(Reverse(dependent));
             }
         }
@@ -238,15 +251,11 @@ impl Pipeline {
             self.entries.shrink_to(IDLE_CAPACITY);
             self.plain.shrink_to(IDLE_CAPACITY);
             self.ready.shrink_to(IDLE_CAPACITY);
-            self.last_to_name.clear();
-            self.last_to_name.shrink_to(IDLE_CAPACITY);
-            self.keys_after_pruning = 0;
-        } else if self.last_to_name.len() > KEYS_BEFORE_PRUNING + 2 * self.keys_after_pruning {
-            self.last_to_name.retain(|_, last| *last >= self.first);
-            self.keys_after_pruning = self.last_to_name.len();
-            // The allowance may have shrunk since these grew.
-            self.last_to_name.shrink_to(KEYS_BEFORE_PRUNING + 2 * self.keys_after_pruning);
-            if self.entries.capacity() > 4 * self.entries.len() {
+            self.key_order.clear();
+        } else {
+            self.key_order.prune(self.first);
+            // The allowance may have shrunk since this grew.
+            if self.entries.capacity() > 4 * self.entries.len().max(IDLE_CAPACITY) {
                 self.entries.shrink_to(2 * self.entries.len());
             }
         }

@@ -1,8 +1,7 @@
 //! One connection: bytes in, bytes out, and replies in the order of their commands.
 //!
-//! Commands that arrive together are compiled ahead into the [`Pipeline`], which decides which of
-//! them may be in flight at once. A command that arrives by itself, or that the pipeline cannot take,
-//! is one call with nothing else in flight. A client that wants its replies in any order says so with
+//! Commands are compiled ahead into the [`Pipeline`], which decides which of them may be in flight
+//! at once. A command that the pipeline cannot take runs with nothing else in flight. A client that wants its replies in any order says so with
 //! [`ASYNC`](crate::commands::overlap).
 
 use std::{net::SocketAddr, sync::Arc};
@@ -23,10 +22,7 @@ use crate::{
     errand::Errand,
     error::{Error, Limit, Result},
     inquiry::DEFERRED,
-    limits::{
-        LARGE_COMMAND_BYTES, MAX_READ_AHEAD_BYTES, MAX_RUN_BYTES, MAX_STALLED_INPUT_BYTES,
-        MAX_STRANGER_BYTES, MAX_UNSENT_BYTES,
-    },
+    limits::{BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_STALLED_INPUT_BYTES, MAX_STRANGER_BYTES},
     pipeline::{Pipeline, Source, has_succeeded},
     plan::Plan,
     resp::{Arguments, Frame, Parser, is},
@@ -124,7 +120,9 @@ impl Session {
             match if is_vetted { Ok(call) } else { self.client.vet(call) } {
                 Ok(Call::Request(request)) => {
                     // With no input left, a lone request is all that there is to do.
-                    self.needs_poll = self.is_pipelining() || self.parser.backlog() > 0;
+                    self.needs_poll = self.is_pipelining()
+                        || self.parser.backlog() > 0
+                        || self.client.call.is_some();
                     return Some((CallId(id), Call::Request(self.qualify(id, request, now))));
                 }
                 Ok(call) => return Some((CallId(id), call)),
@@ -151,7 +149,7 @@ impl Session {
 
     fn note_progress(&mut self, now: Instant) {
         if std::mem::take(&mut self.has_served) {
-            self.arrivals.note_served(self.parser.backlog() > 2 * MAX_READ_AHEAD_BYTES, now);
+            self.arrivals.note_served(self.parser.backlog() > 2 * BUFFER_BYTES, now);
         }
         if self.is_client_stalled {
             self.arrivals.restart(now);
@@ -164,7 +162,8 @@ impl Session {
         if let Some((place, request)) = self.client.overlap.uncollected.take() {
             return Some((Caller::Async(place), Call::Request(request)));
         }
-        if self.pipeline.is_empty() {
+        // Asking the time has no effect, so it need not wait for earlier commands.
+        if self.pipeline.is_empty() || matches!(self.client.call, Some(Call::Moment)) {
             let call = self.client.call.take()?;
             (self.client.command, self.client.read_at) = (self.current.name, self.current.read_at);
             return Some((Caller::Current, call));
@@ -172,7 +171,7 @@ impl Session {
         if self.is_output_full() {
             return None;
         }
-        if let Some((sequence, request)) = self.pipeline.start_with_id(&mut self.client) {
+        if let Some((sequence, request)) = self.pipeline.start_single(&mut self.client) {
             return Some((Caller::Queued(sequence), Call::Request(request)));
         }
         Some((Caller::Batch, Call::Request(self.pipeline.start_batch(&mut self.client)?)))
@@ -226,18 +225,23 @@ impl Session {
             }
         }
         self.parser.consume();
-        if is_behind_others && client.replies.unsent().len() > unsent {
-            self.pipeline.enqueue_reply(client.replies.take_back(unsent));
-        }
-        // A call that is not queued stays with the client until the pipeline is empty.
-        let backlog = self.parser.backlog();
-        let end = self.arrivals.received() - backlog as u64;
+        let end = self.arrivals.received() - self.parser.backlog() as u64;
         client.read_at = self.arrivals.read_at(end);
         self.current = Source { name: client.command, bytes, end, read_at: client.read_at };
-        if (is_behind_others || backlog > 0) && bytes < LARGE_COMMAND_BYTES {
-            self.pipeline.enqueue(client, self.current);
-        }
+        self.enqueue_current(unsent);
         Some(())
+    }
+
+    /// Puts the current command's reply, which begins at `unsent` in the output, or its request
+    /// behind those in the pipeline. A call that is not queued waits until the pipeline is empty.
+    fn enqueue_current(&mut self, unsent: usize) {
+        let is_behind_others = !self.pipeline.is_empty();
+        if is_behind_others && self.output().len() > unsent {
+            self.pipeline.enqueue_reply(self.client.replies.take_back(unsent));
+        }
+        if self.current.bytes < LARGE_COMMAND_BYTES {
+            self.pipeline.enqueue(&mut self.client, self.current);
+        }
     }
 
     /// Answers a call that [`Session::poll`] has returned.
@@ -248,7 +252,7 @@ impl Session {
         match id.0 {
             Caller::Current => self.finish_current(response),
             Caller::Batch => self.pipeline.finish_batch(client, response),
-            Caller::Queued(sequence) => self.pipeline.finish_with_id(client, sequence, response),
+            Caller::Queued(sequence) => self.pipeline.finish_single(client, sequence, response),
             Caller::Async(place) => overlap::finish(client, place, response),
         }
         if has_failed {
@@ -269,13 +273,14 @@ impl Session {
         } else if shows_read_size {
             self.pipeline.adjust_width(false, 1, self.output().len() - unsent);
         }
+        self.enqueue_current(unsent);
     }
 
     /// Answers `OVERLOADED` to up to `most` of the next `ASYNC` commands, for as long as `refuses`
     /// says so, and returns how many. Calling it is optional, and only makes those answers cheaper.
     pub fn shed_async(&mut self, most: usize, refuses: &mut LoadShedder) -> usize {
         let client = &self.client;
-        let is_busy = client.awaited.is_some() || self.is_pipelining();
+        let is_busy = client.awaited.is_some() || !self.pipeline.is_empty();
         if is_busy || client.closing || client.block.open || client.access.user_name().is_none() {
             return 0;
         }
@@ -312,10 +317,10 @@ impl Session {
         let room = match self.is_logged_in() {
             false => MAX_STRANGER_BYTES,
             true if self.is_output_full() => MAX_STALLED_INPUT_BYTES,
-            true => MAX_READ_AHEAD_BYTES,
+            true => BUFFER_BYTES,
         };
         // A large command runs when the pipeline is empty, and until then it waits in the socket.
-        let is_early = self.is_pipelining() && self.parser.large_command().is_some();
+        let is_early = !self.pipeline.is_empty() && self.parser.large_command().is_some();
         let is_needed = self.parser.is_starved() && !is_early;
         !self.client.closing && (is_needed || self.parser.backlog() < room)
     }
@@ -342,7 +347,7 @@ impl Session {
 
     /// If a large command is arriving: how many of its bytes are here, and at least how many are not.
     pub fn large_command(&self) -> Option<(usize, usize)> {
-        self.parser.large_command().filter(|_| !self.is_pipelining() && self.is_logged_in())
+        self.parser.large_command().filter(|_| self.pipeline.is_empty() && self.is_logged_in())
     }
 
     /// The bytes of the large commands that have been run or queued since this was last asked.
@@ -363,12 +368,12 @@ impl Session {
 
     /// Whether any command has been run or queued, and has yet to be answered.
     pub fn is_waiting(&self) -> bool {
-        self.client.awaited.is_some() || self.client.overlap.len() > 0 || self.is_pipelining()
+        self.client.awaited.is_some() || self.client.overlap.len() > 0 || !self.pipeline.is_empty()
     }
 
-    /// Whether there may be further requests to take even though a call is in flight.
+    /// Whether it holds more than one command, and so uses the memory for compiling ahead.
     pub fn is_pipelining(&self) -> bool {
-        !self.pipeline.is_empty()
+        self.pipeline.len() > 1
     }
 
     /// Whether the last reply has been sent, and the connection should be closed.
@@ -400,11 +405,11 @@ impl Session {
     }
 
     fn must_yield(&self) -> bool {
-        self.is_output_full() || self.run_bytes >= MAX_RUN_BYTES
+        self.is_output_full() || self.run_bytes >= BUFFER_BYTES
     }
 
     fn is_output_full(&self) -> bool {
-        let limit = if self.is_logged_in() { MAX_UNSENT_BYTES } else { MAX_STRANGER_BYTES };
+        let limit = if self.is_logged_in() { BUFFER_BYTES } else { MAX_STRANGER_BYTES };
         self.output().len() >= limit
     }
 }
@@ -477,14 +482,14 @@ fn refuse(client: &mut Client, name: &[u8], error: Error) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::limits::MAX_MERGED_STEPS;
+    use crate::limits::PIPELINE_WIDTH;
 
     const NOW: Instant = Instant(0);
 
     /// How many reads go in each of a long pipeline's first two requests.
     fn widths(value_bytes: usize) -> [usize; 2] {
         let mut session = Session::new(1);
-        session.receive("GET k\r\n".repeat(1000).as_bytes(), NOW);
+        session.receive("GET k\r\n".repeat(2000).as_bytes(), NOW);
         [(); 2].map(|()| {
             let Some((id, Call::Request(Request::Read(steps) | Request::MergedRead(steps)))) =
                 session.poll(NOW)
@@ -535,9 +540,9 @@ mod tests {
     fn a_long_backlog_with_short_replies_is_run_a_part_at_a_time() {
         let mut session = Session::new(1);
         session.receive(format!("CONFIG GET {}\r\n", "z".repeat(4087)).repeat(640).as_bytes(), NOW);
-        for _ in 0..10 {
+        for _ in 0..40 {
             assert_eq!((session.poll(NOW), session.poll(NOW)), (None, None));
-            assert_eq!(session.output(), "*0\r\n".repeat(64).as_bytes());
+            assert_eq!(session.output(), "*0\r\n".repeat(16).as_bytes());
             session.written(session.output().len());
         }
     }
@@ -549,7 +554,7 @@ mod tests {
 
     #[test]
     fn only_small_reads_are_merged_widely() {
-        assert_eq!(widths(10), [1, MAX_MERGED_STEPS]);
+        assert_eq!(widths(10), [1, PIPELINE_WIDTH]);
         assert_eq!(widths(1 << 20), [1, 1]);
     }
 }

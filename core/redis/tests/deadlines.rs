@@ -141,3 +141,16 @@ fn the_oldest_command_starts_however_many_later_ones_are_in_flight() {
     let Some((_, Request::Write { label: Some(label), .. }, _)) = rig.poll() else { panic!() };
     assert_eq!(*label.id, *b"first");
 }
+
+#[test]
+fn a_read_is_not_refused_because_an_older_one_in_its_batch_was_late() {
+    let mut rig = Rig::new("GET first|");
+    rig.answer(1, success);
+    rig.send("DEL slow|GET a|GET b|");
+    let (slow, ..) = rig.poll().unwrap();
+    rig.now = 2500;
+    rig.send("GET c|");
+    rig.session.respond(slow, Response::Answer(Answer::Unknown));
+    assert_eq!(rig.answer(0, |_| Answer::Overloaded), Some(1));
+    assert_eq!(rig.answer(0, success), Some(2500));
+}

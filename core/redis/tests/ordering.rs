@@ -47,13 +47,19 @@ impl Command {
         }
     }
 
+    /// A `TXN` adds to its first key and reads its second. The other kinds return their sums.
+    fn only_adds_to(&self, key: u8) -> bool {
+        self.kind == Kind::Txn && key != self.keys[1]
+    }
+
     /// This is the contract.
     fn is_ordered_with(&self, other: &Command) -> bool {
+        let both_add = |key| self.only_adds_to(key) && other.only_adds_to(key);
         !self.has_id() && !other.has_id()
             || self.kind == Kind::Admin
             || other.kind == Kind::Admin
             || self.has_id() && other.has_id() && self.id == other.id
-            || self.keys().iter().any(|key| other.keys().contains(key))
+            || self.keys().iter().any(|&key| other.keys().contains(&key) && !both_add(key))
     }
 
     fn text(&self, n: usize) -> String {

@@ -318,8 +318,8 @@ fn an_endless_line_ends_the_connection() {
 
 #[test]
 fn merged_reads_are_bounded() {
-    let rig = Rig::run(&b"GET a\r\n".repeat(1000), &[usize::MAX]);
-    assert_eq!((rig.widest_read, count_replies(&rig.replies)), (MAX_MERGED_STEPS, 1000));
+    let rig = Rig::run(&b"GET a\r\n".repeat(3000), &[usize::MAX]);
+    assert_eq!((rig.widest_read, count_replies(&rig.replies)), (PIPELINE_WIDTH, 3000));
 }
 
 #[test]
@@ -374,15 +374,16 @@ fn a_client_that_sends_faster_than_it_is_served_is_held_back() {
         while session.wants_input() {
             session.receive(&burst, NOW);
             session.poll(NOW);
+            session.written(0);
             accepted += burst.len();
             assert!(accepted < 2 * MAX_STALLED_INPUT_BYTES);
         }
-        (accepted, session.output().len())
+        (accepted, session.output().len(), session.buffered_bytes())
     };
-    let (accepted, _) = fill(b"INCR unanswered\r\n");
-    assert!(accepted < 2 * MAX_READ_AHEAD_BYTES);
-    let (accepted, unsent) = fill(b"ECHO unread\r\n");
-    assert!(accepted >= MAX_STALLED_INPUT_BYTES && unsent < MAX_UNSENT_BYTES + 100);
+    let (accepted, _, held) = fill(b"INCR unanswered\r\n");
+    assert!(accepted < MAX_IN_FLIGHT_BYTES / 8 && held < 2 * MAX_IN_FLIGHT_BYTES);
+    let (accepted, unsent, _) = fill(b"ECHO unread\r\n");
+    assert!(accepted >= MAX_STALLED_INPUT_BYTES && unsent < BUFFER_BYTES + 100);
 }
 
 #[test]
@@ -399,7 +400,7 @@ fn replies_that_wait_behind_a_slow_command_are_bounded() {
         session.respond(id, large());
     }
     assert!(session.output().is_empty());
-    assert!(session.buffered_bytes() < MAX_ASYNC_REPLY_BYTES + (1 << 20));
+    assert!(session.buffered_bytes() < MAX_IN_FLIGHT_BYTES + (1 << 20));
 
     session.respond(slow, large());
     let mut replies = 0;
@@ -418,7 +419,7 @@ fn replies_that_wait_behind_a_slow_command_are_bounded() {
 fn a_large_command_behind_others_waits_in_the_socket() {
     let mut session = Session::new(1);
     let large = encode(["SET", "k", &"v".repeat(MAX_VALUE_BYTES)]);
-    session.receive(&[b"DEL a\r\n", &large[..MAX_READ_AHEAD_BYTES]].concat(), NOW);
+    session.receive(&[b"DEL a\r\n", &large[..BUFFER_BYTES]].concat(), NOW);
     let (id, _) = session.poll(NOW).expect("the DEL starts");
     assert!(!session.wants_input() && session.large_command().is_none());
     session.respond(id, Response::Answer(Answer::Unknown));

@@ -31,8 +31,8 @@ macro_rules! transcripts {
 }
 
 transcripts!(
-    batches, blocks, callers, commands, errands, handshakes, ids, overlap, pipelines, snapshots,
-    txn, watches
+    batches, blocks, callers, commands, errands, handshakes, ids, overlap, pipelines, sharing,
+    snapshots, txn, watches
 );
 
 /// Time stands still unless a test says otherwise.
@@ -49,7 +49,10 @@ fn play(transcript: &str) {
             session.receive(format!("{text}\r\n").as_bytes(), NOW);
             continue;
         }
-        call = call.or_else(|| session.poll(NOW));
+        // A node tells the time at once, before it polls again.
+        if !text.starts_with("moment") {
+            call = call.or_else(|| session.poll(NOW));
+        }
         let output = String::from_utf8_lossy(session.output()).replace("\r\n", " ");
         session.written(session.output().len());
         assert_eq!(output.trim_end(), if mark == "<" { text } else { "" }, "line {number}");

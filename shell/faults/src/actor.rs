@@ -14,7 +14,7 @@ use redis::{Arg, Cmd, Pipeline, Value};
 
 use crate::{
     economy::Economy,
-    history::{Answer, Behind, Deed, Moment, Op, Try, Verb},
+    history::{Answer, Deed, Moment, Op, Try, Verb},
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -173,7 +173,7 @@ impl Actor {
                 Some((ended, reply)) => (*ended, interpret(reply.clone())),
                 None => (self.recorder.now(), unanswered.clone()),
             };
-            let behind = before.replace(Behind { op: op.number, until: ended });
+            let behind = before.replace(op.number);
             op.tries.push(Try { verb: Verb::Send, host: self.host, sent, ended, answer, behind });
         }
     }

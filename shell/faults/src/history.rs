@@ -82,16 +82,9 @@ pub struct Try {
     pub sent: Moment,
     pub ended: Moment,
     pub answer: Answer,
-    /// Set if it was sent behind others on its connection, without waiting for their replies.
+    /// The op just before it on its connection, if it was sent without waiting for that reply.
     #[serde(default)]
-    pub behind: Option<Behind>,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Behind {
-    /// The op that was sent just before, and when its reply came.
-    pub op: i64,
-    pub until: Moment,
+    pub behind: Option<i64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -28,7 +28,7 @@ pub enum Mail {
     Resolved(Box<Resolved>),
     /// For the worker that holds the ping lane to this peer, which some worker could not dial.
     DialFailed(NodeId),
-    /// Take no more calls, and tell the door once the last is answered.
+    /// Read no more from clients, and tell the door once the last of them is answered and closed.
     WindDown,
     Exit,
 }
@@ -44,7 +44,7 @@ pub enum Notice {
     /// This cluster no longer needs the files that are in quarantine.
     DeleteQuarantined(ClusterId),
     Stop(Stop),
-    /// A worker has answered all that it took before [`Mail::WindDown`].
+    /// A worker has closed all of its connections after [`Mail::WindDown`].
     WoundDown,
     /// To be logged. Writing the log may block, which no worker may do.
     Event(Event),

@@ -32,8 +32,8 @@ pub const COMMANDS: &[Command] = &[
     ),
     Command::new("auth", -2, Keys::None, Alone(auth)).doc("[username] password", "Logs in."),
     Command::new("client", -2, Keys::None, Alone(client)).doc(
-        "(ID | INFO | GETNAME | SETNAME name | SETINFO attribute value)",
-        "Names or describes this connection.",
+        "(ID | INFO | GETNAME | SETNAME name | SETINFO attribute value | UNORDERED (ON | OFF))",
+        "Names or describes this connection, or lets its commands overlap.",
     ),
     Command::new("reset", 1, Keys::None, Control(reset))
         .doc("", "Makes the connection as it was when new."),
@@ -159,6 +159,11 @@ fn client(client: &mut Client, arguments: Arguments) -> Result {
             }
             client.replies.ok();
         }
+        (b"unordered", 1) if is(&rest[0], "ON") || is(&rest[0], "OFF") => {
+            client.is_unordered = is(&rest[0], "ON");
+            client.replies.ok();
+        }
+        (b"unordered", 1) => return Err(SYNTAX.into()),
         (b"info", 0) => {
             let line = format!(
                 "id={} name={} db=0 user={} resp={} lib-name={} lib-ver={}\n",
@@ -171,7 +176,7 @@ fn client(client: &mut Client, arguments: Arguments) -> Result {
             );
             client.replies.verbatim(&line);
         }
-        (b"id" | b"getname" | b"setname" | b"setinfo" | b"info", _) => {
+        (b"id" | b"getname" | b"setname" | b"setinfo" | b"unordered" | b"info", _) => {
             return Err(Error::arity(&format!("client|{}", verb.escape_ascii())));
         }
         _ => return Err(Error::unknown_subcommand("CLIENT", &arguments[0])),
@@ -194,6 +199,7 @@ fn reset(client: &mut Client, _: Arguments) -> Result {
     client.block = Block::default();
     client.access = Access::new(client.access.policy().clone());
     client.name = Blob::default();
+    client.is_unordered = false;
     client.replies.protocol = Protocol::Resp2;
     client.replies.status("RESET");
     snapshots::release(client)

@@ -15,10 +15,7 @@ use super::{Entry, Pipeline, Sequence, Source, id_and_steps};
 use crate::{
     Response,
     client::{Awaited, Client},
-    limits::{
-        MAX_BATCH_WRITE_BYTES, MAX_BATCH_WRITE_STEPS, MAX_COMPARISONS, MAX_MERGED_STEPS,
-        MAX_UNSENT_BYTES,
-    },
+    limits::{BUFFER_BYTES, MAX_COMPARISONS, PIPELINE_WIDTH},
     shape::Shape,
 };
 
@@ -88,6 +85,13 @@ impl Pipeline {
             return self.split_batch(count, is_write);
         }
         let reply_bytes = match response {
+            // Reads that arrived later than the first may have time left, so they are kept.
+            Response::Answer(Answer::Overloaded) if count > 1 => {
+                let first = self.source(self.plain[0]).read_at;
+                let batch = self.plain_entries().take(count);
+                let oldest = batch.take_while(|entry| entry.source.read_at == first).count();
+                self.answer_batch(client, oldest, Answer::Overloaded)
+            }
             Response::Answer(answer) if count > 1 => self.answer_batch(client, count, answer),
             response => self.answer_next(client, response),
         };
@@ -99,10 +103,10 @@ impl Pipeline {
     /// Learns from the replies to commands that succeeded. An error is short however large the
     /// values are, so it must not be counted.
     pub fn adjust_width(&mut self, is_write: bool, commands: usize, reply_bytes: usize) {
-        let fit = MAX_UNSENT_BYTES * commands / reply_bytes.max(1);
+        let fit = BUFFER_BYTES * commands / reply_bytes.max(1);
         let Batching { read_width, write_width, .. } = &mut self.batching;
         match is_write {
-            true => *write_width = fit.min(MAX_BATCH_WRITE_STEPS).min(2 * *write_width).max(1),
+            true => *write_width = fit.min(PIPELINE_WIDTH).min(2 * *write_width).max(1),
             false => *read_width = fit,
         }
     }
@@ -114,16 +118,14 @@ impl Pipeline {
     /// A transaction takes in the reads between its writes, but not those after the last, which
     /// are cheaper as a snapshot.
     fn next_batch_len(&self, is_write: bool) -> usize {
-        let (width, most_steps, most_bytes) = match is_write {
-            true => (self.batching.write_width, MAX_BATCH_WRITE_STEPS, MAX_BATCH_WRITE_BYTES),
-            false => (self.batching.read_width, MAX_MERGED_STEPS, usize::MAX),
-        };
+        let width = if is_write { self.batching.write_width } else { self.batching.read_width };
         let (mut count, mut steps, mut bytes, mut comparisons) = (1, 0, 0, 0);
         for (entry, length) in self.plain_entries().take(width).zip(1..) {
             steps += entry.steps().len();
             bytes += entry.source.bytes;
             comparisons += entry.comparisons();
-            let fits = steps <= most_steps && bytes <= most_bytes && comparisons <= MAX_COMPARISONS;
+            let fits =
+                steps <= PIPELINE_WIDTH && bytes <= BUFFER_BYTES && comparisons <= MAX_COMPARISONS;
             if !fits || entry.must_go_alone || entry.blockers > 0 || entry.is_write() && !is_write {
                 break;
             }

@@ -218,3 +218,21 @@ fn multiplexed_trades_survive_a_crash() {
     let check = succeeds(cluster.workload("check peak"));
     assert_eq!(check["acknowledged"], run["committed"]);
 }
+
+#[test]
+fn a_stopping_node_serves_a_connection_until_it_closes_it() {
+    let cluster = Cluster::start(3);
+    let mut session = Session::open(cluster.host(0));
+    eventually("a first write", || cmd("SET").arg("k").arg(0).exec(&mut session.0).ok());
+    cluster.signal(0, Signal::TERM);
+    let mut served = 0;
+    let ending = loop {
+        match cmd("INCR").arg("k").query::<u64>(&mut session.0) {
+            Ok(count) => served = count,
+            Err(error) => break error,
+        }
+    };
+    assert!(ending.is_io_error() && served > 0, "after {served} commands: {ending}");
+    let mut other = Session::open(cluster.host(1));
+    assert_eq!(cmd("GET").arg("k").query(&mut other.0), Ok(served), "all it ran was answered");
+}

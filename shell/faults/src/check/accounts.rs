@@ -99,7 +99,7 @@ fn pipeline_order(
     by_number: &HashMap<i64, &Op>,
     verdict: &mut Verdict,
 ) {
-    let before = |op: &&Op| by_number.get(&op.tries[0].behind.as_ref()?.op).copied();
+    let before = |op: &&Op| by_number.get(&op.tries[0].behind?).copied();
     let earlier = std::iter::successors(before(&op), before);
     for earlier in earlier.filter(|it| it.tries[0].answer.is_final()) {
         for (account, state) in left(earlier) {

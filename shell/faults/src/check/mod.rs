@@ -100,8 +100,7 @@ fn answers(op: &Op, history: &History, verdict: &mut Verdict) {
                 .iter()
                 .any(|away| away.host == it.host && away.from <= it.ended && it.sent <= away.until)
         });
-        let at_head = it.behind.as_ref().map_or(it.sent, |behind| behind.until);
-        let prompt = it.answer != Answer::Silence && it.ended - at_head <= ANSWER_WITHIN;
+        let prompt = it.answer != Answer::Silence && it.ended - it.sent <= ANSWER_WITHIN;
         let sensible = !matches!(it.answer, Answer::Nonsense(_));
         verdict.expect(Promise::Answered, sensible && (prompt || excused), || {
             format!("{it:?} of {:?}", op.deed)

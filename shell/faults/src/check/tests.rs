@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Promise, Promise::*, Verdict, check};
 use crate::{
     economy::{self, STOCK},
-    history::{Absence, Answer, Behind, Deed, Form, History, Op, Transfer, Try, Verb},
+    history::{Absence, Answer, Deed, Form, History, Op, Transfer, Try, Verb},
 };
 
 const AUDIT: u64 = 10_000;
@@ -141,7 +141,7 @@ fn a_stale_read() {
 fn a_read_passes_a_write_in_its_pipeline() {
     let concurrent = || Story::two_transfers().look(20, &[0], &[1, 1, -10]);
     assert_eq!(concurrent().breaks(), []);
-    let behind = Some(Behind { op: 2, until: Duration::from_millis(25) });
+    let behind = Some(2);
     assert_eq!(concurrent().but(|op| op.tries[0].behind = behind).breaks(), [PipelineOrder]);
 }
 

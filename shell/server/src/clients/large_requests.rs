@@ -11,7 +11,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{HashMap, Instant, request::Ticket};
 
-use super::{Clients, READ_PER_TURN};
+use super::{BUFFER_BYTES, Clients};
 
 /// With the coordinator's deadline, this leaves a reply within the promised 3 seconds.
 const WAIT_TIMEOUT: Duration = Duration::from_millis(700);
@@ -84,7 +84,7 @@ impl Clients {
             let mut stays = true;
             if arriving.may_read {
                 let is_active = is_readable || now - arriving.received.1 < SENDER_TIMEOUT;
-                taken += received + if is_active { missing.max(READ_PER_TURN) } else { 0 };
+                taken += received + if is_active { missing.max(BUFFER_BYTES) } else { 0 };
                 (arriving.waiting_since, any_active) = (now, any_active || is_active);
             } else if now - arriving.waiting_since >= WAIT_TIMEOUT
                 && connection.session.shed_large_command()

@@ -29,21 +29,18 @@ use tallyport_model::{
     HashMap, Instant,
     request::{Answer, Request, Ticket},
 };
-use tallyport_redis::{Call, CallId, LoadShedder, Policy, Response, Session};
+use tallyport_redis::{Call, CallId, LoadShedder, Policy, Response, Session, limits::BUFFER_BYTES};
 
 use self::large_requests::{Arriving, LargeRequests};
 use self::timing::RequestTimes;
 use crate::{slowlog::SlowLog, socket::Socket};
 
-/// The most that one connection may have read in a turn.
-const READ_PER_TURN: usize = 64 << 10;
 /// A connection goes to the back of the rotation after this many calls.
 const CALLS_PER_VISIT: usize = 32;
 /// While this many requests are in flight, more replies will soon be ready.
 const WORTH_GATHERING: usize = 8;
-/// For so long after a write, or until they fill a packet, they are gathered.
+/// For so long after a write, or until they fill a buffer, they are gathered.
 const GATHER_FOR: Duration = Duration::from_micros(500);
-const FULL_PACKET: usize = 48 << 10;
 /// Large requests that are arriving or unanswered may take this fraction of the clients' memory.
 const LARGE_REQUESTS_DIVISOR: usize = 4;
 /// The connections that are pipelining share this fraction of it for the commands that they have
@@ -110,7 +107,7 @@ struct Connection {
     in_rotation: bool,
     /// Whether it has been read in this turn.
     was_read: bool,
-    /// The client will send no more, but may still be waiting for replies.
+    /// No more will be read, but the client may still be waiting for replies.
     ended: bool,
     /// Its part of [`Clients::buffered`].
     buffered: usize,
@@ -160,7 +157,7 @@ pub struct Clients {
     buffered: usize,
     /// The value of `buffered` that `load` includes.
     reported: usize,
-    /// No further calls are taken.
+    /// The node is stopping, and takes no further connections.
     closing: bool,
 }
 
@@ -212,7 +209,8 @@ impl Clients {
             arriving: None,
             is_pipelining: false,
         });
-        if self.connections[key].socket.register(&self.registry, Token(key)).is_err() {
+        let socket = &mut self.connections[key].socket;
+        if self.closing || socket.register(&self.registry, Token(key)).is_err() {
             self.close(key);
         }
     }
@@ -260,9 +258,6 @@ impl Clients {
         let visit_length = std::mem::take(&mut self.visit_length) + 1;
         let connection = &mut self.connections[key];
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));
-        if self.closing {
-            return None;
-        }
         if let Some(refuses) = shedder
             && connection.session.shed_async(CALLS_PER_VISIT, refuses) == CALLS_PER_VISIT
         {
@@ -304,7 +299,7 @@ impl Clients {
     fn read(&mut self, key: usize, scratch: &mut [u8], now: Instant) -> Option<()> {
         let connection = &mut self.connections[key];
         if connection.may_read() && !std::mem::replace(&mut connection.was_read, true) {
-            match connection.socket.read(&mut scratch[..READ_PER_TURN]) {
+            match connection.socket.read(&mut scratch[..BUFFER_BYTES]) {
                 Ok(bytes) => connection.session.receive(bytes, now),
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => connection.ended = true,
                 Err(_) => {
@@ -359,10 +354,17 @@ impl Clients {
         self.gathering.iter().map(|&(until, _)| until).chain(self.large_requests.recheck_at).min()
     }
 
-    /// Stops taking calls, and says whether all those taken have been answered.
+    /// Reads no more, and closes each connection once the commands that were read from it have been
+    /// answered. Says whether all of them are closed.
     pub fn wind_down(&mut self) -> bool {
-        self.closing = true;
-        self.connections.iter().all(|(_, connection)| connection.calls.is_empty())
+        if !std::mem::replace(&mut self.closing, true) {
+            let keys: Vec<_> = self.connections.iter().map(|(key, _)| key).collect();
+            for key in keys {
+                self.connections[key].ended = true;
+                self.list(key);
+            }
+        }
+        self.connections.is_empty()
     }
 
     fn flush_one(&mut self, key: usize, now: Instant) {
@@ -370,7 +372,7 @@ impl Clients {
         let Connection { socket, session, .. } = connection;
         let gathers = connection.calls.len() >= WORTH_GATHERING
             && now < connection.write_at
-            && (1..FULL_PACKET).contains(&session.output().len());
+            && (1..BUFFER_BYTES).contains(&session.output().len());
         if !gathers {
             let Ok(written) = socket.write(session.output()) else { return self.close(key) };
             session.written(written);
@@ -382,7 +384,7 @@ impl Clients {
         }
 
         // The session may have stopped for want of room, and no event will say so.
-        let has_more = session.needs_poll() && !self.closing;
+        let has_more = session.needs_poll();
         match session.large_command() {
             None => self.large_requests.dequeue(key, &mut connection.arriving),
             Some(_) if connection.arriving.is_some() => {}

@@ -33,7 +33,7 @@ impl Node {
             Arc::default(),
             Arc::new(SlowLog::new(1)),
         );
-        Node { poll, clients, scratch: vec![0; READ_PER_TURN] }
+        Node { poll, clients, scratch: vec![0; BUFFER_BYTES] }
     }
 
     fn connect(&mut self) -> TcpStream {
@@ -172,6 +172,25 @@ impl Node {
         assert_eq!(calls.len(), 1);
         calls[0]
     }
+}
+
+#[test]
+fn a_stopping_node_closes_each_connection_as_soon_as_its_commands_are_answered() {
+    let mut node = Node::new(usize::MAX);
+    let (mut idle, mut busy) = (node.connect(), node.connect());
+    busy.write_all(b"DEL a\r\nDEL a\r\n").unwrap();
+    let first = node.await_call(Instant(0));
+    assert!(!node.clients.wind_down());
+    node.turn(Instant(0));
+    for client in [&mut idle, &mut node.connect()] {
+        assert_eq!(client.read(&mut [0]).unwrap(), 0, "it has nothing to wait for");
+    }
+    node.clients.respond(first, Response::Answer(Answer::Unknown));
+    let second = node.await_call(Instant(0));
+    node.clients.respond(second, Response::Answer(Answer::Unknown));
+    node.turn(Instant(0));
+    assert!(node.clients.wind_down());
+    assert_eq!(std::io::read_to_string(busy).unwrap().matches("-UNKNOWN").count(), 2);
 }
 
 #[test]

@@ -1,0 +1,75 @@
+//! Which earlier commands a command must follow because they name the same key or ID.
+//!
+//! Commands with IDs that only add to a key commute, so they follow the last command that did
+//! anything else with it, and not each other. Any other command follows them all.
+
+use smallvec::SmallVec;
+use tallyport_model::HashMap;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{IDLE_CAPACITY, Sequence};
+
+#[derive(Default)]
+pub struct KeyOrder {
+    /// By the hash of the key or ID. A collision only makes a command wait.
+    uses: HashMap<u64, Uses>,
+    /// How many uses are recorded, and how many were left by the last pruning.
+    recorded: usize,
+    after_pruning: usize,
+}
+
+#[derive(Default)]
+struct Uses {
+    /// The last command that did more than add. It is answered after all that came before it.
+    exclusive: Option<Sequence>,
+    /// The commands since then, all of which only add.
+    adders: SmallVec<[Sequence; 2]>,
+}
+
+impl KeyOrder {
+    /// Records a use, and returns the commands that it follows. They may have been answered, and
+    /// the command itself is among them if it names a key twice.
+    pub fn record(
+        &mut self,
+        name: &[u8],
+        sequence: Sequence,
+        only_adds: bool,
+    ) -> SmallVec<[Sequence; 2]> {
+        let uses = self.uses.entry(xxh3_64(name)).or_default();
+        self.recorded += 1;
+        if only_adds {
+            uses.adders.push(sequence);
+            return uses.exclusive.into_iter().collect();
+        }
+        let mut earlier = std::mem::take(&mut uses.adders);
+        earlier.extend(uses.exclusive.replace(sequence));
+        earlier
+    }
+
+    /// Forgets the commands before `first`, once there are enough of them to pay for the search.
+    pub fn prune(&mut self, first: Sequence) {
+        if self.recorded <= IDLE_CAPACITY + 2 * self.after_pruning {
+            return;
+        }
+        self.recorded = 0;
+        self.uses.retain(|_, uses| {
+            uses.exclusive.take_if(|last| *last < first);
+            uses.adders.retain(|adder| *adder >= first);
+            let left = uses.adders.len() + usize::from(uses.exclusive.is_some());
+            self.recorded += left;
+            left > 0
+        });
+        self.after_pruning = self.recorded;
+        self.uses.shrink_to(IDLE_CAPACITY + 2 * self.recorded);
+    }
+
+    pub fn clear(&mut self) {
+        self.uses.clear();
+        self.uses.shrink_to(IDLE_CAPACITY);
+        (self.recorded, self.after_pruning) = (0, 0);
+    }
+
+    pub fn memory(&self) -> usize {
+        self.uses.capacity() * size_of::<(u64, Uses)>() + self.recorded * size_of::<Sequence>()
+    }
+}
