@@ -35,7 +35,7 @@ use crate::{
 };
 
 /// A request that names more fields of one hash than this locks the whole hash.
-const MAX_FIELD_LOCKS: Threshold = Threshold::new(64, 2);
+const MAX_FIELD_LOCKS: Threshold = Threshold::new(64, 4);
 /// Once a request's steps have taken this much [effort](Draft::effort), any that would take more
 /// fails, since everything else on the thread waits for them.
 const MAX_EFFORT: u64 = 1 << 20;

@@ -58,8 +58,7 @@ pub struct Workload {
     extra_share: f64,
     operator_share: f64,
     command_share: f64,
-    /// Of a pipeline's parts, how many are runs of one command on one hash.
-    run_share: f64,
+    style: commands::Style,
     /// Of the changes to hot counters, how many are not adds, and how many are read back.
     overwrite_share: f64,
     read_back_share: f64,
@@ -102,7 +101,7 @@ impl Workload {
             } else {
                 &[0.0, 0.05, 0.3]
             }),
-            run_share: dice.pick(&[0.0, 0.1, 0.5]),
+            style: commands::Style::draw(&mut dice, features),
             overwrite_share: dice.pick(&[0.0, 0.03, 0.3]),
             read_back_share: dice.pick(&[0.05, 0.5, 1.0]),
             large_share: if is_large { dice.pick(&[0.2, 0.6]) } else { 0.0 },

@@ -3,10 +3,45 @@
 use tallyport_model::Blob;
 
 use super::Workload;
-use crate::statement::{Command, Statement};
+use crate::{dice::Dice, features::Features, statement::{Command, Statement}};
 
 /// How many statements with IDs are remembered, to be sent again or asked after.
 const RECENT_IDS: usize = 16;
+
+type MakeCommand = fn(&mut Workload) -> Command;
+
+/// What one seed's Redis clients are like. A batch grows wide only while its commands are plain and
+/// succeed, so some seeds must send nothing else.
+pub struct Style {
+    commands: Vec<MakeCommand>,
+    id_share: f64,
+    block_share: f64,
+    /// Of a pipeline's parts, how many are runs of one command on one hash.
+    run_share: f64,
+}
+
+impl Style {
+    pub fn draw(dice: &mut Dice, features: Features) -> Style {
+        let optional: [(bool, MakeCommand); 3] = [
+            (features.hot_counters, Workload::command_on_counter),
+            (features.large_requests, Workload::large_command),
+            (features.expiry, Workload::command_on_expiry),
+        ];
+        let mut commands = dice.mix::<MakeCommand>(&[Workload::plain_command, Workload::any_command_across_keys]);
+        for (_, command) in optional.into_iter().filter(|(is_on, _)| *is_on) {
+            commands.resize(commands.len() + dice.pick(&[1, 4]), command);
+        }
+        if features.hot_counters && dice.chance(0.4) {
+            commands = vec![Workload::command_on_counter];
+        }
+        Style {
+            commands,
+            id_share: dice.pick(&[0.0, 0.0, 0.3, 0.9]),
+            block_share: dice.pick(&[0.0, 0.15, 0.5]),
+            run_share: dice.pick(&[0.0, 0.3, 0.8]),
+        }
+    }
+}
 
 impl Workload {
     /// What the next client sends without waiting for a reply, if it is one that speaks Redis.
@@ -19,7 +54,7 @@ impl Workload {
         }
         let (length, mut statements) = (self.dice.pick(&[1, 2, 4, 8, 20]), Vec::new());
         while statements.len() < length {
-            match self.dice.chance(self.run_share) {
+            match self.dice.chance(self.style.run_share) {
                 true => statements.extend(self.run_on_one_hash().into_iter().map(Statement::Lone)),
                 false => statements.push(self.statement()),
             }
@@ -28,10 +63,10 @@ impl Workload {
     }
 
     fn statement(&mut self) -> Statement {
-        if !self.dice.chance(self.id_share) {
-            return match self.dice.below(6) {
-                0 => self.block(None),
-                _ => Statement::Lone(self.command()),
+        if !self.dice.chance(self.style.id_share) {
+            return match self.dice.chance(self.style.block_share) {
+                true => self.block(None),
+                false => Statement::Lone(self.command()),
             };
         }
         if !self.recent.is_empty() && self.dice.chance(0.15) {
@@ -70,16 +105,12 @@ impl Workload {
     }
 
     fn command(&mut self) -> Command {
-        match self.dice.below(10) {
-            0..=3 if self.features.hot_counters => self.command_on_counter(),
-            4 | 5 if self.features.large_requests => self.large_command(),
-            6 if self.features.expiry => self.command_on_expiry(),
-            7 => {
-                let keys = self.three_keys();
-                self.command_across_keys(keys)
-            }
-            _ => self.plain_command(),
-        }
+        self.dice.pick(&self.style.commands)(self)
+    }
+
+    fn any_command_across_keys(&mut self) -> Command {
+        let keys = self.three_keys();
+        self.command_across_keys(keys)
     }
 
     fn plain_command(&mut self) -> Command {
@@ -153,9 +184,9 @@ impl Workload {
     /// The same command for several fields in a row, as a client that loops over a hash sends.
     fn run_on_one_hash(&mut self) -> Vec<Command> {
         let key = if self.features.hot_counters { self.serials() } else { self.owned("bag") };
-        let (count, kind) = (self.dice.pick(&[3, 6]), self.dice.below(6));
+        let (count, kind) = (self.dice.pick(&[3, 5]), self.dice.below(8));
         let next = |_| match (key.clone(), self.member()) {
-            (key, field) if kind == 0 => Command::new("HSET", [key, field, self.fresh_value()]),
+            (key, field) if kind == 0 && !self.features.hot_counters => Command::new("HSET", [key, field, self.fresh_value()]),
             (key, field) if kind <= 2 => Command::new("HGET", [key, field]),
             (key, field) => Command::new("HINCRBY", [key, field, 1.into()]),
         };

@@ -30,7 +30,7 @@ impl Workload {
         steps
     }
 
-    /// Some counters are keys, and the others are the fields of one hash.
+    /// Some counters are keys, and the others are the fields of a hash.
     pub(super) fn counter(&mut self) -> (Blob, Option<Blob>) {
         match self.dice.below(self.counters + 1) {
             0 => (self.serials(), self.item()),
@@ -38,7 +38,9 @@ impl Workload {
         }
     }
 
+    /// There are two, with different tags, so that they cannot both be on a transaction's anchor.
     pub(super) fn serials(&mut self) -> Blob {
-        self.key("serials", 200)
+        let owner = self.dice.pick(&[1, 2]);
+        self.key("serials", owner)
     }
 }
