@@ -33,9 +33,8 @@ pub struct Call {
     pub heard: Option<(Time, Answer)>,
     /// If no client sent it, but a shard deleted a key: the latest that any wall clock had shown.
     pub expiry: Option<UnixMillis>,
-    /// If a session made it: the exchanges that it serves, and the time that the session was told.
+    /// If a session made it: the exchanges that it serves.
     pub exchanges: Vec<usize>,
-    pub wall: UnixMillis,
     /// Whether it is a read that asked to fail sooner than be large.
     pub may_be_too_large: bool,
     /// What its label held before it was marked.
@@ -77,6 +76,10 @@ impl Call {
 pub struct Exchange {
     pub connection: usize,
     pub statement: Statement,
+    /// Whether it was sent after `CLIENT UNORDERED ON`.
+    pub is_unordered: bool,
+    /// The time that the session was last told for it, from which a lifetime counts.
+    pub wall: UnixMillis,
     /// The calls that the session made for it, in order. Some may have served others too.
     pub calls: Vec<usize>,
     /// A block gets several. The last is the one that matters.
@@ -86,8 +89,9 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    pub fn new(connection: usize, statement: Statement) -> Exchange {
-        Exchange { connection, statement, calls: Vec::new(), replies: Vec::new(), heard: None }
+    pub fn new(connection: usize, statement: Statement, is_unordered: bool) -> Exchange {
+        let (calls, replies) = Default::default();
+        Exchange { connection, statement, is_unordered, wall: 0, calls, replies, heard: None }
     }
 }
 
@@ -190,7 +194,7 @@ impl History {
         exchanges.iter().for_each(|&exchange| self.exchanges[exchange].calls.push(call));
         let reached = self.fastest_at_answers.partition_point(|(_, clock)| *clock <= slowest_clock);
         let follows = self.fastest_at_answers.get(reached).map_or(now, |(answered, _)| *answered);
-        let (sent, heard, expiry, wall) = (now, None, None, 0);
+        let (sent, heard, expiry) = (now, None, None);
         self.calls.push(Call {
             request,
             sent,
@@ -198,7 +202,6 @@ impl History {
             heard,
             expiry,
             exchanges,
-            wall,
             may_be_too_large,
             memo,
         });

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_model::{Instant, probe, step::UnixMillis};
+use tallyport_model::{Instant, probe};
 use tallyport_redis::{Call, CallId, Moment, Response, Session};
 
 use crate::{
@@ -54,8 +54,7 @@ struct Connection {
     /// The beginning of a reply.
     partial_reply: Vec<u8>,
     unanswered: VecDeque<Unanswered>,
-    /// The time that the session was last told.
-    wall: UnixMillis,
+    is_unordered: bool,
 }
 
 struct Unanswered {
@@ -75,11 +74,18 @@ impl Run {
             let (exchange, mut bytes) = (self.cluster.history.exchanges.len(), Vec::new());
             let machine = connection.machine;
             say!(self.cluster, "m{machine} connection {number} exchange {exchange} {statement:?}");
+            if let Statement::Unordered(is_on) = statement {
+                connection.is_unordered = is_on;
+            }
             let replies = statement.encode(&mut bytes);
             connection.unread.extend(bytes);
             let end = connection.bytes_read + connection.unread.len() as u64;
             connection.unanswered.push_back(Unanswered { exchange, end, read_at: None, replies });
-            self.cluster.history.exchanges.push(Exchange::new(number, statement));
+            self.cluster.history.exchanges.push(Exchange::new(
+                number,
+                statement,
+                connection.is_unordered,
+            ));
         }
         self.drive(number)
     }
@@ -122,7 +128,7 @@ impl Run {
             bytes_read: 0,
             partial_reply: Vec::new(),
             unanswered: VecDeque::new(),
-            wall: 0,
+            is_unordered: false,
         };
         open.insert(number, connection);
         Some(number)
@@ -141,7 +147,9 @@ impl Run {
             while let Some((id, call)) = connection.session.poll(now) {
                 match call {
                     Call::Moment => {
-                        connection.wall = millis_of(wall);
+                        for exchange in connection.exchanges_of(id) {
+                            cluster.history.exchanges[exchange].wall = millis_of(wall);
+                        }
                         let moment = Moment { now, wall, serial: self.dice.bits() };
                         connection.session.respond(id, Response::Moment(moment));
                     }
@@ -153,7 +161,6 @@ impl Run {
                             request,
                             exchanges,
                         );
-                        cluster.history.calls[call].wall = connection.wall;
                         awaited.insert(call, (number, id));
                     }
                     call => panic!("no simulated command makes {call:?}"),

@@ -46,12 +46,14 @@ pub enum Statement {
     },
     Outcome(Blob),
     Peek(Blob),
+    /// `CLIENT UNORDERED ON` or `OFF`.
+    Unordered(bool),
 }
 
 impl Statement {
     pub fn id(&self) -> Option<&Blob> {
         match self {
-            Statement::Lone(_) => None,
+            Statement::Lone(_) | Statement::Unordered(_) => None,
             Statement::Block { id, .. } => id.as_ref(),
             Statement::Txn { id, .. } | Statement::Outcome(id) | Statement::Peek(id) => Some(id),
         }
@@ -63,7 +65,7 @@ impl Statement {
             Statement::Block { commands, .. } | Statement::Txn { clauses: commands, .. } => {
                 commands
             }
-            Statement::Outcome(_) | Statement::Peek(_) => &[],
+            Statement::Outcome(_) | Statement::Peek(_) | Statement::Unordered(_) => &[],
         }
     }
 
@@ -98,6 +100,9 @@ impl Statement {
             }
             Statement::Outcome(id) => vec![vec![b"OUTCOME", id]],
             Statement::Peek(id) => vec![vec![b"PEEK", id]],
+            Statement::Unordered(is_on) => {
+                vec![vec![b"CLIENT", b"UNORDERED", if *is_on { b"ON" } else { b"OFF" }]]
+            }
         };
         for words in &lines {
             bytes.extend(format!("*{}\r\n", words.len()).bytes());

@@ -2,7 +2,7 @@
 //!
 //! Statements without an ID take effect in the order sent. One with an ID is ordered only with those
 //! that share its ID or a key, and two with IDs do not share a key if both only add to it. A statement
-//! that was refused, or answered `UNKNOWN`, is ordered with nothing.
+//! that was refused, answered `UNKNOWN` or sent after `CLIENT UNORDERED ON` is ordered with nothing.
 
 use tallyport_model::{Blob, HashMap, Timestamp, request::Answer};
 
@@ -53,6 +53,9 @@ impl Replay<'_> {
     }
 
     fn effect_of(&self, number: usize, exchange: &Exchange) -> Option<Effect> {
+        if exchange.is_unordered {
+            return None;
+        }
         let reply = exchange.replies.last().filter(|_| exchange.heard.is_some());
         // A client that lost its connection may not see a later write without an earlier one either.
         let call = match reply {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use tallyport_model::{
     Blob,
     request::{Answer, Outcome},
-    step::{Op, Reason},
+    step::{Op, Reason, UnixMillis},
 };
 
 use super::{
@@ -34,14 +34,15 @@ impl Replay<'_> {
     /// The keys of a call's statements, after all the commits that have been replayed so far.
     pub(super) fn latest_model(&self, call: &Call) -> Model {
         let statements = call.exchanges.iter().map(|&it| &self.history.exchanges[it].statement);
-        self.model(statements.flat_map(Statement::keys), call, Timeline::latest)
+        self.model(statements.flat_map(Statement::keys), 0, Timeline::latest)
     }
 
     /// Runs the statements of a call that has just committed, on a model of its keys as they were.
     pub(super) fn replay_statements(&mut self, number: usize, mut model: Model) -> Verdict {
         let call = &self.calls[number];
         for &exchange in &call.exchanges {
-            let statement = &self.history.exchanges[exchange].statement;
+            let Exchange { statement, wall, .. } = &self.history.exchanges[exchange];
+            model.wall = *wall;
             let reply = model.run(statement).map_err(|reason| {
                 let detail = format!("call {number} committed {statement:?}, which has {reason:?}");
                 Promise::Serializable.broken(detail)
@@ -98,7 +99,10 @@ impl Replay<'_> {
 
     /// What the client should have heard, if its statement has succeeded.
     fn right_reply(&self, number: usize) -> Option<Reply> {
-        let Exchange { statement, calls, .. } = &self.history.exchanges[number];
+        let Exchange { statement, calls, wall, .. } = &self.history.exchanges[number];
+        if let Statement::Unordered(_) = statement {
+            return Some(Reply::ok());
+        }
         let last = &self.calls[*calls.last()?];
         if let Some(id) = statement.id() {
             if last.answer() == Some(&Answer::NoOutcome) {
@@ -116,7 +120,7 @@ impl Replay<'_> {
             _ if committed.is_some() && !statement.is_read() => committed,
             // A command that finds nothing to do takes effect when it reads, as a read does.
             Some(Answer::Snapshot { at, .. }) if statement.watched().is_empty() => {
-                let before = self.model(statement.keys(), last, |timeline| timeline.value_at(*at));
+                let before = self.model(statement.keys(), *wall, |timeline| timeline.value_at(*at));
                 let mut after = before.clone();
                 let reply = after.run(statement).ok().filter(|_| after.values == before.values);
                 // An error may come from several reads, of which the last proves nothing by itself.
@@ -163,7 +167,7 @@ impl Replay<'_> {
         };
         let keys = Vec::from_iter(keys_that_decide(commands));
         let mut model =
-            self.model(commands.iter().flat_map(Command::keys), first, Timeline::latest);
+            self.model(commands.iter().flat_map(Command::keys), exchange.wall, Timeline::latest);
         self.any_values(&keys, (first.sent, heard), &mut model, &|model| {
             // Any command at fault may be blamed, so an earlier one may have failed too.
             let mut model = model.clone();
@@ -193,12 +197,12 @@ impl Replay<'_> {
     fn model<'k>(
         &self,
         keys: impl Iterator<Item = &'k Blob>,
-        call: &Call,
+        wall: UnixMillis,
         pick: impl Fn(&Timeline) -> &super::Value,
     ) -> Model {
         let value = |key: &Blob| self.keys.get(key).map(&pick).cloned().unwrap_or_default();
         let keys = BTreeSet::from_iter(keys).into_iter();
-        Model { values: keys.map(|key| (key.clone(), value(key))).collect(), wall: call.wall }
+        Model { values: keys.map(|key| (key.clone(), value(key))).collect(), wall }
     }
 }
 

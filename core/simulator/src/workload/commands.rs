@@ -3,7 +3,11 @@
 use tallyport_model::Blob;
 
 use super::Workload;
-use crate::{dice::Dice, features::Features, statement::{Command, Statement}};
+use crate::{
+    dice::Dice,
+    features::Features,
+    statement::{Command, Statement},
+};
 
 /// How many statements with IDs are remembered, to be sent again or asked after.
 const RECENT_IDS: usize = 16;
@@ -18,6 +22,8 @@ pub struct Style {
     block_share: f64,
     /// Of a pipeline's parts, how many are runs of one command on one hash.
     run_share: f64,
+    /// Whether connections are switched to `CLIENT UNORDERED` and back.
+    toggles_order: bool,
 }
 
 impl Style {
@@ -27,7 +33,8 @@ impl Style {
             (features.large_requests, Workload::large_command),
             (features.expiry, Workload::command_on_expiry),
         ];
-        let mut commands = dice.mix::<MakeCommand>(&[Workload::plain_command, Workload::any_command_across_keys]);
+        let mut commands =
+            dice.mix::<MakeCommand>(&[Workload::plain_command, Workload::any_command_across_keys]);
         for (_, command) in optional.into_iter().filter(|(is_on, _)| *is_on) {
             commands.resize(commands.len() + dice.pick(&[1, 4]), command);
         }
@@ -39,6 +46,7 @@ impl Style {
             id_share: dice.pick(&[0.0, 0.0, 0.3, 0.9]),
             block_share: dice.pick(&[0.0, 0.15, 0.5]),
             run_share: dice.pick(&[0.0, 0.3, 0.8]),
+            toggles_order: dice.chance(0.25),
         }
     }
 }
@@ -53,6 +61,9 @@ impl Workload {
             return Some(vec![self.statement()]);
         }
         let (length, mut statements) = (self.dice.pick(&[1, 2, 4, 8, 20]), Vec::new());
+        if self.style.toggles_order && self.dice.chance(0.1) {
+            statements.push(Statement::Unordered(self.dice.chance(0.7)));
+        }
         while statements.len() < length {
             match self.dice.chance(self.style.run_share) {
                 true => statements.extend(self.run_on_one_hash().into_iter().map(Statement::Lone)),
@@ -186,7 +197,9 @@ impl Workload {
         let key = if self.features.hot_counters { self.serials() } else { self.owned("bag") };
         let (count, kind) = (self.dice.pick(&[3, 5]), self.dice.below(8));
         let next = |_| match (key.clone(), self.member()) {
-            (key, field) if kind == 0 && !self.features.hot_counters => Command::new("HSET", [key, field, self.fresh_value()]),
+            (key, field) if kind == 0 && !self.features.hot_counters => {
+                Command::new("HSET", [key, field, self.fresh_value()])
+            }
             (key, field) if kind <= 2 => Command::new("HGET", [key, field]),
             (key, field) => Command::new("HINCRBY", [key, field, 1.into()]),
         };
