@@ -194,6 +194,11 @@ impl LockTable {
         self.get(&LockId::whole(key)).is_some_and(Lock::is_held)
     }
 
+    /// Whether an intent that an earlier leader logged holds the key or one of its fields.
+    pub fn has_inherited_holder(&self, key: KeyId) -> bool {
+        self.get(&LockId::whole(key)).is_some_and(Lock::has_inherited_holder)
+    }
+
     /// The lock on which a write to this field, or to any part of the key, is pending.
     pub fn pending_write(&self, key: KeyId, field: Option<&Blob>) -> Option<LockId> {
         let whole = LockId::whole(key);

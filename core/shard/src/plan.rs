@@ -174,8 +174,9 @@ impl Plan {
     }
 
     /// The least that must be locked for the steps to stay true, in order of key with the receipt
-    /// last. A hash for which `is_indivisible` holds is locked whole, whichever fields are named.
-    pub fn lock_requests(&self, is_indivisible: impl Fn(KeyId) -> bool) -> Vec<LockRequest> {
+    /// last. A hash whose fields are written is locked whole if `is_indivisible` says so, which is
+    /// also told whether the steps may remove a field.
+    pub fn lock_requests(&self, is_indivisible: impl Fn(KeyId, bool) -> bool) -> Vec<LockRequest> {
         let mut steps: SmallVec<[_; 8]> = self.steps_with_keys().collect();
         steps.sort_by(|(a, a_key), (b, b_key)| (a_key, a.op.field()).cmp(&(b_key, b.op.field())));
         let writes = |steps: &[(&Step, KeyId)]| steps.iter().any(|(step, _)| step.op.writes());
@@ -187,7 +188,10 @@ impl Plan {
             let names_only_fields = first.op.field().is_some();
             let by_field = on_key.chunk_by(|(a, _), (b, _)| a.op.field() == b.op.field());
             let most = if names_only_fields { MAX_FIELD_LOCKS.get() } else { 1 };
-            if by_field.clone().count() > most || names_only_fields && is_indivisible(key) {
+            let removes = || on_key.iter().any(|(step, _)| matches!(step.op, Op::Delete { .. }));
+            if by_field.clone().count() > most
+                || names_only_fields && writes(on_key) && is_indivisible(key, removes())
+            {
                 requests.push(whole(key, Mode::unshared(writes(on_key))));
                 continue;
             }

@@ -119,7 +119,7 @@ impl Leader {
             codec::decode(row)?;
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
-        let requests = plan.lock_requests(|_| false);
+        let requests = plan.lock_requests(|_, _| false);
         self.hold(Contender { attempt, first_birth, anchor }, participant, plan, requests, now, 0);
         Ok(())
     }

@@ -56,6 +56,8 @@ pub struct Lock {
     held_since: Instant,
     /// How many holders there are in each mode.
     held: [u32; Mode::ALL.len()],
+    /// How many of the holders an earlier leader logged.
+    inherited: u32,
     /// What the holders that share a counter add up to.
     pool: Pool,
     delegation: Option<Delegation>,
@@ -92,6 +94,10 @@ impl Lock {
 
     pub fn is_held_in(&self, mode: Mode) -> bool {
         self.held[mode as usize] > 0
+    }
+
+    pub fn has_inherited_holder(&self) -> bool {
+        self.inherited > 0
     }
 
     pub fn has_writer(&self) -> bool {
@@ -181,6 +187,7 @@ impl Lock {
         let is_member = request.mode == Mode::Delegated;
         assert!(is_member || self.delegation.is_none(), "only members hold a delegated counter");
         self.held[request.mode as usize] += 1;
+        self.inherited += u32::from(holder.is_inherited);
         if let Some(escrow) = request.shared_escrow() {
             self.pool.add(escrow);
         }
@@ -195,6 +202,7 @@ impl Lock {
         let was_held = self.holders.remove(&(holder.status, request.mode, holder.owner));
         assert!(was_held, "{holder:?} released a lock that it did not hold");
         self.held[request.mode as usize] -= 1;
+        self.inherited -= u32::from(holder.is_inherited);
         if !self.is_held_in(Mode::Delegated) {
             self.delegation = None;
         }
@@ -456,7 +464,10 @@ impl Lock {
             }
         }
         verify!(self.holders.iter().eq(expected.holders.iter()), "its holders are not its intents");
-        verify!(self.held == expected.held, "it miscounts its holders");
+        verify!(
+            (self.held, self.inherited) == (expected.held, expected.inherited),
+            "it miscounts its holders"
+        );
         verify!(self.pool == expected.pool, "its pool is not the sum of its pending adds");
         verify!(self.writers.iter().eq(expected.writers.iter()), "it misplaces a pending write");
         verify!(self.waiters == expected.waiters, "its waiters are not the jobs that want it");

@@ -15,6 +15,7 @@ use tallyport_model::{
 use super::{Job, Task};
 use crate::{
     Effect, Leader,
+    cache::KeyId,
     locks::{HolderStatus, Lock, LockHolder, LockId, LockRequest, LockResult, Mode},
 };
 
@@ -32,9 +33,7 @@ pub(super) struct Conflict {
 impl Leader {
     /// Works out which locks the job needs, which depends on its keys as they are now.
     pub(super) fn choose_locks(&mut self, job: &mut Job, now: Instant) {
-        // A hash's expiry ends with its last field, so while it has one, writes to different fields
-        // do not commute.
-        let mut requests = job.plan.lock_requests(|key| self.cache[key].traits.expires.is_some());
+        let mut requests = job.plan.lock_requests(|key, removes| self.is_indivisible(key, removes));
         if job.holds() {
             self.prefer_delegation(&mut requests);
         }
@@ -50,6 +49,17 @@ impl Leader {
             self.locks.enqueue(job.waiter(), &requests, now);
             job.requests = requests;
         }
+    }
+
+    /// Whether a write to some fields of a hash must lock all of it. A hash's expiry ends with its
+    /// last field, so while it has one, removing a field does not commute with writing another. The
+    /// removal therefore locks the whole hash, and all other writes share it as usual.
+    ///
+    /// An inherited intent is locked before its hash is loaded, and so by field even if it removes
+    /// one. Until it has gone, it is the other writes that lock the whole hash.
+    fn is_indivisible(&self, key: KeyId, removes_field: bool) -> bool {
+        self.cache[key].traits.expires.is_some()
+            && (removes_field || self.locks.has_inherited_holder(key))
     }
 
     /// Whether the job can have all of its locks now, must wait, or is to be refused.

@@ -279,3 +279,29 @@ fn the_fields_of_an_expiring_hash_take_turns() {
     assert_eq!([rig.decide(&removal), rig.wait(addition)], ["ok", "ok"]);
     assert_eq!(rig.run("ALL bag, TTL bag"), "1-fields integer(-1)");
 }
+
+#[test]
+fn a_write_to_an_expiring_hash_waits_for_an_inherited_removal() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("SET bag.sword 1, EXPIRE bag"), "ok");
+    let removal = rig.prepare("ADD a 1, DEL bag.sword");
+    rig.fail_over('b');
+    let addition = rig.send("SET bag.shield 1");
+    assert_eq!(rig.report('b').waiting, 1);
+    assert_eq!([rig.decide(&removal), rig.wait(addition)], ["ok", "ok"]);
+    assert_eq!(rig.run("ALL bag, TTL bag"), "1-fields integer(-1)");
+}
+
+#[test]
+fn writes_that_remove_nothing_share_an_expiring_hash_and_keep_its_expiry() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run("SET bag.gold 1, EXPIRE bag 99999999999999"), "ok");
+    let lines = ["ADD a 1, ADD bag.gold 1", "ADD a 1, ADD bag.gold 2", "ADD a 1, SET bag.sword 1"];
+    let writes = lines.map(|line| rig.prepare(line));
+    let removal = rig.send("DEL bag.gold");
+    assert_eq!(rig.answer(removal), WAITING);
+    writes.iter().rev().for_each(|write| assert_eq!(rig.decide(write), "ok"));
+    assert_eq!(rig.wait(removal), "ok");
+    assert_eq!(rig.run("ALL bag, TTL bag"), "1-fields integer(99999999999999)");
+    assert_eq!(rig.run("DEL bag"), "ok");
+}

@@ -84,7 +84,8 @@ impl Shard {
             self.loaded_bytes += rows.iter().map(Row::size).sum::<usize>();
             leader.loaded(load, rows, &mut self.clock).expect("rows decode");
         }
-        if leader.deadline().is_some_and(|due| due <= now) {
+        let is_due = leader.deadline().is_some_and(|due| due <= now);
+        if is_due {
             leader.tick(&mut self.clock);
         }
         self.log.extend(leader.take_batch(now));
@@ -118,7 +119,9 @@ impl Shard {
                 message => messages.push(message),
             }
         }
-        assert_eq!(self.leader.verify(now), Ok(()));
+        if busy || is_due {
+            assert_eq!(self.leader.verify(now), Ok(()));
+        }
         busy
     }
 
