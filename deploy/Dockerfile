@@ -14,6 +14,8 @@ RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates
     && install -d -o tallyport /data /certs
 COPY --from=build /tallyport /usr/local/bin/
 USER tallyport
+# The evidence that /data is current is kept in /dev/shm, and a container's own is emptied when it
+# restarts. Mount the host's (-v /dev/shm:/dev/shm), or every restart counts as a reboot.
 # The node will not start on these addresses until it is given TALLYPORT_CERTS or TALLYPORT_INSECURE.
 ENV TALLYPORT_DIR=/data \
     TALLYPORT_LISTEN=0.0.0.0:6379 \

@@ -4,6 +4,9 @@
 #   docker compose up -d --build
 #   docker compose run --rm admin status
 #   docker compose cp node1:/certs .          ca.crt and admin.password, for clients outside
+#
+# Each node keeps the evidence that its disk is current in the host's /dev/shm, which outlives the
+# container but not the machine (docs/runbook.md, "A node that waits").
 
 name: tallyport
 
@@ -28,20 +31,20 @@ services:
 
   node1:
     <<: *node
-    command: node --advertise node1:6379 --peer-advertise node1:7379
-    volumes: [data1:/data, certs:/certs:ro]
+    command: node --advertise node1:6379 --peer-advertise node1:7379 --run-dir /dev/shm/tallyport-node1
+    volumes: [data1:/data, certs:/certs:ro, /dev/shm:/dev/shm]
     ports: ["127.0.0.1:6379:6379", "127.0.0.1:8379:8379"]
 
   node2:
     <<: *node
-    command: node --advertise node2:6379 --peer-advertise node2:7379
-    volumes: [data2:/data, certs:/certs:ro]
+    command: node --advertise node2:6379 --peer-advertise node2:7379 --run-dir /dev/shm/tallyport-node2
+    volumes: [data2:/data, certs:/certs:ro, /dev/shm:/dev/shm]
     ports: ["127.0.0.1:6380:6379", "127.0.0.1:8380:8379"]
 
   node3:
     <<: *node
-    command: node --advertise node3:6379 --peer-advertise node3:7379
-    volumes: [data3:/data, certs:/certs:ro]
+    command: node --advertise node3:6379 --peer-advertise node3:7379 --run-dir /dev/shm/tallyport-node3
+    volumes: [data3:/data, certs:/certs:ro, /dev/shm:/dev/shm]
     ports: ["127.0.0.1:6381:6379", "127.0.0.1:8381:8379"]
 
   # Forms the cluster. On later starts that is refused, which harms nothing.

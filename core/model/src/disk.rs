@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, ClusterId, GroupId, NodeId, ReplicaId,
+    replication::KnownIncarnations,
     rows::{Query, Row},
 };
 
@@ -69,6 +70,19 @@ pub struct ReplicaRecord {
     pub terms: Vec<Position>,
     /// The group's first voters, if this replica was one and still has the log from its start.
     pub founders: Vec<ReplicaId>,
+    pub standing: Standing,
+}
+
+/// What a replica knows about whether its own disk, and each of the others', is the current one.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The [`Evidence::id`] under which the replica was found to be current, if it has been.
+    pub evidence: Option<u64>,
+    /// The number under which it speaks. It rises with each start that has no evidence.
+    pub incarnation: u64,
+    pub known: KnownIncarnations,
+    /// A leader has contradicted one of its committed entries, so it is stopped, and kept for good.
+    pub is_diverged: bool,
 }
 
 /// Which state a replica's rows are in. The disk stores it whole, atomically with those rows.
@@ -247,8 +261,7 @@ pub struct Recovered {
     /// A count of the node's synced log writes, itself stored with each of them. It is never below
     /// a `mark` that this disk has reported, unless the disk has been rolled back.
     pub mark: u64,
-    /// The files look copied or restored, so they may be old.
-    pub suspect: bool,
+    pub evidence: Evidence,
     pub condition: DiskCondition,
     /// The clusters from whose nodes the directory keeps files in quarantine.
     pub quarantined: Vec<ClusterId>,
@@ -278,16 +291,32 @@ impl DiskCondition {
     }
 }
 
-impl Recovered {
-    /// Whether every replica was, when last stored, in a group with no other node.
-    pub fn names_only(&self, node: NodeId) -> bool {
-        self.replicas.iter().all(|replica| {
-            let members = match replica.applied.as_ref().map(|applied| &applied.membership) {
-                Some(it) => [&it.voters[..], &it.outgoing, &it.learners].concat(),
-                None => replica.record.founders.clone(),
-            };
-            !members.is_empty() && members.iter().all(|member| member.node() == node)
-        })
+/// What the machine remembers about a disk, in a place that no copy of the disk includes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Evidence {
+    /// Random. It stays the same from one start to the next only if the disk is as the last process
+    /// left it, so a replica whose record names it has forgotten nothing.
+    pub id: u64,
+    /// The disk has been found older than the machine remembered it.
+    pub is_rolled_back: bool,
+}
+
+/// What the machine keeps: the mark of the disk's last write, noted before that is acknowledged.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LastMark {
+    pub evidence: Evidence,
+    pub mark: u64,
+}
+
+impl Evidence {
+    /// The evidence for a disk that opens at `mark`. Unless `last` vouches for it, that has `new_id`.
+    pub fn weigh(last: Option<LastMark>, mark: u64, new_id: u64) -> Evidence {
+        match last {
+            // A process may end between a write and noting it. A disk that is further on than that
+            // has been run somewhere else.
+            Some(last) if (last.mark..=last.mark + 1).contains(&mark) => last.evidence,
+            _ => Evidence { id: new_id, is_rolled_back: last.is_some_and(|it| it.mark > mark) },
+        }
     }
 }
 

@@ -26,6 +26,11 @@ pub enum Event {
     /// This node's replica has asked another to take over as leader.
     LeaderTransfer { group: GroupId, to: NodeId, reason: TransferReason },
 
+    /// This node's replica has no evidence that its disk is current, and waits for a missing one.
+    ReplicaWaiting { group: GroupId },
+    /// A leader has contradicted the log that this node's replica has `committed`, so it has stopped.
+    ReplicaDiverged { group: GroupId, committed: u64 },
+
     /// The planner wants another node to lead the group.
     PreferredLeaderChanged { group: GroupId, from: NodeId, to: NodeId, reason: MoveReason },
     /// The planner has given the group a new replica, in place of the one on `from` if any.
@@ -66,6 +71,7 @@ pub enum Kind {
     Shedding,
     HotKey,
     Link,
+    OldDisk,
     SlowNode,
 }
 
@@ -107,6 +113,7 @@ impl Event {
             Event::ReplicaMoveBegan { .. } | Event::ReplicaMoveEnded { .. } => Kind::Move,
             Event::SheddingBegan { .. } | Event::SheddingEnded { .. } => Kind::Shedding,
             Event::HotKey { .. } => Kind::HotKey,
+            Event::ReplicaWaiting { .. } | Event::ReplicaDiverged { .. } => Kind::OldDisk,
             Event::LinkBroken { .. } | Event::LinkMended { .. } => Kind::Link,
             Event::NodeSuspected { .. } | Event::NodeSlow { .. } | Event::NodeRecovered { .. } => {
                 Kind::SlowNode
@@ -120,6 +127,8 @@ impl Event {
         matches!(
             self,
             Event::Rebuilt { .. }
+                | Event::ReplicaWaiting { .. }
+                | Event::ReplicaDiverged { .. }
                 | Event::SheddingBegan { .. }
                 | Event::LinkBroken { .. }
                 | Event::NodeSlow { .. }
@@ -137,6 +146,17 @@ impl Event {
             }
             Event::Rebuilt { group, last_index } => format!(
                 "a recovery rebuilds {} from this node's replica; entries after {last_index} are lost",
+                group_name(*group)
+            ),
+            Event::ReplicaWaiting { group } => format!(
+                "the replica of {} waits: nothing shows that this disk is current, and a replica \
+                 that could say so does not answer; see `tallyport status`",
+                group_name(*group)
+            ),
+            Event::ReplicaDiverged { group, committed } => format!(
+                "ACKNOWLEDGED WRITES ARE MISSING from {}: its leader contradicts the log that this \
+                 node has committed through entry {committed}. This replica has stopped and its \
+                 files are kept for good; see \"Diverged\" in the runbook",
                 group_name(*group)
             ),
             Event::LeaderTransfer { group, to, reason } => {
@@ -207,6 +227,7 @@ impl Kind {
             Kind::Shedding => "shedding",
             Kind::HotKey => "hot_key",
             Kind::Link => "link",
+            Kind::OldDisk => "old_disk",
             Kind::SlowNode => "slow_node",
         }
     }

@@ -237,6 +237,20 @@ pub struct ReplicaReport {
     pub replica: ReplicaId,
     /// Only while it leads and serves.
     pub leading: Option<Leading>,
+    pub participation: Participation,
+}
+
+/// Whether a replica is holding back in a way that may need an operator.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Participation {
+    #[default]
+    Normal,
+    /// It is still asking whether its disk is current, or making up for what it may have forgotten.
+    Verifying,
+    /// It has no evidence that its disk is current, and a replica that could say is missing.
+    Waiting,
+    /// Its group has gone on without an entry that it knows to be committed.
+    Diverged,
 }
 
 /// A group, as its leader sees it.

@@ -136,6 +136,7 @@ pub enum Pass {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voucher {
     pub replica: ReplicaId,
+    pub incarnation: u64,
     pub term: u64,
 }
 

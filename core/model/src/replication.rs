@@ -1,5 +1,7 @@
 //! What the replicas of one group say to each other: Raft's messages, and a few of our own.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,8 +17,23 @@ pub struct Message {
     pub to: ReplicaId,
     pub term: u64,
     pub health: Health,
+    /// The sender's. A receiver that knows of a higher one refuses the message.
+    pub incarnation: u64,
+    /// All the incarnations that the sender knows, in the few messages that need them.
+    pub known: Option<Box<KnownIncarnations>>,
     pub body: Body,
 }
+
+impl Message {
+    /// A message from a replica's first incarnation, which knows of no other.
+    pub fn new(from: ReplicaId, to: ReplicaId, term: u64, health: Health, body: Body) -> Message {
+        Message { from, to, term, health, incarnation: 0, known: None, body }
+    }
+}
+
+/// The highest incarnation heard of, for each replica that has had more than its first.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownIncarnations(pub BTreeMap<ReplicaId, u64>);
 
 /// How a replica is doing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,22 +118,27 @@ pub enum Body {
         last: bool,
     },
 
-    /// A replica that has restarted asks what the others know.
-    Inquire {
+    /// A replica that has restarted asks what the others know, and perhaps for a new incarnation.
+    RecoveryRequest {
         nonce: u64,
+        claim: Option<u64>,
     },
-    Testify {
+    RecoveryResponse {
         nonce: u64,
-        testimony: Testimony,
+        state: RecoveryState,
     },
+    /// The answer to a message from an earlier incarnation than the sender knows.
+    Superseded,
 }
 
 /// What a replica knows that bears on whether another's disk is old.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct RecoveryState {
     pub last: Position,
     /// It could win an election with that log.
     pub electable: bool,
+    /// It has durably given the claimed incarnation to this request, and refuses all earlier ones.
+    pub granted: bool,
     /// From a leader: the last entry that the inquirer accepted. Its term is zero if forgotten.
     pub accepted: Option<Position>,
     /// Who votes now. The inquirer's disk may list replicas that are long gone, and lack new ones.

@@ -53,8 +53,9 @@ impl Message {
                     | Body::Canvass { .. }
                     | Body::Vote { .. }
                     | Body::TakeOver
-                    | Body::Inquire { .. }
-                    | Body::Testify { .. }
+                    | Body::Superseded
+                    | Body::RecoveryRequest { .. }
+                    | Body::RecoveryResponse { .. }
             ),
             Message::Link(_) => true,
             Message::Health(message) => matches!(**message, health::Message::Opinion(_)),

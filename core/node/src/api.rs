@@ -8,7 +8,7 @@ use tallyport_model::{
     Blob, ClusterId, Envelope, GroupId, NodeId, ReplicaId, Timestamp,
     disk::{DiskEvent, DiskRequest, DiskUsage},
     event::Event,
-    placement::{AdminAnswer, AdminRequest, Leading, ShardMap},
+    placement::{AdminAnswer, AdminRequest, Leading, Participation, ShardMap},
     request::{Answer, Request, Ticket},
     rows::{Query, Row},
     stages::StageTimes,
@@ -112,8 +112,6 @@ pub enum Effect {
     Note(u16, Note),
     /// From worker 0, before any message that needs it: the cluster's ID and its members' addresses.
     Map(Arc<ShardMap>),
-    /// From worker 0, once: the disk has been found not to be old, so its files may be vouched for.
-    Cleared,
     /// For the log and the console. Each worker limits the rate of its events.
     Event(Event),
     /// From worker 0: this cluster no longer needs the files that are in quarantine.
@@ -134,7 +132,7 @@ pub enum Stop {
     Removed,
     /// `tallyport recover` has declared this node lost: exit with an error, and erase nothing.
     DeclaredLost,
-    /// The disk is old, for this reason: make its files suspect, and start again in a
+    /// The disk is old, for this reason: discard the evidence for it, and start again in a
     /// [`worse`](tallyport_model::disk::DiskCondition::worse) condition.
     OldDisk(String),
     /// The disk has met this damage and takes no more writes: start again in a worse condition.
@@ -146,7 +144,7 @@ pub enum Stop {
     Failed(String),
     /// The node has established who it is at its new address: start again under the disk's name.
     Relocated,
-    /// The same, in a new cluster that begins with these files: vouch for them first.
+    /// The same, in a new cluster that begins with these files: trust them at that start.
     Separated,
     /// The files are a copy of a running node's: exit with an error.
     Duplicate,
@@ -186,6 +184,7 @@ pub struct ReplicaState {
     pub group: GroupId,
     pub replica: ReplicaId,
     pub knows_leader: bool,
+    pub participation: Participation,
     /// Only while it leads and serves.
     pub leading: Option<Leading>,
     /// Likewise, and never for the map's group.

@@ -23,7 +23,6 @@ pub(crate) struct Bulletins {
     /// a turn that would have happened anyway.
     stirred: bool,
     mark: u64,
-    has_view: bool,
     sent: Option<Bulletin>,
 }
 
@@ -36,7 +35,6 @@ impl Bulletins {
             sent_at: now,
             stirred: false,
             mark,
-            has_view: false,
             sent: None,
         }
     }
@@ -49,11 +47,6 @@ impl Bulletins {
     pub fn hurry(&mut self) {
         self.next = Instant::default();
         self.stir();
-    }
-
-    pub fn adopted_view(&mut self) {
-        self.has_view = true;
-        self.hurry();
     }
 
     pub fn synced(&mut self, mark: u64) {
@@ -74,16 +67,11 @@ impl Bulletins {
         self.next = now + self.every;
         roster.check_progress(self.stall_timeout, now);
         let report = |replica: &Replica| {
-            let ReplicaState { group, replica, leading, .. } = replica.state(now);
-            ReplicaReport { group, replica, leading }
+            let ReplicaState { group, replica, leading, participation, .. } = replica.state(now);
+            ReplicaReport { group, replica, leading, participation }
         };
-        let was_cleared = self.sent.as_ref().is_some_and(|sent| sent.cleared);
-        let bulletin = Bulletin {
-            replicas: roster.iter().map(report).collect(),
-            mark: self.mark,
-            cleared: was_cleared || self.has_view && roster.is_cleared(),
-            drained,
-        };
+        let bulletin =
+            Bulletin { replicas: roster.iter().map(report).collect(), mark: self.mark, drained };
         self.stirred = self.sent.as_ref() != Some(&bulletin);
         let leads = bulletin.replicas.iter().any(|replica| replica.leading.is_some());
         if self.stirred || leads && now - self.sent_at >= self.stall_timeout / 2 {

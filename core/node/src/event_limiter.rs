@@ -49,7 +49,9 @@ impl EventLimiter {
 fn allowance(kind: Kind) -> u64 {
     match kind {
         Kind::Election | Kind::Transfer | Kind::Move => GROUP_EVENTS_PER_WINDOW,
-        Kind::Shedding | Kind::HotKey | Kind::Link | Kind::SlowNode => OTHER_EVENTS_PER_WINDOW,
+        Kind::Shedding | Kind::HotKey | Kind::Link | Kind::OldDisk | Kind::SlowNode => {
+            OTHER_EVENTS_PER_WINDOW
+        }
     }
 }
 

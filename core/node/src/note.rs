@@ -20,6 +20,8 @@ pub(crate) enum Memo {
 pub(crate) enum Directive {
     Adopt(Arc<View>),
     Drain,
+    /// An operator says that the disk is current.
+    TrustDisk,
     /// Reach this peer through these relays, or directly if there are none.
     Reroute(NodeId, Vec<NodeId>),
     /// These nodes, perhaps this one among them, should not lead.
@@ -43,8 +45,6 @@ pub(crate) struct Bulletin {
     pub replicas: Vec<ReplicaReport>,
     /// The highest sync mark that the disk has reported.
     pub mark: u64,
-    /// Every replica is running, and knows that its disk is not old.
-    pub cleared: bool,
     /// The worker was told to drain, and has nothing left to hand over.
     pub drained: bool,
 }

@@ -10,7 +10,7 @@ use tallyport_model::{
     activity::{self, Scope},
     consistency::Consistency,
     disk::{DiskCondition, DiskEvent, DiskUsage, Done},
-    placement::{Assignment, Leading, StallCause},
+    placement::{Assignment, Leading, Participation, StallCause},
     probe,
     protocol::{ToCoordinator, ToShard, Voucher},
     replication,
@@ -164,8 +164,12 @@ impl Replica {
         self.has_won() && successor(self.raft.report())
     }
 
-    pub fn is_cleared(&self) -> bool {
-        self.raft.report().vetted
+    pub fn trust_disk(&mut self) {
+        self.raft.trust_disk();
+    }
+
+    pub fn is_diverged(&self) -> bool {
+        self.raft.participation() == Participation::Diverged
     }
 
     pub fn voucher(&self) -> Option<Voucher> {
@@ -401,7 +405,14 @@ impl Replica {
             leading
         });
         let knows_leader = self.leader().is_some();
-        ReplicaState { group: self.group, replica: self.id(), knows_leader, leading, shard }
+        ReplicaState {
+            group: self.group,
+            replica: self.id(),
+            knows_leader,
+            participation: self.raft.participation(),
+            leading,
+            shard,
+        }
     }
 }
 

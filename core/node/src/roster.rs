@@ -9,7 +9,7 @@ use std::{
 
 use tallyport_model::{
     GroupId, Instant, NodeId, Place, ReplicaId,
-    disk::{DiskRequest, DiskUsage, Recovered, RecoveredReplica, Work},
+    disk::{DiskRequest, DiskUsage, Evidence, Recovered, RecoveredReplica, Work},
     probe, replication,
 };
 use tallyport_placement::{Duty, View};
@@ -30,7 +30,9 @@ pub(crate) struct Roster {
     touched: Vec<GroupId>,
     /// Each seat's `alarm`.
     alarms: BTreeSet<(Instant, GroupId)>,
-    suspect_disk: bool,
+    evidence: Evidence,
+    /// The node has run before this start, so its disk may have forgotten founding a group.
+    has_run_before: bool,
     disk_full: bool,
     has_spare_reserve: bool,
     disk_usage: Arc<DiskUsage>,
@@ -57,7 +59,8 @@ impl Roster {
             damaged: BTreeMap::new(),
             touched: Vec::new(),
             alarms: BTreeSet::new(),
-            suspect_disk: recovered.suspect,
+            evidence: recovered.evidence,
+            has_run_before: recovered.node.is_some(),
             disk_full: false,
             has_spare_reserve: false,
             disk_usage: Arc::default(),
@@ -136,10 +139,13 @@ impl Roster {
         if self.touched.is_empty() { self.alarms.first().map(|alarm| alarm.0) } else { Some(now) }
     }
 
-    /// Drops the replicas that `view` does not list, and starts those that it does.
+    /// Drops the replicas that `view` does not list, and starts those that it does. A replica that
+    /// has diverged stays, whatever the view says, and no other takes its place.
     pub fn adopt(&mut self, view: &View, around: &mut Surroundings) {
         let ours = view.duties.iter().filter(|duty| around.post.owns(Place::Group(duty.group)));
-        let duties: BTreeMap<GroupId, &Duty> = ours.map(|duty| (duty.group, duty)).collect();
+        let diverged = self.diverged();
+        let duties: BTreeMap<GroupId, &Duty> =
+            ours.chain(&diverged).map(|duty| (duty.group, duty)).collect();
 
         for (group, replica) in self.on_disk() {
             if duties.get(&group).is_none_or(|duty| duty.replica != replica) {
@@ -167,6 +173,14 @@ impl Roster {
         }
     }
 
+    fn diverged(&self) -> Vec<Duty> {
+        let running = self.running.iter().filter(|(_, seat)| seat.replica.is_diverged());
+        let running = running.map(|(&group, seat)| (group, seat.replica.id()));
+        let recovered = self.recovered.values().filter(|found| found.record.standing.is_diverged);
+        let all = running.chain(recovered.map(|found| (found.group, found.record.replica)));
+        all.map(|(group, replica)| Duty { group, replica, founders: Vec::new() }).collect()
+    }
+
     fn on_disk(&self) -> Vec<(GroupId, ReplicaId)> {
         let running = self.running.iter().map(|(&group, seat)| (group, seat.replica.id()));
         let recovered = self.recovered.iter().map(|(&group, found)| (group, found.record.replica));
@@ -177,10 +191,14 @@ impl Roster {
     fn start(&mut self, duty: &Duty, around: &mut Surroundings) -> Group {
         let (tuning, now) = (around.tuning.replication.clone(), around.post.now());
         let seed = around.seeds.u64(..);
-        let identity = Identity { group: duty.group, replica: duty.replica, seed };
+        let identity =
+            Identity { group: duty.group, replica: duty.replica, seed, evidence: self.evidence };
         let mut raft = match self.recovered.remove(&duty.group) {
-            Some(found) => Group::recover(found, self.suspect_disk, seed, tuning, now),
+            Some(found) => Group::recover(found, self.evidence, seed, tuning, now),
             None if duty.founders.is_empty() => Group::join(identity, tuning, now),
+            None if self.has_run_before && duty.replica.generation() == 0 => {
+                Group::found_late(identity, &duty.founders, tuning, now)
+            }
             None => Group::found(identity, &duty.founders, tuning, now),
         };
         raft.set_disk_full(self.disk_full);
@@ -215,12 +233,6 @@ impl Roster {
     /// This gives no replica anything to do, so none counts as touched.
     pub fn check_progress(&mut self, timeout: Duration, now: Instant) {
         self.running.values_mut().for_each(|seat| seat.replica.check_progress(timeout, now));
-    }
-
-    /// Whether every replica knows that the disk is not old. One that was stopped may not have found
-    /// out, and will run again after a restart.
-    pub fn is_cleared(&self) -> bool {
-        self.damaged.is_empty() && self.iter().all(Replica::is_cleared)
     }
 
     pub fn is_disk_full(&self) -> bool {

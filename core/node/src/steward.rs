@@ -1,5 +1,5 @@
 //! What worker 0 does for the whole node. It runs the placement agent and the slow-node detector, gives every worker each new
-//! view, and gathers their bulletins to decide when the node is cleared and when it has drained.
+//! view, and gathers their bulletins to decide when the node has drained.
 
 use std::{sync::Arc, time::Duration};
 
@@ -34,7 +34,6 @@ pub(crate) struct Steward {
     /// What the workers were last told.
     slow_nodes: Vec<NodeId>,
     /// For each worker, what its last bulletin said.
-    cleared: Vec<bool>,
     drained: Vec<bool>,
     drain: Drain,
 }
@@ -56,8 +55,7 @@ impl Steward {
         let (identity, tuning) = (config.identity.clone(), config.tuning.placement.clone());
         let agent =
             Agent::new(config.node, config.workers, identity, recovered, seed, tuning, now)?;
-        let nobody = vec![false; usize::from(config.workers)];
-        let (cleared, drained) = (nobody.clone(), nobody);
+        let drained = vec![false; usize::from(config.workers)];
         let links = LinkMonitor::new(config.node, config.tuning.links.clone());
         Ok(Steward {
             agent,
@@ -66,7 +64,6 @@ impl Steward {
             detector: Detector::new(config.node, !seed, &config.tuning.placement, now),
             load: NodeLoad::new(config.workers),
             slow_nodes: Vec::new(),
-            cleared,
             drained,
             drain: Drain::NotAsked,
         })
@@ -87,15 +84,10 @@ impl Steward {
             News::Silent(peer) => self.links.note_silence(peer, post.now()),
             News::Lost(group, replica) => self.agent().lose(group, replica),
             News::Load(load) => self.load.update(worker, load, post.now()),
-            News::Bulletin(Bulletin { replicas, mark, cleared, drained }) => {
+            News::Bulletin(Bulletin { replicas, mark, drained }) => {
                 self.agent().synced(mark);
                 self.agent().observe(worker, replicas, post.now());
 
-                let was_cleared = all(&self.cleared);
-                self.cleared[usize::from(worker)] = cleared;
-                if !was_cleared && all(&self.cleared) {
-                    post.emit(Effect::Cleared);
-                }
                 self.drained[usize::from(worker)] = drained;
                 if all(&self.drained) {
                     self.end_drain(post);
@@ -218,6 +210,7 @@ impl Steward {
                 placement::Effect::DeleteQuarantined(cluster) => {
                     post.emit(Effect::DeleteQuarantined(cluster));
                 }
+                placement::Effect::TrustDisk => post.tell_workers(Directive::TrustDisk),
                 placement::Effect::Stop(why) => post.emit(Effect::Stop(why.into())),
             }
         }

@@ -422,10 +422,11 @@ impl Worker {
                 for replica in self.roster.touch_all() {
                     replica.set_log_memory(each.max(LEAST_FOR_A_LOG), &self.around.tuning);
                 }
-                self.bulletins.adopted_view();
+                self.bulletins.hurry();
             }
             Directive::Reroute(peer, relays) => self.around.post.routes.set_relays(peer, relays),
             Directive::SlowNodes(nodes) => self.roster.set_slow_nodes(nodes),
+            Directive::TrustDisk => self.roster.touch_all().for_each(Replica::trust_disk),
             Directive::Drain => {
                 self.around.desk.begin_drain();
                 self.roster.touch_all().for_each(Replica::hand_over);

@@ -83,7 +83,7 @@ impl Agent {
         now: Instant,
     ) -> Result<Agent, Malformed> {
         let mut record = Record::decode(disk.node.as_deref())?;
-        let relocation = Relocation::new(&record, &identity, disk.suspect, &tuning, now);
+        let relocation = Relocation::new(&record, &identity, &tuning, now);
         if relocation.is_some() {
             record = Record::default();
         }
@@ -187,6 +187,11 @@ impl Agent {
                     ),
                 };
                 self.out.answer(ticket, answer);
+            }
+            AdminRequest::TrustDisk => {
+                let replicas = self.reporter.waiting_replicas();
+                self.out.effects.push(Effect::TrustDisk);
+                self.out.answer(ticket, AdminAnswer::DiskTrusted { replicas });
             }
             AdminRequest::ProposeUsers(users) => {
                 if let Some(map) = self.keeper.published() {

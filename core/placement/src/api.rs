@@ -59,6 +59,8 @@ pub enum Effect {
     Event(Event),
     /// The files from this cluster that are in quarantine are no longer needed.
     DeleteQuarantined(ClusterId),
+    /// An operator says that the disk is current, so its replicas need wait no longer.
+    TrustDisk,
     Stop(Stop),
 }
 
@@ -71,7 +73,7 @@ pub enum Stop {
     /// The node has moved, and may now run under its own name at its new address.
     Relocated,
     /// The same, as a node of the cluster that `--new-cluster` names. That cluster begins with these
-    /// files, however old they are, so they are no longer suspect.
+    /// files, however old they are, so they are trusted.
     Separated,
     /// The files are a copy of those of a node that is running.
     Duplicate,

@@ -61,7 +61,6 @@ impl Relocation {
     pub fn new(
         record: &Record,
         identity: &Identity,
-        is_copy: bool,
         tuning: &Tuning,
         now: Instant,
     ) -> Option<Relocation> {
@@ -80,8 +79,7 @@ impl Relocation {
             every: tuning.greet_every,
             next: now,
             listen_for: tuning.down_after,
-            // The original of a copy may be in the middle of a restart.
-            claim_within: tuning.down_after * if is_copy { 4 } else { 1 },
+            claim_within: tuning.down_after,
             began: now,
             answered: None,
             moved: BTreeMap::new(),

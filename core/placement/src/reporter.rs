@@ -10,7 +10,7 @@ use tallyport_model::{
     GroupId, Instant, NodeId, ReplicaId,
     disk::DiskUsage,
     health::Slowness,
-    placement::{Message, Profile, ReplicaReport, Report, ShardMap, StallCause},
+    placement::{Message, Participation, Profile, ReplicaReport, Report, ShardMap, StallCause},
 };
 
 use crate::{keeper::Record, outbox::Outbox};
@@ -96,6 +96,11 @@ impl Reporter {
         for leading in silent.filter_map(|replica| replica.leading.as_mut()) {
             leading.stall = Some(StallCause::Worker);
         }
+    }
+
+    pub fn waiting_replicas(&self) -> usize {
+        let replicas = self.replicas.iter().flatten();
+        replicas.filter(|replica| replica.participation == Participation::Waiting).count()
     }
 
     pub fn hurry(&mut self) {

@@ -11,7 +11,8 @@ use tallyport_model::{
     health::Slowness,
     placement::{
         AdminAnswer, AdminRequest, Condition, IntentStatus, Leading, NodeStatus, Overview,
-        Redundancy, Report, Role, ShardDetail, ShardMap, StalledShard, Status,
+        Participation, Redundancy, ReplicaReport, Report, Role, ShardDetail, ShardMap,
+        StalledShard, Status,
     },
 };
 
@@ -112,7 +113,9 @@ impl<'a> Census<'a> {
 /// `status` is the verdict on the same roll call.
 pub(crate) fn redundancy(map: &ShardMap, roll: &Roll, status: &Status) -> Redundancy {
     let census = Census::take(roll.values().flatten().map(|(report, _)| report));
-    if !map.groups.keys().all(|&group| census.has_sound_majority(group)) {
+    // No files may go while some hold writes that their group has lost.
+    let has_diverged = status.nodes.iter().any(|node| node.diverged_replicas > 0);
+    if has_diverged || !map.groups.keys().all(|&group| census.has_sound_majority(group)) {
         Redundancy::Minority
     } else if status.healthy {
         Redundancy::Full
@@ -163,6 +166,8 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
             disk_full: said.as_ref().is_some_and(|(report, _)| report.disk_full),
             disk_damaged: said.as_ref().is_some_and(|(report, _)| report.disk_damaged),
             damaged_replicas: said.as_ref().map_or(0, |(report, _)| report.lost.len()),
+            waiting_replicas: count_replicas(said, Participation::Waiting),
+            diverged_replicas: count_replicas(said, Participation::Diverged),
             slow: slow.contains_key(&member.profile.id),
             slow_reason: slow.get(&member.profile.id).map(Slowness::to_string),
         });
@@ -218,13 +223,56 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
     status.healthy = status.shards.under_replicated + status.shards.stalled == 0
         && map_is_whole
         && map_stall.is_none();
+    // Until a replica has been verified, a restart would leave it waiting for all the others.
+    let mut replicas = roll.values().flatten().flat_map(|(report, _)| &report.replicas);
+    let is_voter = |it: &ReplicaReport| {
+        census.leader(it.group).is_some_and(|(_, led)| led.membership.voters.contains(&it.replica))
+    };
+    status.healthy &= !replicas.any(|it| it.participation != Participation::Normal && is_voter(it));
     note_broken_links(map, roll, &mut status);
     status.verdict = verdict(&status, map_is_whole);
     if let Some(cause) = map_stall {
         status.verdict +=
             &format!("; the shard map's group commits nothing ({})", cause.describe());
     }
+    note_disks(roll, &mut status);
     Overview { status, vitals, shards }
+}
+
+fn count_replicas(said: &Option<(Report, Bytes)>, participation: Participation) -> usize {
+    let replicas = said.iter().flat_map(|(report, _)| &report.replicas);
+    replicas.filter(|replica| replica.participation == participation).count()
+}
+
+/// Names the disks that only an operator, or a missing node, can bring back into use.
+fn note_disks(roll: &Roll, status: &mut Status) {
+    // The map may still have the address from which a node has moved.
+    let mut waiting = roll.values().filter_map(|said| {
+        let count = count_replicas(said, Participation::Waiting);
+        Some((&said.as_ref()?.0.profile.client, count)).filter(|_| count > 0)
+    });
+    if let Some((addr, waiting_replicas)) = waiting.next() {
+        let others = match waiting.count() {
+            0 => String::new(),
+            count => format!(", as do replicas on {count} other nodes"),
+        };
+        status.verdict += &format!(
+            "; {waiting_replicas} replicas on {addr} wait for a missing replica to confirm that \
+             their disk is current{others}: bring it back, or run `tallyport trust-disk --host \
+             {addr}`, which can lose acknowledged writes if that disk was restored or copied"
+        );
+    }
+    let diverged = status.nodes.iter().filter(|node| node.diverged_replicas > 0);
+    let diverged: Vec<_> = diverged.map(|node| node.addr.as_str()).collect();
+    if !diverged.is_empty() {
+        let rest = status.verdict.split_once(": ").map_or("", |(_, rest)| rest);
+        status.healthy = false;
+        status.verdict = format!(
+            "DIVERGED: acknowledged writes that the cluster has lost are in the files of {}, which \
+             are kept; see the runbook; {rest}",
+            diverged.join(", ")
+        );
+    }
 }
 
 /// Lists the broken links. Losing every node that could relay for one may stop a shard, which

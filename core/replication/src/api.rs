@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
-    disk::{DiskRequest, Membership},
+    disk::{DiskRequest, Evidence, Membership},
     event::Event,
     replication::{Health, Message},
 };
@@ -18,6 +18,7 @@ pub struct Identity {
     pub replica: ReplicaId,
     /// Must differ between replicas, and between one replica's starts.
     pub seed: u64,
+    pub evidence: Evidence,
 }
 
 /// Something that the group's owner must do or know, in this order.
@@ -66,9 +67,9 @@ pub struct Report {
     pub health: Health,
     /// It has restarted, and does not yet know that its disk is up to date.
     pub silent: bool,
-    /// It has made up for anything that its disk may have forgotten. Until then, files that looked
-    /// restored must still be called suspect at the next start.
-    pub vetted: bool,
+    /// It has made up for anything that its disk may have forgotten. Until then, no evidence
+    /// covers it at the next start.
+    pub verified: bool,
     pub first_index: u64,
     pub last_index: u64,
     pub committed: u64,
@@ -124,12 +125,12 @@ pub struct Tuning {
     /// A catch-up that makes no progress for this long gives up its snapshot and its hold on the log.
     pub catch_up_patience: Duration,
 
-    /// How long a restarted replica waits for one that does not answer.
+    /// How long a replica whose disk is trusted waits for one that does not answer.
     pub restart_patience: Duration,
-    /// Wait for ever instead, as when the files look restored.
-    pub strict_recovery: bool,
-    /// The operator's word that a restored disk which lists no other voter is right about that.
-    pub never_grown: bool,
+    /// Trust the disk at every start. An old one can then lose commits.
+    pub prefer_availability: bool,
+    /// The node was told of no other, so a disk that lists no other voter is taken to be right.
+    pub is_only_node: bool,
 }
 
 impl Default for Tuning {
@@ -158,8 +159,8 @@ impl Default for Tuning {
             rehearsal: Duration::from_secs(4),
             catch_up_patience: Duration::from_secs(10),
             restart_patience: Duration::from_millis(500),
-            strict_recovery: false,
-            never_grown: false,
+            prefer_availability: false,
+            is_only_node: false,
         }
     }
 }

@@ -67,7 +67,8 @@ impl Elector {
     }
 
     pub fn campaign_last(&mut self, tuning: &Tuning) {
-        self.timeout = tuning.election_ticks.end;
+        // Two that restart together must not then campaign in the same tick.
+        self.timeout = tuning.election_ticks.end + self.retry_timeout - tuning.retry_ticks.start;
     }
 
     pub fn prefer(&mut self, preferred: Option<ReplicaId>) {

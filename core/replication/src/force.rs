@@ -12,7 +12,7 @@ use tallyport_model::{
     probe,
 };
 
-use crate::{Effect, Group, members, restart::Vetting};
+use crate::{Effect, Group, members, restart::Verification};
 
 /// Besides proposals, an uncommitted tail may hold this many entries from elections and moves.
 const EMPTY_ENTRIES: u64 = 16;
@@ -59,13 +59,15 @@ impl Group {
     /// The term, the entry and the commit index go to the disk in one write, and a replica that has
     /// reached the term does nothing. So the call may be repeated, across crashes too.
     pub fn force_sole_voter(&mut self, term: u64) {
-        let is_usable = self.applier.applied.is_some() && !matches!(self.vetting, Vetting::Old);
+        let is_usable =
+            self.applier.applied.is_some() && !matches!(self.verification, Verification::Old);
         if self.raft.term >= term || !is_usable {
             return;
         }
         probe::reached("replication: forced to be the only voter");
         // The operator has accepted that this disk may be old, and no witness is left to ask.
-        self.vetting = Vetting::Cleared;
+        self.verification = Verification::Done;
+        self.incarnations.own = self.incarnations.next(self.replica);
         self.raft.become_follower(term, raft::INVALID_ID);
         self.observe_raft();
 

@@ -6,8 +6,8 @@ use raft::{Raft, eraftpb::HardState};
 use tallyport_model::{
     GroupId, Instant, ReplicaId,
     disk::{
-        Applied, Discard, DiskRequest, Done, Membership, Position, RecoveredReplica, ReplicaRecord,
-        Work,
+        Applied, Discard, DiskRequest, Done, Evidence, Membership, Position, RecoveredReplica,
+        ReplicaRecord, Standing, Work,
     },
     replication::{Body, Health, Message},
 };
@@ -16,10 +16,11 @@ use crate::{
     Effect, Identity, Report, Tuning,
     apply::Applier,
     elect::Elector,
+    incarnation::Incarnations,
     lead::Leadership,
     log::{Log, ORIGIN},
     members,
-    restart::Vetting,
+    restart::Verification,
     slow::SlowNodes,
     snapshot::Incoming,
     wire::start_raft,
@@ -51,7 +52,9 @@ pub struct Group {
     pub(crate) elector: Elector,
     pub(crate) lead: Option<Leadership>,
     pub(crate) incoming: Option<Incoming>,
-    pub(crate) vetting: Vetting,
+    pub(crate) verification: Verification,
+    pub(crate) evidence: Evidence,
+    pub(crate) incarnations: Incarnations,
     /// Set while the worker is short of memory for entries.
     pub(crate) memory_share: Option<usize>,
     pub(crate) disk_full: bool,
@@ -73,47 +76,90 @@ impl Group {
         assert!(founders.contains(&identity.replica));
         let voters = members::sorted(founders.iter().copied());
         let mut group = Group::create(identity, ORIGIN, voters, tuning, now);
+        group.write(Discard::Everything);
         if founders[0] == identity.replica {
             group.elector.campaign_at_once();
         }
         group
     }
 
-    /// A blank replica, which waits to be added as a learner and sent a snapshot.
-    pub fn join(identity: Identity, tuning: Tuning, now: Instant) -> Group {
-        Group::create(identity, Position::default(), Vec::new(), tuning, now)
+    /// The same, on a disk that may be from before this replica ran. It asks the others first.
+    pub fn found_late(
+        identity: Identity,
+        founders: &[ReplicaId],
+        tuning: Tuning,
+        now: Instant,
+    ) -> Group {
+        let voters = members::sorted(founders.iter().copied());
+        Group::create(identity, ORIGIN, voters, tuning, now).unverified()
     }
 
-    /// A replica found on disk. It is silent until the others have vouched for that disk.
+    /// A blank replica, which waits to be added as a learner and sent a snapshot. It is verified
+    /// like any other, since its disk may be from before it ran.
+    pub fn join(identity: Identity, tuning: Tuning, now: Instant) -> Group {
+        Group::create(identity, Position::default(), Vec::new(), tuning, now).unverified()
+    }
+
+    fn unverified(mut self) -> Group {
+        self.begin_verification(false);
+        self.write(Discard::Everything);
+        self
+    }
+
+    /// A replica found on disk. It is silent until it has evidence that the disk is current.
     pub fn recover(
         found: RecoveredReplica,
-        suspect: bool,
+        evidence: Evidence,
         seed: u64,
         tuning: Tuning,
         now: Instant,
     ) -> Group {
-        let mut group = Group::open(found, seed, tuning, now);
-        group.begin_vetting(suspect);
+        let Standing { evidence: verified_under, is_diverged, .. } = found.record.standing;
+        let (mut group, is_log_replaced) = Group::open(found, evidence, seed, tuning, now);
+        if is_diverged {
+            group.stop_as_diverged();
+        } else {
+            let has_evidence = verified_under == Some(evidence.id);
+            // Evidence that has once failed to cover the replica must never do so again.
+            group.writer.is_record_stale = verified_under.is_some() && !has_evidence;
+            group.begin_verification(has_evidence);
+        }
+        if is_log_replaced {
+            tallyport_model::probe::reached("replication: crashed while replacing its log");
+            group.write(Discard::Everything);
+        }
         group
     }
 
     fn create(
-        Identity { group, replica, seed }: Identity,
+        Identity { group, replica, seed, evidence }: Identity,
         start: Position,
         founders: Vec<ReplicaId>,
         tuning: Tuning,
         now: Instant,
     ) -> Group {
         let Position { term, index: commit } = start;
-        let record =
-            ReplicaRecord { replica, term, vote: None, commit, terms: vec![start], founders };
+        let record = ReplicaRecord {
+            replica,
+            term,
+            vote: None,
+            commit,
+            terms: vec![start],
+            founders,
+            standing: Standing::default(),
+        };
         let found = RecoveredReplica { group, record, last_index: None, applied: None };
-        let mut group = Group::open(found, seed, tuning, now);
-        group.write(Discard::Everything);
-        group
+        Group::open(found, evidence, seed, tuning, now).0
     }
 
-    fn open(found: RecoveredReplica, seed: u64, tuning: Tuning, now: Instant) -> Group {
+    /// Also returns whether the log on the disk has been replaced by a snapshot, and must be discarded.
+    fn open(
+        found: RecoveredReplica,
+        evidence: Evidence,
+        seed: u64,
+        tuning: Tuning,
+        now: Instant,
+    ) -> (Group, bool) {
         let RecoveredReplica { group, record, last_index, applied } = found;
         let replica = record.replica;
         let writer = Writer::new(&record);
@@ -157,7 +203,9 @@ impl Group {
             elector: Elector::new(&tuning, &mut rng),
             lead: None,
             incoming: None,
-            vetting: Vetting::Cleared,
+            verification: Verification::Done,
+            evidence,
+            incarnations: Incarnations::new(record.standing.incarnation, record.standing.known),
             memory_share: None,
             disk_full: false,
             has_spare_reserve: false,
@@ -171,11 +219,7 @@ impl Group {
                 Applied { replica, position: ORIGIN, membership: group.membership.clone() };
             group.ask_disk(Work::Wipe { applied });
         }
-        if replaced.is_some() {
-            tallyport_model::probe::reached("replication: crashed while replacing its log");
-            group.write(Discard::Everything);
-        }
-        group
+        (group, replaced.is_some())
     }
 
     pub fn disk_done(&mut self, replica: ReplicaId, done: Done) {
@@ -202,7 +246,7 @@ impl Group {
 
     /// Does all that the inputs since the last turn call for, and whatever has fallen due.
     pub fn turn(&mut self, now: Instant) {
-        if now < self.deadline() || matches!(self.vetting, Vetting::Old) {
+        if now < self.deadline() || self.is_stopped() {
             return;
         }
         if now >= self.next_tick {
@@ -222,7 +266,7 @@ impl Group {
     /// When the next turn is due. It is already past while inputs await one.
     pub fn deadline(&self) -> Instant {
         match &self.lead {
-            _ if matches!(self.vetting, Vetting::Old) => Instant(u64::MAX),
+            _ if self.is_stopped() => Instant(u64::MAX),
             _ if self.wants_turn => Instant(0),
             Some(Leadership { widen_round_at: Some(due), .. }) => self.next_tick.min(*due),
             _ => self.next_tick,
@@ -232,7 +276,7 @@ impl Group {
     fn tick(&mut self, now: Instant) {
         self.age = self.age + self.tuning.tick;
         self.applier.tick();
-        self.tick_vetting();
+        self.tick_verification();
         self.tick_election();
         self.pull();
         self.tick_leadership(now);
@@ -293,7 +337,7 @@ impl Group {
             caught_up,
             health: self.health(),
             silent: self.is_silent(),
-            vetted: matches!(self.vetting, Vetting::Cleared),
+            verified: matches!(self.verification, Verification::Done),
             first_index: self.log().start().index + 1,
             last_index: self.raft.raft_log.last_index(),
             committed: self.committed(),
@@ -330,7 +374,8 @@ impl Group {
             Health::Full if self.can_leave_behind(to) => Health::Busy,
             health => health,
         };
-        Message { from: self.replica, to, term, health, body }
+        let (incarnation, known) = (self.incarnations.own, self.incarnations.to_send_with(&body));
+        Message { from: self.replica, to, term, health, incarnation, known, body }
     }
 
     pub(crate) fn post(&mut self, message: Message) {

@@ -230,13 +230,15 @@ impl Group {
 
     /// What this replica would say to a round that began now.
     pub fn voucher(&self) -> Option<Voucher> {
-        let voucher = Voucher { replica: self.replica, term: self.raft.term };
-        (!self.is_silent() && !self.is_blank()).then_some(voucher)
+        let (replica, incarnation) = (self.replica, self.incarnations.own);
+        let voucher = Voucher { replica, incarnation, term: self.raft.term };
+        (!self.is_silent() && !self.is_blank() && self.leader().is_some()).then_some(voucher)
     }
 
     /// Whether this proves that no other replica had been elected when the voucher was given.
     pub fn is_confirmed_by(&self, voucher: Voucher) -> bool {
         self.lead.as_ref().is_some_and(|lead| lead.elected && lead.term == voucher.term)
+            && voucher.incarnation >= self.incarnations.known(voucher.replica)
             && members::is_quorum(&self.membership, |id| {
                 id == self.replica || id == voucher.replica
             })

@@ -23,10 +23,12 @@
 
 mod api;
 mod apply;
+mod divergence;
 mod elect;
 mod flow;
 mod force;
 mod group;
+mod incarnation;
 mod lead;
 mod log;
 mod members;

@@ -1,43 +1,62 @@
-//! Finding out whether our own disk is old, before we vote or accept anything.
+//! Finding out whether our own disk is current, before we vote or accept anything.
 //!
-//! Raft is safe only if no replica forgets. So a replica that restarts is silent, and asks the
-//! other voters what they know. A leader may prove that it has forgotten entries, and then it never
-//! takes part again. Otherwise it makes up for whatever it may have forgotten: it will not vote in
-//! any term that has begun, nor for a log shorter than the best that it was told of.
+//! Raft is safe only if no replica forgets, and a restored or copied disk looks like any other. So
+//! a replica that starts is silent until it has evidence, which is one of two things.
+//!
+//! - The machine's [`Evidence`] covers the replica: it was verified here, and the disk is still as
+//!   it was left.
+//! - The other voters have answered: all of them, or a leader and a majority without us. A leader
+//!   may prove that we have forgotten entries, and then we never take part again. Otherwise we
+//!   claim a new incarnation from them (see `incarnation.rs`), and make up for whatever we may
+//!   have forgotten: we vote in no term that has begun, nor for a log worse than the best of theirs.
+//!
+//! The passing of time is not evidence, unless an operator has said to trust the disk.
 
 use std::collections::BTreeMap;
 
 use tallyport_model::{
     Instant, ReplicaId,
-    disk::{Membership, Position},
+    disk::{Evidence, Membership, Position},
+    event::Event,
+    placement::Participation,
     probe,
-    replication::{Body, Health, Testimony},
+    replication::{Body, Health, RecoveryState},
 };
 
 use crate::{Effect, Group, members};
 
 /// Replicas outside the membership that we remember having heard from; any more are not asked.
 const MAX_WITNESSES: usize = 64;
+/// A cluster's only node listens for this many times `restart_patience`, in case it has company.
+const LONE_PATIENCE: u32 = 3;
 
-pub(crate) enum Vetting {
-    Inquiring(Inquiry),
-    Cleared,
+pub(crate) enum Verification {
+    Running(Recovery),
+    Done,
+    /// The disk has forgotten entries that it had accepted.
     Old,
+    /// A leader has contradicted an entry that we know to be committed. See `divergence.rs`.
+    Diverged,
 }
 
-pub(crate) struct Inquiry {
-    /// Tells the answers to this start from those to an earlier one.
+pub(crate) struct Recovery {
+    /// Tells the answers to this round of questions from those to an earlier one.
     nonce: u64,
-    /// Whether to wait for ever for a replica that does not answer.
-    cautious: bool,
-    /// Whether to wait even if we know of no other voter, since there may be some by now.
-    needs_company: bool,
-    /// Afterwards the inquiry goes on, until our log is as good as every witness's.
+    began: Instant,
+    /// The disk is known to be current, so the answers only decide who campaigns first.
+    has_evidence: bool,
+    /// Whether to go on without a replica that does not answer, on an operator's word.
+    is_trusted: bool,
+    /// The incarnation that we ask for, once a first round has shown that enough replicas answer.
+    /// So a copy that cannot reach them never shuts out its original.
+    claim: Option<u64>,
+    /// Afterwards the questions go on, until our log is as good as every witness's.
     silent: bool,
-    witnesses: BTreeMap<ReplicaId, Option<Statement>>,
+    has_reported_wait: bool,
+    witnesses: BTreeMap<ReplicaId, Option<Response>>,
 }
 
-struct Statement {
+struct Response {
     term: u64,
     /// The least that it has told us. Whatever we forgot was there from the first, and what it has
     /// lost since, by a crash, it had never accepted.
@@ -49,24 +68,77 @@ struct Statement {
     heard_at: Instant,
 }
 
+impl Recovery {
+    fn responses(&self) -> impl Iterator<Item = &Response> {
+        self.witnesses.values().flatten()
+    }
+
+    fn has_answered(&self, replica: ReplicaId) -> bool {
+        self.witnesses.get(&replica).is_some_and(Option::is_some)
+    }
+}
+
 impl Group {
-    pub(crate) fn begin_vetting(&mut self, suspect: bool) {
-        self.vetting = Vetting::Inquiring(Inquiry {
+    pub(crate) fn begin_verification(&mut self, has_evidence: bool) {
+        self.verification = Verification::Running(Recovery {
             nonce: self.rng.u64(..),
-            cautious: suspect || self.tuning.strict_recovery,
-            needs_company: suspect && !self.tuning.never_grown,
+            began: self.age,
+            has_evidence,
+            is_trusted: self.tuning.prefer_availability,
+            claim: None,
             silent: true,
+            has_reported_wait: false,
             witnesses: BTreeMap::new(),
         });
-        self.inquire();
+        self.ask_witnesses();
+    }
+
+    /// An operator's word that the disk is current: stop waiting for replicas that do not answer.
+    /// If the disk is old after all, the group may lose commits.
+    pub fn trust_disk(&mut self) {
+        if let Verification::Running(recovery) = &mut self.verification {
+            recovery.is_trusted = true;
+        }
     }
 
     pub(crate) fn is_silent(&self) -> bool {
-        match &self.vetting {
-            Vetting::Inquiring(inquiry) => inquiry.silent,
-            Vetting::Cleared => false,
-            Vetting::Old => true,
+        match &self.verification {
+            Verification::Running(recovery) => recovery.silent,
+            Verification::Done => false,
+            Verification::Old | Verification::Diverged => true,
         }
+    }
+
+    /// Whether the replica will do nothing more, whatever it is sent.
+    pub(crate) fn is_stopped(&self) -> bool {
+        matches!(self.verification, Verification::Old | Verification::Diverged)
+    }
+
+    pub fn participation(&self) -> Participation {
+        match &self.verification {
+            Verification::Diverged => Participation::Diverged,
+            Verification::Running(recovery)
+                if !recovery.is_trusted
+                    && !self.is_blank()
+                    && !self.may_support(self.last())
+                    && self.leader().is_none()
+                    && self.age - recovery.began > self.tuning.restart_patience * LONE_PATIENCE =>
+            {
+                Participation::Waiting
+            }
+            Verification::Running(_) | Verification::Old => Participation::Verifying,
+            Verification::Done => Participation::Normal,
+        }
+    }
+
+    /// The evidence that the replica's record may name, so that the next start need not ask.
+    pub(crate) fn evidence_to_record(&self) -> Option<u64> {
+        let is_current = match &self.verification {
+            Verification::Running(recovery) => recovery.has_evidence,
+            Verification::Done => true,
+            Verification::Old | Verification::Diverged => false,
+        };
+        is_current.then_some(self.evidence.id)
     }
 
     /// It has never had a log, so it cannot tell a good candidate from a bad one.
@@ -81,13 +153,14 @@ impl Group {
 
     /// The best log among the witnesses that could be elected instead.
     fn best_witnessed(&self) -> Position {
-        let Vetting::Inquiring(inquiry) = &self.vetting else { return Position::default() };
-        let counts = |statement: &&Statement| {
-            let is_reachable = self.age - statement.heard_at <= self.tuning.restart_patience;
-            statement.electable && (is_reachable || inquiry.cautious)
+        let Verification::Running(recovery) = &self.verification else {
+            return Position::default();
         };
-        let statements = inquiry.witnesses.values().flatten().filter(counts);
-        statements.map(|statement| statement.last).max().unwrap_or_default()
+        let counts = |response: &&Response| {
+            let is_reachable = self.age - response.heard_at <= self.tuning.restart_patience;
+            response.electable && (is_reachable || !recovery.is_trusted)
+        };
+        recovery.responses().filter(counts).map(|response| response.last).max().unwrap_or_default()
     }
 
     /// Whether the leader of `term` has seen us accept an entry that we no longer have. An earlier
@@ -100,56 +173,86 @@ impl Group {
 
     pub(crate) fn condemn_disk(&mut self) {
         probe::reached("replication: old disk proved");
+        self.step_down();
+        self.verification = Verification::Old;
+        self.effects.push(Effect::OldDisk);
+    }
+
+    /// Stops leading, campaigning or following, in the same term.
+    pub(crate) fn step_down(&mut self) {
         let term = self.raft.term;
         self.raft.become_follower(term, raft::INVALID_ID);
         self.observe_raft();
-        self.vetting = Vetting::Old;
-        self.effects.push(Effect::OldDisk);
+    }
+
+    /// Another process has claimed this replica's name, so whatever evidence we had is void.
+    pub(crate) fn verify_again(&mut self) {
+        let is_unverified = matches!(&self.verification,
+            Verification::Running(recovery) if recovery.silent && !recovery.has_evidence);
+        if !is_unverified {
+            probe::reached("replication: superseded by a later incarnation");
+            self.step_down();
+            self.writer.is_record_stale = true;
+            self.begin_verification(false);
+        }
     }
 
     /// The membership on our disk may be out of date, so whoever speaks to us is asked too.
     pub(crate) fn note_witness(&mut self, witness: ReplicaId) {
-        if let Vetting::Inquiring(inquiry) = &mut self.vetting
-            && inquiry.witnesses.len() < MAX_WITNESSES
+        if let Verification::Running(recovery) = &mut self.verification
+            && recovery.witnesses.len() < MAX_WITNESSES
+            && !recovery.witnesses.contains_key(&witness)
+            && witness != self.replica
         {
-            inquiry.witnesses.entry(witness).or_default();
+            recovery.witnesses.insert(witness, None);
+            let request = Body::RecoveryRequest { nonce: recovery.nonce, claim: recovery.claim };
+            self.send(witness, request);
         }
     }
 
-    pub(crate) fn tick_vetting(&mut self) {
-        let Vetting::Inquiring(inquiry) = &self.vetting else { return };
-        let last = self.last();
-        let is_outgrown = |statement: &Statement| last >= statement.last;
+    pub(crate) fn tick_verification(&mut self) {
+        if !matches!(self.verification, Verification::Running(_)) {
+            return;
+        }
+        let (last, is_waiting) = (self.last(), self.participation() == Participation::Waiting);
         let has_leader = self.leader().is_some() && last.term == self.raft.term;
-        if !inquiry.silent && has_leader && inquiry.witnesses.values().flatten().all(is_outgrown) {
-            self.vetting = Vetting::Cleared;
+        let Verification::Running(recovery) = &mut self.verification else { return };
+        if is_waiting && !std::mem::replace(&mut recovery.has_reported_wait, true) {
+            self.effects.push(Effect::Event(Event::ReplicaWaiting { group: self.group }));
+        }
+        if !recovery.silent && has_leader && recovery.responses().all(|it| last >= it.last) {
+            self.verification = Verification::Done;
+            self.writer.is_record_stale = true;
         } else {
-            self.inquire();
+            self.ask_witnesses();
         }
     }
 
-    fn inquire(&mut self) {
-        let own = self.replica;
-        for voter in members::voters(&self.membership.clone()).filter(|&id| id != own) {
-            self.note_witness(voter);
+    fn ask_witnesses(&mut self) {
+        let Verification::Running(recovery) = &self.verification else { return };
+        let request = Body::RecoveryRequest { nonce: recovery.nonce, claim: recovery.claim };
+        for witness in recovery.witnesses.keys().copied().collect::<Vec<_>>() {
+            self.send(witness, request.clone());
         }
-        let Vetting::Inquiring(inquiry) = &self.vetting else { return };
-        let nonce = inquiry.nonce;
-        for witness in inquiry.witnesses.keys().copied().collect::<Vec<_>>() {
-            self.send(witness, Body::Inquire { nonce });
+        let mut known: Vec<_> = members::voters(&self.membership).collect();
+        if known == [self.replica] {
+            known.clone_from(&self.target);
         }
-        self.break_silence_if_cleared();
+        known.into_iter().for_each(|replica| self.note_witness(replica));
+        self.end_silence_if_verified();
     }
 
-    pub(crate) fn testify(&mut self, inquirer: ReplicaId, nonce: u64) {
-        let progress = self.peers().find(|(peer, _)| peer.id == inquirer);
+    pub(crate) fn answer_recovery(&mut self, asker: ReplicaId, nonce: u64, claim: Option<u64>) {
+        let granted = claim.is_some_and(|claim| self.grant_incarnation(asker, claim, nonce));
+        let progress = self.peers().find(|(peer, _)| peer.id == asker);
         let accepted = progress.map(|(_, progress)| self.position(progress.matched));
         let knows_voters = self.knows_voters();
         let membership = knows_voters.then(|| Box::new(self.membership.clone()));
         // What it has yet to apply may be its own promotion.
         let electable = self.is_electable() || !knows_voters;
-        let testimony = Testimony { last: self.last(), electable, accepted, membership };
-        self.send(inquirer, Body::Testify { nonce, testimony });
+        let state = RecoveryState { last: self.last(), electable, granted, accepted, membership };
+        let response = Body::RecoveryResponse { nonce, state };
+        if granted { self.send_once_recorded(asker, response) } else { self.send(asker, response) }
     }
 
     /// Whether our membership is at most one change behind our log. That is enough: whatever was
@@ -159,73 +262,132 @@ impl Group {
         self.lead.is_some() || self.applier.applied.is_none_or(is_applied)
     }
 
-    pub(crate) fn hear_testimony(
+    pub(crate) fn hear_witness(
         &mut self,
         witness: ReplicaId,
         term: u64,
         health: Health,
         nonce: u64,
-        Testimony { last, electable, accepted, membership }: Testimony,
+        RecoveryState { last, electable, granted, accepted, membership }: RecoveryState,
     ) {
+        let is_contradicted = accepted.is_some_and(|it| self.is_contradicted_by(term, it));
         let is_old = accepted.is_some_and(|accepted| self.has_forgotten(term, accepted));
-        let Vetting::Inquiring(inquiry) = &mut self.vetting else { return };
-        let Some(slot) = inquiry.witnesses.get_mut(&witness).filter(|_| nonce == inquiry.nonce)
+        let Verification::Running(recovery) = &mut self.verification else { return };
+        let Some(slot) = recovery.witnesses.get_mut(&witness).filter(|_| nonce == recovery.nonce)
         else {
             return;
         };
+        if is_contradicted {
+            return self.diverge();
+        }
         if is_old {
             return self.condemn_disk();
         }
+        if recovery.silent && recovery.claim.is_some() && !granted {
+            probe::reached("replication: an incarnation was taken already");
+            return self.claim_incarnation();
+        }
         let last = slot.as_ref().map_or(last, |earlier| earlier.last.min(last));
         let membership = membership.filter(|membership| members::is_well_formed(membership));
-        let mut voters: Vec<_> = membership.iter().flat_map(|it| members::voters(it)).collect();
+        let voters: Vec<_> = membership.iter().flat_map(|it| members::voters(it)).collect();
         let (fit, leads) = (health == Health::Fit, accepted.is_some());
         *slot =
-            Some(Statement { term, last, electable, fit, leads, membership, heard_at: self.age });
-        voters.retain(|&voter| voter != self.replica);
+            Some(Response { term, last, electable, fit, leads, membership, heard_at: self.age });
         voters.into_iter().for_each(|voter| self.note_witness(voter));
-        self.break_silence_if_cleared();
+        self.end_silence_if_verified();
     }
 
-    fn break_silence_if_cleared(&mut self) {
-        let (last, knows_voters) = (self.last(), self.knows_voters());
-        let Vetting::Inquiring(inquiry @ Inquiry { silent: true, .. }) = &mut self.vetting else {
+    /// Asks everything again, since an earlier incarnation may be at work until the claim is granted.
+    fn claim_incarnation(&mut self) {
+        let Verification::Running(recovery) = &mut self.verification else { return };
+        recovery.claim = Some(self.incarnations.next(self.replica));
+        recovery.nonce = self.rng.u64(..);
+        recovery.witnesses.values_mut().for_each(|response| *response = None);
+        self.ask_witnesses();
+    }
+
+    fn end_silence_if_verified(&mut self) {
+        let Verification::Running(recovery @ Recovery { silent: true, .. }) = &self.verification
+        else {
             return;
         };
-        let statements = || inquiry.witnesses.values().flatten();
-        let term = statements().map(|statement| statement.term).fold(self.raft.term, u64::max);
-        let answered = |id| inquiry.witnesses.get(&id).is_some_and(Option::is_some);
+        let is_patience_over = self.age - recovery.began >= self.tuning.restart_patience;
+        let all_answered = self.have_all_answered(recovery);
+        let leader_answered = self.has_leader_answered(recovery);
+        if recovery.has_evidence {
+            let is_present = |id| id == self.replica || recovery.has_answered(id);
+            if is_patience_over || members::is_quorum(&self.membership, is_present) {
+                self.end_silence(self.incarnations.own);
+                self.verification = Verification::Done;
+            }
+        } else if all_answered || leader_answered {
+            match recovery.claim.filter(|&it| it >= self.incarnations.known(self.replica)) {
+                Some(claim) => self.end_silence(claim),
+                None => self.claim_incarnation(),
+            }
+        } else if recovery.is_trusted && is_patience_over {
+            probe::reached("replication: took part on an operator's word");
+            self.end_silence(self.incarnations.next(self.replica));
+        }
+    }
+
+    fn have_all_answered(&self, recovery: &Recovery) -> bool {
         let have_answered = |membership: &Membership| {
-            members::voters(membership).all(|id| id == self.replica || answered(id))
+            members::voters(membership).all(|id| id == self.replica || recovery.has_answered(id))
         };
         // Our only witness may have joined in the time that our disk has forgotten.
-        let better = statements().filter(|it| it.last > last);
+        let better = recovery.responses().filter(|it| it.last > self.last());
         let best_informed = better.max_by_key(|it| (it.last, it.membership.is_some()));
         let lists = [
-            knows_voters.then_some(&self.membership),
+            self.knows_voters().then_some(&self.membership),
             best_informed.map_or(Some(&self.membership), |it| it.membership.as_deref()),
         ];
         let mut voters = lists.into_iter().flatten().flat_map(members::voters);
-        let all_answered = lists.iter().all(|list| list.is_some_and(have_answered))
-            && (!inquiry.needs_company || voters.any(|id| id != self.replica));
-        // A leader is known to be current only if a majority without us knows of no later term.
-        let mut leaders =
-            statements().filter(|it| it.term == term && it.leads).flat_map(|it| &it.membership);
-        let leader_answered = leaders.any(|membership| members::is_quorum(membership, answered));
-        let gave_up = !inquiry.cautious && self.age - Instant(0) >= self.tuning.restart_patience;
-        if !all_answered && !leader_answered {
-            if !gave_up {
-                return;
-            }
-            probe::reached("replication: took part without hearing from everyone");
+        lists.iter().all(|list| list.is_some_and(have_answered))
+            && (voters.any(|id| id != self.replica) || self.is_sole_voter_still(recovery))
+    }
+
+    /// A disk that lists no other voter may be from before its group grew. The replicas that were
+    /// about to be added would know. A cluster's only node has nobody to ask, and can only listen.
+    fn is_sole_voter_still(&self, recovery: &Recovery) -> bool {
+        let Evidence { is_rolled_back, .. } = self.evidence;
+        let mut newcomers = self.target.iter().filter(|&&id| id != self.replica).peekable();
+        if self.is_blank() || is_rolled_back {
+            false
+        } else if newcomers.peek().is_some() {
+            newcomers.all(|&id| recovery.has_answered(id))
+        } else {
+            self.tuning.is_only_node
+                && self.age - recovery.began >= self.tuning.restart_patience * LONE_PATIENCE
         }
+    }
+
+    /// A leader is known to be current only if a majority without us knows of no later term.
+    fn has_leader_answered(&self, recovery: &Recovery) -> bool {
+        let term = self.highest_term(recovery);
+        let leaders = recovery.responses().filter(|it| it.term == term && it.leads);
+        let mut memberships = leaders.flat_map(|it| &it.membership);
+        memberships.any(|membership| members::is_quorum(membership, |id| recovery.has_answered(id)))
+    }
+
+    fn highest_term(&self, recovery: &Recovery) -> u64 {
+        recovery.responses().map(|response| response.term).fold(self.raft.term, u64::max)
+    }
+
+    fn end_silence(&mut self, incarnation: u64) {
+        let Verification::Running(recovery) = &self.verification else { return };
+        let (term, last) = (self.highest_term(recovery), self.last());
         // One that has just crashed may crash again, so it lets any other that could lead go first.
-        if statements().any(|it| it.fit && it.electable && it.last >= last) {
+        if recovery.responses().any(|it| it.fit && it.electable && it.last >= last) {
             self.elector.campaign_last(&self.tuning);
         } else {
             self.elector.campaign_soon();
         }
-        inquiry.silent = false;
+        if let Verification::Running(recovery) = &mut self.verification {
+            recovery.silent = false;
+        }
+        self.writer.is_record_stale |= self.incarnations.own != incarnation;
+        self.incarnations.own = incarnation;
         if term > self.raft.term {
             self.raft.become_follower(term, raft::INVALID_ID);
         }

@@ -18,7 +18,6 @@ use crate::{
     Group, Tuning,
     log::{self, Log},
     members,
-    restart::Vetting,
 };
 
 /// No real term or index gets this far, and arithmetic below it cannot overflow.
@@ -29,7 +28,7 @@ fn is_well_formed(message: &Message) -> bool {
         |at: Position| (1..=message.term).contains(&at.term) && (1..MAX_NUMBER).contains(&at.index);
     let has_term = match message.body {
         // raft-rs takes a message without a term for a command from its own application.
-        Body::Inquire { .. } | Body::Testify { .. } => true,
+        Body::RecoveryRequest { .. } | Body::RecoveryResponse { .. } | Body::Superseded => true,
         _ => message.term > 0,
     };
     let is_sensible = match &message.body {
@@ -59,17 +58,22 @@ impl Group {
         if !is_ours || message.from.node() != sender || !is_well_formed(&message) {
             return probe::reached("replication: message fenced off");
         }
-        if matches!(self.vetting, Vetting::Old) {
+        if self.is_stopped() {
             return;
         }
         self.wants_turn = true;
+        if !self.check_incarnations(&message) {
+            return;
+        }
         self.note_answer(&message);
         let Message { from, term, health, body, .. } = message;
         match body {
-            Body::Inquire { nonce } => self.testify(from, nonce),
-            Body::Testify { nonce, testimony } => {
-                self.hear_testimony(from, term, health, nonce, testimony)
+            Body::RecoveryRequest { nonce, claim } => self.answer_recovery(from, nonce, claim),
+            Body::RecoveryResponse { nonce, state } => {
+                self.hear_witness(from, term, health, nonce, state)
             }
+            Body::Superseded => {}
+            _ if self.is_contradicted(term, &body) => self.diverge(),
             Body::Heartbeat { commit } if self.has_forgotten(term, commit) => self.condemn_disk(),
             _ if self.is_silent() => self.note_witness(from),
 

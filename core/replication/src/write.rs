@@ -8,12 +8,12 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use tallyport_model::{
     Instant, ReplicaId,
-    disk::{Append, Discard, EntryKind, Position, ReplicaRecord, Work},
+    disk::{Append, Discard, EntryKind, Position, ReplicaRecord, Standing, Work},
     probe,
     replication::{Body, Message},
 };
 
-use crate::{Group, log, wire};
+use crate::{Group, log, restart::Verification, wire};
 
 /// Messages that may wait for the disk. Beyond this new ones are lost, as a network might lose them.
 const MAX_HELD: usize = 256;
@@ -26,6 +26,10 @@ pub(crate) struct Writer {
     /// The term and vote last written, and the write that carried them.
     ballot: (u64, u64),
     ballot_write: u64,
+    /// Its [`Standing`] has changed, so the next write must carry the record.
+    pub is_record_stale: bool,
+    /// The last write that carried the record.
+    record_write: u64,
     founders: Vec<ReplicaId>,
     /// Messages, each with the write that it waits for.
     held: VecDeque<(u64, Message)>,
@@ -50,6 +54,8 @@ impl Writer {
             unwritten_bytes: 0,
             ballot: (record.term, record.vote.map_or(raft::INVALID_ID, |vote| vote.0)),
             ballot_write: 0,
+            is_record_stale: false,
+            record_write: 0,
             founders: record.founders.clone(),
             held: VecDeque::new(),
             trim_wanted: 0,
@@ -86,14 +92,23 @@ impl Group {
             if let Body::Append { entries, .. } = &mut body {
                 self.control_append(to, entries);
             }
-            let message = self.message(to, term, body);
-            if self.writer.is_durable(awaited) {
-                self.post(message);
-            } else if self.writer.held.len() < MAX_HELD {
-                self.writer.held.push_back((awaited, message));
-            }
+            self.post_after(awaited, self.message(to, term, body));
         }
         self.raft.msgs = messages;
+    }
+
+    /// Sends something that depends on the replica's record, once that is durable.
+    pub(crate) fn send_once_recorded(&mut self, to: ReplicaId, body: Body) {
+        self.write(Discard::Nothing);
+        self.post_after(self.writer.record_write, self.message(to, self.raft.term, body));
+    }
+
+    fn post_after(&mut self, write: u64, message: Message) {
+        if self.writer.is_durable(write) {
+            self.post(message);
+        } else if self.writer.held.len() < MAX_HELD {
+            self.writer.held.push_back((write, message));
+        }
     }
 
     /// Asks for one write of all that has changed, if anything has.
@@ -103,7 +118,9 @@ impl Group {
         let raft_log = &mut self.raft.raft_log;
         let entries: Vec<_> =
             raft_log.unstable_entries().iter().cloned().map(log::from_raft).collect();
-        let mut needs_record = new_ballot || discard != Discard::Nothing;
+        let mut needs_record = mem::take(&mut self.writer.is_record_stale)
+            || new_ballot
+            || discard != Discard::Nothing;
         if entries.is_empty() && !needs_record {
             return;
         }
@@ -124,6 +141,9 @@ impl Group {
         if new_ballot {
             (writer.ballot, writer.ballot_write) = (ballot, writer.writes);
         }
+        if needs_record {
+            writer.record_write = writer.writes;
+        }
         let bytes = entries.iter().map(log::weight).sum();
         writer.unwritten_bytes += bytes;
         writer.pending.push_back(Write { number: writer.writes, last, bytes, asked: self.age });
@@ -141,6 +161,12 @@ impl Group {
             commit: self.committed(),
             terms: self.log().terms().to_vec(),
             founders: if has_origin { self.writer.founders.clone() } else { Vec::new() },
+            standing: Standing {
+                evidence: self.evidence_to_record(),
+                incarnation: self.incarnations.own,
+                known: self.incarnations.highest.clone(),
+                is_diverged: matches!(self.verification, Verification::Diverged),
+            },
         }
     }
 

@@ -48,8 +48,6 @@ pub enum Notice {
     Admin(Ticket, AdminAnswer),
     /// A message of the awaited kind has just left the first machine for the second.
     Ambush(usize, usize),
-    /// The node has declared its restored disk to be as good as any.
-    Vouched(usize),
     /// The node ended by itself.
     Exited(usize, Stop),
 }
@@ -102,6 +100,8 @@ impl Cluster {
                 disk_spoiled: false,
                 condition: DiskCondition::Sound,
                 unused: None,
+                relocating: None,
+                address: index,
             }
         };
         let machines: Vec<_> = (0..setup.nodes + Setup::SPARES).map(blank).collect();
@@ -146,14 +146,36 @@ impl Cluster {
 
     /// Whether the newest map has the machine's node as an active member.
     pub fn is_member(&self, index: usize) -> bool {
-        let Machine { node, unused, .. } = &self.machines[index];
-        let own = unused.as_ref().map_or(node, |(own, _)| own);
+        let Machine { node, unused, relocating, .. } = &self.machines[index];
+        let own = unused.as_ref().map_or(relocating.as_ref().unwrap_or(node), |(own, _)| own);
         let member = self.map.as_ref().and_then(|map| map.members.get(own));
         member.is_some_and(|member| member.role == Role::Active)
     }
 
     pub fn home(&self, node: NodeId) -> usize {
-        self.homes[&node]
+        let runs_it = |it: &Machine| it.node == node && it.process.is_some();
+        self.machines.iter().position(runs_it).unwrap_or_else(|| self.homes[&node])
+    }
+
+    /// Where a machine's messages for a node go: to where it last heard from that node, unless the
+    /// node cannot be reached there, and otherwise to the address in its map.
+    fn route(&self, from: usize, node: NodeId) -> Option<usize> {
+        let process = self.machines[from].process.as_ref()?;
+        let heard = process.callers.get(&node).copied();
+        let listed = || self.machine_at(from, &process.map.as_ref()?.profile(node)?.peer);
+        let works = |&to: &usize| self.machines[to].node == node && self.can_reach(from, to);
+        heard.filter(works).or_else(listed).or(heard)
+    }
+
+    /// The machine that `from` finds at a peer address. Across a partition, two may have it.
+    fn machine_at(&self, from: usize, address: &str) -> Option<usize> {
+        let number: usize = address.strip_prefix('m')?.split_once(':')?.0.parse().ok()?;
+        let holders = (0..self.machines.len()).filter(|&to| self.machines[to].address == number);
+        holders.min_by_key(|&to| !self.can_reach(from, to))
+    }
+
+    fn can_reach(&self, from: usize, to: usize) -> bool {
+        self.machines[to].process.is_some() && !self.network.cuts.contains(&(from, to))
     }
 
     /// For each group that has one, the machine that leads in the highest term and what it says.
@@ -179,12 +201,17 @@ impl Cluster {
         }
         let mut others = self.in_service();
         others.retain(|&other| other != index && (self.map.is_none() || self.is_member(other)));
-        let join = [others.first().copied().unwrap_or(index), index];
+        let address = self.machines[index].address;
+        let mut join = vec![others.first().copied().unwrap_or(address), address];
+        if self.machines[index].disk_spoiled {
+            // A copy is given every member's address, so that it finds one on its side of a partition.
+            join.extend(others.iter().skip(1));
+        }
         let identity = Identity {
-            client: client_address(index),
-            peer: peer_address(index),
+            client: client_address(address),
+            peer: peer_address(address),
             zone: self.setup.zone(index),
-            join: join.map(peer_address).to_vec(),
+            join: join.iter().copied().map(peer_address).collect(),
             new_cluster: None,
         };
         let (dice, setup, machine) = (&mut self.dice, &self.setup, &mut self.machines[index]);
@@ -194,6 +221,8 @@ impl Cluster {
         let wall = wall_time(self.now) + wall_error;
         let workers = dice.pick(&setup.workers);
         let recovered = machine.open_disk(|| NodeId::from_random(dice.bits()));
+        let mut tuning = setup.tuning.clone();
+        tuning.replication.is_only_node = join.iter().all(|&other| other == address);
         let thread = |worker| {
             let config = Config {
                 node: machine.node,
@@ -204,7 +233,7 @@ impl Cluster {
                 wall,
                 memory: setup.memory,
                 echo_local: true,
-                tuning: setup.tuning.clone(),
+                tuning: tuning.clone(),
             };
             let worker = Worker::new(config, &recovered, clock.read(self.now));
             let worker = worker.expect("a node can read what it wrote");
@@ -234,7 +263,7 @@ impl Cluster {
         say!(self, "m{index} starts as {:?}: {workers} workers, {wall:?}", machine.node);
     }
 
-    /// Cuts the power.
+    /// Ends the process, and loses what it had not synced. The machine keeps its evidence.
     pub fn crash(&mut self, index: usize) {
         let Some(process) = self.machines[index].process.take() else { return };
         say!(self, "m{index} stops");
@@ -379,11 +408,11 @@ impl Cluster {
         let (source, target) = (envelope.from.place, envelope.to.place);
         say!(self, "m{to} {target:?} <- m{from} {source:?} {:?}", envelope.message);
         match &envelope.relay {
-            None => _ = process.callers.insert(envelope.from.node),
+            None => _ = process.callers.insert(envelope.from.node, from),
             Some(path) => {
                 // A real node learns the address of whichever node has connected to it.
                 let last_relay = path.relays[..usize::from(path.forwarded)].last();
-                process.callers.insert(last_relay.copied().unwrap_or(envelope.from.node));
+                process.callers.insert(last_relay.copied().unwrap_or(envelope.from.node), from);
                 say!(self, "    from {:?} to {:?} by {path:?}", envelope.from, envelope.to)
             }
         }
@@ -464,13 +493,14 @@ impl Cluster {
                 let owner = usize::from(process.owner(envelope.to.place));
                 process.threads[owner].worker.vouch(&mut envelope);
                 let next_hop = envelope.next_hop();
-                if process.knows(next_hop) {
-                    self.send(index, self.home(next_hop), Some(next_hop), &envelope)?;
+                if let Some(to) = self.route(index, next_hop) {
+                    self.send(index, to, Some(next_hop), &envelope)?;
                 }
             }
             Effect::SendToAddress(address, envelope) => {
-                let to = (0..self.machines.len()).find(|&to| peer_address(to) == address);
-                self.send(index, to.expect("nodes invent no addresses"), None, &envelope)?;
+                if let Some(to) = self.machine_at(index, &address) {
+                    self.send(index, to, None, &envelope)?;
+                }
             }
             Effect::Delivered(envelope) => self.observe_within(index, &envelope),
             Effect::Disk(request) => {
@@ -494,14 +524,12 @@ impl Cluster {
                     self.homes.get(&node).map_or(format!("{node:?}"), |home| format!("m{home}"))
                 };
                 say!(self, "== m{index}: {}", event.describe(name));
+                let has_diverged = matches!(event, Event::ReplicaDiverged { .. });
+                let may_diverge = self.setup.tuning.replication.prefer_availability;
+                ensure!(!has_diverged || may_diverge, Durable, "m{index}: {event:?}");
                 self.events.push((self.now, index, event));
             }
             Effect::Dispose(_) | Effect::Slow(..) => {}
-            Effect::Cleared => {
-                if std::mem::take(&mut machine.disk.contents.suspect) {
-                    self.notices.push_back(Notice::Vouched(index));
-                }
-            }
             Effect::DeleteQuarantined(cluster) => {
                 machine.disk.contents.quarantined.retain(|&other| other != cluster);
             }
@@ -519,14 +547,17 @@ impl Cluster {
         let is_spoiled = machine.disk_spoiled;
         let gives_up = matches!(stop, Stop::OldDisk(_) | Stop::Damaged(_) | Stop::Replaceable(_));
         ensure!(!gives_up || is_spoiled, Durable, "m{index}, with a good disk: {stop:?}");
-        // No fault makes bytes that are intact and senseless, or moves a node to another address.
-        let is_impossible =
-            matches!(stop, Stop::Foreign(_) | Stop::Relocated | Stop::Separated | Stop::Duplicate);
+        // No fault makes bytes that are intact and senseless, or moves a whole cluster.
+        let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Separated)
+            || matches!(stop, Stop::Relocated | Stop::Duplicate) && !is_spoiled;
         ensure!(!is_impossible, Recovers, "m{index} exits: {stop:?}");
         self.crash(index);
         let machine = &mut self.machines[index];
         match stop {
-            Stop::OldDisk(_) => (machine.disk.contents.suspect, machine.condition) = (true, worse),
+            Stop::OldDisk(_) => {
+                machine.disk.last_marks.remove(&machine.node);
+                machine.condition = worse;
+            }
             Stop::Damaged(_) => machine.condition = worse,
             // Nothing is ever taken out of quarantine here, so a node that goes too soon loses data.
             Stop::Replaceable(cluster) => {

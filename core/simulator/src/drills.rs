@@ -29,10 +29,10 @@ impl Run {
             return Ok(());
         }
         self.commit_on_every_shard()?;
-        match self.dice.below(3) {
+        match self.dice.below(if self.cluster.setup.features.copies { 4 } else { 2 }) {
             0 => self.kill_a_coordinator(),
             1 => self.split_the_cluster(),
-            _ => self.roll_back_unnoticed(),
+            _ => self.start_a_copy_across_a_partition(),
         }
     }
 
@@ -134,20 +134,6 @@ impl Run {
             );
         }
         Ok(())
-    }
-
-    /// A rollback that leaves no sign on the disk is caught only if its witnesses can be reached,
-    /// so storms never try one.
-    fn roll_back_unnoticed(&mut self) -> Verdict {
-        say!(self.cluster, "== drill: an old disk that looks fine");
-        let victim = self.dice.pick(&self.cluster.running());
-        self.let_clients_play(millis(1500));
-        self.copy_disk(victim);
-        let age = self.dice.up_to(millis(1000));
-        self.pass(age)?;
-        let outage = self.dice.up_to(millis(300));
-        self.roll_back(victim, false, outage);
-        self.pass(millis(1500))
     }
 
     /// Strict order. Commits overtake one another on their way into the logs, while some clients

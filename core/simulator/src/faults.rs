@@ -22,6 +22,7 @@ use crate::{
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
+    /// The process is killed, or the machine loses power.
     Crash,
     /// Every machine at once.
     Blackout,
@@ -40,7 +41,7 @@ pub enum Fault {
     SlowDisk,
     FullDisk,
     EmptyDisk,
-    /// An earlier copy of its files is put back.
+    /// An earlier copy of some node's files is started, in its place or beside it.
     OldDisk,
     /// One disk is damaged for good.
     Damage,
@@ -136,6 +137,7 @@ impl Run {
             Fault::Blackout => everyone.for_each(|machine| {
                 let length = self.dice.up_to(length);
                 self.power_off(machine, length);
+                self.cluster.machines[machine].disk.last_marks.clear();
             }),
             Fault::Drain => self.cluster.post(victim, 0, Input::Drain),
             Fault::Pause => {
@@ -152,10 +154,7 @@ impl Run {
             }
             Fault::OneWay if self.dice.chance(0.5) => self.cut(length, |from, _| from == victim),
             Fault::OneWay => self.cut(length, |_, to| to == victim),
-            Fault::Split => {
-                let sides = self.dice.bits();
-                self.cut(length, |from, to| (sides >> from ^ sides >> to) & 1 == 1);
-            }
+            Fault::Split => self.split_around_copy(length),
             Fault::Fray => {
                 let mut dice = self.dice.fork();
                 self.cut(length, |_, _| dice.chance(0.25));
@@ -230,6 +229,10 @@ impl Run {
 
     pub fn power_off(&mut self, machine: usize, length: Duration) {
         self.cluster.crash(machine);
+        if self.dice.chance(0.5) {
+            say!(self.cluster, "== m{machine} loses power, and with it its evidence");
+            self.cluster.machines[machine].disk.last_marks.clear();
+        }
         self.schedule(length, Action::Repair(Repair::Start(machine)));
     }
 
@@ -239,25 +242,6 @@ impl Run {
         let links: Vec<_> = links.filter(|&(from, to)| from != to && is_cut(from, to)).collect();
         self.cluster.network.cuts.extend(&links);
         self.schedule(length, Action::Repair(Repair::Reconnect(links)));
-    }
-
-    pub fn copy_disk(&mut self, index: usize) {
-        say!(self.cluster, "== m{index}'s disk is copied");
-        let (node, contents) = self.cluster.machines[index].files();
-        let mut copy = contents.clone();
-        // Damage that passes would not pass from the copy.
-        copy.unreadable = false;
-        self.images.insert(index, (node, copy));
-    }
-
-    /// Puts back the last copy. Restored files look `suspect`, and a block-level rollback does not.
-    pub fn roll_back(&mut self, index: usize, suspect: bool, length: Duration) {
-        let Some((node, contents)) = self.images.remove(&index) else { return };
-        self.power_off(index, length);
-        say!(self.cluster, "== m{index}'s disk is rolled back; suspect: {suspect}");
-        let machine = &mut self.cluster.machines[index];
-        (machine.node, machine.disk.contents, machine.disk_spoiled) = (node, contents, true);
-        machine.disk.contents.suspect = suspect;
     }
 
     fn spoil_disk(&mut self, fault: Fault, victim: usize, length: Duration) {
@@ -271,7 +255,11 @@ impl Run {
         match fault {
             Fault::OldDisk => {
                 let copied = self.dice.pick(&self.images.keys().copied().collect::<Vec<_>>());
-                self.roll_back(copied, true, length);
+                let delay = self.dice.up_to(length);
+                self.start_copy(copied, delay);
+                if self.dice.chance(0.5) {
+                    self.split_around_copy(length + seconds(3));
+                }
             }
             Fault::Damage => {
                 let group = self.any_group();
@@ -315,7 +303,7 @@ impl Run {
     fn decommission(&mut self, victim: usize) {
         let running = self.cluster.running();
         let can_spare = self.cluster.is_member(victim) && self.cluster.in_service().len() > 3;
-        if can_spare && self.leaving.is_none() && !running.is_empty() {
+        if can_spare && self.duplicate.is_none() && self.leaving.is_none() && !running.is_empty() {
             self.leaving = Some(victim);
             let request = AdminRequest::Decommission { node: client_address(victim) };
             self.cluster.admin(self.dice.pick(&running), request);

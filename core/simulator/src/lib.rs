@@ -10,6 +10,7 @@ mod budgets;
 mod campaign;
 mod check;
 mod cluster;
+mod copies;
 mod cost;
 mod dice;
 mod disaster;

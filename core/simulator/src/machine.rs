@@ -1,7 +1,7 @@
 //! One computer: a disk, a clock of its own, and perhaps a running node.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -16,6 +16,7 @@ use tallyport_model::{
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 
 use crate::{
+    cluster::peer_address,
     cost::TurnCost,
     dice::{Time, seconds},
     disk::{Contents, Disk},
@@ -27,6 +28,8 @@ const ENTRIES_VERIFIED_EACH_TURN: u64 = 512;
 
 pub struct Machine {
     pub node: NodeId,
+    /// The machine whose addresses it uses. That is itself, unless it runs a copy of another's disk.
+    pub address: usize,
     pub disk: Disk,
     pub process: Option<Process>,
     /// Meant to be running as a member of the cluster, and not a spare.
@@ -37,6 +40,8 @@ pub struct Machine {
     pub condition: DiskCondition,
     /// The node's own name and files, while it runs on a temporary disk because they are unusable.
     pub unused: Option<(NodeId, Contents)>,
+    /// The node's own name, while it runs under another because its files have a new address.
+    pub relocating: Option<NodeId>,
 }
 
 pub struct Process {
@@ -46,8 +51,8 @@ pub struct Process {
     pub wall_error: Duration,
     pub paused_until: Time,
     pub map: Option<Arc<ShardMap>>,
-    /// Nodes whose addresses are known because they have been heard from.
-    pub callers: BTreeSet<NodeId>,
+    /// Nodes whose addresses are known because they have been heard from, and on which machine.
+    pub callers: BTreeMap<NodeId, usize>,
     /// Unanswered calls, and since when the node has had them and been running.
     pub calls: BTreeMap<usize, Time>,
 }
@@ -105,12 +110,12 @@ impl Machine {
     pub fn files(&mut self) -> (NodeId, &mut Contents) {
         match &mut self.unused {
             Some((node, contents)) => (*node, contents),
-            None => (self.node, &mut self.disk.contents),
+            None => (self.relocating.unwrap_or(self.node), &mut self.disk.contents),
         }
     }
 
     /// Opens the disk as a server does: if its files are unusable, an empty one takes their place.
-    pub fn open_disk(&mut self, temporary_name: impl FnOnce() -> NodeId) -> Recovered {
+    pub fn open_disk(&mut self, mut temporary_name: impl FnMut() -> NodeId) -> Recovered {
         if self.disk.contents.unreadable {
             self.condition = DiskCondition::Unusable { node: Some(self.node), cluster: None };
         }
@@ -118,13 +123,18 @@ impl Machine {
             self.unused = Some((self.node, std::mem::take(&mut self.disk.contents)));
             self.node = temporary_name();
         }
-        Recovered { condition: self.condition, ..self.disk.recover() }
+        let recovered = Recovered { condition: self.condition, ..self.disk.recover(self.node) };
+        if tallyport_placement::has_moved(recovered.node.as_deref(), &peer_address(self.address)) {
+            self.relocating = Some(std::mem::replace(&mut self.node, temporary_name()));
+        }
+        recovered
     }
 
     /// The process has ended, and what it knew of its files is forgotten.
     pub fn close_disk(&mut self) {
         self.disk.crash();
         self.condition = DiskCondition::Sound;
+        self.node = self.relocating.take().unwrap_or(self.node);
         if let Some(own) = self.unused.take() {
             (self.node, self.disk.contents) = own;
         }
@@ -181,11 +191,6 @@ impl Process {
     pub fn slowest_clock(&self, time: Time) -> Timestamp {
         let readings = self.threads.iter().map(|thread| thread.worker.clock(self.clock.read(time)));
         readings.min().expect("there is a worker")
-    }
-
-    pub fn knows(&self, node: NodeId) -> bool {
-        self.callers.contains(&node)
-            || self.map.as_ref().is_some_and(|map| map.members.contains_key(&node))
     }
 
     pub fn pause(&mut self, until: Time) {

@@ -17,6 +17,7 @@ use tallyport_node::Stop;
 use crate::{
     check,
     cluster::{Cluster, Notice, client_address, peer_address},
+    copies::Duplicate,
     dice::{Dice, Time, millis, millis_of, seconds, wall_time},
     disk::Contents,
     faults::{Fault, Repair},
@@ -35,6 +36,8 @@ use crate::{
 const RECOVERY_LIMIT: Duration = seconds(60);
 /// How many clients turn up together in a surge, of which there is one every few seconds of a storm.
 const SURGE: usize = 300;
+/// How long the operator lets a complaint last before looking for disks to trust.
+const OPERATOR_PATIENCE: Duration = seconds(5);
 const POLL_EVERY: Duration = millis(250);
 
 pub enum Action {
@@ -76,6 +79,9 @@ pub struct Run {
     pub has_lost_disk: bool,
     /// Copies of disks as they once were.
     pub images: BTreeMap<usize, (NodeId, Contents)>,
+    pub duplicate: Option<Duplicate>,
+    /// The machines whose disks the operator knows to have been copied or restored last.
+    pub old_disks: Vec<usize>,
     /// The machine whose address an operator is decommissioning, until the answer is "done".
     pub leaving: Option<usize>,
 }
@@ -114,6 +120,8 @@ impl Run {
             may_lose_disk: false,
             has_lost_disk: false,
             images: BTreeMap::new(),
+            duplicate: None,
+            old_disks: Vec::new(),
             leaving: None,
         }
     }
@@ -227,6 +235,10 @@ impl Run {
         }
         let hindrances = self.cluster.machines.iter().map(Machine::hindered_until);
         self.pass(hindrances.fold(self.cluster.network.quiet_from, Time::max) - self.cluster.now)?;
+        if let Some(Duplicate { original, copy }) = self.duplicate {
+            let wiped = self.dice.pick(&[original, copy]);
+            self.wipe_given_up_disk(wiped);
+        }
         self.empty_unreadable_newcomers();
         self.eventually(Run::ailment)?;
         // Status can be a moment ahead of the news that a disk is bad.
@@ -234,6 +246,7 @@ impl Run {
             self.pass(seconds(2))?;
             self.eventually(Run::ailment)?;
         }
+        self.old_disks.clear();
         Ok(())
     }
 
@@ -366,8 +379,13 @@ impl Run {
         mut complaint: impl FnMut(&mut Run) -> Result<Option<String>, Violation>,
     ) -> Verdict {
         let limit = self.cluster.now + RECOVERY_LIMIT;
+        let mut operator_due = self.cluster.now + OPERATOR_PATIENCE;
         while let Some(complaint) = complaint(self)? {
             ensure!(self.cluster.now < limit, Recovers, "after {RECOVERY_LIMIT:?}, {complaint}");
+            if self.cluster.now >= operator_due {
+                self.trust_waiting_disks()?;
+                operator_due = self.cluster.now + OPERATOR_PATIENCE;
+            }
             self.pass(POLL_EVERY)?;
         }
         Ok(())
@@ -527,13 +545,10 @@ impl Run {
                     self.strike(fault, victim);
                 }
             }
-            // The worst moment to forget what the other replicas said, and to lose touch with one.
-            Notice::Vouched(machine) if self.cluster.now < self.storm_until => {
-                self.power_off(machine, Duration::ZERO);
-                let other = self.dice.pick(&self.cluster.in_service());
-                self.cut(seconds(3), |from, to| from == other || to == other);
+            Notice::Exited(machine, Stop::Duplicate | Stop::Replaceable(_)) => {
+                self.has_lost_disk = true;
+                self.wipe_given_up_disk(machine);
             }
-            Notice::Vouched(_) => {}
             Notice::Exited(machine, Stop::Removed) => {
                 if self.leaving != Some(machine) {
                     return Err(Promise::Recovers.broken(format!("m{machine} left unasked")));

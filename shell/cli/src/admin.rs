@@ -56,6 +56,10 @@ impl Admin {
         self.ask(&["DECOMMISSION", node])
     }
 
+    pub fn trust_disk(&mut self) -> Result<AdminAnswer> {
+        self.ask(&["TRUST-DISK"])
+    }
+
     pub fn recover(&mut self, request: &RecoverRequest) -> Result<AdminAnswer> {
         let run = request.run.to_string();
         let mode = if request.accept_data_loss { "accept-data-loss" } else { "report" };

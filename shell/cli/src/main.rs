@@ -15,6 +15,7 @@ mod salvage;
 mod settings;
 mod shards;
 mod status;
+mod trust_disk;
 
 use std::{io::Write, process::ExitCode};
 
@@ -37,6 +38,9 @@ enum Command {
     Decommission(decommission::Args),
     /// List the shards that lost nodes took the majority of, and rebuild them if told to
     Recover(recover::Args),
+    /// Let the node at --host serve without evidence that its disk is current. If the disk was
+    /// restored or copied, acknowledged writes can be lost
+    TrustDisk(trust_disk::Args),
     /// Make a stopped node whose log is damaged start again, with all that can still be read
     Salvage(salvage::Args),
     /// Copy one snapshot of the whole cluster, outcomes included, while it goes on serving
@@ -79,6 +83,7 @@ fn run(command: Command) -> Result<()> {
         Command::Status(args) => status::run(args),
         Command::Decommission(args) => decommission::run(args),
         Command::Recover(args) => recover::run(args),
+        Command::TrustDisk(args) => trust_disk::run(args),
         Command::Salvage(args) => salvage::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),

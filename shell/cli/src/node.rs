@@ -67,12 +67,14 @@ pub struct Args {
     /// The most that the node sends, and receives, each second to move or rebuild replicas
     #[arg(long, default_value_t = ByteSize::mib(64))]
     copy_rate: ByteSize,
-    /// After a restart, stay silent until peers confirm that this disk was not rolled back
-    #[arg(long)]
-    strict_recovery: bool,
-    /// Serve from the copied or restored files of a one-node cluster: no node has joined it since
-    #[arg(long)]
-    never_grown: bool,
+    /// Where the node notes how far --dir has been written: memory-backed, outside --dir, and kept
+    /// when the process ends [default: /dev/shm/tallyport-UID]
+    #[arg(long, value_name = "DIR")]
+    run_dir: Option<PathBuf>,
+    /// After a reboot or a move, do not wait for a missing replica to confirm that this disk is
+    /// current. If it was restored or copied, acknowledged writes can be lost
+    #[arg(long, alias = "never-grown")]
+    prefer_availability: bool,
     /// If only some of a cluster's nodes were moved or copied to new addresses, make them a cluster
     /// of their own. Give each the same NAME
     #[arg(long, value_name = "NAME")]
@@ -126,8 +128,8 @@ pub fn run(args: Args) -> Result<()> {
         zone: args.zone.unwrap_or_default(),
         dead_after: args.dead_after,
         copy_rate: args.copy_rate.as_u64(),
-        strict_recovery: args.strict_recovery,
-        never_grown: args.never_grown,
+        run_dir: args.run_dir,
+        prefer_availability: args.prefer_availability,
         new_cluster: args.new_cluster,
         security,
         insecure: args.insecure,

@@ -17,6 +17,7 @@ pub fn parse(verb: &str, arguments: &[String]) -> Result<AdminRequest, String> {
             AdminRequest::Init { nodes: count(nodes)?, shards: Some(count(shards)?) }
         }
         ("decommission", [node]) => AdminRequest::Decommission { node: node.clone() },
+        ("trust-disk", []) => AdminRequest::TrustDisk,
         ("overview", []) => AdminRequest::Overview,
         ("recover", [run, mode, lost @ ..]) if mode == "report" || mode == "accept-data-loss" => {
             AdminRequest::Recover(RecoverRequest {

@@ -11,6 +11,8 @@ pub const FIRST_ADMIN: &str = "admin";
 #[derive(Clone)]
 pub struct Config {
     pub dir: PathBuf,
+    /// Where the evidence that `dir` is current is kept, if not in the usual place.
+    pub run_dir: Option<PathBuf>,
     pub listen: String,
     pub advertise: String,
     pub peer_listen: String,
@@ -27,8 +29,8 @@ pub struct Config {
     pub dead_after: Duration,
     /// In bytes a second, for the replicas that the node sends, and again for those it receives.
     pub copy_rate: u64,
-    pub strict_recovery: bool,
-    pub never_grown: bool,
+    /// Take part after a short wait, even without evidence that the disk is current.
+    pub prefer_availability: bool,
     /// The name under which nodes that have moved become a cluster without waiting for the rest.
     pub new_cluster: Option<String>,
     pub security: Option<Security>,
@@ -47,6 +49,11 @@ pub struct Security {
 }
 
 impl Config {
+    /// Whether `--join` names no other node.
+    pub(crate) fn is_only_node(&self) -> bool {
+        self.join.iter().all(|peer| *peer == self.peer_advertise || *peer == self.peer_listen)
+    }
+
     pub(crate) fn tls(&self) -> Option<&NodeTls> {
         self.security.as_ref().map(|security| &security.tls)
     }

@@ -351,7 +351,6 @@ impl Post {
             Effect::Dispose(garbage) => self.node.door.post(Notice::Dispose(garbage)),
             Effect::Event(event) => self.node.door.post(Notice::Event(event)),
             Effect::DeleteQuarantined(id) => self.node.door.post(Notice::DeleteQuarantined(id)),
-            Effect::Cleared => self.node.door.post(Notice::Cleared),
             Effect::Delivered(_) => unreachable!("no echo was asked for"),
             Effect::Stop(stop) => self.node.door.post(Notice::Stop(stop)),
         }

@@ -28,6 +28,7 @@ const SALVAGE_MEMORY: usize = 64 << 20;
 
 pub struct DataFiles {
     dir: PathBuf,
+    run_dir: PathBuf,
     workers: u16,
     condition: DiskCondition,
     cluster: Option<ClusterId>,
@@ -39,6 +40,7 @@ impl DataFiles {
         let (condition, cluster, replacements) = Default::default();
         DataFiles {
             dir: config.dir.clone(),
+            run_dir: config.run_dir.clone().unwrap_or_else(storage::default_run_dir),
             workers: config.threads,
             condition,
             cluster,
@@ -56,6 +58,7 @@ impl DataFiles {
         let temporary = self.dir.join(TEMPORARY);
         let dir = if is_unusable { &temporary } else { &self.dir };
         let mut config = storage::Config::new(dir, memory, self.workers);
+        config.run_dir = (!is_unusable).then(|| self.run_dir.clone());
         config.is_damaged = self.condition == DiskCondition::Damaged;
         // If this fails, so does the opening that needs it.
         _ = fs::remove_dir_all(&temporary);
@@ -68,6 +71,13 @@ impl DataFiles {
             result => {
                 let context = || format!("cannot use --dir {}", self.dir.display());
                 let (disk, recovered) = result.with_context(context)?;
+                if let Some(error) = disk.evidence_error().filter(|_| !is_unusable) {
+                    tracing::warn!(
+                        "cannot use --run-dir {}: {error}. After a restart, each replica will wait \
+                         for all the others to confirm that this disk is current",
+                        self.run_dir.display()
+                    );
+                }
                 for (_, set) in quarantine::list(&self.dir).with_context(context)? {
                     tracing::warn!(
                         "{} holds damaged or old files that were set aside; it is deleted once \

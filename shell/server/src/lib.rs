@@ -62,7 +62,10 @@ pub fn run(config: &Config) -> Result<()> {
     let mut door = Door::open(config)?;
     let dir = config.dir.display();
     let mut files = DataFiles::new(config);
-    while let Ending::Stopped(stop) = life::live(config, &mut files, &mut door)? {
+    let mut next_life = config.clone();
+    while let Ending::Stopped(stop) = life::live(&next_life, &mut files, &mut door)? {
+        // A separate cluster begins with these files, however old they are and whoever is missing.
+        next_life.prefer_availability = config.prefer_availability || stop == Stop::Separated;
         match stop {
             Stop::Drained => break,
             Stop::Removed => {

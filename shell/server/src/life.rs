@@ -51,10 +51,6 @@ pub fn live(config: &Config, files: &mut DataFiles, door: &mut Door) -> Result<E
     let has_moved =
         tallyport_placement::has_moved(recovered.node.as_deref(), &config.peer_advertise);
     let name = if has_moved { NodeId::from_random(random()) } else { disk.node() };
-    // Recorded before anything is served, so that no crash can make the operator say it twice.
-    if config.never_grown && recovered.suspect && recovered.names_only(disk.node()) {
-        disk.vouch().with_context(|| format!("cannot write to --dir {}", config.dir.display()))?;
-    }
     let porter = Sleeper::new()?;
     let chunk_bytes = node::Tuning::default().replication.message_bytes;
     let shared = Arc::new(Shared {
@@ -97,10 +93,9 @@ pub fn live(config: &Config, files: &mut DataFiles, door: &mut Door) -> Result<E
              --join leads to a member that has not moved, or to all the members at their new \
              addresses; if only some were moved or copied, start each with --new-cluster NAME"
         );
-    } else if recovered.suspect && !config.never_grown {
+    } else if recovered.evidence.is_rolled_back {
         tracing::warn!(
-            "these files look copied or restored, so nothing is served from them until other nodes \
-             vouch for them; if this has always been the only node, start it once with --never-grown"
+            "these files have been replaced by an older copy since this machine started"
         );
     }
     drop(recovered);
@@ -156,8 +151,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
             Some(Notice::Stop(stop @ (Stop::Drained | Stop::Removed))) => break stop,
             Some(Notice::Stop(stop)) => {
                 let recorded = match stop {
-                    Stop::OldDisk(_) => shared.disk.mark_suspect(),
-                    Stop::Separated => shared.disk.vouch(),
+                    Stop::OldDisk(_) | Stop::Replaceable(_) => shared.disk.discard_evidence(),
                     _ => Ok(()),
                 };
                 if let Err(error) = recorded {
@@ -173,11 +167,6 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
             }
             Some(Notice::DeleteQuarantined(cluster)) => {
                 files::delete_quarantined(&shared.config.dir, cluster);
-            }
-            Some(Notice::Cleared) => {
-                if let Err(error) = shared.disk.vouch() {
-                    tracing::warn!("the disk will be doubted again at the next start: {error}");
-                }
             }
             Some(Notice::Event(event)) => shared.events.record(event),
             Some(Notice::Dispose(garbage)) => drop(garbage),
@@ -246,8 +235,8 @@ fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
     tuning.shard.max_request_memory = Shares::of(config.memory).largest_request();
     tuning.coordinator.max_edited_bytes = Shares::of(config.memory).largest_edits();
     tuning.placement.dead_after = config.dead_after;
-    tuning.replication.strict_recovery = config.strict_recovery;
-    tuning.replication.never_grown = config.never_grown;
+    tuning.replication.prefer_availability = config.prefer_availability;
+    tuning.replication.is_only_node = config.is_only_node();
     node::Config {
         node: shared.roster.node,
         identity: Identity {

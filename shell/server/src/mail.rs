@@ -39,8 +39,6 @@ pub enum Notice {
     Terminate,
     /// SIGINT: stop now.
     Interrupt,
-    /// The disk is not old. Recording that takes a sync, which no worker may wait for.
-    Cleared,
     /// This cluster no longer needs the files that are in quarantine.
     DeleteQuarantined(ClusterId),
     Stop(Stop),

@@ -53,8 +53,15 @@ fn main() {
 impl Bench {
     fn appends(&mut self, count: u32) {
         let (terms, founders) = Default::default();
-        let record =
-            ReplicaRecord { replica: REPLICA, term: 1, vote: None, commit: 0, terms, founders };
+        let record = ReplicaRecord {
+            replica: REPLICA,
+            term: 1,
+            vote: None,
+            commit: 0,
+            terms,
+            founders,
+            standing: Default::default(),
+        };
         let body = bytes::Bytes::from(self.noise(1000));
         let (cpu, start) = (background_cpu(), seconds(ClockId::Monotonic));
         for index in 1..=u64::from(count) {

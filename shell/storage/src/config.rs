@@ -12,6 +12,8 @@ const BUFFERS_IN_RESERVE: u64 = 8;
 #[derive(Debug, Clone)]
 pub struct Config {
     pub dir: PathBuf,
+    /// Where the evidence that `dir` is current is kept, outside it. See `evidence.rs`.
+    pub run_dir: Option<PathBuf>,
     /// Bounds the engine's write buffers, cached rows, indexes and filters together. It is taken
     /// only as it is needed.
     pub memory: usize,
@@ -36,6 +38,7 @@ impl Config {
     pub fn new(dir: impl Into<PathBuf>, memory: usize, workers: u16) -> Config {
         Config {
             dir: dir.into(),
+            run_dir: None,
             memory,
             workers,
             readers: (4 * usize::from(workers)).min(64),

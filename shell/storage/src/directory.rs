@@ -4,7 +4,6 @@
 //! IDENTITY, IDENTITY.copy   the format and the node's name, twice; either one restores the other
 //! IDENTITY.draft            the same, while the directory is being made and so holds nothing yet
 //! WITNESS                   how far the log and the engine are known to have synced
-//! SEAL.*                    shows whether the files were copied or restored: see `seal.rs`
 //! quarantine/               earlier nodes' files: see `quarantine.rs`
 //! LOCK  BALLAST  log/  engine/
 //! ```
@@ -27,9 +26,9 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{NodeId, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{OpenError, quarantine, seal::Seal};
+use crate::{OpenError, quarantine};
 
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 const MAGIC: &[u8] = b"tallyport\n";
 
 const IDENTITIES: [&str; 2] = ["IDENTITY", "IDENTITY.copy"];
@@ -39,7 +38,7 @@ const LOCK: &str = "LOCK";
 pub(crate) const BALLAST: &str = "BALLAST";
 pub(crate) const LOG: &str = "log";
 pub(crate) const ENGINE: &str = "engine";
-/// All that belongs to one node, but for its seal and its ballast.
+/// All that belongs to one node, but for its ballast.
 pub(crate) const CONTENTS: [&str; 5] = [LOG, ENGINE, WITNESS, IDENTITIES[0], IDENTITIES[1]];
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -65,7 +64,6 @@ pub(crate) struct Directory {
     witness: Mutex<Witness>,
     /// A copy of the witness's mark, since its lock is held while a write hangs.
     mark: AtomicU64,
-    pub seal: Seal,
     new: bool,
     _lock: File,
 }
@@ -88,11 +86,9 @@ impl Directory {
         if !new {
             write_identities(path, identity)?;
         }
-        let seal = Seal::open(path)?;
         let witness = if_found(fs::read(path.join(WITNESS)))?.and_then(|it| Witness::decode(&it));
         if witness.is_none() {
-            // Nothing can prove now that the log is whole, so the other replicas must confirm it.
-            seal.remove()?;
+            // A log that has lost its end now looks like an old one, and is found out as those are.
             write_durably(&path.join(WITNESS), &Witness::default().encode())?;
         }
         Ok(Directory {
@@ -101,7 +97,6 @@ impl Directory {
             witness_file: File::options().write(true).open(path.join(WITNESS))?,
             mark: witness.map_or(0, |witness| witness.mark).into(),
             witness: Mutex::new(witness.unwrap_or_default()),
-            seal,
             new,
             _lock: lock,
         })
@@ -114,7 +109,6 @@ impl Directory {
     /// Makes a new directory's name last. Its log and its engine must exist by now.
     pub fn finish_creating(&self) -> io::Result<()> {
         sync_directory(&self.path.join(LOG))?;
-        self.seal.create()?;
         fs::rename(self.path.join(DRAFT), self.path.join(IDENTITIES[0]))?;
         write_identities(&self.path, self.identity)
     }
@@ -246,11 +240,11 @@ pub(crate) fn random() -> u64 {
     RandomState::new().hash_one(0)
 }
 
-fn checksummed(body: &[u8]) -> Vec<u8> {
+pub(crate) fn checksummed(body: &[u8]) -> Vec<u8> {
     [body, &xxh3_64(body).to_le_bytes()].concat()
 }
 
-fn verified(bytes: &[u8]) -> Option<&[u8]> {
+pub(crate) fn verified(bytes: &[u8]) -> Option<&[u8]> {
     let (body, checksum) = bytes.split_last_chunk()?;
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then_some(body)
 }

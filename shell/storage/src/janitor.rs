@@ -17,9 +17,6 @@ const ROUND: Duration = Duration::from_millis(500);
 /// A discard makes the log's thread copy that group's whole index of entries. For all groups at once
 /// that takes tens of milliseconds, so they are asked in turn, over at most this long.
 const LONGEST_TRIMMING: Duration = Duration::from_secs(2);
-/// How often the seal is renamed while the disk is being written. A copy that is this fresh is not
-/// recognised if it is put back in place, but a name that changes often trips up copying tools.
-const RENAME_SEAL_EVERY: Duration = Duration::from_secs(5);
 /// A node whose log is smaller than this has had no real work, and keeps no ballast.
 const IN_USE: u64 = 1 << 20;
 
@@ -37,7 +34,6 @@ struct Janitor<'a> {
     /// The engine's files when that was last brought up to date.
     engine_version: u64,
     witness_synced: Witness,
-    seal_renamed: Instant,
     /// Requests to discard, and when each is to go.
     trims: VecDeque<(Instant, DiskEvent)>,
     last_stride: Instant,
@@ -51,7 +47,6 @@ pub(crate) fn run(shared: &Shared, chores: &Receiver<Chore>) {
         flushed: BTreeMap::new(),
         engine_version: 0,
         witness_synced: Witness::default(),
-        seal_renamed: Instant::now(),
         trims: VecDeque::new(),
         last_stride: Instant::now(),
         is_purged: true,
@@ -59,7 +54,6 @@ pub(crate) fn run(shared: &Shared, chores: &Receiver<Chore>) {
     if let Err(error) = janitor.work(chores) {
         shared.fail(error);
     }
-    let _ = shared.directory.seal.rename();
 }
 
 impl Janitor<'_> {
@@ -105,11 +99,6 @@ impl Janitor<'_> {
         if std::mem::replace(&mut self.witness_synced, witnessed) != witnessed {
             let failed = |error| DiskError::Failed(format!("a sync of WITNESS failed: {error}"));
             directory.sync_witness().map_err(failed)?;
-            if self.seal_renamed.elapsed() >= RENAME_SEAL_EVERY {
-                self.seal_renamed = Instant::now();
-                // Failing costs only evidence.
-                let _ = directory.seal.rename();
-            }
         }
         self.report_flushes()
     }

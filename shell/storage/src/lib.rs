@@ -18,6 +18,7 @@ mod config;
 mod directory;
 mod engine;
 mod error;
+mod evidence;
 mod janitor;
 mod log;
 mod notifier;
@@ -26,7 +27,6 @@ mod queue;
 mod reader;
 mod recovery;
 mod salvage;
-mod seal;
 mod shredder;
 mod space;
 
@@ -47,11 +47,12 @@ pub use crate::{
     config::Config,
     directory::node_of,
     error::OpenError,
+    evidence::default_run_dir,
     salvage::{Salvaged, salvage},
 };
 use crate::{
-    directory::Directory, engine::Engine, error::DiskError, log::Log, notifier::Notifier,
-    queue::Inlet, space::Space,
+    directory::Directory, engine::Engine, error::DiskError, evidence::EvidenceFile, log::Log,
+    notifier::Notifier, queue::Inlet, space::Space,
 };
 
 /// How the names start of the threads that no request is waiting for, in the ordinary course.
@@ -90,6 +91,8 @@ struct Shared {
     engine: Engine,
     space: Arc<Space>,
     notifier: Arc<Notifier>,
+    /// An error says why there is none.
+    evidence: std::io::Result<EvidenceFile>,
     /// Last, so that the lock is held until all else is closed.
     directory: Directory,
 }
@@ -227,15 +230,14 @@ impl Disk {
         self.shared.engine.try_load(group, query)
     }
 
-    /// Records that the cluster has found these files current, and syncs. Until then a disk that
-    /// was [`Recovered::suspect`] stays so, however often it is opened.
-    pub fn vouch(&self) -> std::io::Result<()> {
-        self.shared.directory.seal.create()
+    /// Why no evidence is kept for this disk, if none is. Every start must then ask the other nodes.
+    pub fn evidence_error(&self) -> Option<&std::io::Error> {
+        self.shared.evidence.as_ref().err()
     }
 
-    /// Records that the cluster has found these files old, so that they next open as suspect.
-    pub fn mark_suspect(&self) -> std::io::Result<()> {
-        self.shared.directory.seal.remove()
+    /// Makes the machine forget this disk, which is old, or will not be used again.
+    pub fn discard_evidence(&self) -> std::io::Result<()> {
+        self.shared.evidence.as_ref().map_or(Ok(()), EvidenceFile::remove)
     }
 
     /// What placement needs to know. The log's budget counts as used, since it soon will be.

@@ -8,13 +8,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_model::{
     GroupId,
-    disk::{Applied, Recovered, RecoveredReplica},
+    disk::{Applied, Evidence, Recovered, RecoveredReplica},
 };
 
 use crate::{
     Config, OpenError, Shared,
-    directory::Directory,
+    directory::{Directory, random},
     engine::Engine,
+    evidence::EvidenceFile,
     log::{self, Files},
     notifier::Notifier,
     quarantine,
@@ -54,16 +55,21 @@ pub(crate) fn recover(
     if directory.is_new() {
         directory.finish_creating()?;
     }
+    let evidence = match &config.run_dir {
+        Some(run_dir) => EvidenceFile::open(run_dir, &config.dir, directory.node(), writer.mark()),
+        None => Err(std::io::Error::other("no place was given for it")),
+    };
+    let unrecorded = Evidence { id: random(), is_rolled_back: false };
     let recovered = Recovered {
         node,
         replicas,
         mark: writer.mark(),
-        suspect: !directory.seal.is_intact(),
+        evidence: evidence.as_ref().map_or(unrecorded, |file| file.evidence),
         quarantined: quarantine::list(&config.dir)?.into_iter().map(|set| set.0).collect(),
         ..Recovered::default()
     };
     Ok((
-        Shared { config: config.clone(), log, engine, space, notifier, directory },
+        Shared { config: config.clone(), log, engine, space, notifier, evidence, directory },
         writer,
         recovered,
     ))

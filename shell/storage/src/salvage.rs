@@ -2,7 +2,7 @@
 //!
 //! Only an operator does this, to the last copy of some shards. Each replica keeps its rows, and the
 //! entries that carry on from them up to the first that is lost. That may leave it older than what
-//! it has acknowledged, so the files become suspect, like any that were restored from a backup.
+//! it has acknowledged, so no evidence covers it, and it must ask its peers before it takes part.
 
 use std::{
     fs,
@@ -69,7 +69,6 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     log::create(config, &new_path, files, (directory.secret(), mark), node, logs)?;
 
     let original = keep_original(&config.dir)?;
-    directory.seal.remove()?;
     renameat_with(CWD, &new_path, CWD, &path, RenameFlags::EXCHANGE)
         .map_err(std::io::Error::from)?;
     directory::sync_directory(&config.dir)?;
@@ -111,6 +110,7 @@ impl Replica {
         let end = start.index + entries.len() as u64;
         record.terms.retain(|run| (start.index + 1..=end).contains(&run.index));
         record.terms.insert(0, start);
+        record.standing.evidence = None;
         record.commit = record.commit.clamp(start.index, end);
         if record.term < start.term {
             (record.term, record.vote) = (start.term, None);
@@ -121,8 +121,15 @@ impl Replica {
     /// For rows whose every record in the log is lost.
     fn from_rows(group: GroupId, Applied { replica, position, .. }: Applied) -> Replica {
         let (Position { term, index: commit }, terms) = (position, vec![position]);
-        let record =
-            ReplicaRecord { replica, term, vote: None, commit, terms, founders: Vec::new() };
+        let record = ReplicaRecord {
+            replica,
+            term,
+            vote: None,
+            commit,
+            terms,
+            founders: Vec::new(),
+            standing: Default::default(),
+        };
         Replica { group, record, entries: Vec::new(), lost: 0 }
     }
 }

@@ -35,7 +35,15 @@ fn replica() -> ReplicaId {
 /// A value so large that it is kept in a file of its own, which is opened when it is first read.
 fn store_a_large_value() -> Vec<Work> {
     let (replica, terms, founders) = (replica(), Vec::new(), Vec::new());
-    let record = Some(ReplicaRecord { replica, term: 1, vote: None, commit: 0, terms, founders });
+    let record = Some(ReplicaRecord {
+        replica,
+        term: 1,
+        vote: None,
+        commit: 0,
+        terms,
+        founders,
+        standing: Default::default(),
+    });
     let (position, membership) = (Position { term: 1, index: 1 }, Membership::default());
     let mut body = Changes::default();
     body.push(Change::Put { row: ROW, value: &[3; 8192] });

@@ -26,6 +26,8 @@ pub enum AdminRequest {
     ProposeUsers(Arc<Users>),
     /// Takes a recovery one step on. It must be asked again until the answer is not to wait.
     Recover(RecoverRequest),
+    /// Lets the replicas of the node that is asked take part without evidence that its disk is current.
+    TrustDisk,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +56,10 @@ pub enum AdminAnswer {
     RecoveryReport(Box<RecoveryReport>),
     /// Every node has the recovered map, and every rebuilt group has a leader.
     Recovered,
+    /// So many replicas were waiting, and now take part.
+    DiskTrusted {
+        replicas: usize,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +122,10 @@ pub struct NodeStatus {
     pub disk_damaged: bool,
     /// How many of its replicas are stopped because they are damaged. Their data is kept.
     pub damaged_replicas: usize,
+    /// How many of its replicas wait for evidence that its disk is current.
+    pub waiting_replicas: usize,
+    /// How many are stopped because they hold committed writes that their group has lost.
+    pub diverged_replicas: usize,
     /// It is much slower than its neighbours, so it is kept from leading.
     pub slow: bool,
     /// Why it is `slow`, for a person.

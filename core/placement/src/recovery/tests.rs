@@ -98,7 +98,12 @@ impl Script {
         let record = crate::keeper::Record { map: Some(self.map.clone()), ..Default::default() };
         let mut report = reporter.report(&record, &profile(node)).expect("it has a map");
         let running = self.map.replicas_on(NodeId(node)).filter(|_| !self.starting.contains(&node));
-        let idle = |(group, replica)| ReplicaReport { group, replica, leading: None };
+        let idle = |(group, replica)| ReplicaReport {
+            group,
+            replica,
+            leading: None,
+            participation: Default::default(),
+        };
         report.replicas = running.map(idle).collect();
         report
     }

@@ -222,6 +222,7 @@ impl Rig {
         let effects: Vec<_> = self.nodes[index].agent.as_mut().unwrap().effects().collect();
         for effect in effects {
             match effect {
+                Effect::TrustDisk => {}
                 Effect::Send { to, message } => {
                     let receiver = self.by_id.get(&to).filter(|&&at| self.nodes[at].disk.id == to);
                     self.transmit(index, receiver.copied(), message);
@@ -328,7 +329,12 @@ impl Rig {
                 view.duties.iter().filter(|it| !stopped.contains(&(it.group, it.replica)));
             let replicas = running.map(|duty| {
                 let leading = led.remove(&(duty.group, duty.replica));
-                ReplicaReport { group: duty.group, replica: duty.replica, leading }
+                ReplicaReport {
+                    group: duty.group,
+                    replica: duty.replica,
+                    leading,
+                    participation: Default::default(),
+                }
             });
             disk.mark += u64::from(self.busy);
             let (replicas, mark) = (replicas.collect(), disk.mark);

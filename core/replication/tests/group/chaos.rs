@@ -3,7 +3,7 @@
 
 use tallyport_model::{
     disk::{Applied, Entry, EntryKind, Membership, Position},
-    replication::{Body, Health, Message, Testimony},
+    replication::{Body, Health, Message, RecoveryState},
 };
 
 use crate::rig::{NODES, Rig, replica};
@@ -27,7 +27,8 @@ fn strike(rig: &mut Rig) {
     let (other, rarely) = (rig.rng.usize(..NODES), rig.rng.u8(..3) == 0);
     match rig.rng.u8(..16) {
         0 => rig.kill(node),
-        1..=3 => rig.restart(node),
+        1 | 2 => rig.restart(node),
+        3 => rig.reboot(node),
         4 => rig.nodes[node].paused = rarely,
         5 => rig.isolate(node),
         6 => drop(rig.cuts.insert((node, other))),
@@ -84,7 +85,7 @@ fn faults_cost_only_time() {
 }
 
 #[test]
-fn a_disk_that_looks_restored_loses_no_commit() {
+fn a_restored_disk_loses_no_commit() {
     for_each_seed(|mut rig| {
         let mut copy = rig.nodes[2].disk.clone();
         for _ in 0..60 {
@@ -95,7 +96,7 @@ fn a_disk_that_looks_restored_loses_no_commit() {
                 1 | 2 => {
                     rig.leader().into_iter().for_each(|leader| rig.kill(leader));
                     rig.lose_messages();
-                    rig.restore(2, copy.clone(), true);
+                    rig.restore(2, copy.clone());
                 }
                 3 => rig.isolate(other),
                 4 => rig.cuts.clear(),
@@ -149,9 +150,14 @@ fn nonsense(rng: &mut fastrand::Rng, term: u64, index: u64) -> Body {
         12 => Body::Chunk { index: at.index, after: None, rows: Vec::new(), last: yes },
         13 => Body::Outdated { commit: at },
         _ => {
-            let testimony =
-                Testimony { last: at, electable: yes, accepted: Some(other), membership: None };
-            Body::Testify { nonce: 0, testimony }
+            let state = RecoveryState {
+                last: at,
+                electable: yes,
+                granted: also,
+                accepted: Some(other),
+                membership: None,
+            };
+            Body::RecoveryResponse { nonce: 0, state }
         }
     }
 }
@@ -171,7 +177,7 @@ fn nonsense_from_a_peer_causes_no_panic() {
             let body = nonsense(&mut rig.rng, real.term, real.last_index);
             let health = [Health::Fit, Health::Full, Health::Empty][rig.rng.usize(..3)];
             let (from, term) = (replica(from), number(&mut rig.rng, real.term));
-            let message = Message { from, to: replica(to), term, health, body };
+            let message = Message::new(from, replica(to), term, health, body);
             rig.group(to).receive(from.node(), message);
             let steps = rig.rng.usize(..6);
             work(&mut rig, steps);

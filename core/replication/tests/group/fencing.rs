@@ -10,7 +10,7 @@ use crate::rig::{Rig, replica};
 
 /// Gives node 2 a message from node 1, and returns node 2's term afterwards.
 fn term_after(rig: &mut Rig, to: ReplicaId, term: u64, body: Body) -> u64 {
-    let message = Message { from: replica(1), to, term, health: Health::Fit, body };
+    let message = Message::new(replica(1), to, term, Health::Fit, body);
     rig.group(2).receive(replica(1).node(), message);
     rig.report(2).term
 }
@@ -43,7 +43,7 @@ fn a_disk_that_may_be_old_accepts_no_entry_until_it_is_verified() {
     rig.run(100);
     rig.kill(1);
     let copy = rig.nodes[2].disk.clone();
-    rig.restore(2, copy, true);
+    rig.restore(2, copy);
     let row = rig.propose(0).expect("node 0 still leads");
     rig.run(3000);
     assert!(rig.report(2).silent && !rig.committed.contains(&row));

@@ -76,7 +76,7 @@ fn a_survivor_whose_files_look_restored_can_be_forced() {
     let copy = rig.nodes[2].disk.clone();
     rig.kill(0);
     rig.kill(1);
-    rig.restore(2, copy, true);
+    rig.restore(2, copy);
     assert!(rig.group(2).log_state().is_none(), "it is too early to say");
     rig.run(3000);
     assert!(rig.group(2).log_state().is_some_and(|log| log.has_rows && !log.can_vote));
@@ -114,6 +114,7 @@ fn the_old_majority_cannot_disturb_the_rebuilt_group() {
 fn a_founder_does_not_inherit_the_rows_of_an_earlier_replica() {
     let (origin, founder) = (Position { term: 1, index: 1 }, replica(0));
     let record = ReplicaRecord {
+        standing: Default::default(),
         replica: founder,
         term: 1,
         vote: None,
@@ -124,7 +125,7 @@ fn a_founder_does_not_inherit_the_rows_of_an_earlier_replica() {
     let position = Position { term: 3, index: 40 };
     let applied = Some(Applied { replica: replica(1), position, membership: Default::default() });
     let found = RecoveredReplica { group: GroupId(0), record, last_index: None, applied };
-    let mut group = Group::recover(found, false, 1, Tuning::default(), Instant(0));
+    let mut group = Group::recover(found, Default::default(), 1, Tuning::default(), Instant(0));
     let wipes = |effect| {
         matches!(effect, Effect::Disk(DiskRequest::Replica { work: Work::Wipe { applied }, .. })
             if applied.replica == founder && applied.position == origin)

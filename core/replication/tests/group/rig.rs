@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
     Blob, GroupId, Instant, NodeId, ReplicaId,
-    disk::DiskRequest,
+    disk::{DiskRequest, Evidence},
     replication::{Body, Message},
     rows::{Change, Changes},
 };
@@ -26,6 +26,8 @@ pub fn replica(node: usize) -> ReplicaId {
 pub struct Node {
     pub group: Option<Group>,
     pub disk: Disk,
+    /// What its machine remembers of the disk.
+    pub evidence: Evidence,
     pub paused: bool,
     pub found_old: bool,
     /// The term in which it was elected, while it believes that it leads.
@@ -128,25 +130,28 @@ impl Rig {
 
     pub fn kill(&mut self, node: usize) {
         let disk = std::mem::take(&mut self.nodes[node].disk);
-        self.nodes[node] = Node { disk, ..Node::default() };
+        self.nodes[node] = Node { disk, evidence: self.nodes[node].evidence, ..Node::default() };
+    }
+
+    /// Restarts on an earlier copy of the disk.
+    pub fn restore(&mut self, node: usize, copy: Disk) {
+        self.nodes[node].disk = copy;
+        self.reboot(node);
+    }
+
+    /// Restarts the machine, which loses its evidence.
+    pub fn reboot(&mut self, node: usize) {
+        self.nodes[node].evidence.id = self.rng.u64(..);
+        self.restart(node);
     }
 
     pub fn restart(&mut self, node: usize) {
-        self.boot(node, false);
-    }
-
-    /// Restarts on an earlier copy of the disk, which may or may not look restored.
-    pub fn restore(&mut self, node: usize, copy: Disk, suspect: bool) {
-        self.nodes[node].disk = copy;
-        self.boot(node, suspect);
-    }
-
-    fn boot(&mut self, node: usize, suspect: bool) {
+        let evidence = self.nodes[node].evidence;
         self.kill(node);
         let (seed, tuning) = (self.rng.u64(..), self.tuning.clone());
-        let identity = Identity { group: GroupId(0), replica: replica(node), seed };
+        let identity = Identity { group: GroupId(0), replica: replica(node), seed, evidence };
         self.nodes[node].group = Some(match self.nodes[node].disk.crash() {
-            Some(found) => Group::recover(found, suspect, seed, tuning, self.now),
+            Some(found) => Group::recover(found, evidence, seed, tuning, self.now),
             None if node < 3 => Group::found(identity, &[0, 1, 2].map(replica), tuning, self.now),
             None => Group::join(identity, tuning, self.now),
         });

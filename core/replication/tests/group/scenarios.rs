@@ -3,7 +3,7 @@
 use tallyport_model::{
     disk::Position,
     probe,
-    replication::{Body, Health, Message, Testimony},
+    replication::{Body, Health, Message, RecoveryState},
 };
 use tallyport_replication::Effect;
 
@@ -354,7 +354,7 @@ fn a_leader_proves_a_disk_old() {
     let mut rig = Rig::new();
     let copy = rig.nodes[2].disk.clone();
     rig.write(5);
-    rig.restore(2, copy, false);
+    rig.restore(2, copy);
     rig.within(100, |rig| rig.nodes[2].found_old);
 }
 
@@ -364,7 +364,7 @@ fn a_heartbeat_proves_a_disk_old_when_the_inquiry_goes_unheard() {
     let copy = rig.nodes[2].disk.clone();
     rig.write(5);
     rig.cuts.insert((2, 0));
-    rig.restore(2, copy, false);
+    rig.restore(2, copy);
     rig.within(400, |rig| rig.nodes[2].found_old);
 }
 
@@ -383,7 +383,7 @@ fn a_witness_is_not_held_to_entries_that_it_never_wrote() {
 }
 
 /// Rows have been committed by nodes 0 and 2 alone; then 0 has died, and 2 has forgotten them.
-fn rig_with_one_dead_witness(suspect: bool) -> Rig {
+fn rig_with_one_dead_witness() -> Rig {
     let mut rig = Rig::new();
     rig.run(20);
     let copy = rig.nodes[2].disk.clone();
@@ -391,13 +391,13 @@ fn rig_with_one_dead_witness(suspect: bool) -> Rig {
     rig.write(5);
     rig.kill(0);
     rig.cuts.clear();
-    rig.restore(2, copy, suspect);
+    rig.restore(2, copy);
     rig
 }
 
 #[test]
 fn a_restored_disk_waits_for_the_only_witness() {
-    let mut rig = rig_with_one_dead_witness(true);
+    let mut rig = rig_with_one_dead_witness();
     rig.run(10_000);
     assert!(rig.report(2).silent);
     rig.restart(0);
@@ -406,7 +406,7 @@ fn a_restored_disk_waits_for_the_only_witness() {
 
 #[test]
 fn a_restored_disk_holds_out_for_a_better_log_though_its_witness_has_died_since() {
-    let mut rig = rig_with_one_dead_witness(true);
+    let mut rig = rig_with_one_dead_witness();
     rig.restart(0);
     rig.within(3000, |rig| !rig.report(2).silent);
     rig.kill(0);
@@ -415,8 +415,9 @@ fn a_restored_disk_holds_out_for_a_better_log_though_its_witness_has_died_since(
 }
 
 #[test]
-fn a_disk_that_looks_right_holds_out_for_a_better_log_while_its_witness_answers() {
-    let mut rig = rig_with_one_dead_witness(false);
+fn a_trusted_disk_holds_out_for_a_better_log_while_its_witness_answers() {
+    let mut rig = rig_with_one_dead_witness();
+    rig.group(2).trust_disk();
     rig.restart(0);
     // Node 0 cannot save a vote for itself, so only node 1's shorter log could win.
     rig.nodes[0].disk.log_stalled = true;
@@ -433,7 +434,7 @@ fn rig_with_a_dead_newcomer(mut rig: Rig, copy: Disk) -> Rig {
     rig.write(5);
     rig.kill(3);
     rig.cuts.clear();
-    rig.restore(2, copy, true);
+    rig.restore(2, copy);
     rig
 }
 
@@ -476,7 +477,7 @@ fn nor_can_a_restored_disk_that_is_replaying_its_own() {
     rig.write(5);
     rig.kill(3);
     rig.cuts.clear();
-    rig.restore(2, copy, true);
+    rig.restore(2, copy);
     waits_for_the_newcomer(rig);
 }
 
@@ -513,7 +514,7 @@ fn a_disk_restored_to_when_it_was_the_only_voter_does_not_elect_itself() {
     rig.within(5000, |rig| rig.is_settled() && rig.leader() == Some(3));
     rig.write(5);
     rig.isolate(2);
-    rig.restore(2, copy, true);
+    rig.restore(2, copy);
     rig.run(10_000);
     assert!(rig.report(2).silent);
     rig.cuts.clear();
@@ -523,24 +524,28 @@ fn a_disk_restored_to_when_it_was_the_only_voter_does_not_elect_itself() {
 #[test]
 fn the_only_voter_restarts_by_itself_and_is_restored_on_its_operators_word() {
     let (mut rig, _) = rig_with_one_voter();
-    rig.tuning.strict_recovery = true;
     rig.restart(2);
     rig.write(1);
-    rig.tuning.never_grown = true;
-    rig.restore(2, rig.nodes[2].disk.clone(), true);
+    rig.tuning.is_only_node = true;
+    rig.reboot(2);
+    rig.within(2000, |rig| rig.report(2).verified);
     rig.write(1);
-    rig.within(1000, |rig| rig.report(2).vetted);
+    rig.nodes[2].evidence.is_rolled_back = true;
+    rig.reboot(2);
+    rig.run(10_000);
+    assert!(rig.report(2).silent);
+    rig.group(2).trust_disk();
+    rig.write(1);
 }
 
 #[test]
-fn under_strict_recovery_even_a_disk_that_looks_right_waits() {
-    let mut rig = rig_with_one_dead_witness(false);
-    rig.tuning.strict_recovery = true;
-    rig.restart(2);
-    rig.run(10_000);
-    assert!(rig.report(2).silent);
-    rig.restart(0);
-    rig.within(3000, |rig| rig.is_settled());
+fn an_operator_who_prefers_availability_does_not_wait_for_a_dead_witness() {
+    let mut rig = Rig::new();
+    rig.write(5);
+    rig.kill(0);
+    rig.tuning.prefer_availability = true;
+    rig.reboot(1);
+    rig.write(1);
 }
 
 #[test]
@@ -549,7 +554,7 @@ fn a_replica_that_has_never_had_a_log_does_not_vote() {
     rig.isolate(3);
     let (from, last, before) = (replica(0), Position { term: 2, index: 2 }, rig.votes_granted);
     let body = Body::Canvass { trial: false, invited: false, last, commit: last };
-    let message = Message { from, to: replica(3), term: 9, health: Health::Fit, body };
+    let message = Message::new(from, replica(3), 9, Health::Fit, body);
     rig.group(3).receive(from.node(), message);
     rig.run(10);
     assert_eq!(rig.votes_granted, before);
@@ -558,7 +563,7 @@ fn a_replica_that_has_never_had_a_log_does_not_vote() {
 #[test]
 fn an_old_disk_elects_no_log_shorter_than_a_witnesses() {
     for seed in 0..20 {
-        let mut rig = rig_with_one_dead_witness(false);
+        let mut rig = rig_with_one_dead_witness();
         rig.rng.seed(seed);
         rig.restart(0);
         rig.within(3000, |rig| rig.leader() == Some(0));
@@ -569,29 +574,35 @@ fn an_old_disk_elects_no_log_shorter_than_a_witnesses() {
 fn a_restarted_replica_votes_in_no_term_that_has_begun() {
     let mut rig = Rig::new();
     rig.isolate(2);
-    rig.restart(2);
-    let inquiry = rig.group(2).effects().next();
-    let Some(Effect::Send { message: Message { body: Body::Inquire { nonce }, .. }, .. }) = inquiry
-    else {
-        panic!("it asks before anything else");
-    };
+    rig.reboot(2);
     let last = Position { term: 2, index: 2 };
-    let testify = Body::Testify {
-        nonce,
-        testimony: Testimony { last, electable: true, accepted: None, membership: None },
-    };
     let canvass = Body::Canvass { trial: false, invited: false, last, commit: last };
+    let send = |rig: &mut Rig, from, term, body| {
+        let message = Message::new(replica(from), replica(2), term, Health::Fit, body);
+        rig.group(2).receive(replica(from).node(), message);
+    };
+    send(&mut rig, 0, 9, canvass.clone());
+    for granted in [false, true] {
+        let nonce = rig.group(2).effects().filter_map(|effect| match effect {
+            Effect::Send { message, .. } => match message.body {
+                Body::RecoveryRequest { nonce, .. } => Some(nonce),
+                _ => panic!("it is silent"),
+            },
+            _ => None,
+        });
+        let nonce = nonce.last().expect("it asks");
+        let state =
+            RecoveryState { last, electable: true, granted, accepted: None, membership: None };
+        for from in 0..2 {
+            send(&mut rig, from, 9, Body::RecoveryResponse { nonce, state: state.clone() });
+        }
+    }
     let mut votes_for = |from, term, body: &Body| {
-        let (from, before) = (replica(from), rig.votes_granted);
-        let message =
-            Message { from, to: replica(2), term, health: Health::Fit, body: body.clone() };
-        rig.group(2).receive(from.node(), message);
+        let before = rig.votes_granted;
+        send(&mut rig, from, term, body.clone());
         rig.run(10);
         rig.votes_granted - before
     };
-    assert_eq!(votes_for(0, 9, &canvass), 0, "it is silent");
-    votes_for(0, 9, &testify);
-    votes_for(1, 9, &testify);
     assert_eq!(votes_for(0, 9, &canvass), 0, "it may have voted for node 1");
     assert_eq!(votes_for(0, 10, &canvass), 1);
 }
@@ -615,7 +626,7 @@ fn a_restored_disk_is_cleared_though_the_voters_that_it_lists_are_gone() {
     // A new term, whose leader has never heard from node 2 and so cannot prove its disk old.
     (3..5).for_each(|node| rig.restart(node));
     rig.write(1);
-    rig.restore(2, copy, true);
+    rig.restore(2, copy);
     rig.within(3000, |rig| rig.is_settled());
 }
 

@@ -347,7 +347,11 @@ impl Rig {
                     (Place::Group(GroupId(number)), Message::Shard(mut message)) => {
                         if let ToShard::Read { voucher, .. } = &mut message {
                             let replica = ReplicaId::new(NODE, 0);
-                            *voucher = self.vouches.then_some(Voucher { replica, term: 1 });
+                            *voucher = self.vouches.then_some(Voucher {
+                                replica,
+                                incarnation: 0,
+                                term: 1,
+                            });
                         }
                         let shard = &mut self.shards[usize::from(number)];
                         shard.leader.receive(address(from), message, &mut shard.clock);

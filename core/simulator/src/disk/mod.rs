@@ -9,8 +9,8 @@ use std::{
 };
 
 use tallyport_model::{
-    ClusterId, GroupId, ReplicaId,
-    disk::{DiskEvent, DiskRequest, Done, Recovered, RecoveredReplica, Work},
+    ClusterId, GroupId, NodeId, ReplicaId,
+    disk::{DiskEvent, DiskRequest, Done, Evidence, LastMark, Recovered, RecoveredReplica, Work},
     rows::{Query, Row},
 };
 
@@ -63,7 +63,6 @@ impl Habits {
 pub struct Contents {
     log: Log,
     engines: BTreeMap<GroupId, Engine>,
-    pub suspect: bool,
     /// A check fails when the files are opened.
     pub unreadable: bool,
     /// The clusters from which files have been set aside.
@@ -102,6 +101,10 @@ pub struct Disk {
     dice: Dice,
     habits: Habits,
     pub contents: Contents,
+    /// What the machine remembers of each node's disk, until it loses power.
+    pub last_marks: BTreeMap<NodeId, LastMark>,
+    /// The node for which the disk is open.
+    owner: Option<NodeId>,
     log_queue: VecDeque<(Time, DiskRequest)>,
     engine_queue: VecDeque<(Time, (GroupId, ReplicaId, Work))>,
     /// In order of time.
@@ -122,6 +125,8 @@ impl Disk {
             dice,
             habits,
             contents: Contents::default(),
+            last_marks: BTreeMap::new(),
+            owner: None,
             log_queue: VecDeque::new(),
             engine_queue: VecDeque::new(),
             reads: VecDeque::new(),
@@ -264,9 +269,13 @@ impl Disk {
         self.next_flush = Time::NEVER;
     }
 
-    pub fn recover(&mut self) -> Recovered {
+    pub fn recover(&mut self, owner: NodeId) -> Recovered {
         self.crash();
-        let Contents { log, engines, suspect, quarantined, .. } = &mut self.contents;
+        let (last, mark) = (self.last_marks.get(&owner).copied(), self.contents.log.mark);
+        let evidence = Evidence::weigh(last, mark, self.dice.bits());
+        self.last_marks.insert(owner, LastMark { evidence, mark });
+        self.owner = Some(owner);
+        let Contents { log, engines, quarantined, .. } = &mut self.contents;
         engines.retain(|group, _| log.replicas.contains_key(group));
         let replicas = log.replicas.iter().map(|(&group, replica)| RecoveredReplica {
             group,
@@ -275,8 +284,8 @@ impl Disk {
             applied: engines.get(&group).and_then(|engine| engine.readable.applied.clone()),
         });
         let replicas = replicas.collect();
-        let (node, mark, quarantined) = (log.node.clone(), log.mark, quarantined.clone());
-        Recovered { node, replicas, mark, suspect: *suspect, quarantined, ..Recovered::default() }
+        let (node, quarantined) = (log.node.clone(), quarantined.clone());
+        Recovered { node, replicas, mark, evidence, quarantined, ..Recovered::default() }
     }
 
     fn due(&mut self, lane: Lane, typical: Duration, now: Time) -> Time {
@@ -298,6 +307,9 @@ impl Disk {
         let log = &mut self.contents.log;
         log.mark += 1;
         let mark = log.mark;
+        if let Some(last) = self.owner.and_then(|owner| self.last_marks.get_mut(&owner)) {
+            last.mark = mark;
+        }
         match request {
             DiskRequest::SaveNode { save, record } => {
                 log.node = Some(record);

@@ -105,7 +105,8 @@ impl Node {
             echo_local: true,
             tuning: Tuning::default(),
         };
-        self.worker = Worker::new(config, &self.disk.recover(), Instant(self.now.0)).ok();
+        let recovered = self.disk.recover(config.node);
+        self.worker = Worker::new(config, &recovered, Instant(self.now.0)).ok();
         self.calls.clear();
         self.sessions = (0..3).map(Session::new).collect();
         self.pass(millis(300));

@@ -69,7 +69,7 @@ fn an_error_while_the_files_are_opened_costs_nothing() {
     let writes = ["write 5 .raftlog", "write 5 copy.tmp", "write 5 MANIFEST", "write 5 WITNESS"];
     let syncs =
         ["sync 5 .raftlog", "sync 5 copy.tmp", "sync 5 MANIFEST", "sync 5 /engine", "sync 5 /node"];
-    for fault in [&reads[..], &writes, &syncs, &["rename 5 CURRENT", "rename 5 SEAL"]].concat() {
+    for fault in [&reads[..], &writes, &syncs, &["rename 5 CURRENT"]].concat() {
         eprintln!("{fault}");
         fs::write(&switch, fault).unwrap();
         nodes.start(&ALL);

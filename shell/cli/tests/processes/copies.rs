@@ -120,6 +120,8 @@ fn a_node_and_then_the_whole_cluster_move_to_new_addresses() {
     nodes.stop(&[1, 2], Signal::KILL);
     fs::rename(nodes.dir(2), nodes.dir(3)).unwrap();
     nodes.start(&[3]);
+    nodes.await_advice_to_trust(3);
+    nodes.trust_disk(3);
     nodes.write(3, "after");
     nodes.start(&[1]);
     assert_eq!(nodes.await_healthy(1, &[0, 1, 3]), (members.clone(), cluster));

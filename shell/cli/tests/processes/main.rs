@@ -15,6 +15,7 @@ mod keyspace;
 mod large_values;
 mod mix;
 mod nodes;
+mod old_disks;
 mod operating;
 mod pipelines;
 mod pressure;

@@ -75,9 +75,26 @@ impl Nodes {
             ));
             let log = File::create(self.dir(node).with_extension("log")).unwrap();
             command.arg("--dir").arg(self.dir(node)).envs(self.environment.iter().cloned());
+            command.arg("--run-dir").arg(self.dir(node).with_extension("run"));
             let child = command.stdout(Stdio::null()).stderr(log).spawn().unwrap();
             assert!(self.running.insert(node, child).is_none(), "node {node} was running");
         }
+    }
+
+    /// Does to a stopped node what a reboot of its machine would.
+    pub fn lose_evidence(&self, node: usize) {
+        fs::remove_dir_all(self.dir(node).with_extension("run")).unwrap();
+    }
+
+    #[track_caller]
+    pub fn await_advice_to_trust(&self, node: usize) {
+        let advice = format!("`tallyport trust-disk --host {}`", self.host(node));
+        self.await_status(node, &advice, |it| it["verdict"].as_str().unwrap().contains(&advice));
+    }
+
+    pub fn trust_disk(&self, node: usize) {
+        let mut command = tallyport(&format!("trust-disk --host {}", self.host(node)));
+        assert!(command.output().unwrap().status.success());
     }
 
     pub fn signal(&self, node: usize, signal: Signal) {

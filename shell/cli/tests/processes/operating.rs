@@ -1,7 +1,5 @@
 //! What an operator sees of `dev`, `init` and `status`.
 
-use std::{fs, process::Command};
-
 use serde_json::Value;
 use tallyport_model::disk::DiskRequest;
 use tallyport_storage::{Config, Disk};
@@ -33,30 +31,6 @@ fn dev_stops_its_nodes_and_reuses_its_data() {
     let mut session = Session::open(cluster.host(2));
     session.expect("TXN once ADD a 1 ADD b 2 GET b", "[committed [2]]");
     session.expect("MGET a b", "[1 2]");
-}
-
-#[test]
-fn a_copy_of_the_only_node_serves_on_its_operators_word() {
-    let mut cluster = Cluster::start(1);
-    Session::open(cluster.host(0)).expect("SET a 1", "OK");
-    cluster.kill(&[0]);
-    let (dir, original) = (cluster.path("node1"), cluster.path("original"));
-    fs::rename(&dir, &original).unwrap();
-    assert!(Command::new("cp").arg("-a").args([original, dir]).status().unwrap().success());
-    cluster.restart(0);
-    assert!(Session::open(cluster.host(0)).send("GET a").starts_with("-UNAVAILABLE"));
-    assert!(fs::read_to_string(cluster.path("node1.log")).unwrap().contains("--never-grown"));
-    cluster.kill(&[0]);
-    cluster.add_flags(0, "--never-grown");
-    cluster.restart(0);
-    Session::open(cluster.host(0)).expect("GET a", "1");
-
-    // That word is needed once, however soon the node dies.
-    cluster.kill(&[0]);
-    cluster.remove_flags(0, "--never-grown");
-    cluster.restart(0);
-    cluster.await_calm();
-    Session::open(cluster.host(0)).expect("GET a", "1");
 }
 
 #[test]

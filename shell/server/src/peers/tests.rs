@@ -67,7 +67,7 @@ impl End {
     /// A Raft message of this group for node 2.
     fn raft(&self, group: u16, number: u64, body: Body) -> Envelope {
         let [from, to] = [self.roster.node, NodeId(2)].map(|node| ReplicaId::new(node, 0));
-        let message = replication::Message { from, to, term: 1, health: Health::Fit, body };
+        let message = replication::Message::new(from, to, 1, Health::Fit, body);
         let place = Place::Group(GroupId(group));
         let [from, to] = [from, to].map(|replica| Address { node: replica.node(), place });
         Envelope::new(from, to, Timestamp(number), Message::Replication(message))
@@ -209,7 +209,7 @@ fn all_of_a_nodes_copies_share_one_rate_and_nothing_else_waits() {
         (CopyBudget::new(1000, 100), [Copies::default(), Copies::default()]);
     let (from, to) = (ReplicaId::new(NodeId(1), 0), ReplicaId::new(NodeId(2), 0));
     let body = Body::Pull { index: 1, after: None };
-    let pull = replication::Message { from, to, term: 1, health: Health::Empty, body };
+    let pull = replication::Message::new(from, to, 1, Health::Empty, body);
     let pull = Envelope { message: Message::Replication(pull), ..end.envelope(2, 0) };
     let at_once = (0..100).filter_map(|nth| workers[nth % 2].pass(pull.clone(), &budget, end.now));
     assert_eq!(at_once.count(), 1);

@@ -122,7 +122,11 @@ impl Writer {
                 break;
             }
         }
-        self.commit(&shared.log, &shared.notifier)
+        self.commit(&shared.log, &shared.notifier)?;
+        // Before the answers, so that the evidence never vouches for a copy that lacks this write.
+        let Ok(evidence) = &shared.evidence else { return Ok(()) };
+        let failed = |error| DiskError::Failed(format!("cannot write to --run-dir: {error}"));
+        evidence.advance(self.stamp.mark).map_err(failed)
     }
 
     /// Stamps what is staged, writes it and syncs it.

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -279,15 +279,6 @@ fn data_without_any_identity_is_kept() {
 }
 
 #[test]
-fn without_its_witness_a_disk_is_suspect() {
-    let dir = with_a_flushed_row();
-    fs::write(dir.path().join("WITNESS"), "").unwrap();
-    for _start in 0..2 {
-        assert!(Rig::open(dir.path()).recovered.suspect);
-    }
-}
-
-#[test]
 fn files_that_are_set_aside_make_a_new_node_and_stay_whole_even_if_that_is_cut_short() {
     for cut_short in [false, true] {
         let (dir, cluster) = (with_a_flushed_row(), ClusterId(7));
@@ -301,58 +292,13 @@ fn files_that_are_set_aside_make_a_new_node_and_stay_whole_even_if_that_is_cut_s
         }
         let rig = Rig::open(dir.path());
         assert_ne!(rig.disk.node(), old);
-        assert!(rig.recovered.replicas.is_empty() && !rig.recovered.suspect);
+        assert!(rig.recovered.replicas.is_empty());
         assert_eq!(rig.recovered.quarantined, [cluster]);
 
         assert!(quarantine::delete(dir.path(), ClusterId(8)).unwrap().is_empty());
         assert_whole(Rig::open(&set));
         quarantine::delete(dir.path(), cluster).unwrap();
         assert!(!set.exists());
-    }
-}
-
-#[test]
-fn a_change_of_owner_mode_or_place_does_not_make_files_suspect() {
-    let (dir, moved) = (with_a_flushed_row(), scratch());
-    for (path, _) in listing(dir.path()) {
-        let file = fs::metadata(&path).unwrap();
-        std::os::unix::fs::chown(&path, Some(file.uid()), Some(file.gid())).unwrap();
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o770)).unwrap();
-    }
-    fs::rename(dir.path(), moved.path()).unwrap();
-    assert!(!Rig::open(moved.path()).recovered.suspect);
-}
-
-#[test]
-fn copied_files_are_suspect_until_vouched_for() {
-    let (original, dir) = (scratch(), scratch());
-    Rig::open(original.path()).append(1, Discard::Nothing, vec![]);
-    assert!(!Rig::open(original.path()).recovered.suspect);
-    copy(original.path(), dir.path()).unwrap();
-    for _start in 0..2 {
-        assert!(Rig::open(dir.path()).recovered.suspect);
-    }
-    Rig::open(dir.path()).disk.vouch().unwrap();
-    assert!(!Rig::open(dir.path()).recovered.suspect);
-}
-
-#[test]
-fn files_that_are_restored_in_place_are_suspect() {
-    for deletes_extra_files in [false, true] {
-        let (dir, backup) = (with_a_flushed_row(), scratch());
-        copy(dir.path(), backup.path()).unwrap();
-        Rig::open(dir.path()).append(1, Discard::Nothing, vec![entry(1, 3, 40)]);
-        for (path, _) in listing(dir.path()) {
-            let is_extra = !backup.path().join(path.strip_prefix(dir.path()).unwrap()).exists();
-            if is_extra && deletes_extra_files {
-                fs::remove_file(path).unwrap();
-            }
-        }
-        // This keeps the inode of every file that is there.
-        copy(backup.path(), dir.path()).unwrap();
-        for _start in 0..2 {
-            assert!(Rig::open(dir.path()).recovered.suspect);
-        }
     }
 }
 

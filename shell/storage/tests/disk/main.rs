@@ -2,6 +2,7 @@
 
 mod damage;
 mod engine;
+mod evidence;
 mod log;
 mod reclaim;
 mod rig;

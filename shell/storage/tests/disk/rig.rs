@@ -44,7 +44,15 @@ pub fn replica() -> ReplicaId {
 
 pub fn record(term: u64) -> ReplicaRecord {
     let (terms, founders) = Default::default();
-    ReplicaRecord { replica: replica(), term, vote: None, commit: 0, terms, founders }
+    ReplicaRecord {
+        replica: replica(),
+        term,
+        vote: None,
+        commit: 0,
+        terms,
+        founders,
+        standing: Default::default(),
+    }
 }
 
 pub fn applied(index: u64) -> Applied {

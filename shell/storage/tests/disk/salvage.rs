@@ -13,7 +13,8 @@ const ENTRIES: u64 = 4;
 
 fn append(rig: &mut Rig, group: u16, entries: Vec<Entry>) {
     let terms = vec![Position { term: 1, index: 0 }];
-    let record = Some(ReplicaRecord { terms, commit: ENTRIES, ..record(1) });
+    let standing = tallyport_model::disk::Standing { evidence: Some(1), ..Default::default() };
+    let record = Some(ReplicaRecord { terms, standing, commit: ENTRIES, ..record(1) });
     rig.ask(group, Work::Append(Append { write: 1, discard: Discard::Nothing, record, entries }));
 }
 
@@ -37,7 +38,8 @@ fn closed_disk(entry_bytes: usize) -> TempDir {
 fn salvaged(dir: &TempDir, entry_bytes: usize) -> Vec<u64> {
     let report = salvage(&config(dir.path())).unwrap();
     let mut rig = Rig::open(dir.path());
-    assert!(rig.recovered.suspect && rig.recovered.node == Some("the map".into()));
+    assert!(rig.recovered.replicas.iter().all(|it| it.record.standing.evidence.is_none()));
+    assert!(rig.recovered.node == Some("the map".into()));
     assert_eq!(rig.all_rows(0), [row(b"coins", b"70")]);
     let replicas = rig.recovered.replicas.clone();
     let last_index = |RecoveredReplica { group, record, last_index, .. }| {

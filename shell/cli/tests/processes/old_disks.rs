@@ -1,0 +1,89 @@
+//! A restart, a reboot and a rollback, each while another node is missing.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::nodes::{Nodes, keys};
+
+const ALL: [usize; 3] = [0, 1, 2];
+
+#[test]
+fn a_power_cut_needs_every_node_back_and_a_restart_does_not() {
+    let mut nodes = Nodes::form(3, "before");
+    nodes.stop(&ALL, Signal::KILL);
+    ALL.iter().for_each(|&node| nodes.lose_evidence(node));
+    nodes.start(&[0, 1]);
+    nodes.await_status(0, "both to wait", |status| {
+        (0..2).all(|node| status["nodes"][node]["waiting_replicas"] == 7)
+    });
+    nodes.start(&[2]);
+    nodes.write(0, "after");
+    nodes.await_healthy(0, &ALL);
+
+    nodes.stop(&[1, 2], Signal::KILL);
+    nodes.start(&[1]);
+    nodes.expect(1, "after");
+
+    nodes.stop(&[1], Signal::KILL);
+    nodes.lose_evidence(1);
+    nodes.flags = "--prefer-availability".into();
+    nodes.start(&[1]);
+    nodes.write(1, "again");
+}
+
+#[test]
+fn a_rolled_back_disk_waits_and_if_it_is_trusted_the_lost_writes_are_kept() {
+    let mut nodes = Nodes::form(3, "before");
+    nodes.stop(&[1, 2], Signal::KILL);
+    nodes.copy(2, 3);
+    nodes.start(&[2]);
+    nodes.write(0, "acknowledged");
+    // A follower hears of a commit with the next entry.
+    nodes.write(0, "acknowledged");
+    nodes.signal(0, Signal::STOP);
+    nodes.stop(&[2], Signal::KILL);
+    fs::remove_dir_all(nodes.dir(2)).unwrap();
+    nodes.copy(3, 2);
+    nodes.start(&[1, 2]);
+    nodes.await_advice_to_trust(2);
+    assert_eq!(nodes.try_get(1, &keys().collect::<Vec<_>>()), None);
+
+    nodes.trust_disk(2);
+    nodes.write(1, "another history");
+    nodes.signal(0, Signal::CONT);
+    for _start in 0..2 {
+        nodes.await_log(0, "ACKNOWLEDGED WRITES ARE MISSING");
+        nodes.await_status(1, "the loss", |status| {
+            status["verdict"].as_str().unwrap().starts_with("DIVERGED")
+                && status["healthy"] == false
+        });
+        assert!(!nodes.dir(0).join("quarantine").exists());
+        nodes.stop(&[0], Signal::TERM);
+        nodes.start(&[0]);
+    }
+}
+
+#[test]
+fn the_only_node_serves_after_a_reboot_but_after_a_rollback_only_on_its_operators_word() {
+    let mut nodes = Nodes::form(1, "before");
+    nodes.stop(&[0], Signal::KILL);
+    nodes.lose_evidence(0);
+    nodes.copy(0, 1);
+    nodes.start(&[0]);
+    nodes.write(0, "after");
+
+    nodes.stop(&[0], Signal::KILL);
+    fs::remove_dir_all(nodes.dir(0)).unwrap();
+    nodes.copy(1, 0);
+    nodes.start(&[0]);
+    nodes.await_advice_to_trust(0);
+    nodes.trust_disk(0);
+    nodes.expect(0, "before");
+    nodes.await_healthy(0, &[0]);
+
+    // That word is needed once.
+    nodes.stop(&[0], Signal::KILL);
+    nodes.start(&[0]);
+    nodes.expect(0, "before");
+}

@@ -1,0 +1,135 @@
+//! A small file outside the data directory that says where the log was left.
+//!
+//! It is rewritten after each sync of the log and before that write is acknowledged. It belongs in
+//! memory-backed storage, where that costs about a microsecond, and is never synced. So it outlives
+//! the process, and no copy or snapshot of the data directory includes it. It counts only for the
+//! boot of the machine, the node and the directory for which it was written.
+//!
+//! Losing the file is always safe: the node's replicas then ask their peers instead.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::{self, Read},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{DirBuilderExt, FileExt, MetadataExt},
+    },
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    NodeId, codec,
+    disk::{Evidence, LastMark},
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::directory::{checksummed, if_found, list, node_of, random, verified};
+
+const EXTENSION: &str = ".mark";
+/// The kernel draws this at each boot. An unsynced file from an earlier boot may be out of date.
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// The file begins with the [`LastMark`] and its checksum. What follows never changes.
+const HEADER_BYTES: usize = 32;
+/// How long a file is kept after its last use although its node's directory cannot be found. That
+/// may be on a volume which is not mounted at the moment, or in another container.
+const ORPHAN_TTL: Duration = Duration::from_secs(3600);
+
+/// Whose file it is.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Owner {
+    boot: String,
+    node: NodeId,
+    dir: PathBuf,
+}
+
+pub(crate) struct EvidenceFile {
+    /// Locked, so that two processes never share it and no other node removes it.
+    file: File,
+    path: PathBuf,
+    pub evidence: Evidence,
+}
+
+impl EvidenceFile {
+    /// Weighs the file for the node in `dir`, whose log is at `mark`, and brings it up to date.
+    pub fn open(run_dir: &Path, dir: &Path, node: NodeId, mark: u64) -> io::Result<EvidenceFile> {
+        let boot = fs::read_to_string(BOOT_ID)?;
+        let owner = Owner { boot, node, dir: fs::canonicalize(dir)? };
+        create_private(run_dir)?;
+        let path = path_of(run_dir, &owner.dir, node);
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        file.try_lock()?;
+        let last = read(&file).filter(|(_, found)| *found == owner).map(|(last, _)| last);
+        let evidence = Evidence::weigh(last, mark, random());
+        let header = encode_header(LastMark { evidence, mark });
+        let contents = [header, checksummed(&codec::encode(&owner))].concat();
+        file.write_all_at(&contents, 0)?;
+        file.set_len(contents.len() as u64)?;
+        remove_orphans(run_dir);
+        Ok(EvidenceFile { file, path, evidence })
+    }
+
+    /// The log has synced the write with this mark. A file that fell behind would vouch for a copy
+    /// that lacks the write, so one that cannot be written is removed.
+    pub fn advance(&self, mark: u64) -> io::Result<()> {
+        let header = encode_header(LastMark { evidence: self.evidence, mark });
+        self.file.write_all_at(&header, 0).or_else(|_| self.remove())
+    }
+
+    pub fn remove(&self) -> io::Result<()> {
+        if_found(fs::remove_file(&self.path)).map(drop)
+    }
+}
+
+/// A place that outlives a process but not the machine, and that only this user can write to.
+pub fn default_run_dir() -> PathBuf {
+    format!("/dev/shm/tallyport-{}", rustix::process::geteuid().as_raw()).into()
+}
+
+fn path_of(run_dir: &Path, dir: &Path, node: NodeId) -> PathBuf {
+    let place = xxh3_64(dir.as_os_str().as_bytes());
+    run_dir.join(format!("{:016x}-{place:016x}{EXTENSION}", node.0))
+}
+
+/// Any user can make a directory of this name first, and could then forge evidence in it.
+fn create_private(run_dir: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(run_dir)?;
+    let user = rustix::process::geteuid().as_raw();
+    let (link, target) = (fs::symlink_metadata(run_dir)?, fs::metadata(run_dir)?);
+    if ![user, 0].contains(&link.uid()) || target.uid() != user || target.mode() & 0o022 != 0 {
+        return Err(io::Error::other("another user owns it, or may write to it"));
+    }
+    Ok(())
+}
+
+fn encode_header(LastMark { evidence, mark }: LastMark) -> Vec<u8> {
+    let words = [evidence.id, evidence.is_rolled_back.into(), mark];
+    checksummed(words.map(u64::to_le_bytes).as_flattened())
+}
+
+fn read(mut file: &File) -> Option<(LastMark, Owner)> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes).ok()?;
+    let (header, owner) = bytes.split_at_checked(HEADER_BYTES)?;
+    let (&[id, is_rolled_back, mark], []) = verified(header)?.as_chunks() else { return None };
+    let [id, is_rolled_back, mark] = [id, is_rolled_back, mark].map(u64::from_le_bytes);
+    let evidence = Evidence { id, is_rolled_back: is_rolled_back != 0 };
+    Some((LastMark { evidence, mark }, codec::decode(verified(owner)?).ok()?))
+}
+
+/// Removes the files of nodes that are gone, so that they do not pile up in memory.
+fn remove_orphans(run_dir: &Path) {
+    let is_orphan = |path: &PathBuf| {
+        let age = fs::metadata(path).ok()?.modified().ok()?.elapsed().ok()?;
+        let file = (age >= ORPHAN_TTL).then(|| File::open(path))?.ok()?;
+        let is_wanted = read(&file).is_some_and(|(_, it)| node_of(&it.dir) == Some(it.node));
+        Some(!is_wanted && file.try_lock().is_ok())
+    };
+    for path in list(run_dir, |name| name.ends_with(EXTENSION)).unwrap_or_default() {
+        if is_orphan(&path) == Some(true) {
+            _ = fs::remove_file(path);
+        }
+    }
+}

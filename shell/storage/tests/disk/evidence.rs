@@ -1,0 +1,98 @@
+//! What the file outside the directory vouches for, and what it does not.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use tallyport_model::disk::{Discard, Evidence};
+use tallyport_storage::Config;
+
+use crate::rig::{Rig, config, copy, listing, scratch};
+
+fn open(dir: &Path, run_dir: &Path) -> Rig {
+    Rig::try_open(&Config { run_dir: Some(run_dir.join("run")), ..config(dir) }).unwrap()
+}
+
+/// Opens the disk, writes once, and returns the evidence with which it opened.
+fn run(dir: &Path, run_dir: &Path) -> Evidence {
+    let mut rig = open(dir, run_dir);
+    rig.append(1, Discard::Nothing, vec![]);
+    rig.recovered.evidence
+}
+
+#[test]
+fn evidence_outlives_a_restart_a_change_of_owner_and_the_witness_but_not_its_file() {
+    let (dir, run_dir) = (scratch(), scratch());
+    let first = run(dir.path(), run_dir.path());
+    for (path, _) in listing(dir.path()) {
+        let file = fs::metadata(&path).unwrap();
+        std::os::unix::fs::chown(&path, Some(file.uid()), Some(file.gid())).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o770)).unwrap();
+    }
+    fs::write(dir.path().join("WITNESS"), "").unwrap();
+    assert_eq!(run(dir.path(), run_dir.path()), first);
+    fs::remove_dir_all(run_dir.path().join("run")).unwrap();
+    assert_ne!(run(dir.path(), run_dir.path()).id, first.id);
+}
+
+#[test]
+fn a_copy_in_another_directory_has_none_of_its_originals_evidence() {
+    let (original, other, run_dir) = (scratch(), scratch(), scratch());
+    let first = run(original.path(), run_dir.path());
+    copy(original.path(), other.path()).unwrap();
+    assert_ne!(run(other.path(), run_dir.path()).id, first.id);
+    assert_eq!(run(original.path(), run_dir.path()), first);
+}
+
+#[test]
+fn a_copy_that_lacks_one_acknowledged_write_is_known_to_be_rolled_back() {
+    let (dir, run_dir) = (scratch(), scratch());
+    let mut rig = open(dir.path(), run_dir.path());
+    let (first, image) = (rig.recovered.evidence, rig.crash_image());
+    rig.append(1, Discard::Nothing, vec![]);
+    drop(rig);
+    fs::remove_dir_all(dir.path()).unwrap();
+    fs::rename(image.path(), dir.path()).unwrap();
+    for _start in 0..2 {
+        let evidence = run(dir.path(), run_dir.path());
+        assert!(evidence.id != first.id && evidence.is_rolled_back);
+    }
+}
+
+#[test]
+fn a_file_that_the_disk_has_left_behind_does_not_vouch_for_it() {
+    let (dir, machine, other_machine) = (scratch(), scratch(), scratch());
+    let first = run(dir.path(), machine.path());
+    (0..2).for_each(|_| _ = run(dir.path(), other_machine.path()));
+    assert_ne!(run(dir.path(), machine.path()).id, first.id);
+}
+
+#[test]
+fn a_place_that_others_can_write_to_is_not_used() {
+    let (dir, run_dir) = (scratch(), scratch());
+    let first = run(dir.path(), run_dir.path());
+    fs::set_permissions(run_dir.path().join("run"), fs::Permissions::from_mode(0o777)).unwrap();
+    let rig = open(dir.path(), run_dir.path());
+    assert!(rig.disk.evidence_error().is_some() && rig.recovered.evidence.id != first.id);
+}
+
+#[test]
+fn only_the_files_of_nodes_that_are_long_gone_are_removed() {
+    let [stopped, gone, just_gone, starting, run_dir] = [(); 5].map(|()| scratch());
+    let files = || listing(&run_dir.path().join("run"));
+    let first = run(stopped.path(), run_dir.path());
+    run(gone.path(), run_dir.path());
+    for (path, _) in files() {
+        let long_ago = SystemTime::now() - Duration::from_secs(7200);
+        File::open(path).unwrap().set_modified(long_ago).unwrap();
+    }
+    drop(gone);
+    run(just_gone.path(), run_dir.path());
+    drop(just_gone);
+    run(starting.path(), run_dir.path());
+    assert_eq!(files().len(), 3);
+    assert_eq!(run(stopped.path(), run_dir.path()), first);
+}
