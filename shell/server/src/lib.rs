@@ -59,6 +59,14 @@ pub fn run(config: &Config) -> Result<()> {
         "admin.hash is damaged; copy it again from where `tallyport certs` made it"
     );
     crash::log_panics();
+    // Peers check no host, so a node that was moved with its old certificate looks well to them.
+    if config.security.as_ref().is_some_and(|it| !it.tls.is_valid_for(&config.advertise)) {
+        let host = tallyport_tls::host_of(&config.advertise);
+        tracing::warn!(
+            "this node's certificate does not name {host}, so clients that dial that host will \
+             refuse it; make another with `tallyport certs --node {host}`"
+        );
+    }
     let mut door = Door::open(config)?;
     let dir = config.dir.display();
     let mut files = DataFiles::new(config);

@@ -9,7 +9,7 @@ mod trust;
 mod tunnel;
 
 pub use authority::{Authority, Pem};
-pub use trust::{ClientTls, NodeTls};
+pub use trust::{ClientTls, NodeTls, host_of};
 pub use tunnel::Tunnel;
 
 /// The name that makes a certificate a node's. No public authority may issue it.

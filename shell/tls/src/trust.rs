@@ -5,10 +5,10 @@ use std::{io, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use rustls::{
     ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection,
-    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier},
+    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
-    server::WebPkiClientVerifier,
+    server::{ParsedCertificate, WebPkiClientVerifier},
     version::TLS13,
 };
 
@@ -20,6 +20,7 @@ pub struct NodeTls {
     for_anyone: Arc<ServerConfig>,
     for_certified: Arc<ServerConfig>,
     to_peers: Arc<ClientConfig>,
+    certificate: CertificateDer<'static>,
 }
 
 impl NodeTls {
@@ -50,7 +51,15 @@ impl NodeTls {
                 WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?,
             )?,
             to_peers: Arc::new(to_peers),
+            certificate: chain[0].clone(),
         })
+    }
+
+    /// Whether a client that dials `address`, which is `HOST:PORT`, finds that host in the certificate.
+    pub fn is_valid_for(&self, address: &str) -> bool {
+        let certificate = ParsedCertificate::try_from(&self.certificate).ok();
+        let name = ServerName::try_from(host_of(address)).ok();
+        certificate.zip(name).is_some_and(|(it, name)| verify_server_name(&it, &name).is_ok())
     }
 
     pub fn accept_client(&self, needs_certificate: bool) -> io::Result<Tunnel> {
@@ -84,11 +93,14 @@ impl ClientTls {
 
     /// The node's certificate must name the host in `address`, which is `HOST:PORT`.
     pub fn dial(&self, address: &str) -> io::Result<Tunnel> {
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-        let host = host.trim_matches(['[', ']']).to_owned();
-        let name = ServerName::try_from(host).map_err(io::Error::other)?;
+        let name = ServerName::try_from(host_of(address).to_owned()).map_err(io::Error::other)?;
         Tunnel::new(ClientConnection::new(self.0.clone(), name), None)
     }
+}
+
+/// The host in `HOST:PORT`, as a certificate would name it.
+pub fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }
 
 fn provider() -> Arc<CryptoProvider> {
