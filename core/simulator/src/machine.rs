@@ -11,6 +11,7 @@ use tallyport_model::{
     consistency::Consistency,
     disk::{DiskCondition, DiskEvent, Recovered},
     placement::ShardMap,
+    probe,
     work::Work,
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
@@ -115,17 +116,26 @@ impl Machine {
     }
 
     /// Opens the disk as a server does: if its files are unusable, an empty one takes their place.
-    pub fn open_disk(&mut self, mut temporary_name: impl FnMut() -> NodeId) -> Recovered {
+    /// Bad files that have never held anything are discarded.
+    pub fn open_disk(&mut self, mut new_name: impl FnMut() -> NodeId) -> Recovered {
+        let contents = &mut self.disk.contents;
+        let is_bad = contents.unreadable || self.condition != DiskCondition::Sound;
+        if is_bad && contents.node_record().is_none() {
+            probe::reached("a node that was damaged before it joined starts afresh");
+            let quarantined = std::mem::take(contents).quarantined;
+            contents.quarantined = quarantined;
+            (self.node, self.condition) = (new_name(), DiskCondition::Sound);
+        }
         if self.disk.contents.unreadable {
             self.condition = DiskCondition::Unusable { node: Some(self.node), cluster: None };
         }
         if let DiskCondition::Unusable { .. } = self.condition {
             self.unused = Some((self.node, std::mem::take(&mut self.disk.contents)));
-            self.node = temporary_name();
+            self.node = new_name();
         }
         let recovered = Recovered { condition: self.condition, ..self.disk.recover(self.node) };
         if tallyport_placement::has_moved(recovered.node.as_deref(), &peer_address(self.address)) {
-            self.relocating = Some(std::mem::replace(&mut self.node, temporary_name()));
+            self.relocating = Some(std::mem::replace(&mut self.node, new_name()));
         }
         recovered
     }

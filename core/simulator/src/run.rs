@@ -16,7 +16,7 @@ use tallyport_node::Stop;
 
 use crate::{
     check,
-    cluster::{Cluster, Notice, client_address, peer_address},
+    cluster::{Cluster, Notice, client_address},
     copies::Duplicate,
     dice::{Dice, Time, millis, millis_of, seconds, wall_time},
     disk::Contents,
@@ -239,7 +239,6 @@ impl Run {
             let wiped = self.dice.pick(&[original, copy]);
             self.wipe_given_up_disk(wiped);
         }
-        self.empty_unreadable_newcomers();
         self.eventually(Run::ailment)?;
         // Status can be a moment ahead of the news that a disk is bad.
         if self.cluster.machines.iter().any(|machine| machine.disk_spoiled) {
@@ -248,21 +247,6 @@ impl Run {
         }
         self.old_disks.clear();
         Ok(())
-    }
-
-    /// No cluster can speak for files that were damaged before their node had joined one, so the
-    /// node waits. Its operator empties the directory, as the runbook says.
-    fn empty_unreadable_newcomers(&mut self) {
-        let Some(map) = self.cluster.map.clone() else { return };
-        for machine in self.cluster.in_service() {
-            let (node, files) = self.cluster.machines[machine].files();
-            let is_known = map.members.contains_key(&node)
-                || map.members.values().any(|it| it.profile.peer == peer_address(machine));
-            if files.unreadable && files.node_record().is_none() && !is_known {
-                self.cluster.erase(machine);
-                self.cluster.start(machine);
-            }
-        }
     }
 
     fn ailment(&mut self) -> Result<Option<String>, Violation> {

@@ -65,7 +65,7 @@ impl DataFiles {
         let open = || Disk::open(&config, deliver());
         match once_released(open, |error| matches!(error, OpenError::Locked)) {
             Err(OpenError::Damaged(reason)) if !is_unusable => {
-                self.worsen("damaged", &reason);
+                self.worsen("damaged", &reason)?;
                 self.open(memory, deliver)
             }
             result => {
@@ -96,9 +96,17 @@ impl DataFiles {
     }
 
     /// Records that the files have been found `damaged` or `old`.
-    pub fn worsen(&mut self, how: &str, reason: &str) {
-        self.condition = self.condition.worse(storage::node_of(&self.dir), self.cluster);
+    pub fn worsen(&mut self, how: &str, reason: &str) -> Result<()> {
         let dir = self.dir.display();
+        if storage::discard_if_unused(&self.dir)
+            .with_context(|| format!("cannot use --dir {dir}"))?
+        {
+            tracing::warn!(
+                "{dir} is {how}: {reason}. It never held data, so the node starts afresh"
+            );
+            return self.note_replacement();
+        }
+        self.condition = self.condition.worse(storage::node_of(&self.dir), self.cluster);
         if self.condition == DiskCondition::Damaged {
             tracing::error!(
                 "{dir} is {how}: {reason}. The node goes on with whatever is still sound, until \
@@ -111,20 +119,27 @@ impl DataFiles {
                  last copy of a shard, see `tallyport salvage`"
             );
         }
+        Ok(())
     }
 
     /// Makes room for a new node, now that `cluster` can do without this one.
     pub fn set_aside(&mut self, cluster: ClusterId) -> Result<()> {
-        let dir = self.dir.display();
+        self.note_replacement()?;
+        let set = quarantine::set_aside(&self.dir, cluster)
+            .with_context(|| format!("cannot set aside the files in {}", self.dir.display()))?;
+        tracing::warn!("moved the node's files to {}, to rejoin as a new node", set.display());
+        Ok(())
+    }
+
+    /// Forgets what was known of the files, which make way for new ones, unless that keeps happening.
+    fn note_replacement(&mut self) -> Result<()> {
         self.replacements.retain(|at| at.elapsed() < MAX_REPLACEMENTS_WITHIN);
         ensure!(
             self.replacements.len() < MAX_REPLACEMENTS,
-            "{dir} keeps going bad; replace its device"
+            "{} keeps going bad; replace its device",
+            self.dir.display()
         );
         self.replacements.push(Instant::now());
-        let set = quarantine::set_aside(&self.dir, cluster)
-            .with_context(|| format!("cannot set aside the files in {dir}"))?;
-        tracing::warn!("moved the node's files to {}, to rejoin as a new node", set.display());
         (self.condition, self.cluster) = Default::default();
         Ok(())
     }

@@ -82,7 +82,8 @@ pub fn run(config: &Config) -> Result<()> {
             }
             Stop::DeclaredLost => bail!(
                 "`tallyport recover` declared this node lost, so it cannot rejoin; its data in {dir} \
-                 is untouched; to use this machine again, start it on an empty directory"
+                 is untouched; to use this machine again, start it on an empty directory; to read \
+                 that data, start it at another peer address with --new-cluster"
             ),
             Stop::Foreign(what) => {
                 bail!("this version cannot read {what} in {dir}; run the version that wrote it")
@@ -97,8 +98,8 @@ pub fn run(config: &Config) -> Result<()> {
                  give --new-cluster to start a separate one"
             ),
             Stop::Relocated | Stop::Separated => {}
-            Stop::OldDisk(reason) => files.worsen("old", &reason),
-            Stop::Damaged(reason) => files.worsen("damaged", &reason),
+            Stop::OldDisk(reason) => files.worsen("old", &reason)?,
+            Stop::Damaged(reason) => files.worsen("damaged", &reason)?,
             Stop::Replaceable(cluster) => files.set_aside(cluster)?,
         }
     }

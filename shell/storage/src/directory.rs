@@ -4,6 +4,7 @@
 //! IDENTITY, IDENTITY.copy   the format and the node's name, twice; either one restores the other
 //! IDENTITY.draft            the same, while the directory is being made and so holds nothing yet
 //! WITNESS                   how far the log and the engine are known to have synced
+//! UNUSED                    there until the first write: see `unused.rs`
 //! quarantine/               earlier nodes' files: see `quarantine.rs`
 //! LOCK  BALLAST  log/  engine/
 //! ```
@@ -109,6 +110,7 @@ impl Directory {
     /// Makes a new directory's name last. Its log and its engine must exist by now.
     pub fn finish_creating(&self) -> io::Result<()> {
         sync_directory(&self.path.join(LOG))?;
+        crate::unused::create_marker(&self.path)?;
         fs::rename(self.path.join(DRAFT), self.path.join(IDENTITIES[0]))?;
         write_identities(&self.path, self.identity)
     }
@@ -169,6 +171,12 @@ impl Identity {
 /// The name of the node whose files these are, if that can still be read.
 pub fn node_of(path: &Path) -> Option<NodeId> {
     Some(read_identity(path).ok()??.node)
+}
+
+/// The last write to the log that `WITNESS` knows of, which is zero if it cannot be read.
+pub(crate) fn witnessed_mark(path: &Path) -> io::Result<u64> {
+    let witness = if_found(fs::read(path.join(WITNESS)))?.and_then(|it| Witness::decode(&it));
+    Ok(witness.map_or(0, |witness| witness.mark))
 }
 
 /// Returns `None` if neither file passes its checksum.

@@ -29,6 +29,7 @@ mod recovery;
 mod salvage;
 mod shredder;
 mod space;
+mod unused;
 
 use std::{
     iter::repeat_n,
@@ -49,6 +50,7 @@ pub use crate::{
     error::OpenError,
     evidence::default_run_dir,
     salvage::{Salvaged, salvage},
+    unused::discard_if_unused,
 };
 use crate::{
     directory::Directory, engine::Engine, error::DiskError, evidence::EvidenceFile, log::Log,

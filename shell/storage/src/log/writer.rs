@@ -113,6 +113,10 @@ impl Writer {
         more: &Queue<Vec<Job>>,
         events: &mut Vec<DiskEvent>,
     ) -> Result<(), DiskError> {
+        if self.stamp.mark == 0 {
+            crate::unused::remove_marker(&shared.config.dir)
+                .map_err(|error| DiskError::Failed(error.to_string()))?;
+        }
         self.stamp.mark += 1;
         for turn in std::iter::once(first).chain(std::iter::from_fn(|| more.try_pop())) {
             for job in turn {
