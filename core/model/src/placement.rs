@@ -118,6 +118,8 @@ pub enum Message {
         cluster: ClusterId,
         node: NodeId,
         address: String,
+        /// Of the newest map that it has.
+        version: u64,
     },
     /// The answer of a running member of that cluster.
     Unmoved {

@@ -111,6 +111,7 @@ impl Replica {
     /// leader must not bring back replicas that have been dropped.
     fn aim(&mut self) {
         let target = &self.assignment.target;
+        self.raft.defer_promotion(self.assignment.defers_promotion);
         if self.assignment.is_behind(&self.raft.report().membership) {
             probe::reached("a replica is ahead of its node's map");
             self.raft.set_target(&[], None);

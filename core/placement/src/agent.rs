@@ -11,7 +11,7 @@ use tallyport_model::{
     disk::{DiskCondition, DiskUsage, Recovered},
     health::Slowness,
     placement::{
-        AdminAnswer, AdminRequest, Candidate, Claim, Delta, Message, Profile, ReplicaReport, Role,
+        AdminAnswer, AdminRequest, Candidate, Claim, Delta, Message, Profile, ReplicaReport,
         ShardMap, Standing,
     },
     probe,
@@ -22,6 +22,7 @@ use tallyport_model::{
 
 use crate::{
     Effect, Identity, Stop, Tuning,
+    decommission::Decommissions,
     greeter::Greeter,
     init::{self, Init, Outcome},
     keeper::{self, Keeper, Record},
@@ -44,7 +45,7 @@ const FAREWELL: Duration = Duration::from_millis(1500);
 const STARTUP_WITNESSES: usize = 8;
 /// How long a node that has been declared lost may take to write that down before it stops.
 const DECLARED_LOST_TIMEOUT: Duration = Duration::from_millis(200);
-const AWAITING_PLANNER: &str = "waiting for the shard map's group to agree";
+pub(crate) const AWAITING_PLANNER: &str = "waiting for the shard map's group to agree";
 const RELOCATING: &str = "WAITING: this node has a new peer address, and has yet to find its \
     cluster through --join; see its log";
 const UNUSABLE: &str = "WAITING: this node's files are damaged or old, and it keeps them until the \
@@ -61,6 +62,7 @@ pub struct Agent {
     redundancy: RedundancyCheck,
     relocation: Option<Relocation>,
     recoveries: Recoveries,
+    decommissions: Decommissions,
     vitals: Bytes,
     init: Option<Init>,
     /// An `init` that is answered once its map is durable.
@@ -100,6 +102,7 @@ impl Agent {
             reporter,
             roll_calls: RollCalls::new(tuning.roll_call, rng.u64(..), now),
             recoveries: Recoveries::default(),
+            decommissions: Decommissions::new(tuning.report_every * 2),
             vitals: Bytes::new(),
             init: None,
             founded_for: None,
@@ -175,7 +178,12 @@ impl Agent {
                 self.out.answer(ticket, status::answer(&request, &status::unformed()));
             }
             AdminRequest::Decommission { node } => {
-                let answer = self.decommission(&node);
+                let answer = match self.keeper.published() {
+                    Some(map) => {
+                        self.decommissions.serve(&node, map, &self.reporter, now, &mut self.out)
+                    }
+                    None => AdminAnswer::Refused(status::unformed().status.verdict),
+                };
                 self.out.answer(ticket, answer);
             }
             AdminRequest::Recover(request) => {
@@ -370,7 +378,7 @@ impl Agent {
 
     fn dispatch(&mut self, from: NodeId, message: Message, now: Instant) {
         if let Some(relocation) = &mut self.relocation {
-            return relocation.receive(message, now, &mut self.out);
+            return relocation.receive(from, message, now, &mut self.out);
         }
         match message {
             Message::RedundancyResponse { cluster, redundancy }
@@ -481,6 +489,7 @@ impl Agent {
         match holds {
             Some((cluster, version)) if cluster != map.cluster || version >= map.version => {}
             None if !map.members.contains_key(&profile.id) => {
+                self.decommissions.restart_wait(&profile.client, map);
                 let sponsor = Message::Sponsor { cluster: map.cluster, profile };
                 self.reporter.tell_planner(map, sponsor, &mut self.out);
             }
@@ -618,41 +627,6 @@ impl Agent {
         children.extend(map.members.keys().skip((rank + 1) * FAN_OUT).take(FAN_OUT));
         for &child in children {
             self.out.send(child, Message::Founded(map.clone()));
-        }
-    }
-
-    fn decommission(&mut self, name: &str) -> AdminAnswer {
-        let Some(map) = self.keeper.published() else {
-            return AdminAnswer::Refused(status::unformed().status.verdict);
-        };
-        let named = map.members.values().filter(|member| member.profile.client == name);
-        // An address may have had earlier occupants.
-        let pastness = |role: Role| (role.is_gone(), role != Role::Active);
-        let Some(member) = named.min_by_key(|member| pastness(member.role)) else {
-            return AdminAnswer::Refused(format!(
-                "no node is called {name}; see `tallyport status`"
-            ));
-        };
-        let node = member.profile.id;
-        match member.role {
-            // A map that is out of date may lack the present occupant.
-            Role::Left | Role::Lost if !self.reporter.is_in_touch() => {
-                AdminAnswer::Waiting(AWAITING_PLANNER.into())
-            }
-            Role::Left | Role::Lost => AdminAnswer::Decommissioned,
-            Role::Leaving | Role::Replaced => AdminAnswer::Waiting(format!(
-                "{} replicas left to move",
-                map.replicas_on(node).count()
-            )),
-            Role::Active if !layout::can_spare(map, node) => AdminAnswer::Refused(format!(
-                "each shard needs {} nodes; add one before taking {name} away",
-                layout::replicas_per_shard(map)
-            )),
-            Role::Active => {
-                let request = Message::Decommission { cluster: map.cluster, node };
-                self.reporter.tell_planner(map, request, &mut self.out);
-                AdminAnswer::Waiting(AWAITING_PLANNER.into())
-            }
         }
     }
 }

@@ -3,8 +3,9 @@
 //! A change to this node's own duties is published only once it is durable. So after any crash the
 //! record never asks for a replica that was dropped, which would vote with no memory, and never
 //! disowns one that has run. So is a change to the users, so that no restart brings back one who was
-//! revoked, and so is the loss of a node, so that no restart trusts it again. Other changes are
-//! published at once. They are saved at leisure, unless they change which nodes share this node's
+//! revoked, and so is the loss or departure of a node, so that no restart trusts it or waits for it
+//! again. Other changes are published at once.
+//! They are saved at leisure, unless they change which nodes share this node's
 //! groups: after a restart it could not reach a node that its record does not name.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -137,14 +138,14 @@ impl Keeper {
         self.tick(now, out);
     }
 
-    /// Publishes the newest map, unless it changes this node's part, the users or the lost nodes.
+    /// Publishes the newest map, unless it changes this node's part, the users or the nodes that are gone.
     fn publish_if_harmless(&mut self, out: &mut Outbox) -> bool {
         let (Some(old), Some(new)) = (&self.published, self.record.view(self.node)) else {
             return false;
         };
         let harmless = old.duties == new.duties
             && old.map.users.edition == new.map.users.edition
-            && count_lost(&old.map) == count_lost(&new.map)
+            && count_gone(&old.map) == count_gone(&new.map)
             && !has_left(&new.map, self.node);
         if harmless && new.map.version > old.map.version {
             self.publish(new, out);
@@ -191,8 +192,8 @@ fn peers(view: &View) -> BTreeSet<NodeId> {
     replicas.map(|replica| replica.node()).collect()
 }
 
-fn count_lost(map: &ShardMap) -> usize {
-    map.members.values().filter(|member| member.role == Role::Lost).count()
+fn count_gone(map: &ShardMap) -> usize {
+    map.members.values().filter(|member| member.role.is_gone()).count()
 }
 
 pub(crate) fn has_left(map: &ShardMap, node: NodeId) -> bool {

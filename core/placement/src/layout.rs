@@ -75,6 +75,8 @@ pub(crate) fn found(
             leaving: Vec::new(),
             generation: 0,
             rebuild: None,
+            replicas_before_recovery: 0,
+            defers_promotion: false,
         })
     };
 

@@ -10,6 +10,7 @@
 
 mod agent;
 mod api;
+mod decommission;
 mod greeter;
 mod init;
 mod keeper;

@@ -278,6 +278,7 @@ impl Planner {
         self.fleet.learn_from_overflows(self.ledger.draft(), now);
         let mut seating = Seating::new(self.ledger.draft(), &self.fleet, now);
         let short_of_room = moves::repair(&mut seating, &mut self.ledger, &self.tuning);
+        moves::promote_second_replicas(&mut seating, &mut self.ledger);
         moves::relieve_full_disks(&mut seating, &mut self.ledger, &self.tuning);
         self.cursor = moves::balance(&mut seating, &mut self.ledger, self.cursor, &self.tuning);
         let searched = moves::balance_stride(&seating);

@@ -7,8 +7,12 @@
 //!   turns out to have that name. Then it is a duplicate, and never runs at this address.
 //! - If all the members have a new address, the whole cluster was moved or copied. It takes a new
 //!   cluster ID, so that it and any original refuse each other's connections from then on.
+//!
+//! Who "all the members" are depends on the map, and a node that was stopped early has an old one.
+//! So the nodes that have moved pass the newest map around, and decide only when they all hold it.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -50,10 +54,17 @@ pub(crate) struct Relocation {
     began: Instant,
     /// The first and the latest of an unbroken series of answers from members that have not moved.
     answered: Option<(Instant, Instant)>,
-    /// The members that have moved, each with its new address and when it last said so.
-    moved: BTreeMap<NodeId, (String, Instant)>,
+    /// The nodes of this cluster that have moved.
+    moved: BTreeMap<NodeId, MovedNode>,
     /// Set once the outcome is being saved.
     outcome: Option<Stop>,
+}
+
+/// What a node that has moved last said of itself.
+struct MovedNode {
+    address: String,
+    map_version: u64,
+    heard_at: Instant,
 }
 
 impl Relocation {
@@ -101,14 +112,25 @@ impl Relocation {
         self.outcome
     }
 
-    pub fn receive(&mut self, message: Message, now: Instant, out: &mut Outbox) {
+    pub fn receive(&mut self, from: NodeId, message: Message, now: Instant, out: &mut Outbox) {
         let ours = self.map.cluster;
         match message {
             _ if self.outcome.is_some() => {}
-            Message::Moved { cluster, node, address }
-                if cluster == ours && self.map.members.contains_key(&node) =>
-            {
-                self.moved.insert(node, (address, now));
+            Message::Moved { cluster, node, address, version } if cluster == ours => {
+                if self.map.members.contains_key(&node) {
+                    self.moved
+                        .insert(node, MovedNode { address, map_version: version, heard_at: now });
+                }
+                // The sender may not be in `--join`, and then hears from this node in no other way.
+                match version.cmp(&self.map.version) {
+                    Ordering::Less => out.offer_map(from, &self.map, now),
+                    Ordering::Greater => out.send(from, self.announcement(out)),
+                    Ordering::Equal => {}
+                }
+            }
+            Message::Map(map) if self.is_newer(&map) => {
+                probe::reached("placement: a node that has moved is given a newer map");
+                (self.record.map, self.map) = (Some(map.clone()), map);
             }
             Message::Hello { profile, holds: Some((cluster, _)) }
                 if cluster == ours && self.contacts.len() < MAX_CONTACTS =>
@@ -137,8 +159,9 @@ impl Relocation {
         }
         self.next = now + self.every;
         self.answered.take_if(|(_, latest)| now - *latest >= self.listen_for);
-        self.moved.retain(|_, (_, heard)| now - *heard < self.listen_for);
-        self.moved.insert(self.node, (out.me.peer.clone(), now));
+        self.moved.retain(|_, it| now - it.heard_at < self.listen_for);
+        let (address, map_version) = (out.me.peer.clone(), self.map.version);
+        self.moved.insert(self.node, MovedNode { address, map_version, heard_at: now });
         if self.outcome.is_none() {
             self.decide(now, out);
         }
@@ -147,15 +170,24 @@ impl Relocation {
             let record = codec::encode(&self.record).into();
             return out.effects.push(Effect::Save { save: 1, record });
         }
-        let (cluster, node, address) = (self.map.cluster, self.node, out.me.peer.clone());
         // Until `--join` has led to the original cluster, nothing at all is sent to its addresses.
         let former = self.answered.map(|_| &self.former_address);
         for contact in self.contacts.iter().chain(former) {
-            out.send_to_address(
-                contact,
-                Message::Moved { cluster, node, address: address.clone() },
-            );
+            out.send_to_address(contact, self.announcement(out));
         }
+    }
+
+    fn announcement(&self, out: &Outbox) -> Message {
+        let ShardMap { cluster, version, .. } = *self.map;
+        Message::Moved { cluster, node: self.node, address: out.me.peer.clone(), version }
+    }
+
+    /// A map that has forgotten this node or declared it lost is left for a running member to bring.
+    fn is_newer(&self, map: &ShardMap) -> bool {
+        (map.cluster, map.shards) == (self.map.cluster, self.map.shards)
+            && map.version > self.map.version
+            && map.is_sound()
+            && map.members.get(&self.node).is_some_and(|it| it.role != Role::Lost)
     }
 
     fn decide(&mut self, now: Instant, out: &Outbox) {
@@ -167,19 +199,19 @@ impl Relocation {
             && let Some(cluster) = self.requested.or_else(|| self.agreed_id())
         {
             probe::reached("placement: a cluster that has moved takes a new ID");
-            let moved = self.moved.iter().map(|(&node, (address, _))| (node, address.clone()));
+            let moved = self.moved.iter().map(|(&node, it)| (node, it.address.clone()));
             self.rename_cluster(cluster, moved.collect());
             self.settle(now, out);
         }
     }
 
-    /// If all the members have moved, an ID on which any node that sees this agrees.
+    /// If all the members have moved and hold this map, an ID on which any node that sees this agrees.
     fn agreed_id(&self) -> Option<ClusterId> {
         let members = self.map.members.iter();
         let present = members.filter(|(_, it)| matches!(it.role, Role::Active | Role::Leaving));
-        let addresses: Option<Vec<_>> = present.map(|(node, _)| self.moved.get(node)).collect();
-        let (first, _) = addresses?.first()?;
-        Some(cluster_id(&codec::encode(&(self.map.cluster, first))))
+        let agreeing = |node| self.moved.get(node).filter(|it| it.map_version == self.map.version);
+        let all: Option<Vec<_>> = present.map(|(node, _)| agreeing(node)).collect();
+        Some(cluster_id(&codec::encode(&(self.map.cluster, &all?.first()?.address))))
     }
 
     /// The map's own group still has the old addresses. The new ones let its replicas find each
@@ -196,9 +228,14 @@ impl Relocation {
     }
 
     fn settle(&mut self, now: Instant, out: &Outbox) {
-        self.record.owner = Some((self.node, out.me.peer.clone()));
-        self.record.duplicate_at = None;
         let is_separated = self.record.map.as_ref().map(|map| map.cluster) == self.requested;
+        if self.record.declared_lost && !is_separated {
+            // The record keeps its old address, so that `--new-cluster` can still be tried at this one.
+            return self.conclude(Stop::DeclaredLost, now);
+        }
+        self.record.owner = Some((self.node, out.me.peer.clone()));
+        // Both of these were the verdicts of a cluster that a separate one has nothing to do with.
+        (self.record.duplicate_at, self.record.declared_lost) = (None, false);
         self.conclude(if is_separated { Stop::Separated } else { Stop::Relocated }, now);
     }
 

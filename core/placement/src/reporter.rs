@@ -10,7 +10,9 @@ use tallyport_model::{
     GroupId, Instant, NodeId, ReplicaId,
     disk::DiskUsage,
     health::Slowness,
-    placement::{Message, Participation, Profile, ReplicaReport, Report, ShardMap, StallCause},
+    placement::{
+        Leading, Message, Participation, Profile, ReplicaReport, Report, ShardMap, StallCause,
+    },
 };
 
 use crate::{keeper::Record, outbox::Outbox};
@@ -77,10 +79,14 @@ impl Reporter {
     }
 
     pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
-        // The planner acts on who leads and who votes, so it should hear of those soon.
+        // The planner acts on who leads, who votes and which learners are filled, so it should hear of those soon.
         let led = |replicas: &[ReplicaReport]| -> Vec<_> {
             let leaders = replicas.iter().filter_map(|it| Some((it.group, it.leading.as_ref()?)));
-            leaders.map(|(group, leading)| (group, leading.membership.clone())).collect()
+            let summary = |(group, Leading { membership, caught_up, .. }): (_, &Leading)| {
+                let filled = membership.learners.iter().filter(|it| caught_up.contains(it));
+                (group, membership.clone(), filled.count())
+            };
+            leaders.map(summary).collect()
         };
         let worker = usize::from(worker);
         if led(&self.replicas[worker]) != led(&replicas) {

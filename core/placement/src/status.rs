@@ -10,8 +10,8 @@ use tallyport_model::{
     disk::Membership,
     health::Slowness,
     placement::{
-        AdminAnswer, AdminRequest, Condition, IntentStatus, Leading, NodeStatus, Overview,
-        Participation, Redundancy, ReplicaReport, Report, Role, ShardDetail, ShardMap,
+        AdminAnswer, AdminRequest, Assignment, Condition, IntentStatus, Leading, NodeStatus,
+        Overview, Participation, Redundancy, ReplicaReport, Report, Role, ShardDetail, ShardMap,
         StalledShard, Status,
     },
 };
@@ -81,8 +81,15 @@ impl<'a> Census<'a> {
             .then_some((node, leading))
     }
 
-    fn sound_voters(&self, group: GroupId, leading: &Leading) -> usize {
-        self.count_sound(group, leading, &leading.membership.voters)
+    /// While its voters change, a group needs a majority of the old ones and of the new. So this is
+    /// the count, and the size, of whichever of the two has less to spare.
+    fn sound_voters(&self, group: GroupId, leading: &Leading) -> (usize, usize) {
+        let Membership { voters, outgoing, .. } = &leading.membership;
+        let sets = [voters, outgoing].into_iter().filter(|set| !set.is_empty());
+        let counts = sets.map(|set| (self.count_sound(group, leading, set), set.len()));
+        counts
+            .min_by_key(|&(sound, size)| (sound.saturating_sub(size / 2), sound))
+            .unwrap_or_default()
     }
 
     fn count_sound(&self, group: GroupId, leading: &Leading, voters: &[ReplicaId]) -> usize {
@@ -185,12 +192,12 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
         };
         let mut spare = 0;
         if let Some((leader, leading)) = census.leader(group) {
-            let sound = census.sound_voters(group, leading);
-            spare = sound.saturating_sub(leading.membership.voters.len() / 2 + 1);
+            let (sound, voters) = census.sound_voters(group, leading);
+            spare = sound.saturating_sub(voters / 2 + 1);
             let moving =
                 !assignment.leaving.is_empty() || !assignment.is_met_by(&leading.membership);
             status.shards.moving += usize::from(moving);
-            shard.condition = match (sound < assignment.target.len(), moving) {
+            shard.condition = match (sound < assignment.replicas_needed(), moving) {
                 (true, _) => Condition::Short,
                 (false, true) => Condition::Moving,
                 (false, false) => Condition::Sound,
@@ -217,7 +224,7 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
     status.map.leader = planner.and_then(|(node, _)| name(node));
     status.map.replicas = map.nodes_of(GroupId::MAP).into_iter().filter_map(name).collect();
     let map_is_whole = planner.is_some_and(|(_, leading)| {
-        census.sound_voters(GroupId::MAP, leading) >= map.groups[&GroupId::MAP].target.len()
+        census.sound_voters(GroupId::MAP, leading).0 >= map.groups[&GroupId::MAP].replicas_needed()
     });
     let map_stall = planner.and_then(|(_, leading)| leading.stall);
     status.healthy = status.shards.under_replicated + status.shards.stalled == 0
@@ -229,6 +236,9 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
         census.leader(it.group).is_some_and(|(_, led)| led.membership.voters.contains(&it.replica))
     };
     status.healthy &= !replicas.any(|it| it.participation != Participation::Normal && is_voter(it));
+    let mut leaderless = map.groups.iter().filter(|(group, _)| census.leader(**group).is_none());
+    status.lost_majority = leaderless.any(|(&group, it)| !has_live_majority(group, it, roll));
+    status.nodes_needed = nodes_needed(map);
     note_broken_links(map, roll, &mut status);
     status.verdict = verdict(&status, map_is_whole);
     if let Some(cause) = map_stall {
@@ -273,6 +283,23 @@ fn note_disks(roll: &Roll, status: &mut Status) {
             diverged.join(", ")
         );
     }
+}
+
+/// Whether most of the group's replicas are on nodes that answered, and were not stopped as damaged.
+/// A group without a leader is then merely holding an election.
+fn has_live_majority(group: GroupId, assignment: &Assignment, roll: &Roll) -> bool {
+    let is_live = |replica: &ReplicaId| {
+        let said = roll.get(&replica.node()).and_then(Option::as_ref);
+        said.is_some_and(|(report, _)| !report.lost.contains(&(group, *replica)))
+    };
+    2 * assignment.replicas().filter(is_live).count() > assignment.replicas().count()
+}
+
+/// How many nodes must be added before the groups that a recovery rebuilt can be whole again.
+fn nodes_needed(map: &ShardMap) -> usize {
+    let active = map.members.values().filter(|member| member.role == Role::Active).count();
+    let needed = map.groups.values().map(|group| group.replicas_before_recovery).max();
+    usize::from(needed.unwrap_or(0)).saturating_sub(active)
 }
 
 /// Lists the broken links. Losing every node that could relay for one may stop a shard, which
@@ -331,6 +358,11 @@ fn verdict(status: &Status, map_is_whole: bool) -> String {
     if down > 0 {
         parts.push(format!("{down} of {} nodes down", status.nodes.len()));
     }
+    match status.nodes_needed {
+        0 => {}
+        1 => parts.push("add 1 node to restore every replica".into()),
+        many => parts.push(format!("add {many} nodes to restore every replica")),
+    }
     match status.broken_links.len() {
         0 => {}
         1 => parts.push("1 link between nodes is broken, and relayed".into()),
@@ -377,6 +409,20 @@ fn describe_stalls(status: &Status) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_group_that_is_growing_to_three_voters_is_as_weak_as_the_two_that_it_had() {
+        let replicas = [1, 2, 3].map(|node| ReplicaId::new(NodeId(node), 0));
+        let membership = Membership {
+            voters: replicas.into(),
+            outgoing: replicas[..2].into(),
+            learners: vec![],
+        };
+        let leading = Leading { membership, caught_up: replicas.into(), ..Leading::default() };
+        let mut census = Census::default();
+        census.running.extend(replicas.map(|replica| (GroupId::MAP, replica)));
+        assert_eq!(census.sound_voters(GroupId::MAP, &leading), (2, 2));
+    }
 
     #[test]
     fn a_stopped_learner_counts_as_a_voter_that_is_missing() {

@@ -47,6 +47,7 @@ pub struct Group {
     pub(crate) membership: Membership,
     /// The voters that placement wants.
     pub(crate) target: Vec<ReplicaId>,
+    pub(crate) defers_promotion: bool,
     pub(crate) writer: Writer,
     pub(crate) applier: Applier,
     pub(crate) elector: Elector,
@@ -198,6 +199,7 @@ impl Group {
             raft: start_raft(replica, log, hard_state, &membership, applied, &tuning),
             membership,
             target: Vec::new(),
+            defers_promotion: false,
             writer,
             applier: Applier::new(applied),
             elector: Elector::new(&tuning, &mut rng),

@@ -126,6 +126,11 @@ impl Group {
         self.elector.prefer(preferred);
     }
 
+    /// While this is set, the target's new replicas are filled as learners, and the voters stay.
+    pub fn defer_promotion(&mut self, defers: bool) {
+        self.defers_promotion = defers;
+    }
+
     pub(crate) fn move_toward_target(&mut self) {
         // Until then the owner cannot tell whether its target is older than the membership.
         let is_elected = self.lead.as_ref().is_some_and(|lead| lead.elected);
@@ -158,7 +163,8 @@ impl Group {
         }
         let is_ready = |id| id == self.replica || lead.peer(id).is_some_and(|peer| peer.caught_up);
         let is_safe = promote.iter().all(|&id| is_ready(id)) && is_majority(&self.target, is_ready);
-        (self.target != *voters && is_safe).then_some(Step::EnterJoint { promote, demote })
+        (self.target != *voters && is_safe && !self.defers_promotion)
+            .then_some(Step::EnterJoint { promote, demote })
     }
 
     /// Applies a committed step. Every replica skips alike one that makes no sense.

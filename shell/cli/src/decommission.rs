@@ -1,8 +1,11 @@
 //! `tallyport decommission`: returns once a node holds nothing and has left.
 
-use std::{thread::sleep, time::Duration};
+use std::{
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tallyport_client::Client;
 use tallyport_model::placement::{AdminAnswer, Role};
 
@@ -10,10 +13,11 @@ use crate::{
     admin::{ASK_EVERY, Admin, reason_to_wait},
     options::{Host, address},
     progress::Progress,
+    status::LOST_MAJORITY,
 };
 
-/// Nodes that a change of the map does not concern hear of it when they next report, twice in this.
-const NEWS_SPREADS: Duration = Duration::from_secs(1);
+/// How often a decommission that is under way looks for a lost majority, which would hold it up.
+const STATUS_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,6 +31,7 @@ pub struct Args {
 pub fn run(Args { node, host }: Args) -> Result<()> {
     // The node exits when it is done, so it cannot be the one to say so.
     let status = Admin::once(host.client()?).status()?;
+    ensure!(!status.lost_majority, "no node can be decommissioned now, because {LOST_MAJORITY}");
     let stays = status.nodes.into_iter().filter(|other| other.up && other.role == Role::Active);
     let mut hosts: Vec<_> = stays.map(|other| other.addr).collect();
     let credentials = host.credentials.load()?;
@@ -36,14 +41,19 @@ pub fn run(Args { node, host }: Args) -> Result<()> {
     }
     let mut admin = Admin::patient(Client::new(hosts).with_credentials(credentials));
     let mut progress = Progress::new();
+    let (mut checked, mut lost_majority) = (Instant::now(), false);
     loop {
-        match admin.decommission(&node)? {
+        let reason = match admin.decommission(&node)? {
             AdminAnswer::Decommissioned => break,
-            other => progress.say(reason_to_wait(other)?),
+            other => reason_to_wait(other)?,
+        };
+        if checked.elapsed() >= STATUS_INTERVAL {
+            lost_majority = admin.status().is_ok_and(|status| status.lost_majority);
+            checked = Instant::now();
         }
+        progress.say(if lost_majority { format!("{reason}; {LOST_MAJORITY}") } else { reason });
         sleep(ASK_EVERY);
     }
-    sleep(NEWS_SPREADS);
     drop(progress);
     println!("{node} holds nothing and has left the cluster");
     Ok(())

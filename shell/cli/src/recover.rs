@@ -48,7 +48,7 @@ pub fn run(Args { lost, accept_data_loss, json, host }: Args) -> Result<()> {
     let AdminAnswer::RecoveryReport(report) = await_answer(&mut admin, &request, json)? else {
         bail!("the node gave no listing; use the release that it runs");
     };
-    ensure_unreachable(&report.lost, &host)?;
+    ensure_unreachable(&report.lost, &admin.status()?.cluster, &host)?;
 
     // The listing cannot be had again afterwards, so nothing is changed unless it was written.
     let out = &mut io::stdout().lock();
@@ -74,8 +74,8 @@ pub fn run(Args { lost, accept_data_loss, json, host }: Args) -> Result<()> {
         }
         (true, true) => {
             "Recovered: the listed shards serve again. Keep this listing, which cannot be had \
-             again.\nThey have a single copy until `tallyport status` says HEALTHY with three nodes \
-             or more."
+             again.\nThey are short of replicas until `tallyport status` says HEALTHY, and it says \
+             how many nodes to add."
         }
     };
     if !json {
@@ -99,12 +99,15 @@ fn await_answer(admin: &mut Admin, request: &RecoverRequest, quiet: bool) -> Res
 }
 
 /// A node that its peers cannot reach may only be cut off from them, and still be serving clients.
-fn ensure_unreachable(lost: &[LostNode], host: &Host) -> Result<()> {
+/// A node of another cluster does not count: it is the original of which this `cluster` is a copy.
+fn ensure_unreachable(lost: &[LostNode], cluster: &Option<String>, host: &Host) -> Result<()> {
     let credentials = host.credentials.load()?;
     let is_alive = |node: &LostNode| {
         let client = Client::new([&node.addr]).with_credentials(credentials.clone());
         let status = Admin::once(client.with_reply_timeout(PROBE_TIMEOUT)).status();
-        status.is_ok_and(|status| status.nodes.iter().any(|it| it.up && it.id == node.id))
+        status.is_ok_and(|status| {
+            status.cluster == *cluster && status.nodes.iter().any(|it| it.up && it.id == node.id)
+        })
     };
     thread::scope(|scope| {
         let probes: Vec<_> = lost.iter().map(|node| scope.spawn(|| is_alive(node))).collect();

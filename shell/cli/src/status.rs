@@ -9,6 +9,9 @@ use crate::{admin::Admin, options::Host};
 
 /// With more nodes than this, only those that need attention are listed.
 const LIST_ALL_UP_TO: usize = 50;
+/// What to do while [`Status::lost_majority`] holds.
+pub const LOST_MAJORITY: &str = "a majority is lost: start the nodes that are down on their own \
+    disks, or, if those are gone for good, see `tallyport recover`";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,6 +51,9 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
         1 => writeln!(out, "can take 1 more node failure"),
         many => writeln!(out, "can take {many} more node failures"),
     }?;
+    if status.lost_majority {
+        writeln!(out, "{LOST_MAJORITY}")?;
+    }
 
     let up = nodes.iter().filter(|node| node.up).count();
     writeln!(out, "\ncluster  {cluster}, {up} of {} nodes up", nodes.len())?;

@@ -93,6 +93,10 @@ pub struct Status {
     pub verdict: String,
     /// How many more nodes, chosen as badly as possible, may fail with every shard still serving.
     pub tolerates: usize,
+    /// Some group has too few replicas on running nodes to elect a leader.
+    pub lost_majority: bool,
+    /// How many nodes must be added to make up for those that a recovery declared lost.
+    pub nodes_needed: usize,
     /// `None` before `init`.
     pub cluster: Option<String>,
     pub nodes: Vec<NodeStatus>,

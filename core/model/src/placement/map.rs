@@ -70,9 +70,19 @@ pub struct Assignment {
     pub generation: u16,
     /// Set by a recovery, and cleared once the rebuilt group has settled.
     pub rebuild: Option<Rebuild>,
+    /// How many replicas the group had before a recovery cut its target down to one. It is zero if
+    /// no recovery has.
+    pub replicas_before_recovery: u8,
+    /// The target's new replica is to stay a learner for now, even once it has caught up.
+    pub defers_promotion: bool,
 }
 
 impl Assignment {
+    /// With fewer sound replicas than this, the group is under-replicated.
+    pub fn replicas_needed(&self) -> usize {
+        self.target.len().max(self.replicas_before_recovery.into())
+    }
+
     /// Every replica that should exist, the likeliest leader first.
     pub fn replicas(&self) -> impl Iterator<Item = ReplicaId> + '_ {
         self.target.iter().chain(&self.leaving).copied()

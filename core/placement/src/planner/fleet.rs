@@ -58,7 +58,7 @@ pub(super) struct Node {
     /// Since when its disk has been full.
     pub full_since: Option<Instant>,
     pub disk_usage: Option<Arc<DiskUsage>>,
-    disk_damaged: bool,
+    pub disk_damaged: bool,
     pub slow: bool,
     pub lost: Vec<(GroupId, ReplicaId)>,
     /// When it last reported a change to `lost`.

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Blob, GroupId, NodeId,
+    Blob, ClusterId, GroupId, NodeId,
     codec::{self, Malformed},
     placement::{Assignment, Delta, Member, Role, ShardMap},
     rows::{Change, Changes, Query, Row},
@@ -76,7 +76,12 @@ impl Ledger {
             match codec::decode(&name)? {
                 Name::Member(node) => drop(map.members.insert(node, codec::decode(&value)?)),
                 Name::Group(group) => drop(map.groups.insert(group, codec::decode(&value)?)),
-                Name::Mark(node) => marks.push((node, codec::decode(&value)?)),
+                // A copy of a cluster begins with whatever its disks hold, however much further the
+                // original's had got by the time that this row was copied.
+                Name::Mark(node) => match codec::decode::<(ClusterId, Mark)>(&value)? {
+                    (cluster, mark) if cluster == map.cluster => marks.push((node, mark)),
+                    _ => {}
+                },
                 Name::Delta(_) => history.push(codec::decode(&value)?),
                 Name::Users => map.users = codec::decode(&value)?,
             }
@@ -164,7 +169,7 @@ impl Ledger {
             put(&mut changes, Name::Users, &self.draft.users);
         }
         for (node, mark) in mem::take(&mut self.marks) {
-            put(&mut changes, Name::Mark(node), &mark);
+            put(&mut changes, Name::Mark(node), &(self.draft.cluster, mark));
         }
         if edited {
             self.draft.version += 1;

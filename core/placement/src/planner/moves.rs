@@ -18,6 +18,7 @@ use std::{
 
 use tallyport_model::{
     GroupId, HashMap, NodeId, ReplicaId,
+    disk::Membership,
     event::{Event, MoveReason},
     placement::{Assignment, Leading, Role},
     probe,
@@ -105,12 +106,36 @@ pub(super) fn repair(
                         assignment.leaving.retain(|&other| other != veteran);
                         assignment.target.push(veteran);
                     });
+                } else if is_mere_addition(seating, group, assignment, doomed) {
+                    probe::reached("placement: an addition is called off");
+                    seating.edit(ledger, group, |assignment| dismiss(assignment, doomed));
                 }
             }
             _ => {}
         }
     }
     short_of_room
+}
+
+/// A group of two voters stops if either fails, so a second replica at first stays a learner. It is
+/// promoted along with a third, or else here, once every such copy is complete. Until then a new node
+/// that fails while it is being filled stops nothing, and can be replaced without an operator.
+pub(super) fn promote_second_replicas(seating: &mut Seating, ledger: &mut Ledger) {
+    let groups = &ledger.draft().groups;
+    let deferred = groups.iter().filter(|(_, it)| it.defers_promotion).map(|(&group, _)| group);
+    let deferred: Vec<_> = deferred.collect();
+    let is_unfinished = |(&group, assignment): (&GroupId, &Arc<Assignment>)| {
+        let Some(state) = seating.state(group) else { return false };
+        let is_filling = assignment.target.iter().any(|it| !state.leading.caught_up.contains(it));
+        let may_grow = || vacancies(seating, group, assignment, None).next().is_some();
+        assignment.defers_promotion && is_filling || assignment.target.len() == 1 && may_grow()
+    };
+    if !deferred.is_empty() && !groups.iter().any(is_unfinished) {
+        probe::reached("placement: second replicas are promoted");
+        for group in deferred {
+            seating.edit(ledger, group, |assignment| assignment.defers_promotion = false);
+        }
+    }
 }
 
 /// The node that should get the replica which replaces `doomed`, or is added if that is `None`.
@@ -202,6 +227,23 @@ fn veteran(
     })
 }
 
+/// Whether the doomed replica has never voted and replaces no voter, as when a cluster of one grows.
+/// With nowhere else to put it, the group is better off without it: a learner that has failed counts
+/// against the majority that its node is waiting for, before it may set its bad files aside.
+fn is_mere_addition(
+    seating: &Seating,
+    group: GroupId,
+    assignment: &Assignment,
+    doomed: ReplicaId,
+) -> bool {
+    seating.state(group).is_some_and(|state| {
+        let Membership { voters, outgoing, .. } = &state.leading.membership;
+        outgoing.is_empty()
+            && !voters.contains(&doomed)
+            && voters.iter().all(|voter| assignment.target.contains(voter))
+    })
+}
+
 fn is_doomed(
     seating: &Seating,
     group: GroupId,
@@ -215,6 +257,7 @@ fn is_doomed(
         || seat.silence >= tuning.dead_after
         || (is_newcomer && seat.silence >= tuning.down_after * STALLED_AFTER)
         || (is_newcomer && seat.full_for.is_some())
+        || (is_newcomer && seat.disk_damaged)
         || (seating.is_lost(group, replica) && is_role_known(seating, state, replica))
 }
 
@@ -382,6 +425,7 @@ fn candidates<'a>(
     };
     seating.seats.iter().filter(move |seat| {
         seat.open
+            && !seat.disk_damaged
             && assignment.generation < u16::MAX
             && assignment.replica_on(seat.node).is_none_or(yields)
     })
@@ -412,6 +456,8 @@ fn start(
         from.into_iter().for_each(|replica| dismiss(assignment, replica));
         assignment.generation += 1;
         assignment.target.push(ReplicaId::new(to, assignment.generation));
+        let is_second = from.is_none() || assignment.defers_promotion;
+        assignment.defers_promotion = assignment.target.len() == 2 && is_second;
     });
 }
 

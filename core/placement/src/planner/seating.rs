@@ -23,6 +23,8 @@ pub(super) struct Seat {
     pub steady: bool,
     /// It may still be given a replica if no other node can, but no leadership.
     pub slow: bool,
+    /// Its disk is about to be replaced, so it is given no new replica.
+    pub disk_damaged: bool,
     /// For how long its disk has been full.
     pub full_for: Option<Duration>,
     /// The bytes that its disk said it could take.
@@ -65,6 +67,7 @@ impl<'a> Seating<'a> {
                 open: uptime.is_some(),
                 steady: uptime.is_some_and(|uptime| uptime >= tuning.settle_for) && !node.slow,
                 slow: node.slow,
+                disk_damaged: node.disk_damaged,
                 full_for: node.full_since.map(|since| now - since),
                 room: node.disk_usage.as_ref().map_or(u64::MAX, |usage| usage.room),
                 incoming_bytes: 0,
@@ -89,9 +92,14 @@ impl<'a> Seating<'a> {
             seating.count(group, assignment);
             if let Some(state) = seating.state(group) {
                 let voters = &state.leading.membership.voters;
-                let newcomers = assignment.target.iter().filter(|it| !voters.contains(it));
+                let is_filled = |it| state.leading.caught_up.contains(it);
+                let newcomers =
+                    assignment.target.iter().filter(|it| !voters.contains(it) && !is_filled(*it));
                 // A move that cannot finish must not take up the room that its own repair needs.
-                if !newcomers.clone().any(|&it| seating.is_unfit(group, it)) {
+                let is_failing = |it: &ReplicaId| {
+                    seating.is_unfit(group, *it) || seating.seat(it.node()).disk_damaged
+                };
+                if !newcomers.clone().any(is_failing) {
                     newcomers.for_each(|it| seating.count_copy(state.leader, it.node()));
                 }
             }

@@ -13,6 +13,7 @@ use tallyport_model::{
 };
 
 use super::poll::{GroupState, highest_generation, is_quorum};
+use crate::layout::REPLICAS;
 
 /// A rebuilt group's term is its generation shifted this far. Generations only rise, and no group
 /// holds this many elections, so the term is above all earlier ones even if no survivor knows them.
@@ -139,7 +140,8 @@ pub(crate) fn amend(map: &ShardMap, plan: &RecoveryPlan) -> Option<Delta> {
             // The other survivors keep their data until the source leads.
             let survives = |it: &ReplicaId| it != source && !plan.lost.contains(&it.node());
             new.leaving = old.replicas().filter(|it| !is_new && survives(it)).collect();
-            new.target = vec![*source];
+            new.replicas_before_recovery = old.replicas_needed().min(REPLICAS) as u8;
+            (new.target, new.defers_promotion) = (vec![*source], false);
             new.founders = if is_new { vec![*source] } else { Vec::new() };
             new.rebuild = Some(rebuild.clone());
         }

@@ -1,7 +1,7 @@
 //! Damaged, old and copied files are acted on only at the cluster's word.
 
 use tallyport_model::{
-    ClusterId, GroupId,
+    ClusterId, GroupId, NodeId,
     disk::DiskCondition,
     placement::{AdminAnswer, AdminRequest},
 };
@@ -151,4 +151,78 @@ fn a_damaged_newcomer_is_kept_if_it_may_have_become_a_voter_that_the_majority_ne
     rig.kill(other.unwrap());
     rig.run(seconds(3));
     assert!(rig.map().groups[&group].target.contains(&newcomer));
+}
+
+#[test]
+fn a_newcomer_to_a_cluster_of_one_that_is_damaged_while_it_is_being_filled_starts_again() {
+    for is_unusable in [true, false] {
+        let mut rig = Rig::formed(1);
+        // Every other group's copy is complete long before this one's.
+        rig.groups.get_mut(&GroupId(3)).unwrap().copy_time = Some(seconds(10));
+        rig.add();
+        rig.run(seconds(5));
+        if is_unusable {
+            make_unusable(&mut rig, 1, None);
+        } else {
+            let mut disk = rig.nodes[1].disk.clone();
+            disk.condition = DiskCondition::Damaged;
+            rig.restart_with(1, disk);
+        }
+        rig.run(seconds(20));
+        assert_eq!(rig.nodes[1].stops, [Stop::Replaceable(rig.cluster.unwrap())]);
+
+        rig.wipe(1);
+        let status = rig.await_rest(seconds(60));
+        assert_eq!(status.nodes.iter().map(|node| node.replicas).collect::<Vec<_>>(), [12, 12]);
+    }
+}
+
+#[test]
+fn a_cluster_that_moves_as_a_whole_takes_one_new_id_though_a_node_has_an_old_map() {
+    let mut rig = Rig::formed(3);
+    rig.kill(2);
+    // The ID is derived from the member with the lowest name, which node 2 has not heard of.
+    rig.add();
+    let lowest = rig.empty_disk();
+    rig.restart_with(3, Disk::named(NodeId(1), lowest));
+    rig.run(seconds(15));
+    (0..4).for_each(|node| rig.kill(node));
+
+    let disks: Vec<_> = rig.nodes.iter().map(|node| node.disk.clone()).collect();
+    let moved: Vec<_> = disks.iter().map(|disk| start_elsewhere(&mut rig, disk)).collect();
+    let join: Vec<_> = moved.iter().map(|&node| rig.nodes[node].identity.peer.clone()).collect();
+    for &node in &moved {
+        rig.nodes[node].identity.join.clone_from(&join);
+        rig.restart_with(node, rig.nodes[node].disk.clone());
+    }
+    // The rig checks that every node is in the same cluster as the first to start.
+    let former = rig.cluster.take();
+    let end = rig.now + seconds(10);
+    while rig.now < end {
+        rig.step();
+        for (&node, disk) in moved.iter().zip(&disks) {
+            if rig.nodes[node].stops.pop() == Some(Stop::Relocated) {
+                rig.restart_with(node, Disk::named(disk.id, rig.nodes[node].disk.clone()));
+            }
+        }
+    }
+    assert_eq!(rig.await_rest(seconds(30)).nodes.iter().filter(|node| node.up).count(), 4);
+    assert_ne!(rig.cluster, former);
+}
+
+#[test]
+fn two_damaged_nodes_of_three_are_replaced_by_adding_nodes_and_decommissioning_them() {
+    let mut rig = Rig::formed(3);
+    for node in [1, 2] {
+        let mut disk = rig.nodes[node].disk.clone();
+        disk.condition = DiskCondition::Damaged;
+        rig.restart_with(node, disk);
+    }
+    (0..2).for_each(|_| rig.add());
+    rig.run(seconds(1));
+    for node in [1, 2] {
+        assert_eq!(rig.decommission(0, node), AdminAnswer::Decommissioned);
+    }
+    let status = rig.await_rest(seconds(30));
+    assert_eq!((status.nodes.len(), status.tolerates), (3, 1));
 }

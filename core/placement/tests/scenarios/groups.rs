@@ -68,7 +68,7 @@ impl Group {
                 *done = copied;
             }
         }
-        if self.learners.values().all(|&done| done <= now) {
+        if !assignment.defers_promotion && self.learners.values().all(|&done| done <= now) {
             self.learners.clear();
             self.voters.clone_from(target);
         }
@@ -78,10 +78,12 @@ impl Group {
     }
 
     pub fn leading(&self, runs: impl Fn(ReplicaId) -> bool) -> Leading {
+        let filled = self.learners.iter().filter(|(_, done)| **done <= self.last_led);
+        let members = self.voters.iter().chain(filled.map(|(learner, _)| learner));
         Leading {
             term: self.term,
             membership: self.membership(),
-            caught_up: self.voters.iter().copied().filter(|&voter| runs(voter)).collect(),
+            caught_up: members.copied().filter(|&member| runs(member)).collect(),
             requests: self.requests,
             open_intents: self.open_intents,
             oldest_intent: Duration::from_millis(self.open_intents),

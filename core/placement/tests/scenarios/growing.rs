@@ -235,3 +235,19 @@ fn a_fleet_that_doubles_or_replaces_a_third_of_its_nodes_keeps_few_mates() {
     }
     assert!(mates(&rig) < 12.0, "{}", mates(&rig));
 }
+
+#[test]
+fn a_machine_that_starts_on_an_empty_disk_as_its_decommission_ends_leaves_no_member_behind() {
+    // Node 0 is in the machine's `--join`, and node 1 is not.
+    for asked in [0, 1] {
+        let mut rig = Rig::formed(4);
+        rig.kill(2);
+        assert_eq!(rig.decommission(asked, 2), AdminAnswer::Decommissioned);
+        rig.wipe(2);
+        // Its first greeting is on its way.
+        rig.step();
+        assert_eq!(rig.decommission(asked, 2), AdminAnswer::Decommissioned);
+        rig.kill(2);
+        assert_eq!(rig.await_rest(seconds(30)).nodes.len(), 3);
+    }
+}

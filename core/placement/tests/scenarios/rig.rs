@@ -41,6 +41,13 @@ pub struct Disk {
     pub quarantined: Vec<ClusterId>,
 }
 
+impl Disk {
+    /// The same files under another name.
+    pub fn named(id: NodeId, files: Disk) -> Disk {
+        Disk { id, ..files }
+    }
+}
+
 pub struct Node {
     pub identity: Identity,
     pub workers: u16,
