@@ -21,6 +21,7 @@ mod pipelines;
 mod pressure;
 mod recovery;
 mod rig;
+mod runbook;
 mod session;
 mod settings;
 mod slow_nodes;
