@@ -2,10 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyport_model::{
-    GroupId,
-    placement::{AdminAnswer, AdminRequest},
-};
+use tallyport_model::{GroupId, placement::AdminAnswer};
 use tallyport_placement::Stop;
 
 use crate::rig::{Rig, seconds, spread};
@@ -110,9 +107,7 @@ fn nor_does_a_node_say_so_that_may_have_missed_the_newcomer() {
     let mut rig = rig_with_a_reused_address(1, Some(2));
     [0, 1, 4].into_iter().for_each(|node| rig.kill(node));
     rig.start(2);
-    let node = rig.nodes[4].identity.client.clone();
-    let ticket = rig.submit(2, AdminRequest::Decommission { node });
-    assert!(matches!(rig.answer(ticket), AdminAnswer::Waiting(_)));
+    assert!(matches!(rig.decommission(2, 4), AdminAnswer::Waiting(_)));
 }
 
 #[test]
