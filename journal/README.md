@@ -48,7 +48,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [endurance](endurance.md) | Half an hour of `peak`, losing a node under load, and doubling the threads. |
 | [memory-bound](memory-bound.md) | Where memory went in a bulk load, and the back-pressure that bounds it. |
 | [full-disks](full-disks.md) | Curing full disks by deleting keys or adding nodes, and what ate the reserve. |
-| [old-disks](old-disks.md) | Telling a rolled-back disk from a restart. |
+| [old-disks](old-disks.md) | Evidence that a disk is current, incarnations, and why a short wait and a seal were not enough. |
 | [failed-syncs](failed-syncs.md) | What a restart may trust after a sync has failed, tried on a real file system. |
 | [damaged-disks](damaged-disks.md) | Why a node never deletes its own data, and every path that deletes any. |
 | [copies-and-moves](copies-and-moves.md) | Telling a moved node from a copy, and a copied cluster from its original. |

@@ -25,7 +25,7 @@ can take nobody's links, and the handshake needed no new rule.
 
 - **A member answers.** The member passes the question on to the node of that name, and the newcomer also asks its former address. If that node answers,
   the newcomer records that it is a duplicate, and exits. The record matters, since a supervisor would restart it until the original happened to be down.
-  If nobody claims the name for 2 seconds, it has moved. Files that look copied wait for 8, in case their original is restarting.
+  If nobody claims the name for 2 seconds, it has moved.
 - **All the members have moved.** The cluster takes a new ID, which every frame carries, so it and any original refuse each other for ever. The ID is a
   hash of the old ID and one member's new address, so that nodes which decide at the same time agree.
 - **Only some have moved.** They wait. A majority would be enough for the copy to work, but then a rolling move could split from its last node.
@@ -46,3 +46,6 @@ the port itself, and it exits if a node answers.
 
 A copy whose `--join` names the original cluster, while its own original is silent and has written nothing since, is a move by all the evidence. It takes
 the node's place, and the original rejoins as a new node.
+
+All of the above decides only who gets a name and its links. It rests on two seconds of silence, and across a partition that gave a clone its original's name and a
+second majority. Safety now comes from [evidence and incarnations](old-disks.md) alone, and holds whatever is decided here.

@@ -62,6 +62,8 @@ follows, unless its rows already have it. The command is never run by the node, 
 
 ## `chown`
 
+The seal that this section describes has since been replaced by [evidence outside the directory](old-disks.md).
+
 Restored files were recognised by their change time, which `chown` and `chmod` also set. The seal now records inodes and birth times, which they leave
 alone. A restore that overwrites files in place keeps those too, and its times look exactly like a `chown`'s. So the seal is also renamed, at each
 start and stop and every 5 seconds of writing, and such a restore brings back an earlier name. A copy that is fresher than that goes unnoticed, which the

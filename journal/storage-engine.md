@@ -93,7 +93,7 @@ tail. So we add evidence of our own:
 | the last synced number, in a file outside the log, itself synced twice a second | a lost tail, an old or empty log |
 | a digest of all groups' records and index ranges in each write | a missing file, a lost record of a quiet group |
 | the node's name in both halves, and how far each log was trimmed | a foreign, empty or old engine |
-| inode and change time of a file that is never touched | a copy or restore, which is only *suspect* |
+| the last mark, in a [file outside the directory](old-disks.md) | a copy or restore, which must then ask its peers |
 
 One case still passes for a tear: damage to the very last write, together with a power cut before the
 witness was synced. The marks that peers remember are the defence there. Damage inside an older entry

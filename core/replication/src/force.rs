@@ -37,7 +37,7 @@ impl Group {
     /// Missing just after a restart, while it is too early to say whether this replica will vote.
     pub fn log_state(&self) -> Option<LogState> {
         let is_starting = self.age.0 < 2 * self.tuning.restart_patience.as_nanos() as u64;
-        if self.is_silent() && is_starting {
+        if self.is_silent() && is_starting && !self.is_stopped() {
             return None;
         }
         let written = self.raft.raft_log.persisted;

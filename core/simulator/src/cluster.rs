@@ -153,8 +153,7 @@ impl Cluster {
     }
 
     pub fn home(&self, node: NodeId) -> usize {
-        let runs_it = |it: &Machine| it.node == node && it.process.is_some();
-        self.machines.iter().position(runs_it).unwrap_or_else(|| self.homes[&node])
+        self.machines.iter().position(|it| it.node == node).unwrap_or_else(|| self.homes[&node])
     }
 
     /// Where a machine's messages for a node go: to where it last heard from that node, unless the

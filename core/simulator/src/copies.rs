@@ -10,8 +10,8 @@ use tallyport_model::placement::{AdminAnswer, AdminRequest};
 
 use crate::{
     dice::{millis, seconds},
-    faults::Repair,
-    promise::Verdict,
+    faults::{Fault, Repair},
+    promise::{Verdict, Violation},
     run::{Action, Run},
     trace::say,
 };
@@ -86,37 +86,63 @@ impl Run {
         self.cluster.start(wiped);
     }
 
-    /// The drill: writes go on without one machine, and then a copy that lacks them meets it. The
-    /// original may have been stopped for the copy, as in a move, and be started again by mistake.
+    /// The drill. Writes go on without one machine, and then a disk that lacks them meets it.
     pub fn start_a_copy_across_a_partition(&mut self) -> Verdict {
         say!(self.cluster, "== drill: a copy of a disk");
         self.has_lost_disk = true;
-        let mut machines = self.cluster.running();
-        let original = machines.swap_remove(self.dice.below(machines.len()));
-        let (is_move, spell) = (self.dice.chance(0.4), millis(2500));
-        self.let_clients_play(seconds(12));
+        let original = self.dice.pick(&self.cluster.running());
+        self.let_clients_play(seconds(60));
         let age = self.dice.up_to(millis(500));
         self.pass(age)?;
-        if is_move {
-            self.cluster.crash(original);
-        }
-        self.copy_disk(original);
-        let behind = self.dice.pick(&machines);
-        if !is_move {
-            self.cut(millis(1500), |from, to| (from == behind) != (to == behind));
-            self.pass(millis(1500))?;
-        }
-        let copy = self.start_copy(original, Duration::ZERO);
-        if is_move {
-            self.pass(millis(3500))?;
-            self.schedule(millis(1000), Action::Repair(Repair::Start(original)));
-        }
-        let outdated = if is_move { original } else { copy };
+        let is_move = self.dice.chance(0.5);
+        let (outdated, behind) =
+            if is_move { self.move_disk(original)? } else { self.restore_disk(original)? };
         let is_apart = |machine| machine == behind || machine == outdated;
-        self.cut(spell * 2, |from, to| is_apart(from) != is_apart(to));
-        self.pass(spell * 2)?;
+        self.cut(seconds(5), |from, to| is_apart(from) != is_apart(to));
+        // A restart must neither make evidence nor forget whom to refuse.
+        for machine in [behind, outdated] {
+            self.pass(millis(300))?;
+            if self.dice.chance(0.5) {
+                self.cluster.crash(machine);
+                self.cluster.start(machine);
+            }
+        }
+        self.pass(millis(4400))?;
         self.play_until = self.cluster.now;
         Ok(())
+    }
+
+    /// Starts a copy from a moment ago. Returns its machine, and one that has missed that moment too.
+    fn restore_disk(&mut self, original: usize) -> Result<(usize, usize), Violation> {
+        self.copy_disk(original);
+        let behind = self.any_other_than(&[original]);
+        self.cut(millis(1500), |from, to| (from == behind) != (to == behind));
+        self.pass(millis(1500))?;
+        Ok((self.start_copy(original, Duration::ZERO), behind))
+    }
+
+    /// Moves a node as the runbook says, and perhaps adds another. The files that were left behind
+    /// will soon be started by mistake. Returns their machine, and any other.
+    fn move_disk(&mut self, original: usize) -> Result<(usize, usize), Violation> {
+        self.cluster.crash(original);
+        self.copy_disk(original);
+        let copy = self.start_copy(original, Duration::ZERO);
+        self.pass(millis(3500))?;
+        let mut behind = self.any_other_than(&[original, copy]);
+        let spare = self.cluster.machines.iter().position(|machine| !machine.in_service);
+        if let Some(spare) = spare.filter(|_| self.cluster.setup.features.moves) {
+            self.strike(Fault::Join, copy);
+            self.pass(seconds(5))?;
+            behind = spare;
+        }
+        self.schedule(millis(1000), Action::Repair(Repair::Start(original)));
+        Ok((original, behind))
+    }
+
+    fn any_other_than(&mut self, excluded: &[usize]) -> usize {
+        let mut machines = self.cluster.in_service();
+        machines.retain(|machine| !excluded.contains(machine));
+        self.dice.pick(&machines)
     }
 
     /// Does what `status` says for a replica that waits for one whose disk is gone or stopped, or

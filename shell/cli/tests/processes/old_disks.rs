@@ -4,7 +4,10 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::nodes::{Nodes, keys};
+use crate::{
+    nodes::{Nodes, keys},
+    rig::tallyport,
+};
 
 const ALL: [usize; 3] = [0, 1, 2];
 
@@ -62,6 +65,18 @@ fn a_rolled_back_disk_waits_and_if_it_is_trusted_the_lost_writes_are_kept() {
         nodes.stop(&[0], Signal::TERM);
         nodes.start(&[0]);
     }
+
+    // The runbook's way to read what was lost.
+    nodes.stop(&ALL, Signal::KILL);
+    nodes.copy(0, 4);
+    (nodes.join, nodes.flags) = (vec![4], "--new-cluster rescue".into());
+    nodes.start(&[4]);
+    nodes.await_status(4, "a cluster", |status| status["cluster"].is_string());
+    let (host, lost) = (nodes.host(4), [nodes.host(1), nodes.host(2)].join(","));
+    let recover = format!("recover --host {host} --lost {lost} --accept-data-loss");
+    let output = tallyport(&recover).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    nodes.expect(4, "acknowledged");
 }
 
 #[test]
