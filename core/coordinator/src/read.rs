@@ -116,6 +116,7 @@ impl Read {
         let reading = match result {
             Ok(reading) => reading,
             Err(Refusal::Bulky { bytes }) if self.bulk.is_none() => {
+                probe::reached("a read needs room for its reply");
                 self.sizes.retain(|(other, _)| *other != shard);
                 self.sizes.push((shard, bytes as usize));
                 return None;

@@ -1,5 +1,7 @@
 //! How much a client may ask at once, and how much a session holds for it.
 
+use tallyport_model::Threshold;
+
 /// A longer key or field is refused.
 pub const MAX_KEY_BYTES: usize = 4 << 10;
 /// A request with a longer argument is skipped and refused.
@@ -45,7 +47,7 @@ pub const MAX_STRANGER_BYTES: usize = 16 << 10;
 /// starts while the replies in flight would come to this much, judging by the last few.
 pub const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
 /// A pipeline has at most this many steps in a batch, and this many other requests in flight.
-pub const PIPELINE_WIDTH: usize = 1000;
+pub const PIPELINE_WIDTH: Threshold = Threshold::new(1000, 9);
 /// When the oldest command has been served this many times in a row, with no failure, the commands
 /// behind them count as having been read no earlier than the first of those times.
 pub const PROMPT_RUN: usize = 128;
@@ -58,6 +60,6 @@ pub const BUFFER_BYTES: usize = 64 << 10;
 /// reply, and would wait for us while we waited for them.
 pub const MAX_STALLED_INPUT_BYTES: usize = 32 << 20;
 /// A command of this size or more is large: the node reads it only when it has the memory.
-pub const LARGE_COMMAND_BYTES: usize = 32 << 10;
+pub const LARGE_COMMAND_BYTES: Threshold = Threshold::new(32 << 10, 250);
 /// An empty buffer gives back what it holds beyond this.
 pub(crate) const IDLE_BUFFER_BYTES: usize = 16 << 10;

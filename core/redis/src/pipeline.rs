@@ -147,8 +147,8 @@ impl Pipeline {
     /// The request of the next command that is not plain, if one may start. The oldest always may.
     pub fn start_single(&mut self, client: &mut Client) -> Option<(Sequence, Request)> {
         let &Reverse(sequence) = self.ready.peek()?;
-        let has_room =
-            self.in_flight < PIPELINE_WIDTH && client.overlap.has_room_for_replies(self.in_flight);
+        let has_room = self.in_flight < PIPELINE_WIDTH.get()
+            && client.overlap.has_room_for_replies(self.in_flight);
         if !(has_room || sequence == self.first) || !self.may_start(sequence) {
             return None;
         }

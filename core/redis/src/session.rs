@@ -239,7 +239,7 @@ impl Session {
         if is_behind_others && self.output().len() > unsent {
             self.pipeline.enqueue_reply(self.client.replies.take_back(unsent));
         }
-        if self.current.bytes < LARGE_COMMAND_BYTES {
+        if self.current.bytes < LARGE_COMMAND_BYTES.get() {
             self.pipeline.enqueue(&mut self.client, self.current);
         }
     }
@@ -417,7 +417,7 @@ impl Session {
 fn may_compile_ahead(command: &Command, words: Arguments) -> bool {
     let is_harmless = matches!(command.run, Run::Read(_) | Run::Write(_) | Run::Constant(_))
         || COMPILED_AHEAD.contains(&command.name);
-    is_harmless && words.size().bytes < LARGE_COMMAND_BYTES
+    is_harmless && words.size().bytes < LARGE_COMMAND_BYTES.get()
 }
 
 /// Writes the command's reply, or leaves its call with the client, or adds it to the open block.
@@ -554,7 +554,7 @@ mod tests {
 
     #[test]
     fn only_small_reads_are_merged_widely() {
-        assert_eq!(widths(10), [1, PIPELINE_WIDTH]);
+        assert_eq!(widths(10), [1, PIPELINE_WIDTH.get()]);
         assert_eq!(widths(1 << 20), [1, 1]);
     }
 }

@@ -319,7 +319,7 @@ fn an_endless_line_ends_the_connection() {
 #[test]
 fn merged_reads_are_bounded() {
     let rig = Rig::run(&b"GET a\r\n".repeat(3000), &[usize::MAX]);
-    assert_eq!((rig.widest_read, count_replies(&rig.replies)), (PIPELINE_WIDTH, 3000));
+    assert_eq!((rig.widest_read, count_replies(&rig.replies)), (PIPELINE_WIDTH.get(), 3000));
 }
 
 #[test]

@@ -23,7 +23,7 @@ pub enum Promise {
     /// While clocks agree, some such order of all commits and snapshots follows real time too.
     StrictOrder,
     /// The statements of one connection take effect in the order that the interface promises.
-    ConnectionOrder,
+    PipelineOrder,
     /// The reason given for an abort was true while the request ran: no false "sold out".
     TrueReasons,
     /// `UNAVAILABLE` and `OVERLOADED` mean that nothing happened.

@@ -8,20 +8,37 @@ fn assert_passed(seed: u64, report: Report) {
     }
 }
 
+/// Paths that only several features together, or a shrunken threshold, lead to. If no seed reaches
+/// one any more, then the seeds pass for want of trying.
+const MUST_BE_REACHED: [&str; 9] = [
+    "feature: no fault",
+    "a request serves several statements",
+    "a batch of writes is split",
+    "merged reads are retried singly",
+    "a pipelined command waits for another on its key",
+    "a command's fields are sorted",
+    "an attempt joins a delegation",
+    "a read needs room for its reply",
+    "a failure is checked for being out of date",
+];
+
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let (seeds, mut passed) = (if cfg!(debug_assertions) { 16 } else { 2000 }, 0);
+    let mut unreached = MUST_BE_REACHED.to_vec();
     run_seeds(
         0..seeds,
         8,
         STUCK_AFTER,
         |seed| simulate(seed, None),
         |seed, report| {
+            unreached.retain(|path| !report.probes.contains_key(path));
             assert_passed(seed, report);
             passed += 1;
         },
     );
     assert_eq!(passed, seeds);
+    assert!(unreached.is_empty() || cfg!(debug_assertions), "no seed reached {unreached:?}");
 }
 
 #[test]

@@ -106,7 +106,7 @@ impl Pipeline {
         let fit = BUFFER_BYTES * commands / reply_bytes.max(1);
         let Batching { read_width, write_width, .. } = &mut self.batching;
         match is_write {
-            true => *write_width = fit.min(PIPELINE_WIDTH).min(2 * *write_width).max(1),
+            true => *write_width = fit.min(PIPELINE_WIDTH.get()).min(2 * *write_width).max(1),
             false => *read_width = fit,
         }
     }
@@ -124,8 +124,9 @@ impl Pipeline {
             steps += entry.steps().len();
             bytes += entry.source.bytes;
             comparisons += entry.comparisons();
-            let fits =
-                steps <= PIPELINE_WIDTH && bytes <= BUFFER_BYTES && comparisons <= MAX_COMPARISONS;
+            let fits = steps <= PIPELINE_WIDTH.get()
+                && bytes <= BUFFER_BYTES
+                && comparisons <= MAX_COMPARISONS;
             if !fits || entry.must_go_alone || entry.blockers > 0 || entry.is_write() && !is_write {
                 break;
             }

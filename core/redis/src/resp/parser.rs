@@ -95,7 +95,7 @@ impl Parser {
     pub fn consume(&mut self) {
         let size = self.cursor.saturating_sub(self.start);
         self.start = self.cursor;
-        if size >= LARGE_COMMAND_BYTES {
+        if size >= LARGE_COMMAND_BYTES.get() {
             self.large_bytes += if self.oversized.is_none() { size } else { 0 };
             // The command has been copied, and the next may not be read for some time.
             self.compact();
@@ -116,7 +116,7 @@ impl Parser {
             State::Length { .. } => 0,
             _ => return None,
         };
-        (self.backlog() + missing >= LARGE_COMMAND_BYTES).then_some((self.backlog(), missing))
+        (self.backlog() + missing >= LARGE_COMMAND_BYTES.get()).then_some((self.backlog(), missing))
     }
 
     /// The bytes that are waiting, and those that the unfinished argument has announced.

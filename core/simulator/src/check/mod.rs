@@ -5,9 +5,9 @@
 //! [strict]. Promises about time are checked while the cluster runs, in the drills.
 
 mod commands;
-mod connection_order;
 mod extras;
 mod pins;
+mod pipeline_order;
 mod replies;
 mod samples;
 mod sequential;
@@ -56,7 +56,7 @@ pub fn check(history: &History) -> Verdict {
             replay.events.push(Event { at, is_snapshot: true, call: number, answered, accesses });
         }
     }
-    replay.check_connection_order()?;
+    replay.check_pipeline_order()?;
     strict::check(&history.calls, replay.events)
 }
 

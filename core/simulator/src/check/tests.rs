@@ -8,7 +8,11 @@ use tallyport_model::{
 };
 
 use super::*;
-use crate::steps::{answered, step};
+use crate::{
+    history::Exchange,
+    statement::{Command, Statement},
+    steps::{answered, step},
+};
 
 /// Calls that follow one another, on a stock of one.
 struct Story {
@@ -28,6 +32,34 @@ impl Story {
     fn tell(&mut self, request: Request, commit: Option<u64>, answer: Answer) -> &mut Story {
         self.now += 2;
         let call = self.history.send(request, Time(self.now - 1), Timestamp(0));
+        self.conclude(call, commit, answer)
+    }
+
+    /// A client sends one `INCR` for each of these replies, all on one connection.
+    fn increments(&mut self, replies: &[Reply]) -> &mut Story {
+        for reply in replies {
+            let statement = Statement::Lone(Command::new("INCR", ["stock{1}".into()]));
+            let (replies, heard) = (vec![reply.clone()], Some(Time(100)));
+            self.history.exchanges.push(Exchange {
+                replies,
+                heard,
+                ..Exchange::new(0, statement, false)
+            });
+        }
+        self
+    }
+
+    /// The session serves these exchanges by one request, which adds these amounts and commits.
+    fn batch(&mut self, exchanges: &[usize], amounts: &[i64], at: u64) -> &mut Story {
+        self.now += 2;
+        let steps = amounts.iter().map(|&amount| step(&"stock{1}".into(), add(amount))).collect();
+        let mut request = Request::Write { steps, label: None };
+        let sent = Time(self.now - 1);
+        let call = self.history.send_for(&mut request, exchanges.to_vec(), sent, Timestamp(0));
+        self.conclude(call, Some(at), committed(None))
+    }
+
+    fn conclude(&mut self, call: usize, commit: Option<u64>, answer: Answer) -> &mut Story {
         if let Some(at) = commit.map(Timestamp) {
             let sent = &self.history.calls[call];
             let attempt = Attempt { birth: at, incarnation: call as u64 };
@@ -190,4 +222,48 @@ fn a_peek_that_misses_an_outcome() {
     story.tell(peek.clone(), None, Answer::NoOutcome);
     assert_eq!(story.tell(buy(Some("a")), Some(20), committed(Some(2))).breaks(), None);
     assert_eq!(story.tell(peek, None, Answer::NoOutcome).breaks(), Some(Promise::FreshReads));
+}
+
+#[test]
+fn a_serial_number_that_is_given_twice() {
+    for (second, expected) in [(2, None), (1, Some(Promise::Serializable))] {
+        let (mut story, replies) = (Story::new(), [1, second].map(Reply::Integer));
+        assert_eq!(story.increments(&replies).batch(&[0, 1], &[1, 1], 20).breaks(), expected);
+    }
+}
+
+#[test]
+fn a_batch_that_does_something_other_than_its_commands() {
+    let broken = Story::new().increments(&[Reply::Integer(1)]).batch(&[0], &[1, 1], 20).breaks();
+    assert_eq!(broken, Some(Promise::Serializable));
+}
+
+#[test]
+fn a_command_that_runs_twice_or_is_said_to_have_been_refused() {
+    let (unknown, refusal) = (Reply::Error("UNKNOWN".into()), Reply::Error("OVERLOADED".into()));
+    let mut story = Story::new();
+    assert_eq!(story.increments(&[unknown]).batch(&[0], &[1], 20).breaks(), None);
+    assert_eq!(nothing_is_unknown(&story.history).unwrap_err().promise, Promise::NoNeedlessUnknown);
+    assert_eq!(story.batch(&[0], &[1], 30).breaks(), Some(Promise::OneOutcome));
+    let broken = Story::new().increments(&[refusal]).batch(&[0], &[1], 20).breaks();
+    assert_eq!(broken, Some(Promise::NoEffect));
+}
+
+#[test]
+fn an_error_that_never_held() {
+    let mut story = Story::new();
+    story.increments(&[Reply::Error("ERR value is not an integer or out of range".into())]);
+    let mut request = Request::Read(Vec::new());
+    story.history.send_for(&mut request, vec![0], Time(3), Timestamp(0));
+    assert_eq!(story.breaks(), Some(Promise::TrueReasons));
+}
+
+#[test]
+fn pipelined_commands_that_change_places() {
+    for (is_unordered, expected) in [(false, Some(Promise::PipelineOrder)), (true, None)] {
+        let mut story = Story::new();
+        story.increments(&[2, 1].map(Reply::Integer)).batch(&[1], &[1], 20).batch(&[0], &[1], 30);
+        story.history.exchanges.iter_mut().for_each(|it| it.is_unordered = is_unordered);
+        assert_eq!(story.breaks(), expected);
+    }
 }

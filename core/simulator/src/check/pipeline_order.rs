@@ -34,9 +34,9 @@ struct Predecessors<'a> {
 }
 
 impl Replay<'_> {
-    pub(super) fn check_connection_order(&self) -> Verdict {
+    pub(super) fn check_pipeline_order(&self) -> Verdict {
         let jumbled = self.calls.iter().position(|call| !call.exchanges.is_sorted());
-        ensure!(jumbled.is_none(), ConnectionOrder, "call {jumbled:?} reorders its statements");
+        ensure!(jumbled.is_none(), PipelineOrder, "call {jumbled:?} reorders its statements");
         let mut connections: HashMap<usize, Predecessors> = HashMap::default();
         for (number, exchange) in self.history.exchanges.iter().enumerate() {
             let Some(effect) = self.effect_of(number, exchange) else { continue };
@@ -44,7 +44,7 @@ impl Replay<'_> {
             for earlier in predecessors.add(&exchange.statement, effect) {
                 ensure!(
                     effect.follows(&earlier),
-                    ConnectionOrder,
+                    PipelineOrder,
                     "{effect:?} was sent after {earlier:?}, and does not follow it"
                 );
             }
