@@ -86,8 +86,16 @@ A transaction with an ID used to be refused on full disks even if it only delete
 ## A log that was kept for a slow follower
 
 A leader kept its log for any follower that was still moving, until its own disk was full: 570 MiB for 6 MB of keys. Cutting at the budget itself would be simplest, but a shard that takes longer to copy
-than the budget takes to write could then never be copied. So the log may exceed its budget by the size of the node's data, beyond which snapshots are cheaper, and by at most half of the disk's room. Past that,
-the disk's requests to trim are urgent and no follower holds them back ([`janitor.rs`](../shell/storage/src/janitor.rs)). The price is that a `--copy-rate` far below the rate of writes can keep a copy from finishing.
+than the budget takes to write could then never be copied. So the disk says how hard it is pressed ([`janitor.rs`](../shell/storage/src/janitor.rs)):
+
+| the log exceeds its budget by | it is kept for |
+|---|---|
+| less than the node's data | any follower that is moving |
+| more, so that snapshots are cheaper | a follower that is taking a snapshot, or whose lag has reached a new low in the last 3 s |
+| more than half of the disk's room | nobody |
+
+**The first version lacked the middle row,** and kept nothing once snapshots were cheaper (commit 2923523). The simulator showed in one seed of 700 what that costs: a snapshot took 14 s, the log was trimmed past it meanwhile,
+and the follower began again, for ever. What matters is not how far behind a follower is, but whether it will arrive.
 
 ## What is left
 

@@ -228,12 +228,25 @@ pub enum Done {
     },
     /// Unasked: the log is over its budget, and would like entries through this index discarded.
     /// The replica does so as far as they are flushed, so the disk should flush too. It holds back
-    /// those that a replica being caught up still needs, unless the request is urgent.
+    /// those that a replica being caught up still needs, as far as the `pressure` allows.
     Trim {
         through: u64,
-        /// The log has outgrown even the allowance for such replicas, and they must take a snapshot.
-        is_urgent: bool,
+        pressure: LogPressure,
     },
+}
+
+/// For which followers a leader may keep entries that its disk would like discarded. Any other that
+/// needs them must take a snapshot.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum LogPressure {
+    /// For any that is making progress.
+    #[default]
+    Low,
+    /// The log is so large that snapshots are cheaper. So only for one that is taking a snapshot, or
+    /// is gaining on the leader: a new snapshot would undo its work, perhaps again and again.
+    High,
+    /// The log is taking the disk's last room. For none.
+    Critical,
 }
 
 /// How a disk's space is used. The figures are estimates, and none bears on safety.

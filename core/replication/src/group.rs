@@ -234,9 +234,9 @@ impl Group {
             Done::Fetched { fetch, entries } => self.fetched(fetch, entries),
             Done::Stored { index } => self.stored(index),
             Done::Flushed { index } => self.applier.flushed = self.applier.flushed.max(index),
-            Done::Trim { through, is_urgent } => {
+            Done::Trim { through, pressure } => {
                 self.writer.trim_wanted = through;
-                self.writer.is_trim_urgent = is_urgent;
+                self.writer.pressure = pressure;
             }
             Done::SnapshotOpened { snapshot, applied } => self.snapshot_opened(snapshot, applied),
             Done::SnapshotRead { snapshot, rows, last } => self.snapshot_read(snapshot, rows, last),

@@ -63,6 +63,8 @@ pub(crate) struct Peer {
     /// When its log or its snapshot last grew, and how long its log was then.
     pub progressed_at: Instant,
     matched: u64,
+    /// The fewest entries that it has lacked since it came back or took a snapshot, and when.
+    pub least_lag: (u64, Instant),
     pub large_appends: LargeAppends,
     round: u64,
     pub snapshot: Option<Outgoing>,
@@ -150,6 +152,7 @@ impl Group {
                     caught_up: false,
                     unfit_at: self.age,
                     progressed_at: self.age,
+                    least_lag: (u64::MAX, self.age),
                     matched: 0,
                     large_appends: LargeAppends::default(),
                     round: 0,

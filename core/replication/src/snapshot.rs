@@ -11,7 +11,7 @@ use std::{mem, time::Duration};
 
 use tallyport_model::{
     Blob, Instant, ReplicaId,
-    disk::{Applied, Discard, Position, Work},
+    disk::{Applied, Discard, LogPressure, Position, Work},
     probe,
     replication::{Body, Health},
     rows::Row,
@@ -26,6 +26,8 @@ use crate::{
 
 /// Chunks that may wait for the engine before the next is pulled.
 const MAX_INGESTING: u64 = 2;
+/// A follower is gaining if its lag has reached a new low within this fraction of the patience.
+const GAINING_DIVISOR: u32 = 3;
 
 /// The leader's side.
 pub(crate) struct Outgoing {
@@ -65,11 +67,21 @@ impl Group {
             let is_needy = peer.health == Health::Empty
                 || progress.next_idx <= log_start.index
                 || peer.health == Health::Full && self.can_leave_behind(peer.id);
-            (peer.id, is_needy, peer.answers)
+            (
+                peer.id,
+                is_needy,
+                peer.answers,
+                self.log().last_index.saturating_sub(progress.matched),
+            )
         });
-        for (id, is_needy, answers) in needs.collect::<Vec<_>>() {
+        for (id, is_needy, answers, lag) in needs.collect::<Vec<_>>() {
             let (age, patience) = (self.age, self.tuning.catch_up_patience);
             let Some(peer) = self.peer_mut(id) else { continue };
+            if peer.snapshot.is_some() || !answers {
+                peer.least_lag = (u64::MAX, age);
+            } else if lag < peer.least_lag.0 {
+                peer.least_lag = (lag, age);
+            }
             match &peer.snapshot {
                 None if is_needy && answers => self.open_snapshot(id),
                 None => {}
@@ -166,8 +178,12 @@ impl Group {
     /// The log after this index is needed by a follower that is making progress.
     pub(crate) fn needed_for_catch_up(&self) -> u64 {
         let start = self.log().start().index;
+        let patience = self.tuning.catch_up_patience;
         let live = self.peers().filter(|(peer, _)| {
-            peer.answers && self.age - peer.progressed_at <= self.tuning.catch_up_patience
+            let is_gaining = self.age - peer.least_lag.1 <= patience / GAINING_DIVISOR;
+            let is_worth_it =
+                self.writer.pressure == LogPressure::Low || is_gaining || peer.snapshot.is_some();
+            peer.answers && self.age - peer.progressed_at <= patience && is_worth_it
         });
         let needs = live.map(|(peer, progress)| match &peer.snapshot {
             Some(view) => view.index,

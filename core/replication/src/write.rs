@@ -8,7 +8,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use tallyport_model::{
     Instant, ReplicaId,
-    disk::{Append, Discard, EntryKind, Position, ReplicaRecord, Standing, Work},
+    disk::{Append, Discard, EntryKind, LogPressure, Position, ReplicaRecord, Standing, Work},
     probe,
     replication::{Body, Message},
 };
@@ -35,8 +35,7 @@ pub(crate) struct Writer {
     held: VecDeque<(u64, Message)>,
     /// How much of the log the disk would like discarded.
     pub trim_wanted: u64,
-    /// Whether that must go even if a follower still needs it.
-    pub is_trim_urgent: bool,
+    pub pressure: LogPressure,
 }
 
 struct Write {
@@ -59,7 +58,7 @@ impl Writer {
             founders: record.founders.clone(),
             held: VecDeque::new(),
             trim_wanted: 0,
-            is_trim_urgent: false,
+            pressure: LogPressure::Low,
         }
     }
 
@@ -186,7 +185,7 @@ impl Group {
     /// Discards what the disk wants gone, as far as the engine has flushed and nobody needs it.
     pub(crate) fn trim(&mut self) {
         let mut through = self.writer.trim_wanted.min(self.applier.flushed);
-        if !self.disk_full && !self.writer.is_trim_urgent {
+        if !self.disk_full && self.writer.pressure != LogPressure::Critical {
             through = through.min(self.needed_for_catch_up());
         }
         let Some(applied) = self.applier.applied else { return };

@@ -8,7 +8,7 @@ use std::{
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 use tallyport_model::{
     GroupId, ReplicaId,
-    disk::{Applied, DiskEvent, Done},
+    disk::{Applied, DiskEvent, Done, LogPressure},
 };
 
 use crate::{Asker, Shared, directory::Witness, error::DiskError};
@@ -122,19 +122,22 @@ impl Janitor<'_> {
         }
         (self.last_stride, self.is_purged) = (Instant::now(), false);
         let gap = span / wishes.len().max(1) as u32;
-        let is_urgent = self.shared.log.size() > self.log_limit();
+        let pressure = self.log_pressure();
         for (turn, (asker, through)) in (0..).zip(wishes) {
-            let trim = asker.answer(Done::Trim { through, is_urgent });
+            let trim = asker.answer(Done::Trim { through, pressure });
             self.trims.push_back((self.last_stride + gap * turn, trim));
         }
         Ok(())
     }
 
-    /// How large the log may grow for the sake of followers that are catching up. Once its excess is
-    /// larger than the data, snapshots are cheaper. Nor may it take much of the room that is left.
-    fn log_limit(&self) -> u64 {
-        let Shared { config, engine, space, .. } = self.shared;
-        config.log_budget + engine.size().min(space.room() / 2)
+    /// Judged by how far the log has outgrown its budget, for followers that are catching up.
+    fn log_pressure(&self) -> LogPressure {
+        let Shared { config, log, engine, space, .. } = self.shared;
+        match log.size().saturating_sub(config.log_budget) {
+            excess if excess > space.room() / 2 => LogPressure::Critical,
+            excess if excess > engine.size() => LogPressure::High,
+            _ => LogPressure::Low,
+        }
     }
 
     fn flush(&self) -> Result<(), DiskError> {

@@ -23,7 +23,7 @@ pub struct Disk {
     log_queue: VecDeque<Work>,
     engine_queue: VecDeque<Work>,
     pub log_stalled: bool,
-    pub is_log_too_large: bool,
+    pub log_pressure: tallyport_model::disk::LogPressure,
     pub engine_stalled: bool,
     pub log_writes: u64,
 }
@@ -53,7 +53,7 @@ impl Disk {
     pub fn flush_and_trim(&mut self) -> [Done; 2] {
         self.flushed = self.engine.clone();
         let index = self.engine.applied.as_ref().map_or(0, |applied| applied.position.index);
-        [Done::Flushed { index }, Done::Trim { through: index, is_urgent: self.is_log_too_large }]
+        [Done::Flushed { index }, Done::Trim { through: index, pressure: self.log_pressure }]
     }
 
     /// Loses all that is not durable, and returns what a restart finds.

@@ -1,6 +1,7 @@
 //! One story each. Node 0 leads when a story begins, and nodes 3 and 4 are blank.
 
 use tallyport_model::{
+    disk::LogPressure,
     disk::Position,
     probe,
     replication::{Body, Health, Message, RecoveryState},
@@ -177,18 +178,51 @@ fn one_snapshot_is_enough_while_the_log_is_written_and_trimmed() {
 }
 
 #[test]
-fn a_log_that_has_grown_too_large_is_kept_for_no_follower() {
+fn a_log_that_takes_the_last_room_is_kept_for_no_follower() {
     let mut rig = rig_in_mid_snapshot();
     rig.nodes[2].disk.engine_stalled = true;
     rig.write(50);
     rig.run(500);
     let committed = rig.report(0).committed;
-    rig.nodes[0].disk.is_log_too_large = true;
+    rig.nodes[0].disk.log_pressure = LogPressure::Critical;
     rig.trim(0);
     rig.run(100);
     assert!(rig.report(0).first_index > committed);
     rig.nodes[2].disk.engine_stalled = false;
     rig.within(5000, |rig| rig.has_everything(2));
+}
+
+#[test]
+fn a_large_log_is_kept_for_a_slow_snapshot_and_for_the_catching_up_after_it() {
+    let mut rig = rig_in_mid_snapshot();
+    probe::take();
+    rig.nodes[0].disk.log_pressure = LogPressure::High;
+    for round in 0..200 {
+        rig.nodes[2].disk.engine_stalled = round < 50;
+        rig.write(1);
+        rig.run(100);
+        rig.trim(0);
+    }
+    rig.within(1000, |rig| rig.has_everything(2));
+    assert!(!reached("snapshot begun"));
+}
+
+#[test]
+fn a_large_log_is_not_kept_for_a_follower_that_is_losing_ground() {
+    for (pressure, is_kept) in [(LogPressure::Low, true), (LogPressure::High, false)] {
+        let mut rig = Rig::new();
+        rig.write(1);
+        rig.run(500);
+        rig.nodes[0].disk.log_pressure = pressure;
+        rig.nodes[2].disk.log_stalled = true;
+        let needed = rig.report(2).last_index + 1;
+        for _ in 0..50 {
+            rig.write(1);
+            rig.run(100);
+            rig.trim(0);
+        }
+        assert_eq!(rig.report(0).first_index <= needed, is_kept);
+    }
 }
 
 #[test]

@@ -395,15 +395,18 @@ impl Disk {
                 && log.entries.len() > self.habits.log_budget
                 && let Some(through) = log.last_index()
             {
-                let is_urgent = log.entries.len() - self.habits.log_budget > CATCH_UP_ENTRIES;
-                let done = Done::Trim { through, is_urgent };
+                let pressure = match log.entries.len() - self.habits.log_budget > CATCH_UP_ENTRIES {
+                    true => tallyport_model::disk::LogPressure::High,
+                    false => tallyport_model::disk::LogPressure::Low,
+                };
+                let done = Done::Trim { through, pressure };
                 events.push(DiskEvent::Replica { group, replica, done });
             }
         }
     }
 }
 
-/// How far a log may outgrow its budget for the sake of a follower that is catching up.
+/// How far a log may outgrow its budget for the sake of a follower that is falling behind.
 const CATCH_UP_ENTRIES: usize = 200;
 
 fn due<T>(queue: &VecDeque<(Time, T)>) -> Time {

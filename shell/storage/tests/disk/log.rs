@@ -89,19 +89,22 @@ fn the_log_stays_within_its_budget_and_every_crash_finds_what_was_promised() {
 fn a_replica_that_holds_its_entries_back_is_told_when_it_no_longer_may() {
     let dir = scratch();
     let mut rig = Rig::open(dir.path());
-    let mut urgencies = Vec::new();
+    let mut pressures = Vec::new();
     for index in 1..=3 * LOG_BUDGET / (32 << 10) {
         rig.append(0, Discard::Nothing, vec![entry(1, index, 32 << 10)]);
         rig.checkpoint(0, index, vec![]);
         // This waits for the thread that decides, which so sees the log as it grows.
         rig.ask(0, Work::Install { applied: applied(index) });
         for event in std::mem::take(&mut rig.unasked) {
-            if let DiskEvent::Replica { done: Done::Trim { is_urgent, .. }, .. } = event {
-                urgencies.push(is_urgent);
+            if let DiskEvent::Replica { done: Done::Trim { pressure, .. }, .. } = event {
+                pressures.push(pressure);
             }
         }
     }
-    assert_eq!((urgencies.first(), urgencies.last()), (Some(&false), Some(&true)));
+    assert_eq!(
+        (pressures.first(), pressures.last()),
+        (Some(&LogPressure::Low), Some(&LogPressure::High))
+    );
 }
 
 /// Recovery's checks must never cry damage over a healthy log, whatever raft-engine has copied
