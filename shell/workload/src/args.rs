@@ -156,6 +156,9 @@ pub struct Options {
     /// such as node-redis shares one connection among all its callers
     #[arg(long, help_heading = "Connections", conflicts_with_all = ["overlap", "resend_after"])]
     pub multiplex: bool,
+    /// With --multiplex: send CLIENT UNORDERED ON first, so that requests for one key overlap too
+    #[arg(long, help_heading = "Connections", requires = "multiplex")]
+    pub unordered: bool,
     /// With --async or --multiplex: connections from each thread to each node
     #[arg(long, help_heading = "Connections", value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub async_connections: u32,

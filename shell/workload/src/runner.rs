@@ -209,6 +209,7 @@ fn describe(cluster: &Cluster, options: &Options, kinds: &[Kind], threads: usize
     parts.push(if options.plain_ids { "plain IDs" } else { "tagged IDs" }.into());
     parts.extend(options.resend_after.map(|ms| format!("resending after {ms} ms of silence")));
     let variants = [
+        (options.unordered, "unordered"),
         (options.even, "even"),
         (options.numbered, "numbered"),
         (options.fee, "fee"),

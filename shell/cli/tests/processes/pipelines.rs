@@ -236,3 +236,14 @@ fn a_stopping_node_serves_a_connection_until_it_closes_it() {
     let mut other = Session::open(cluster.host(1));
     assert_eq!(cmd("GET").arg("k").query(&mut other.0), Ok(served), "all it ran was answered");
 }
+
+#[test]
+fn unordered_connections_sell_each_serial_number_once() {
+    let cluster = Cluster::start(3);
+    succeeds(cluster.workload("load drop --players 500"));
+    let options = "--numbered --fee --multiplex --unordered --rate 1000 --duration 2";
+    let run = Traffic::start(&cluster, &format!("drop {options}")).finish();
+    assert!(run["errors"] == 0 && run["committed"] != 0, "{}", run["first_error"]);
+    let check = succeeds(cluster.workload("check drop"));
+    assert_eq!(check["acknowledged"], run["committed"]);
+}

@@ -35,11 +35,10 @@ use self::large_requests::{Arriving, LargeRequests};
 use self::timing::RequestTimes;
 use crate::{slowlog::SlowLog, socket::Socket};
 
-/// A connection goes to the back of the rotation after this many calls.
-const CALLS_PER_VISIT: usize = 32;
-/// While this many requests are in flight, more replies will soon be ready.
-const WORTH_GATHERING: usize = 8;
-/// For so long after a write, or until they fill a buffer, they are gathered.
+/// A connection goes to the back of the rotation after this many calls. While it has this many in
+/// flight, more replies will soon be ready, and are worth waiting for.
+const BURST: usize = 32;
+/// They are gathered for so long after a write, or until they fill a buffer.
 const GATHER_FOR: Duration = Duration::from_micros(500);
 /// Large requests that are arriving or unanswered may take this fraction of the clients' memory.
 const LARGE_REQUESTS_DIVISOR: usize = 4;
@@ -259,7 +258,7 @@ impl Clients {
         let connection = &mut self.connections[key];
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));
         if let Some(refuses) = shedder
-            && connection.session.shed_async(CALLS_PER_VISIT, refuses) == CALLS_PER_VISIT
+            && connection.session.shed_async(BURST, refuses) == BURST
         {
             self.add_to_rotation(key);
             return None;
@@ -276,7 +275,7 @@ impl Clients {
         }
         if self.connections[key].session.needs_poll() {
             self.connections[key].in_rotation = true;
-            if visit_length < CALLS_PER_VISIT {
+            if visit_length < BURST {
                 self.visit_length = visit_length;
                 self.rotation.push_front(key);
             } else {
@@ -370,7 +369,7 @@ impl Clients {
     fn flush_one(&mut self, key: usize, now: Instant) {
         let Some(connection) = self.connections.get_mut(key) else { return };
         let Connection { socket, session, .. } = connection;
-        let gathers = connection.calls.len() >= WORTH_GATHERING
+        let gathers = connection.calls.len() >= BURST
             && now < connection.write_at
             && (1..BUFFER_BYTES).contains(&session.output().len());
         if !gathers {

@@ -131,9 +131,9 @@ fn more_async_commands_than_run_at_once_are_each_answered_once_and_before_what_f
 fn async_replies_gather_for_a_moment_while_many_more_are_due() {
     let (mut node, mut events) = (Node::new(usize::MAX), Events::with_capacity(16));
     let mut client = node.connect();
-    client.write_all("ASYNC 1 GET k\r\n".repeat(3 * WORTH_GATHERING).as_bytes()).unwrap();
+    client.write_all("ASYNC 1 GET k\r\n".repeat(3 * BURST).as_bytes()).unwrap();
     let mut tickets = Vec::new();
-    while tickets.len() < 3 * WORTH_GATHERING {
+    while tickets.len() < 3 * BURST {
         node.poll.poll(&mut events, None).unwrap();
         events.iter().for_each(|event| node.clients.note(event));
         tickets.extend(std::iter::from_fn(|| Some(node.next_call(Instant(0))?.0)));
@@ -150,7 +150,7 @@ fn async_replies_gather_for_a_moment_while_many_more_are_due() {
     assert!(is_held_after(1, start));
     assert!(!is_held_after(0, later));
     assert!(is_held_after(1, later));
-    assert!(!is_held_after(2 * WORTH_GATHERING, later), "too few are left to wait for");
+    assert!(!is_held_after(2 * BURST, later), "too few are left to wait for");
 }
 
 impl Node {

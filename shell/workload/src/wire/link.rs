@@ -29,6 +29,8 @@ pub struct Destination {
     pub name: String,
     pub tls: Option<ClientTls>,
     pub login: Option<(String, String)>,
+    /// Whether the greeting ends with `CLIENT UNORDERED ON`.
+    pub is_unordered: bool,
 }
 
 /// One copy of a request that was sent. A request that is resent after silence may have several.
@@ -46,6 +48,8 @@ pub struct Link {
     stream: Option<TcpStream>,
     tunnel: Option<Tunnel>,
     greeted: bool,
+    /// How many of the greeting's replies have yet to come.
+    greetings_due: usize,
     /// When it last connected, closed, began to wait or heard a reply.
     stirred: Instant,
     awaiting: VecDeque<Sent>,
@@ -63,6 +67,7 @@ impl Link {
             stream: None,
             tunnel: None,
             greeted: false,
+            greetings_due: 0,
             stirred: now - REDIAL_AFTER,
             awaiting: VecDeque::new(),
             overlapping: Slab::new(),
@@ -110,6 +115,10 @@ impl Link {
                 None => Command::new(&[b"PING"]),
             };
             greeting.write_to(&mut self.output);
+            if to.is_unordered {
+                Command::new(&[b"CLIENT", b"UNORDERED", b"ON"]).write_to(&mut self.output);
+            }
+            self.greetings_due = 1 + usize::from(to.is_unordered);
             (self.stream, self.stirred) = (Some(stream), now);
         } else if self.stream.is_some() && !self.is_idle() && quiet > silence_max {
             return Err(ErrorKind::TimedOut.into());
@@ -180,7 +189,10 @@ impl Link {
             self.stirred = now;
             match self.awaiting.pop_front() {
                 Some(request) => answered(request, reply),
-                None if !self.greeted && reply.error().is_none() => self.greeted = true,
+                None if !self.greeted && reply.error().is_none() => {
+                    self.greetings_due -= 1;
+                    self.greeted = self.greetings_due == 0;
+                }
                 None => {
                     let stub = reply.array_of(2).and_then(|()| reply.integer()).ok();
                     let request = stub.and_then(|stub| self.overlapping.try_remove(stub));

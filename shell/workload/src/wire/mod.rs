@@ -63,7 +63,13 @@ impl Cluster {
         let tls = tls.transpose().context("check --tls-ca, --tls-cert and --tls-key")?;
         let destination = |name: &String| {
             let (tls, login) = (tls.clone(), credentials.login.clone());
-            Ok(Destination { address: resolve(name)?, name: name.clone(), tls, login })
+            Ok(Destination {
+                address: resolve(name)?,
+                name: name.clone(),
+                tls,
+                login,
+                is_unordered: options.unordered,
+            })
         };
         Ok(Cluster {
             destinations: options.host.iter().map(destination).collect::<Result<_>>()?,
