@@ -40,3 +40,10 @@ def test_all_who_waited_for_the_budget_are_served_once_the_cluster_recovers(monk
     client = Client(["127.0.0.1:1"], patience=12)
     refuse_until(client, monkeypatch, time.monotonic() + 1)
     assert all(call.result() == b"served" for call in call_together(client))
+
+
+def test_a_node_that_serves_nobody_is_left_for_one_that_does(monkeypatch):
+    client = Client(["127.0.0.1:1", "127.0.0.1:2"])
+    refuse_until(client, monkeypatch, float("inf"))
+    monkeypatch.setattr(client._nodes[1], "execute_command", lambda *_: b"served")
+    assert client.insist("GET", "key") == b"served" and client.host == "127.0.0.1:2"

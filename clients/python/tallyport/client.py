@@ -9,10 +9,12 @@ import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
+from .failover import NodeSelector
 from .retry import RetryBudget, pauses
 from .transaction import Outcome, Transaction, Value
 
 NOT_FINAL = ("UNAVAILABLE", "OVERLOADED", "UNKNOWN")
+UNREACHABLE = (redis.ConnectionError, redis.TimeoutError)
 LOCKED_OUT = (redis.AuthenticationError, redis.exceptions.NoPermissionError)
 DEFAULTS = {
     "socket_connect_timeout": 1,
@@ -37,19 +39,25 @@ class Client:
     """
 
     def __init__(self, hosts: Iterable[str], patience: float = 30, retry_budget: RetryBudget | None = None, **options):
-        addresses = [host.rpartition(":") for host in hosts]
+        self._hosts = list(hosts)
+        addresses = [host.rpartition(":") for host in self._hosts]
         if not addresses or not all(host and port.isdigit() for host, _, port in addresses):
             raise ValueError('hosts is a list of at least one "HOST:PORT"')
         options = DEFAULTS | options
         self._nodes = [redis.Redis(host.strip("[]"), int(port), **options) for host, _, port in addresses]
-        self._current = 0
+        self._selector = NodeSelector(len(self._nodes))
         self._patience = patience
         self._retry_budget = retry_budget or RetryBudget()
 
     @property
+    def host(self) -> str:
+        """The node in use, to which first copies go."""
+        return self._hosts[self._selector.preferred]
+
+    @property
     def redis(self) -> redis.Redis:
         """redis-py's client for the node in use, for any other command. It never resends."""
-        return self._nodes[self._current]
+        return self._nodes[self._selector.preferred]
 
     def run(self, transaction: Transaction) -> Outcome:
         """Runs a transaction exactly once, however often it has to be sent."""
@@ -67,11 +75,12 @@ class Client:
     def insist(self, *command: Value):
         """Sends a command that is harmless to repeat, such as a read, until its answer is final."""
         deadline, backoff = time.monotonic() + self._patience, pauses()
-        resent = False
+        node, first_failed_at = self._selector.preferred, None
         while True:
-            current = self._current
+            resent = first_failed_at is not None
             try:
-                reply = self._nodes[current].execute_command(*command)
+                reply = self._nodes[node].execute_command(*command)
+                self._selector.note_served(node, first_failed_at)
                 self._retry_budget.deposit(resent)
                 return reply
             except redis.RedisError as error:
@@ -81,10 +90,13 @@ class Client:
                 if is_final(error):
                     self._retry_budget.deposit(resent)
                     raise
-                resent = True
-                self._current = (current + 1) % len(self._nodes)
+                if not resent:
+                    first_failed_at = time.monotonic()
+                if isinstance(error, UNREACHABLE):
+                    self._selector.note_unreachable(node)
                 if not self._wait_to_resend(backoff, deadline):
                     raise Unsettled(f"no final answer to {command[0]}: {error}") from error
+                node = self._selector.after(node)
 
     def _wait_to_resend(self, backoff: Iterator[float], deadline: float) -> bool:
         """Backs off until the budget allows a resend. Says whether that was before the deadline."""
@@ -109,5 +121,4 @@ def is_final(error: redis.RedisError) -> bool:
     # redis-py counts a wrong password as a connection error.
     if isinstance(error, redis.AuthenticationError):
         return True
-    lost = isinstance(error, (redis.ConnectionError, redis.TimeoutError))
-    return not lost and not str(error).startswith(NOT_FINAL)
+    return not isinstance(error, UNREACHABLE) and not str(error).startswith(NOT_FINAL)

@@ -1,0 +1,43 @@
+"""Which node a request goes to."""
+
+from __future__ import annotations
+
+import threading
+import time
+
+# A node that has failed to answer is skipped for this many seconds, unless all the others have too.
+SKIP_SECONDS = 5
+
+
+class NodeSelector:
+    """Chooses among nodes by their numbers, for all the threads of a client.
+
+    First copies go to the preferred node. A request that is refused there tries the others by
+    itself, since the fault usually lies with one of its shards. The preferred node changes only on
+    evidence against that node: it did not answer, or it serves nobody while another node does.
+    """
+
+    def __init__(self, count: int):
+        self.preferred = 0
+        self._lock = threading.Lock()
+        self._served_at = [float("-inf")] * count
+        self._skip_until = [float("-inf")] * count
+
+    def after(self, node: int) -> int:
+        """The node to try when this one has failed a request."""
+        count, now = len(self._skip_until), time.monotonic()
+        others = [(node + step) % count for step in range(1, count + 1)]
+        return next((other for other in others if self._skip_until[other] <= now), others[0])
+
+    def note_unreachable(self, node: int) -> None:
+        with self._lock:
+            self._skip_until[node] = time.monotonic() + SKIP_SECONDS
+            if node == self.preferred:
+                self.preferred = self.after(node)
+
+    def note_served(self, node: int, first_failed_at: float | None) -> None:
+        """Notes a success. `first_failed_at` is when the request first failed, if it ever did."""
+        with self._lock:
+            self._served_at[node] = time.monotonic()
+            if first_failed_at is not None and self._served_at[self.preferred] < first_failed_at:
+                self.preferred = node
