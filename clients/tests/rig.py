@@ -1,6 +1,7 @@
 """A real cluster, and a proxy that loses a reply. Waits are long, and end as soon as they can."""
 
 import fcntl
+import json
 import os
 import re
 import shlex
@@ -20,7 +21,8 @@ import redis
 PATIENCE = 120
 BINARY, BUILT = os.environ["BINARY"], os.environ["BUILT"]
 # Below the range that outgoing connections draw from, so that none is taken while its node is down.
-PORTS = range(24400, 24500, 10)
+FIRST_PORT = int(os.environ.get("FIRST_PORT", 24400))
+PORTS = range(FIRST_PORT, FIRST_PORT + 100, 10)
 
 
 def eventually(attempt):
@@ -36,6 +38,14 @@ def is_open(port):
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
+def is_running(pid):
+    """`tallyport dev` collects the exit status of its nodes, so their numbers do not linger."""
+    with suppress(ProcessLookupError):
+        os.kill(pid, 0)
+        return True
+    return False
+
+
 def claim_ports(stack):
     """The first of ten ports that no other test will use until `stack` closes."""
 
@@ -49,23 +59,24 @@ def claim_ports(stack):
 
 
 class Cluster(ExitStack):
-    """Three nodes, started by `tallyport dev`."""
+    """Up to five nodes, started by `tallyport dev`."""
 
-    def __init__(self, secure=False):
+    def __init__(self, secure=False, nodes=3, shards=None):
         super().__init__()
         first = claim_ports(self)
-        self.ports = [first, first + 1, first + 2]
+        self.ports = list(range(first, first + nodes))
         self.hosts = [f"127.0.0.1:{port}" for port in self.ports]
         self.dir = self.enter_context(tempfile.TemporaryDirectory(prefix="tallyport-test."))
-        options = f"--port {first} --http-port {first + 5} --threads 2 --memory 256MiB".split()
+        options = f"--nodes {nodes} --port {first} --http-port {first + 5} --threads 2 --memory 256MiB".split()
         options += ["--secure"] if secure else []
+        options += ["--shards", str(shards)] if shards else []
         dev = self.start([BINARY, "dev", "--dir", self.dir, *options], stdout=subprocess.PIPE, text=True)
-        lines = [dev.stdout.readline() for _ in range(4)]
-        nodes = [re.match(r"node \d pid (\d+) at \S+ restart: (.*)", line) for line in lines[:3]]
-        self.pids = [int(node[1]) for node in nodes]
-        self.commands = [shlex.split(node[2]) for node in nodes]
+        *lines, ready = [dev.stdout.readline() for _ in range(nodes + 1)]
+        started = [re.match(r"node \d pid (\d+) at \S+ restart: (.*)", line) for line in lines]
+        self.pids = [int(node[1]) for node in started]
+        self.commands = [shlex.split(node[2]) for node in started]
         self.consoles = [f"{'https' if secure else 'http'}://127.0.0.1:{port + 5}/" for port in self.ports]
-        assert lines[3].startswith("ready") and self.consoles[0] in lines[3]
+        assert ready.startswith("ready") and self.consoles[0] in ready
         self.redis = self.enter_context(redis.Redis("127.0.0.1", first, decode_responses=True))
 
     def start(self, command, **options):
@@ -77,6 +88,16 @@ class Cluster(ExitStack):
     def kill(self, node):
         os.kill(self.pids[node], signal.SIGKILL)
         eventually(lambda: not is_open(self.ports[node]))
+
+    def restart(self, node):
+        """Restarts a node that has been told to stop, or has been killed."""
+        eventually(lambda: not is_running(self.pids[node]))
+        self.pids[node] = self.start(self.commands[node], stderr=subprocess.DEVNULL).pid
+        eventually(lambda: is_open(self.ports[node]))
+
+    def is_healthy(self):
+        status = subprocess.run([BINARY, "status", "--json", "--host", self.hosts[0]], capture_output=True)
+        return bool(status.stdout) and json.loads(status.stdout)["healthy"]
 
     def get(self, path, node=0):
         try:

@@ -1,0 +1,154 @@
+// Talks to whichever node answers. A command is sent again only if that is harmless.
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { ErrorReply } from "@redis/client";
+
+import { Connection, ConnectionError, isLockedOut } from "./connection.js";
+import type { Address, ConnectionOptions } from "./connection.js";
+import { NodeSelector } from "./failover.js";
+import { pausesMs, RetryBudget } from "./retry.js";
+import { toArgument, toOutcome } from "./transaction.js";
+import type { Key, Outcome, Transaction, Value } from "./transaction.js";
+
+const NOT_FINAL = /^(UNAVAILABLE|OVERLOADED|UNKNOWN)\b/;
+/** These would change the connection for all its callers, or give one caller another's reply. */
+const UNSHAREABLE = /^(ASYNC|AUTH|CLIENT|DISCARD|EXEC|HELLO|MULTI|QUIT|RESET|SNAPSHOT|TXID|(UN)?WATCH)$/i;
+
+export interface ClientOptions extends ConnectionOptions {
+  /** How long to go on resending a request. The default is 30,000. */
+  patienceMs?: number;
+  /** Pass one budget to several clients to limit their resends together. */
+  retryBudget?: RetryBudget;
+}
+
+/**
+ * No final answer came in time, so a transaction may or may not have committed. Run the same
+ * transaction again, or ask for its outcome. `cause` is the last failure.
+ */
+export class UnsettledError extends Error {
+  override name = "UnsettledError";
+
+  constructor(command: Key, cause: Error) {
+    super(`no final answer to ${command}: ${cause.message}`, { cause });
+  }
+}
+
+/**
+ * A client for one cluster, which all of a process's callers share. It connects when it is first
+ * used. Calls that are under way together may take effect in either order.
+ */
+export class Client {
+  readonly #hosts: readonly string[];
+  readonly #addresses: Address[];
+  readonly #options: ClientOptions;
+  readonly #connections: (Connection | undefined)[] = [];
+  readonly #selector: NodeSelector;
+  readonly #retryBudget: RetryBudget;
+  readonly #calls = new Set<Promise<unknown>>();
+  #isClosed = false;
+
+  /** `hosts` are the "HOST:PORT" client addresses of any of the nodes, and are tried in order. */
+  constructor(hosts: readonly string[], options: ClientOptions = {}) {
+    if (hosts.length === 0) throw new TypeError('hosts needs at least one "HOST:PORT"');
+    this.#hosts = [...hosts];
+    this.#addresses = hosts.map(parseAddress);
+    this.#options = options;
+    this.#selector = new NodeSelector(hosts.length);
+    this.#retryBudget = options.retryBudget ?? new RetryBudget();
+  }
+
+  /** The node in use, to which first copies go. */
+  get host(): string {
+    return this.#hosts[this.#selector.preferred];
+  }
+
+  /** Runs a transaction exactly once, however often it has to be sent. An abort is not an error. */
+  async run(transaction: Transaction): Promise<Outcome> {
+    return toOutcome(await this.#call(transaction.command()));
+  }
+
+  /** The final outcome of an ID. One that has none yet is fenced, and can then never commit. */
+  async outcome(id: string): Promise<Outcome> {
+    return toOutcome(await this.insist("OUTCOME", id));
+  }
+
+  /** The outcome of an ID if it has one. It fences nothing, so after `null` it may yet commit. */
+  async peek(id: string): Promise<Outcome | null> {
+    const reply = await this.insist("PEEK", id);
+    return reply === null ? null : toOutcome(reply);
+  }
+
+  /** Sends a command that is harmless to repeat, such as a read, until its answer is final. */
+  async insist<Reply = unknown>(name: string, ...args: Value[]): Promise<Reply> {
+    if (UNSHAREABLE.test(name)) throw new TypeError(`${name} needs a connection of its own`);
+    return (await this.#call([name, ...args].map(toArgument))) as Reply;
+  }
+
+  /** Takes no further calls, waits for those that are under way, and closes the connections. */
+  async close(): Promise<void> {
+    this.#isClosed = true;
+    await Promise.allSettled(this.#calls);
+    this.#connections.forEach((connection) => connection?.close("the client was closed"));
+  }
+
+  async #call(command: Key[]): Promise<unknown> {
+    if (this.#isClosed) throw new Error("the client is closed");
+    const call = this.#sendUntilFinal(command);
+    this.#calls.add(call);
+    try {
+      return await call;
+    } finally {
+      this.#calls.delete(call);
+    }
+  }
+
+  async #sendUntilFinal(command: Key[]): Promise<unknown> {
+    const deadline = performance.now() + (this.#options.patienceMs ?? 30_000);
+    const backoff = pausesMs();
+    let firstFailedAt: number | undefined;
+    for (let node = this.#selector.preferred; ; node = this.#selector.after(node)) {
+      const wasResent = firstFailedAt !== undefined;
+      try {
+        const reply = await this.#connectionTo(node).send(command);
+        this.#selector.noteServed(node, firstFailedAt);
+        this.#retryBudget.deposit(wasResent);
+        return reply;
+      } catch (thrown) {
+        const error = thrown as Error;
+        // Being locked out says nothing of a copy that went out before.
+        if (wasResent && isLockedOut(error)) throw new UnsettledError(command[0], error);
+        if (error instanceof ConnectionError) {
+          this.#selector.noteUnreachable(node);
+        } else if (!(error instanceof ErrorReply && NOT_FINAL.test(error.message))) {
+          this.#retryBudget.deposit(wasResent);
+          throw error;
+        }
+        firstFailedAt ??= performance.now();
+        if (!(await this.#waitToResend(backoff, deadline))) throw new UnsettledError(command[0], error);
+      }
+    }
+  }
+
+  /** Backs off until the budget allows a resend. Says whether that was before the deadline. */
+  async #waitToResend(backoff: Iterator<number, never>, deadline: number): Promise<boolean> {
+    do {
+      const pause = backoff.next().value;
+      if (performance.now() + pause > deadline) return false;
+      await sleep(pause);
+    } while (!this.#retryBudget.withdraw());
+    return true;
+  }
+
+  #connectionTo(node: number): Connection {
+    const known = this.#connections[node];
+    if (known && !known.isClosed) return known;
+    return (this.#connections[node] = new Connection(this.#addresses[node], this.#options));
+  }
+}
+
+function parseAddress(address: string): Address {
+  const [, host, port] = /^\[?(.+?)\]?:(\d{1,5})$/.exec(address) ?? [];
+  if (!host) throw new TypeError(`"${address}" is not a "HOST:PORT"`);
+  return { host, port: Number(port) };
+}

@@ -1,0 +1,137 @@
+// Builds a TXN command and reads its final reply.
+
+import { v7 as uuidv7 } from "uuid";
+
+const MAX_ID_BYTES = 128;
+const COMPARISONS = { "==": "EQ", "!=": "NE", "<": "LT", "<=": "LE", ">": "GT", ">=": "GE" };
+
+/** A key or a field. It is also the form in which node-redis takes any argument. */
+export type Key = string | Buffer;
+/** The server counts in 64 bits. Use a `bigint` for anything beyond 2^53. */
+export type Integer = number | bigint;
+export type Value = Key | Integer;
+
+/**
+ * A test of a key or a field. `==` and `!=` compare bytes, and a missing value equals nothing.
+ * The others compare integers, and to them a missing value is 0.
+ */
+export type Guard =
+  | [test: "exists" | "absent"]
+  | [test: "==" | "!=", value: Value]
+  | [test: "<" | "<=" | ">" | ">=", value: Integer];
+
+export type AbortReason =
+  "guard" | "overflow" | "notinteger" | "wrongtype" | "toolarge" | "watch" | "error" | "fenced";
+
+/**
+ * How a transaction ended. It is durable, and the same for ever from any node.
+ *
+ * If it committed, `values` has one for each read clause, decoded as UTF-8. If not, none of it
+ * happened or ever will: `clause` counts from 1 to a clause at fault, or is 0.
+ */
+export type Outcome =
+  | { committed: true; values: (string | null)[] }
+  | { committed: false; reason: AbortReason; clause: number };
+
+/**
+ * One transaction under one ID. Clauses run in the order in which they are added.
+ *
+ * `new Transaction("order-17")` uses an ID of your own, and `Transaction.near(key)` makes one. Store
+ * `id` before running it, to be able to ask for its outcome after a crash. Each method returns a
+ * new transaction, so one that has been sent cannot change.
+ */
+export class Transaction {
+  #clauses: readonly Key[] = [];
+
+  constructor(readonly id: string) {}
+
+  /**
+   * A fresh ID that lives beside `key`, so that it involves no further shard. It ends in a UUIDv7,
+   * which lets an operator retire its outcome one day.
+   */
+  static near(key: string): Transaction {
+    const unique = uuidv7();
+    const tagged = `{${hashTag(key)}}${unique}`;
+    return new Transaction(Buffer.byteLength(tagged) <= MAX_ID_BYTES ? tagged : unique);
+  }
+
+  /** The command itself, for sending through any Redis connection. */
+  command(): Key[] {
+    return ["TXN", this.id, ...this.#clauses];
+  }
+
+  /** Aborts the transaction unless the key passes the test. */
+  require(key: Key, ...guard: Guard): Transaction {
+    return this.#with("IF", key, ...guardWords(guard));
+  }
+
+  /** Aborts the transaction unless the hash's field passes the test. */
+  requireField(key: Key, field: Key, ...guard: Guard): Transaction {
+    return this.#with("HIF", key, field, ...guardWords(guard));
+  }
+
+  set(key: Key, value: Value): Transaction {
+    return this.#with("SET", key, value);
+  }
+
+  delete(key: Key): Transaction {
+    return this.#with("DEL", key);
+  }
+
+  /** Adds to a counter, and returns nothing. Follow it with `get` to learn the result. */
+  add(key: Key, amount: Integer): Transaction {
+    return this.#with("ADD", key, amount);
+  }
+
+  get(key: Key): Transaction {
+    return this.#with("GET", key);
+  }
+
+  hset(key: Key, field: Key, value: Value): Transaction {
+    return this.#with("HSET", key, field, value);
+  }
+
+  hdel(key: Key, field: Key): Transaction {
+    return this.#with("HDEL", key, field);
+  }
+
+  hadd(key: Key, field: Key, amount: Integer): Transaction {
+    return this.#with("HADD", key, field, amount);
+  }
+
+  hget(key: Key, field: Key): Transaction {
+    return this.#with("HGET", key, field);
+  }
+
+  #with(...clause: Value[]): Transaction {
+    const longer = new Transaction(this.id);
+    longer.#clauses = [...this.#clauses, ...clause.map(toArgument)];
+    return longer;
+  }
+}
+
+/** Refuses a number that may have been rounded, and copies a buffer so that a resend is the same. */
+export function toArgument(value: Value): Key {
+  if (typeof value === "string") return value;
+  if (Buffer.isBuffer(value)) return Buffer.from(value);
+  if (typeof value === "bigint" || Number.isSafeInteger(value)) return value.toString();
+  throw new TypeError(`${value} is not a string, a Buffer, a bigint or a safe integer`);
+}
+
+export function toOutcome(reply: unknown): Outcome {
+  const [ending, detail, clause] = Array.isArray(reply) ? reply : [];
+  if (ending === "committed") return { committed: true, values: detail };
+  if (ending === "aborted") return { committed: false, reason: detail, clause };
+  throw new TypeError(`not an outcome: ${reply}`);
+}
+
+function guardWords([test, value]: Guard): Value[] {
+  if (test === "exists" || test === "absent") return [test.toUpperCase()];
+  if (test in COMPARISONS && value !== undefined) return [COMPARISONS[test], value];
+  throw new TypeError('a test is "exists", "absent", or one of == != < <= > >= with a value');
+}
+
+/** The part of a key that decides where it lives, by Redis Cluster's rule. */
+function hashTag(key: string): string {
+  return /^[^{]*\{([^}]+)\}/.exec(key)?.[1] ?? key;
+}
