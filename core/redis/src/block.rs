@@ -27,6 +27,9 @@ pub struct Block {
     pub open: bool,
     /// A command was refused, so `EXEC` will be.
     pub spoiled: bool,
+    /// A command was dropped for want of memory. `EXEC` then answers `OVERLOADED`, because
+    /// `EXECABORT` would read as final.
+    pub lacked_memory: bool,
     /// A `WATCH` failed, so nobody can say that its keys are unchanged.
     pub watch_failed: bool,
     /// The watches, and then the commands.

@@ -1,8 +1,8 @@
 //! One connection: bytes in, bytes out, and replies in the order of their commands.
 //!
 //! Commands are compiled ahead into the [`Pipeline`], which decides which of them may be in flight
-//! at once. A command that the pipeline cannot take runs with nothing else in flight. A client that wants its replies in any order says so with
-//! [`ASYNC`](crate::commands::overlap).
+//! at once. A command that the pipeline cannot take runs with nothing else in flight. A client that
+//! wants its replies in any order says so with [`ASYNC`](crate::commands::overlap).
 
 use std::{net::SocketAddr, sync::Arc};
 
@@ -198,7 +198,11 @@ impl Session {
     fn run_next(&mut self) -> Option<()> {
         let (client, is_behind_others) = (&mut self.client, !self.pipeline.is_empty());
         let (frame, unsent) = (self.parser.peek()?, client.replies.unsent().len());
-        let is_async = matches!(frame, Frame::Command(words) if is(&words[0], "async"));
+        let is_async = match frame {
+            Frame::Command(words) => is(&words[0], "async"),
+            Frame::Oversized { name, number: Some(_), limit: Limit::Memory } => is(name, "async"),
+            _ => false,
+        };
         if client.overlap.holds_back(is_async) {
             return None;
         }
@@ -218,7 +222,16 @@ impl Session {
                 }
             }
             _ if is_behind_others => return None,
-            Frame::Oversized { name, limit } => refuse(client, name, limit.into()),
+            Frame::Oversized { number: Some(number), limit, .. }
+                if is_async && !client.block.open =>
+            {
+                overlap::refuse(client, number, limit.into());
+            }
+            Frame::Oversized { limit: Limit::Memory, .. } if client.block.open => {
+                client.block.lacked_memory = true;
+                client.replies.error(Error::from(Limit::Memory));
+            }
+            Frame::Oversized { name, limit, .. } => refuse(client, name, limit.into()),
             Frame::Broken(why) => {
                 client.replies.error(format!("ERR Protocol error: {why}"));
                 client.closing = true;
@@ -356,14 +369,20 @@ impl Session {
     }
 
     /// Answers the arriving large command `OVERLOADED` without keeping it, and says whether it could.
-    /// In a block that error would read as a final abort, and for `ASYNC` it would lack its number.
+    /// It cannot while the reply would have to wait for those of earlier commands.
     pub fn shed_large_command(&mut self) -> bool {
-        let can = !self.client.block.open && !self.is_waiting() && !is(self.parser.name(), "async");
+        let can =
+            !self.is_waiting() || self.client.overlap.len() > 0 && is(self.parser.name(), "async");
         if can {
             self.parser.refuse(Limit::Memory);
             self.needs_poll = true;
         }
         can
+    }
+
+    /// Whether the open block has lost a command to [`Session::shed_large_command`].
+    pub fn is_block_refused(&self) -> bool {
+        self.client.block.lacked_memory
     }
 
     /// Whether any command has been run or queued, and has yet to be answered.

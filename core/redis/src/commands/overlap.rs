@@ -11,7 +11,7 @@ use super::{Keys, Run, resolve, txn};
 use crate::{
     Call, Response,
     client::{Awaited, Client},
-    error::Result,
+    error::{Error, Result},
     inquiry::DEFERRED,
     outcome::OVERLOADED,
     plan::Plan,
@@ -29,12 +29,15 @@ pub fn begin(client: &mut Client, arguments: Arguments) -> Result {
             let place = client.overlap.unanswered.insert((number, awaited));
             client.overlap.uncollected = Some((place, request));
         }
-        Err(error) => {
-            head_reply(client, number);
-            client.replies.error(if error == DEFERRED { UNFIT.into() } else { error });
-        }
+        Err(error) => refuse(client, number, if error == DEFERRED { UNFIT.into() } else { error }),
     }
     Ok(())
+}
+
+/// Answers the `ASYNC` command that has this number with an error.
+pub fn refuse(client: &mut Client, number: i64, error: Error) {
+    head_reply(client, number);
+    client.replies.error(error);
 }
 
 /// Answers `OVERLOADED` if the node would, without the cost of compiling the command. `arguments`

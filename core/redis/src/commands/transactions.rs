@@ -13,7 +13,7 @@ use crate::{
     block::Block,
     client::{Awaited, Client},
     errand::Errand,
-    error::Result,
+    error::{Limit, Result},
     plan::{Plan, transaction_id},
     resp::Arguments,
     shape::Shape,
@@ -77,6 +77,9 @@ fn exec(client: &mut Client, _: Arguments) -> Result {
         return Err("ERR EXEC without MULTI".into());
     }
     let mut block = mem::take(&mut client.block);
+    if block.lacked_memory {
+        return Err(Limit::Memory.into());
+    }
     if block.spoiled {
         return Err("EXECABORT Transaction discarded because of previous errors.".into());
     }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use tallyport_model::Blob;
 
-use super::{Arguments, Size, inline};
+use super::{Arguments, Size, inline, integer};
 use crate::{
     error::Limit,
     limits::{
@@ -23,8 +23,9 @@ const MAX_DIGITS: usize = 9;
 pub enum Frame<'a> {
     /// A name and its arguments.
     Command(Arguments<'a>),
-    /// A well-formed command that broke a limit. Only its name was kept.
-    Oversized { name: &'a [u8], limit: Limit },
+    /// A well-formed command that broke a limit. Only its name was kept, and its first argument if
+    /// that is an integer, as the number of an `ASYNC` command is.
+    Oversized { name: &'a [u8], number: Option<i64>, limit: Limit },
     /// Not RESP. Nothing after it can be trusted.
     Broken(&'static str),
 }
@@ -60,7 +61,7 @@ pub struct Parser {
     /// The arguments so far: relative to `start`, or for an inline command within `words`.
     spans: Vec<Range<usize>>,
     words: Vec<u8>,
-    oversized: Option<(Blob, Limit)>,
+    oversized: Option<(Blob, Option<i64>, Limit)>,
     starved: bool,
     /// The bytes of the large commands that were consumed since this was last taken.
     large_bytes: usize,
@@ -133,7 +134,11 @@ impl Parser {
 
     /// The name of the unfinished command, or nothing if not even that is here.
     pub fn name(&self) -> &[u8] {
-        &self.buffer[self.start..][self.spans.first().cloned().unwrap_or_default()]
+        self.word(0)
+    }
+
+    fn word(&self, index: usize) -> &[u8] {
+        &self.buffer[self.start..][self.spans.get(index).cloned().unwrap_or_default()]
     }
 
     /// Whether nothing more can be parsed without more bytes.
@@ -153,8 +158,8 @@ impl Parser {
     }
 
     fn frame(&self, inline: bool) -> Frame<'_> {
-        if let Some((name, limit)) = &self.oversized {
-            return Frame::Oversized { name, limit: *limit };
+        if let Some((name, number, limit)) = &self.oversized {
+            return Frame::Oversized { name, number: *number, limit: *limit };
         }
         let bytes = if inline { &self.words } else { &self.buffer[self.start..self.cursor] };
         Frame::Command(Arguments { bytes, spans: &self.spans })
@@ -248,7 +253,7 @@ impl Parser {
 
     /// Drops the unfinished command, and the rest of it as it arrives.
     pub fn refuse(&mut self, limit: Limit) {
-        self.oversized = Some((Blob::new(self.name()), limit));
+        self.oversized = Some((Blob::new(self.name()), integer(self.word(1)).ok(), limit));
         self.spans.clear();
     }
 

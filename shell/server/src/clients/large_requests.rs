@@ -82,13 +82,14 @@ impl Clients {
             // One request at a time always goes ahead, however large, and whoever else has stalled.
             arriving.may_read = taken < large.budget || !any_active;
             let mut stays = true;
+            // The commands of a block that is refused already would otherwise each wait in turn.
+            let has_timed_out = now - arriving.waiting_since >= WAIT_TIMEOUT
+                || connection.session.is_block_refused();
             if arriving.may_read {
                 let is_active = is_readable || now - arriving.received.1 < SENDER_TIMEOUT;
                 taken += received + if is_active { missing.max(BUFFER_BYTES) } else { 0 };
                 (arriving.waiting_since, any_active) = (now, any_active || is_active);
-            } else if now - arriving.waiting_since >= WAIT_TIMEOUT
-                && connection.session.shed_large_command()
-            {
+            } else if has_timed_out && connection.session.shed_large_command() {
                 (connection.arriving, stays) = (None, false);
             } else {
                 large.recheck_at = Some(now + SENDER_TIMEOUT / 4);

@@ -228,9 +228,15 @@ impl Clients {
     }
 
     pub fn note(&mut self, event: &Event) {
-        if let Some(connection) = self.connections.get_mut(event.token().0) {
-            connection.socket.note(event);
-            self.add_to_rotation(event.token().0);
+        let key = event.token().0;
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        connection.socket.note(event);
+        // The end of the input does not show that a client has gone, since it may still be reading.
+        // One that has gone resets the connection at the first reply, and nothing more is run for it.
+        if event.is_error() || event.is_write_closed() {
+            self.close(key);
+        } else {
+            self.add_to_rotation(key);
         }
     }
 

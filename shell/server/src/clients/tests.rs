@@ -242,6 +242,54 @@ fn a_large_request_that_waits_too_long_is_refused_and_its_connection_goes_on() {
     assert!(replies.starts_with("-OVERLOADED") && replies.ends_with("\r\n+PONG\r\n"), "{replies}");
 }
 
+/// The replies to a client whose large commands find no memory. Its `GET`s are answered last.
+fn replies_without_memory(commands: String) -> String {
+    let mut node = Node::new(CLIENT_MEMORY);
+    let _first = converse(node.connect(), large_set());
+    node.await_call(Instant(0));
+    let (client, mut calls) = (converse(node.connect(), commands), Vec::new());
+    for second in (0..2000).take_while(|_| !client.is_finished()) {
+        calls.extend(node.turn(Instant(0) + Duration::from_secs(second)));
+        if node.clients.connections.get(1).is_some_and(|it| it.ended) {
+            calls
+                .drain(..)
+                .for_each(|it| node.clients.respond(it, Response::Answer(Answer::Unavailable)));
+        }
+    }
+    assert!(client.is_finished(), "a command is still waiting in its socket");
+    let replies = client.join().unwrap();
+    replies.lines().map(|line| line.split(' ').next().unwrap()).collect::<Vec<_>>().join(" ")
+}
+
+#[test]
+fn a_block_whose_large_command_waits_too_long_is_refused_but_not_aborted() {
+    let commands = format!("MULTI\r\nTXID a\r\n{}DEL b\r\nEXEC\r\nMULTI\r\nEXEC\r\n", large_set());
+    let expected = "+OK +QUEUED -OVERLOADED +QUEUED -OVERLOADED +OK *0";
+    assert_eq!(replies_without_memory(commands), expected);
+}
+
+#[test]
+fn a_large_async_command_that_waits_too_long_is_refused_by_its_number() {
+    let large = large_set().replacen("*3", "*5\r\n$5\r\nASYNC\r\n$1\r\n2", 1);
+    let replies = replies_without_memory(format!("ASYNC 1 GET k\r\n{large}"));
+    assert_eq!(replies, "*2 :2 -OVERLOADED *2 :1 -UNAVAILABLE");
+}
+
+#[test]
+fn nothing_more_is_run_for_a_client_once_its_connection_is_reset() {
+    let mut node = Node::new(usize::MAX);
+    let mut client = node.connect();
+    client.write_all("TXN a DEL k\r\n".repeat(100).as_bytes()).unwrap();
+    let first = node.await_call(Instant(0));
+    drop(client);
+    node.clients.respond(first, Response::Answer(Answer::Unknown));
+    let second = node.await_call(Instant(0));
+    let is_closed = |_| node.turn(Instant(0)).is_empty() && node.clients.connections.is_empty();
+    assert!((0..2000).any(is_closed), "the reset was not noticed");
+    node.clients.respond(second, Response::Answer(Answer::Unknown));
+    assert!(node.turn(Instant(0)).is_empty());
+}
+
 #[test]
 fn connections_that_have_not_logged_in_are_closed_before_a_user_with_a_large_request() {
     let mut node = Node::new(CLIENT_MEMORY);
