@@ -120,13 +120,7 @@ impl Pipeline {
     fn next_batch_len(&self, is_write: bool) -> usize {
         let width = if is_write { self.batching.write_width } else { self.batching.read_width };
         let (mut count, mut steps, mut bytes, mut comparisons) = (1, 0, 0, 0);
-        let slot_of = |step: &Step| tallyport_model::Slot::of(&step.key);
-        let home = self.plain_entries().next().and_then(|it| it.steps().first()).map(slot_of);
         for (entry, length) in self.plain_entries().take(width).zip(1..) {
-            // Keys in one slot fail together, so no shard's loss can hold another's keys.
-            if is_write && entry.steps().iter().any(|step| Some(slot_of(step)) != home) {
-                break;
-            }
             steps += entry.steps().len();
             bytes += entry.source.bytes;
             comparisons += entry.comparisons();
