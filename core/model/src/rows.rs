@@ -137,7 +137,8 @@ pub struct Range {
     /// The answer ends with the row that makes it [full](Range::is_full).
     pub limit: usize,
     /// Whether to leave out each row whose name extends that of the row returned before it, as a
-    /// hash's fields extend its head.
+    /// hash's fields extend its head. An engine may also leave out fields whose head comes before
+    /// `from`, so that should not lie among a key's rows.
     pub heads: bool,
 }
 

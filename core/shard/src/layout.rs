@@ -12,11 +12,16 @@
 //! 1 cursor length key 0        a string that is too long for its head
 //! 1 cursor length key 0 place field
 //!                              a field of a hash, or a member of a set
-//! 2 cursor length id           a receipt
+//! 2 0 cursor length id         a receipt
+//! 2 1 time cursor length id    a receipt whose ID ends in a UUIDv7, which was made then
 //! 3 time head                  the key with that head expires then
 //! ```
 //!
 //! Everything under 0 is read once, on election. The rest is read when it is wanted.
+//!
+//! Receipts go by the time in their IDs so that new ones lie together. The engine then hardly ever
+//! rewrites old ones, or reads them to learn that an ID is new. The time comes from the ID alone, so
+//! an ID has one row whatever any clock says.
 
 use smallvec::SmallVec;
 use tallyport_model::{
@@ -28,7 +33,7 @@ use tallyport_model::{
     survey::Cursor,
 };
 
-use crate::fields::FieldKey;
+use crate::{fields::FieldKey, retention::made_at};
 
 pub type RowName = SmallVec<[u8; 96]>;
 
@@ -37,6 +42,11 @@ pub const MARKS: &[u8] = &[0, 0];
 pub const RETENTION: &[u8] = &[0, 3];
 pub const RESTORATION: &[u8] = &[0, 4];
 pub const EXPIRIES: &[u8] = &[3];
+/// What the names of all receipts that have a time start with.
+pub const TIMED_RECEIPTS: &[u8] = &[Space::Receipts as u8, 1];
+const UNTIMED_RECEIPTS: &[u8] = &[Space::Receipts as u8, 0];
+/// A UUIDv7 has 48 bits of time.
+const TIME_BYTES: usize = 6;
 const INTENT: u8 = 1;
 const PAGE: u8 = 2;
 
@@ -124,13 +134,31 @@ pub fn can_name_keys_of(message: &ToShard) -> bool {
 pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {
     let [a, b, c, d] = Cursor::of(slot, key).0.to_be_bytes();
     let [high, low] = (key.len() as u16).to_be_bytes();
-    join(&[&[space as u8, a, b, c, d, high, low], key])
+    let place = [a, b, c, d, high, low];
+    match space {
+        Space::Data => join(&[&[space as u8], &place, key]),
+        Space::Receipts => match made_at(key).map(UnixMillis::to_be_bytes) {
+            Some(time) => join(&[TIMED_RECEIPTS, &time[time.len() - TIME_BYTES..], &place, key]),
+            None => join(&[UNTIMED_RECEIPTS, &place, key]),
+        },
+    }
+}
+
+/// Splits the name of any of a key's rows into its cursor, the key, and what follows that.
+fn split_name(name: &[u8]) -> Option<(Cursor, &[u8], &[u8])> {
+    let before_cursor = match name {
+        _ if name.starts_with(TIMED_RECEIPTS) => TIMED_RECEIPTS.len() + TIME_BYTES,
+        _ if name.starts_with(UNTIMED_RECEIPTS) => UNTIMED_RECEIPTS.len(),
+        _ => 1,
+    };
+    let (&[a, b, c, d, high, low], rest) = name.get(before_cursor..)?.split_first_chunk()?;
+    let (key, rest) = rest.split_at_checked(u16::from_be_bytes([high, low]).into())?;
+    Some((Cursor(u32::from_be_bytes([a, b, c, d])), key, rest))
 }
 
 pub fn parse_head(name: &[u8]) -> Result<(Cursor, &[u8]), Malformed> {
-    let (&[_, a, b, c, d, high, low], key) = name.split_first_chunk().ok_or(Malformed)?;
-    let is_head = key.len() == usize::from(u16::from_be_bytes([high, low]));
-    is_head.then_some((Cursor(u32::from_be_bytes([a, b, c, d])), key)).ok_or(Malformed)
+    let (cursor, key, rest) = split_name(name).ok_or(Malformed)?;
+    rest.is_empty().then_some((cursor, key)).ok_or(Malformed)
 }
 
 /// Which of a key's rows a name stands for.
@@ -142,9 +170,7 @@ pub enum KeyRow<'a> {
 
 /// The key that a row belongs to, and which of its rows that is.
 pub fn parse_row(name: &[u8]) -> Result<(&[u8], KeyRow<'_>), Malformed> {
-    let (&[.., high, low], rest) = name.split_first_chunk::<7>().ok_or(Malformed)?;
-    let (key, rest) =
-        rest.split_at_checked(u16::from_be_bytes([high, low]).into()).ok_or(Malformed)?;
+    let (_, key, rest) = split_name(name).ok_or(Malformed)?;
     match rest {
         [] => Ok((key, KeyRow::Head)),
         [0] => Ok((key, KeyRow::LongText)),
@@ -197,4 +223,22 @@ fn join(parts: &[&[u8]]) -> RowName {
     let mut name = RowName::new();
     parts.iter().for_each(|part| name.extend_from_slice(part));
     name
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn receipts_are_in_the_order_of_their_ids_times_after_those_that_have_none() {
+        let ids: [&[u8]; 4] = [
+            b"order-17",
+            b"{zed}00000000-0000-7cc3-98c4-dc0c0c07398f",
+            b"{bob}017f22e2-79b0-7cc3-98c4-dc0c0c07398f",
+            b"{ann}017f22e2-79b1-7000-8000-000000000000",
+        ];
+        let rows = ids.map(|id| head(Space::Receipts, Slot::of(id), id));
+        assert!(rows.is_sorted());
+        assert_eq!(rows.each_ref().map(|row| parse_head(row).unwrap().1), ids);
+    }
 }

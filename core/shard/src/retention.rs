@@ -17,13 +17,7 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use crate::{
-    Effect, Leader,
-    layout::{self, Space},
-    outbox::Outbox,
-    pin::Caller,
-    plan::Plan,
-};
+use crate::{Effect, Leader, layout, outbox::Outbox, pin::Caller, plan::Plan};
 
 /// The number of the one load that reads receipts.
 pub const RECEIPTS_LOAD: u64 = u64::MAX - 2;
@@ -143,7 +137,7 @@ impl Leader {
             archivist.raise(goal, &mut self.outbox);
         }
         if archivist.next_page.take_if(|due| *due <= now).is_some() {
-            let prefix = Space::Receipts.prefix();
+            let prefix = Blob::new(layout::TIMED_RECEIPTS);
             let from = archivist.logged.resume.clone().unwrap_or_else(|| prefix.clone());
             let query =
                 Query::Range(Box::new(Range { from, prefix, limit: PAGE.get(), heads: false }));
@@ -159,13 +153,16 @@ impl Leader {
         if is_busy {
             return Ok(());
         }
+        let mut last = rows.last().filter(|_| Range::is_full(PAGE.get(), rows));
         for row in rows {
-            if archivist.has_retired(layout::parse_head(&row.name)?.1) {
-                probe::reached("a receipt is deleted");
-                self.outbox.log(Change::Delete { row: &row.name });
+            if !archivist.has_retired(layout::parse_head(&row.name)?.1) {
+                // Receipts are in order of time, so all the rest are young too.
+                last = None;
+                break;
             }
+            probe::reached("a receipt is deleted");
+            self.outbox.log(Change::Delete { row: &row.name });
         }
-        let last = rows.last().filter(|_| Range::is_full(PAGE.get(), rows));
         archivist.logged.resume = last.map(|row| Blob::new(&layout::successor(&row.name)));
         if last.is_none() {
             archivist.next_page = Some(now + archivist.period() / 4);
@@ -175,7 +172,7 @@ impl Leader {
 }
 
 /// When the UUIDv7 that ends this ID was made, if one does, in its usual hyphenated form.
-fn made_at(id: &[u8]) -> Option<UnixMillis> {
+pub(crate) fn made_at(id: &[u8]) -> Option<UnixMillis> {
     const FORM: &[u8; 36] = b"tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx";
     id.last_chunk::<36>()?.iter().zip(FORM).try_fold(0, |time, (&byte, &form)| {
         match (form, char::from(byte).to_digit(16)) {

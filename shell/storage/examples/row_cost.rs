@@ -172,7 +172,8 @@ impl Bench {
     }
 
     fn receipt(&mut self) -> Vec<u8> {
-        name(2, self.random.u16(..1 << 14), &self.noise(36))
+        // Those of IDs without a time, which cost more. See `receipt_cost` for both kinds.
+        [&[2], &name(0, self.random.u16(..1 << 14), &self.noise(36))[..]].concat()
     }
 
     fn noise(&mut self, size: usize) -> Vec<u8> {

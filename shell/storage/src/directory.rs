@@ -29,7 +29,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{OpenError, quarantine};
 
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 const MAGIC: &[u8] = b"tallyport\n";
 
 const IDENTITIES: [&str; 2] = ["IDENTITY", "IDENTITY.copy"];

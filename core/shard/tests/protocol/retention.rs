@@ -44,6 +44,21 @@ fn an_old_receipt_is_deleted_and_its_id_never_runs_again() {
 }
 
 #[test]
+fn an_id_from_the_future_keeps_its_outcome_and_does_not_hold_up_the_deletion_of_others() {
+    let mut rig = Rig::new();
+    for made in [u32::MAX, 0, 3_600_000, 100] {
+        assert_eq!(rig.run(&transfer(made)), "ok");
+    }
+    assert_eq!(rig.run("RETAIN 1"), "retains");
+    rig.pass(2000);
+    assert_eq!(receipts(&mut rig), 2);
+    assert_eq!(rig.run("RETAIN 0"), "retains");
+    rig.fail_over('b');
+    assert_eq!([u32::MAX, 3_600_000].map(|made| rig.run(&transfer(made))), ["ok", "ok"]);
+    assert_eq!(rig.run("GET a, GET b"), "6 14");
+}
+
+#[test]
 fn a_wall_clock_that_leaps_ahead_and_back_revives_no_id_and_retires_no_new_one() {
     let mut rig = Rig::new();
     assert_eq!(rig.run(&transfer(0)), "ok");

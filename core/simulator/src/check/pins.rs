@@ -145,8 +145,7 @@ impl Replay<'_> {
         for (&id, owner) in self.committed_ids.iter().filter(|(id, _)| self.shard_of(id) == shard) {
             let (at, expected) = &self.committed[owner];
             let found = page.entries.iter().find(|entry| entry.name == *id);
-            let (cursor, length) = (Cursor::of(Slot::of(id), id).0, id.len() as u16);
-            let row = [&from[..1], &cursor.to_be_bytes(), &length.to_be_bytes(), id].concat();
+            let row = [&from[..1], &place_among_receipts(id)].concat();
             let belongs =
                 row[..] >= from[..] && page.next.as_ref().is_none_or(|it| row[..] < it[..]);
             let is_right = match found.map(|entry| &entry.content) {
@@ -195,6 +194,13 @@ impl Replay<'_> {
     fn shard_of(&self, key: &Blob) -> GroupId {
         Slot::of(key).shard(self.history.shards)
     }
+}
+
+/// Receipts without a time come first, and the rest follow in the order of their times.
+fn place_among_receipts(id: &Blob) -> Vec<u8> {
+    let time = made_at(id).map_or(vec![0], |made| [&[1], &made.to_be_bytes()[2..]].concat());
+    let (cursor, length) = (Cursor::of(Slot::of(id), id).0, id.len() as u16);
+    [&time[..], &cursor.to_be_bytes(), &length.to_be_bytes(), id].concat()
 }
 
 /// The time in an ID that the workload gave one.

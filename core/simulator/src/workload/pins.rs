@@ -24,13 +24,19 @@ impl Workload {
         Request::Order { shard: None, order }
     }
 
-    /// With retention, most IDs end in a UUIDv7, and some of those are about to be too old.
+    /// Most IDs end in a UUIDv7. With retention some of those are about to be too old, and a few
+    /// come from a client whose clock is far off.
     pub(super) fn dated(&mut self, id: String) -> String {
-        if !self.retires || self.dice.chance(0.2) {
+        const LATEST: i64 = (1 << 48) - 1;
+        if self.dice.chance(0.2) {
             return id;
         }
-        let oldest = self.dice.pick(&[0, 1200]);
-        let made = self.wall - self.dice.between(0, oldest);
+        let made = if self.dice.chance(0.05) {
+            self.dice.pick(&[0, self.wall + 3_600_000, LATEST])
+        } else {
+            let oldest = self.dice.pick(&[0, 1200]);
+            self.wall - self.dice.between(0, oldest)
+        };
         format!("{id}@{:08x}-{:04x}-7000-8000-000000000000", made >> 16, made & 0xffff)
     }
 

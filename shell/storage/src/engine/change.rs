@@ -74,7 +74,9 @@ impl Engine {
                 WriteBatch::with_capacity_bytes(runs.iter().map(|run| run.size()).sum());
             for prefix in deleted_first {
                 let (first, end) = (keys::row(group, prefix), keys::after_rows(group, prefix));
-                batch.delete_range_cf(self.family(Family::of(prefix)), first, end);
+                for &family in Family::under(prefix) {
+                    batch.delete_range_cf(self.family(family), &first, &end);
+                }
             }
             let outcomes = Outcomes::starting_at(runs, &[]);
             let rows = outcomes.map(|outcome| (outcome.name, outcome.value()));

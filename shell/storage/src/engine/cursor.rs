@@ -3,6 +3,7 @@
 use std::{iter::Peekable, sync::Arc};
 
 use rocksdb::DBRawIterator;
+use smallvec::SmallVec;
 use tallyport_model::GroupId;
 
 use super::{
@@ -13,13 +14,16 @@ use crate::error::DiskError;
 
 type NameAndValue<'a> = (&'a [u8], &'a [u8]);
 
+/// An iterator for each of the column families that are read, all at the same moment.
+pub type Stored<'a> = SmallVec<[DBRawIterator<'a>; 2]>;
+
 pub struct Cursor<'a> {
     group: GroupId,
     /// The start of every name that is wanted. `stored` has the same bound of its own.
     prefix: &'a [u8],
-    stored: DBRawIterator<'a>,
-    /// Whether `stored` is still at a row that has been dealt with.
-    is_behind: bool,
+    stored: Stored<'a>,
+    /// Which of `stored` is still at a row that has been dealt with, if one is.
+    behind: Option<usize>,
     runs: &'a [Arc<Run>],
     staged: Peekable<Outcomes<'a>>,
     /// How many more staged deletions it may step over before it gives up.
@@ -30,17 +34,18 @@ impl<'a> Cursor<'a> {
     pub fn new(
         group: GroupId,
         prefix: &'a [u8],
-        stored: DBRawIterator<'a>,
+        stored: Stored<'a>,
         runs: &'a [Arc<Run>],
     ) -> Cursor<'a> {
         let staged = Outcomes::starting_at(&[], &[]).peekable();
-        Cursor { group, prefix, stored, is_behind: false, runs, staged, patience: u64::MAX }
+        Cursor { group, prefix, stored, behind: None, runs, staged, patience: u64::MAX }
     }
 
     /// Goes to just before the first row that does not come before `name`.
     pub fn seek(&mut self, name: &[u8]) {
-        self.stored.seek(keys::row(self.group, name));
-        self.is_behind = false;
+        let key = keys::row(self.group, name);
+        self.stored.iter_mut().for_each(|rows| rows.seek(&key));
+        self.behind = None;
         let runs = self.runs.iter().filter(|run| run.may_have_prefix(self.prefix));
         self.staged = Outcomes::starting_at(runs, name).peekable();
     }
@@ -54,21 +59,19 @@ impl<'a> Cursor<'a> {
 
     pub fn next(&mut self) -> Result<Option<NameAndValue<'_>>, DiskError> {
         loop {
-            if std::mem::take(&mut self.is_behind) {
-                self.stored.next();
+            if let Some(behind) = self.behind.take() {
+                self.stored[behind].next();
             }
-            let stored = self.stored.key().map(|key| &key[ROW_HEADER..]);
-            if stored.is_none() {
-                self.stored.status()?;
-            }
+            let (stored, source) = first_of(&self.stored)?.unzip();
             let Some(staged) = self.staged.next_if(|staged| {
                 stored.is_none_or(|name| staged.name <= name)
                     && staged.name.starts_with(self.prefix)
             }) else {
-                self.is_behind = stored.is_some();
-                return Ok(self.stored.item().map(|(key, value)| (&key[ROW_HEADER..], value)));
+                self.behind = source;
+                let item = source.and_then(|source| self.stored[source].item());
+                return Ok(item.map(|(key, value)| (&key[ROW_HEADER..], value)));
             };
-            self.is_behind = stored == Some(staged.name);
+            self.behind = source.filter(|_| stored == Some(staged.name));
             if let Some(value) = staged.value() {
                 return Ok(Some((staged.name, value)));
             }
@@ -76,4 +79,19 @@ impl<'a> Cursor<'a> {
             self.patience = self.patience.checked_sub(1).ok_or_else(spent)?;
         }
     }
+}
+
+/// The least name that any of the iterators is at, and which of them that is.
+fn first_of<'a>(stored: &'a Stored) -> Result<Option<(&'a [u8], usize)>, DiskError> {
+    let mut first = None;
+    for (source, rows) in stored.iter().enumerate() {
+        match rows.key().map(|key| &key[ROW_HEADER..]) {
+            Some(name) if first.is_none_or(|(least, _)| name < least) => {
+                first = Some((name, source))
+            }
+            Some(_) => {}
+            None => rows.status()?,
+        }
+    }
+    Ok(first)
 }

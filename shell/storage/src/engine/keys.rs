@@ -6,8 +6,8 @@
 //! OWNER                   the node that this engine belongs to
 //! ```
 //!
-//! [`Family::of`] and [`stem`] follow the way that shards name their rows. They affect only speed:
-//! rows with any other names are stored just as faithfully.
+//! [`Family::of`] and [`stem`] follow the way that shards name their rows. Rows with any other
+//! names are stored just as faithfully.
 
 use tallyport_model::GroupId;
 
@@ -18,32 +18,52 @@ pub const OWNER: &[u8] = &[2];
 /// The bytes of a row's key that come before its name.
 pub const ROW_HEADER: usize = 3;
 
-/// A column family. They are listed in the order of their rows' names.
+/// A column family.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Family {
     /// Rows that live for seconds, and our own bookkeeping. Kept apart, their tombstones die young
     /// instead of sinking through the levels of everything else.
     Ledger,
-    Data,
+    /// Each key's own row, which holds a short string or the size of a hash. Nearly every request
+    /// reads some. Kept apart from the contents, they are dense enough to stay in the cache.
+    Heads,
+    /// The rows whose names extend a head's: fields, members and long strings.
+    Contents,
     /// Written once, kept for ever, and nearly always looked for in vain.
     Receipts,
 }
 
 impl Family {
-    pub const ALL: [Family; 3] = [Family::Ledger, Family::Data, Family::Receipts];
+    pub const ALL: [Family; 4] =
+        [Family::Ledger, Family::Heads, Family::Contents, Family::Receipts];
+    /// In the order of their rows' names. The rows of families that are listed together interleave.
+    pub const IN_ORDER: [&[Family]; 3] =
+        [&[Family::Ledger], &[Family::Heads, Family::Contents], &[Family::Receipts]];
 
     pub fn of(name: &[u8]) -> Family {
         match name {
             [] | [0, ..] => Family::Ledger,
-            [1, ..] => Family::Data,
+            [1, ..] if stem_length(name).is_some() => Family::Contents,
+            [1, ..] => Family::Heads,
             _ => Family::Receipts,
+        }
+    }
+
+    /// The families that may have rows whose names start with `prefix`, which is not empty.
+    pub fn under(prefix: &[u8]) -> &'static [Family] {
+        match Family::of(prefix) {
+            Family::Ledger => &[Family::Ledger],
+            Family::Heads => &[Family::Heads, Family::Contents],
+            Family::Contents => &[Family::Contents],
+            Family::Receipts => &[Family::Receipts],
         }
     }
 
     pub fn name(self) -> &'static str {
         match self {
             Family::Ledger => "ledger",
-            Family::Data => rocksdb::DEFAULT_COLUMN_FAMILY_NAME,
+            Family::Heads => rocksdb::DEFAULT_COLUMN_FAMILY_NAME,
+            Family::Contents => "contents",
             Family::Receipts => "receipts",
         }
     }
@@ -78,7 +98,13 @@ pub fn applied(group: GroupId) -> [u8; 3] {
 /// For the key of a hash's field, the part that all of that hash's fields share. Filters hold
 /// these, so reading a whole hash opens only the files that have some of it.
 pub fn stem(key: &[u8]) -> Option<&[u8]> {
-    let [ROW, _, _, 1, _, _, _, _, high, low, rest @ ..] = key else { return None };
-    let header = key.len() - rest.len();
-    key.get(..=header + usize::from(u16::from_be_bytes([*high, *low])))
+    let [ROW, _, _, name @ ..] = key else { return None };
+    Some(&key[..ROW_HEADER + stem_length(name)?])
+}
+
+/// If this name extends a head's, the length of that head's name and one byte more.
+fn stem_length(name: &[u8]) -> Option<usize> {
+    let [1, _, _, _, _, high, low, rest @ ..] = name else { return None };
+    let key_length = usize::from(u16::from_be_bytes([*high, *low]));
+    (rest.len() > key_length).then(|| name.len() - rest.len() + key_length + 1)
 }

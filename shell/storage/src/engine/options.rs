@@ -18,6 +18,8 @@ use crate::{Config, config::MIB};
 const COMPACTION_NICENESS: i32 = 5;
 /// Values from this size on are written once, beside the tables, and not at every compaction.
 const BLOB_BYTES: u64 = 1024;
+/// A hash of a few kilobytes usually lies in one block of this size, and so takes one read.
+const CONTENTS_BLOCK_BYTES: usize = 8 << 10;
 /// With this many files in level 0, writes wait for a compaction.
 const LEVEL_ZERO_LIMIT: i32 = 24;
 
@@ -110,7 +112,8 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
         // Retired outcomes give their room back even when little else is being written.
         options.add_compact_on_deletion_collector_factory(4096, 2048, 0.5);
     }
-    if family == Family::Data {
+    if family == Family::Contents {
+        table.set_block_size(CONTENTS_BLOCK_BYTES);
         options.set_prefix_extractor(SliceTransform::create(
             // Files record this name. Change it with `stem`, or their filters will hide rows.
             "tallyport.stem.2",

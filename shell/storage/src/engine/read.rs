@@ -26,8 +26,25 @@ const INLINE_BYTES: usize = 32 << 10;
 /// Nor does it step over more deleted or overwritten rows than this in a row.
 const INLINE_SKIPS: u64 = 256;
 
-/// What lies over RocksDB's rows: a stage's runs, or nothing for a view.
-type Staged<'a> = Option<RwLockReadGuard<'a, Runs>>;
+/// Which of a group's states is read.
+enum Source<'a> {
+    /// RocksDB's latest rows, with a stage's runs laid over them.
+    Live(RwLockReadGuard<'a, Runs>),
+    View(&'a Snapshot<'a>),
+}
+
+impl<'a> Source<'a> {
+    fn apply_to(&self, mut options: ReadOptions) -> ReadOptions {
+        if let Source::View(view) = self {
+            options.set_snapshot(view);
+        }
+        options
+    }
+
+    fn into_runs(self) -> Option<RwLockReadGuard<'a, Runs>> {
+        if let Source::Live(runs) = self { Some(runs) } else { None }
+    }
+}
 
 /// Rows being gathered, until they use up an allowance of bytes.
 struct Harvest {
@@ -87,19 +104,23 @@ impl Engine {
         let stage = self.stages.of(group);
         match query {
             Query::Row(name) => {
-                self.row(group, name, Some(stage.runs_at_once()?), &self.without_io).ok()
+                self.row(group, name, Source::Live(stage.runs_at_once()?), &self.without_io).ok()
             }
             Query::Range(_) => None,
             Query::Prefix(prefix) if Family::of(prefix) == Family::Ledger => None,
             Query::Prefix(prefix) => self.scan_luck.attempt(|| {
-                let mut options = for_whole_prefix(group, prefix, reading(ReadTier::BlockCache));
-                options.set_max_skippable_internal_keys(INLINE_SKIPS);
+                let options = || {
+                    let mut options = for_whole_prefix(prefix, reading(ReadTier::BlockCache));
+                    options.set_max_skippable_internal_keys(INLINE_SKIPS);
+                    options
+                };
+                let (source, families) =
+                    (Source::Live(stage.runs_at_once()?), Family::under(prefix));
                 let mut harvest = Harvest::new(INLINE_BYTES);
-                let whole =
-                    self.walk(group, prefix, Some(stage.runs_at_once()?), options, |rows| {
-                        rows.patience = INLINE_SKIPS;
-                        harvest.reap(rows, prefix)
-                    });
+                let whole = self.walk(group, prefix, families, source, options, |rows| {
+                    rows.patience = INLINE_SKIPS;
+                    harvest.reap(rows, prefix)
+                });
                 whole.ok()?.then_some(harvest.rows)
             }),
         }
@@ -113,7 +134,7 @@ impl Engine {
             }
             query => {
                 let stage = self.stages.of(group);
-                self.answer(group, query, Some(stage.runs()), ReadOptions::default())
+                self.answer(group, query, Source::Live(stage.runs()))
             }
         }
     }
@@ -130,30 +151,34 @@ impl Engine {
         group: GroupId,
         query: &Query,
     ) -> Result<Vec<Row>, DiskError> {
-        let mut options = ReadOptions::default();
-        options.set_snapshot(view);
-        self.answer(group, query, None, options)
+        self.answer(group, query, Source::View(view))
     }
 
-    fn answer(
-        &self,
-        group: GroupId,
-        query: &Query,
-        staged: Staged,
-        mut options: ReadOptions,
-    ) -> Result<Vec<Row>, DiskError> {
+    fn answer(&self, group: GroupId, query: &Query, source: Source) -> Result<Vec<Row>, DiskError> {
         match query {
-            Query::Row(name) => self.row(group, name, staged, &options),
+            Query::Row(name) => {
+                let options = source.apply_to(ReadOptions::default());
+                self.row(group, name, source, &options)
+            }
             Query::Range(range) => {
-                // A pass over every row would push what trades need out of the cache.
-                options.fill_cache(range.heads);
-                options.set_total_order_seek(true);
-                self.walk(group, &range.prefix, staged, options, |rows| page(rows, range))
+                let options = || {
+                    let mut options = ReadOptions::default();
+                    // A pass over every row would push what trades need out of the cache.
+                    options.fill_cache(range.heads);
+                    options.set_total_order_seek(true);
+                    options
+                };
+                let families = match Family::under(&range.prefix) {
+                    [Family::Heads, ..] if range.heads => &[Family::Heads],
+                    families => families,
+                };
+                self.walk(group, &range.prefix, families, source, options, |rows| page(rows, range))
             }
             Query::Prefix(prefix) => {
-                let options = for_whole_prefix(group, prefix, options);
+                let options = || for_whole_prefix(prefix, ReadOptions::default());
                 let mut harvest = Harvest::new(usize::MAX);
-                self.walk(group, prefix, staged, options, |rows| harvest.reap(rows, prefix))?;
+                let reap = |rows: &mut Cursor| harvest.reap(rows, prefix);
+                self.walk(group, prefix, Family::under(prefix), source, options, reap)?;
                 Ok(harvest.rows)
             }
         }
@@ -169,13 +194,14 @@ impl Engine {
     ) -> Result<(Vec<Row>, bool), DiskError> {
         let start = after.map(|after| [after, &[0]].concat()).unwrap_or_default();
         let mut harvest = Harvest::new(max_bytes.max(1));
-        for family in Family::ALL {
+        let options = || {
             let mut options = ReadOptions::default();
-            options.set_snapshot(view);
             options.fill_cache(false);
-            options.set_iterate_upper_bound(keys::after_rows(group, &[]));
-            let stored = self.db.raw_iterator_cf_opt(self.family(family), options);
-            if !harvest.reap(&mut Cursor::new(group, &[], stored, &[]), &start)? {
+            options
+        };
+        for families in Family::IN_ORDER {
+            let reap = |rows: &mut Cursor| harvest.reap(rows, &start);
+            if !self.walk(group, &[], families, Source::View(view), options, reap)? {
                 return Ok((harvest.rows, false));
             }
         }
@@ -192,14 +218,14 @@ impl Engine {
         &self,
         group: GroupId,
         name: &Blob,
-        staged: Staged,
+        source: Source,
         options: &ReadOptions,
     ) -> Result<Vec<Row>, DiskError> {
         let answer = |value: Option<&[u8]>| {
             value.iter().map(|value| Row { name: name.clone(), value: Blob::new(value) }).collect()
         };
         // The stage is let go before RocksDB is asked, which may take I/O.
-        if let Some(runs) = staged
+        if let Some(runs) = source.into_runs()
             && let Some(outcome) = runs.iter().rev().find_map(|run| run.find(name))
         {
             return Ok(answer(outcome.value()));
@@ -213,21 +239,32 @@ impl Engine {
         &self,
         group: GroupId,
         prefix: &[u8],
-        staged: Staged,
-        mut options: ReadOptions,
+        families: &[Family],
+        source: Source,
+        options: impl Fn() -> ReadOptions,
         visit: impl FnOnce(&mut Cursor) -> T,
     ) -> T {
-        options.set_iterate_upper_bound(keys::after_rows(group, prefix));
-        let stored = self.db.raw_iterator_cf_opt(self.family(Family::of(prefix)), options);
+        // An iterator reads at the moment when it was made, and two must read at the same one.
+        let needs_moment = families.len() > 1 && matches!(source, Source::Live(_));
+        let moment = needs_moment.then(|| self.db.snapshot());
+        let iterator = |&family: &Family| {
+            let mut options = source.apply_to(options());
+            if let Some(moment) = &moment {
+                options.set_snapshot(moment);
+            }
+            options.set_iterate_upper_bound(keys::after_rows(group, prefix));
+            self.db.raw_iterator_cf_opt(self.family(family), options)
+        };
+        let stored = families.iter().map(iterator).collect();
         // Only now that RocksDB's moment is fixed may the stage change.
-        let runs = staged.map(|runs| runs.clone()).unwrap_or_default();
+        let runs = source.into_runs().map(|runs| runs.clone()).unwrap_or_default();
         visit(&mut Cursor::new(group, prefix, stored, &runs))
     }
 }
 
 /// Lets the filters pass over files, if the prefix is one that they know.
-fn for_whole_prefix(group: GroupId, prefix: &[u8], mut options: ReadOptions) -> ReadOptions {
-    options.set_prefix_same_as_start(keys::stem(&keys::row(group, prefix)).is_some());
+fn for_whole_prefix(prefix: &[u8], mut options: ReadOptions) -> ReadOptions {
+    options.set_prefix_same_as_start(Family::of(prefix) == Family::Contents);
     options
 }
 
@@ -235,6 +272,9 @@ fn page(cursor: &mut Cursor, range: &Range) -> Result<Vec<Row>, DiskError> {
     cursor.seek(&range.from);
     let (mut rows, mut bytes) = (Vec::<Row>::new(), 0);
     while let Some((name, value)) = cursor.next()? {
+        if range.heads && Family::of(name) == Family::Contents {
+            continue;
+        }
         let row = Row { name: name.into(), value: value.into() };
         bytes += row.size();
         let is_full = rows.len() + 1 >= range.limit || bytes >= Range::MAX_BYTES;

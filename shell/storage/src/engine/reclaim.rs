@@ -23,7 +23,7 @@ use super::{
 use crate::{Config, config::MIB, error::DiskError};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const BLOB_FAMILIES: [Family; 2] = [Family::Data, Family::Receipts];
+const BLOB_FAMILIES: [Family; 3] = [Family::Heads, Family::Contents, Family::Receipts];
 const TABLES_IN_A_STEP: usize = 4;
 /// It is a mass deletion when the engine has lost this fraction of its rows.
 const MASS_DELETION_DIVISOR: u64 = 8;

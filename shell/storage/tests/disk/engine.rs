@@ -25,6 +25,10 @@ fn some_name(random: &mut fastrand::Rng) -> Vec<u8> {
     name
 }
 
+fn is_field(name: &[u8]) -> bool {
+    name.starts_with(&[1, 0, 0, 0, 0, 0, 1]) && name.len() > 8
+}
+
 #[test]
 fn random_checkpoints_read_back_like_a_map() {
     let dir = scratch();
@@ -68,6 +72,17 @@ fn random_checkpoints_read_back_like_a_map() {
                     let rest =
                         model.range(name.clone()..).filter(|(it, _)| it.starts_with(&prefix));
                     let mut page: Vec<_> = rest.map(|(name, value)| row(name, value)).collect();
+                    let whole = Range {
+                        from: Blob::new(&name),
+                        prefix: prefix.clone(),
+                        limit: 9,
+                        heads: false,
+                    };
+                    assert_eq!(
+                        rig.load(group, Query::Range(Box::new(whole))),
+                        page[..page.len().min(9)]
+                    );
+                    page.retain(|row| !is_field(&row.name));
                     page.dedup_by(|row, before| row.name.starts_with(&before.name));
                     page.truncate(3);
                     let range =
@@ -145,6 +160,57 @@ fn an_inline_load_leaves_files_to_the_readers_and_then_hits() {
         assert_eq!(rig.disk.try_load(GroupId(1), &query), None);
         let rows = rig.load(1, query.clone());
         assert_eq!((rows.len(), rig.disk.try_load(GroupId(1), &query)), (1, Some(rows)));
+    }
+}
+
+/// The name of a key's head, as a shard makes it.
+fn head(key: u16) -> Vec<u8> {
+    [&[1, 0, 0, 0, 0, 0, 2], &key.to_be_bytes()[..]].concat()
+}
+
+#[test]
+fn reading_one_head_brings_its_neighbours_into_the_cache_however_large_their_hashes() {
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    rig.append(1, Discard::Nothing, vec![]);
+    let field = |key, nth: u8| [head(key), vec![0, nth]].concat();
+    let hash = |key| (0..100).map(move |nth| field(key, nth)).chain([head(key)]);
+    let names: Vec<_> = (0..30).flat_map(hash).collect();
+    rig.checkpoint(1, 1, vec![body(names.iter().map(|name| put(name, &[7; 48])))]);
+    drop(rig);
+    let mut rig = Rig::open(dir.path());
+    let query = |key| Query::Row(Blob::new(&head(key)));
+    rig.load(1, query(0));
+    assert!((1..30).all(|key| rig.disk.try_load(GroupId(1), &query(key)).is_some()));
+}
+
+/// The head counts the checkpoints, and so does its one field, which is in another family.
+#[test]
+fn a_head_and_its_fields_are_read_at_one_moment() {
+    const CHECKPOINTS: u64 = 1500;
+    let dir = scratch();
+    let mut rig = Rig::open(dir.path());
+    rig.append(1, Discard::Nothing, vec![]);
+    let (head, field) = (head(1), [head(1), vec![0]].concat());
+    for index in 1..=CHECKPOINTS {
+        let number = index.to_be_bytes();
+        // Deleting a range sends the checkpoint straight to RocksDB.
+        let changes =
+            [Change::DeleteAll { prefix: &head }, put(&head, &number), put(&field, &number)];
+        rig.tell(1, Work::Checkpoint { bodies: vec![body(changes)], applied: applied(index) });
+    }
+    let query = Query::Prefix(Blob::new(&head));
+    let mut seen = 0;
+    while seen < CHECKPOINTS {
+        rig.tell(1, Work::Load { load: 0, query: query.clone() });
+        let rows = loop {
+            if let DiskEvent::Replica { done: Done::Loaded { rows, .. }, .. } = rig.next_event() {
+                break rows;
+            }
+        };
+        let Some(first) = rows.first() else { continue };
+        assert_eq!(rows, [row(&head, &first.value), row(&field, &first.value)]);
+        seen = u64::from_be_bytes(first.value[..].try_into().unwrap());
     }
 }
 
