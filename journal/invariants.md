@@ -123,9 +123,10 @@ The figures are from before sets and expiry were added. A dash means that the si
 | `cleared_by_leader` | a current leader's word clears it | `a_restored_disk_is_cleared_though_the_voters_that_it_lists_are_gone` | 1 | 0 |
 | `cleared_by_all` | so does the word of all the others | `a_whole_group_restarts_within_a_second` | 3 | 1 |
 | `restored_waits` | a disk that looks restored waits for a missing witness | `a_restored_disk_waits_for_the_only_witness` | 2 | 2 |
-| `strict_waits` | so does any disk, under strict recovery | `under_strict_recovery_even_a_disk_that_looks_right_waits` | 1 | 0 |
 | `ordinary_restart` | any other takes part after a short wait | `one_dead_and_one_restarted_replica_do_not_stop_the_group` | 8 | 79 |
 | `witnessed_log` | it supports no log worse than a witness's | `a_disk_that_looks_restored_loses_no_commit` | 2 | 0 |
+
+The rules on evidence and incarnations came later, and are in [old-disks](old-disks.md#each-rule-has-a-test-that-fails-without-it).
 
 **9. A bad disk stops its replica.**
 

@@ -7,68 +7,112 @@ heartbeat that commits past the end of its log, which takes down every group on 
 An empty disk is easy: a node's ID lives on its disk, so it is a new node, and joins each group as a learner that never votes before
 it has a snapshot. An old disk still has its ID, and looks just like one that has only restarted.
 
+## The first design, and how we knew that it was wrong
+
+At `68ee86e` a restarted replica asked its peers, and went on without a missing one after 500 ms unless its files looked copied. A *seal*, which recorded inodes and
+was renamed every 5 seconds, decided how they looked. Four experiments on real processes broke that.
+
+| experiment | result |
+|---|---|
+| Move a node, and later boot its old machine across a partition. | Both sides acknowledged writes. 27 were lost, and 4 of 6 shards stayed down. |
+| Start a snapshot of a node's volume across a partition. | The same. A snapshot keeps its inodes. |
+| Restore one disk from a moment before, restart another node, pause the third. | A read missed 200 of 200 acknowledged keys. |
+| The same, and go on writing. | The only node with those keys took itself for old and erased them. `status` said `HEALTHY`. |
+
+The simulator had missed them because it told the node whether its files looked restored, and never put an unmarked copy behind a partition.
+
 ## Options
 
 | option | verdict |
 |---|---|
 | Clamp the heartbeat's commit and carry on | Tried in an earlier study: no panic, and the follower catches up. But it votes as if it had forgotten nothing. |
 | Treat every restart as a new member | Argued. Safe, but each restart copies all the data, and a whole cluster could never restart. |
-| Always wait for every other replica | Safe. But one dead and one restarted replica stop a shard that has a majority. Kept as strict recovery. |
+| Always wait for every other replica | It was `--strict-recovery`. One dead and one restarted replica stop a shard that has a majority. |
 | Believe any replica that says it leads | Argued. A deposed leader says so too, and together with a replica that forgot electing its successor it is a majority again. |
-| **Ask, and wait for the missing only if something looks wrong** | Built. |
+| Wait only if the files look copied | Built first, and removed by "Keep a restarted replica silent until it has evidence that its disk is current". Its short wait remains as `--prefer-availability`. |
+| Hand the last mark to the peers at a clean stop | Argued, [below](#a-last-mark-handed-to-the-peers). |
+| **Keep the last mark in memory outside the directory, and otherwise ask** | Built. |
 
-## What a restarted replica does
+## Evidence
 
-It is silent: it casts no vote, accepts no entry and confirms no leader. It asks the other voters for their term and the end of their
-log, and a leader also says which entry it last saw this replica accept.
+After each sync of the log, and before its answers, the node writes that sync's number (its *mark*) to a file in `/dev/shm`. The file also has a random ID, and a replica
+that has been found current writes that ID in its own record. The ID survives a start only if the file is of this boot, this node and this directory, and the disk is at
+the file's mark or one beyond. So one comparison tells a replica whether it has evidence. A flag for the whole node was the first idea, but then one replica that waits
+would cost all the others their evidence at the next restart.
 
-| what it finds | what it does |
+| what a replica finds | what it does |
 |---|---|
-| A leader of its term or a later one saw it accept an entry that it lacks | The disk is old. It never speaks again, and the node rejoins as a new one. Every heartbeat is checked in the same way. |
-| Every other voter has answered, or a leader and a majority without us have | It takes part. |
-| Someone is missing, and the files look copied or restored, or recovery is strict | It waits. |
-| Someone is missing, and nothing looks wrong | It takes part after 500 ms. |
+| Its record names the file's ID. | It takes part as soon as a majority is there. |
+| A leader of its term or a later one saw it accept an entry that it lacks. | The disk is old. The node rejoins as a new one. Every heartbeat is checked in the same way, and the planner compares marks too. |
+| Every other voter has answered, or a leader and a majority without it have. | It claims a new incarnation from them, and takes part. |
+| Someone is missing. | It waits, and `status` names `tallyport trust-disk` and its risk. |
+
+A blank replica asks too, since a disk may be from before the replica ran. `status` is not `HEALTHY` until every voter has evidence again.
+
+## Incarnations
+
+Evidence alone does not stop the files that a move leaves behind, for they really are as their machine left them. So a replica without evidence claims a higher number.
+Its witnesses record the number before they answer, and refuse messages and vouchers with a lower one. The claim is a second round, so a clone that reaches too few
+replicas cannot shut out its original. A replica that is refused loses its evidence and asks again, and so is found old only by the usual proof.
+
+The plan was to keep one number for each node's *moves* in the shard map. It was argued and dropped. Two of three nodes that return at new addresses would wait for a map
+that cannot commit without them. A clone with its original's address makes no move at all. And a peer would have to hold the new map durably before it answered, which is
+the same round of questions again.
+
+## A last mark handed to the peers
+
+This would let a machine reboot while another node is dead. But suppose that A stops and tells B and C its mark. One copy of A starts with B, and another, or a rollback,
+with C. Each peer confirms it truthfully, and there are two majorities. So only one peer may hold the mark. The file must be given up as well, or A restarts by the file
+with C, is rolled back, and is confirmed by B. Then stopping all three nodes and starting two of them may wait, which today serves at once. That trades a common case
+for a rarer one and adds a mechanism, so it was not built. The price is one `trust-disk` after such a reboot.
+
+## A contradicted commit
+
+If a leader's entry differs from one that a replica knows to be committed, it is the group that has lost something. That replica stops and records why. No shard map drops it,
+no node's files are set aside or deleted while it is there, and `status` says `DIVERGED`. It takes a wrongly trusted disk, or two old ones, to get there.
+
+## Without a leader
 
 With no leader nothing can be proved, so taking part has two conditions, which make an undetected old disk merely a slow follower.
 It adopts the highest term that it heard of and casts no new vote in it. And until its own log is as good as every answer, it supports no
-log, its own included, that is worse than the best. A witness that falls silent stops counting, unless the disk is suspect; the disk stays
-suspect across restarts until the replica has caught up.
+log, its own included, that is worse than the best. A witness that falls silent still counts, unless the operator has trusted the disk.
+The replica has no evidence until it has caught up.
 
 "Every other voter" means those on its own disk and those named by the witness with the best log, and a list counts only from a replica that
 has applied all that it knows to be committed. Logging a change proves the one before it committed, so such a list is at most one change behind
 that log. If that change is a promotion, it began a joint state, in which every commit also needs a majority of the listed voters. If it ends
 the joint state, the newcomers are listed already. Waiting for learners too was argued and is needless, and a dead one would stop the group.
 
-A restored disk that lists no voter but itself has nobody to ask, and the cluster may have grown since the copy. So it waits to be spoken to.
-That also stops a one-node cluster whose directory was merely moved, until its operator says `--never-grown`. Listening for a few seconds and
-then serving was argued: it needs no flag, and behind a partition it acknowledges writes that are then wiped.
+A disk that lists no voter but itself has nobody to ask, and the cluster may have grown since the copy. So it waits to be spoken to. But a one-node cluster must
+survive a reboot by itself. So if `--join` names no other node and the evidence file does not show a rollback, it listens for 1.5 seconds and then serves. This is the one
+place where time stands in for evidence, and the seal did catch a file-level copy here.
 
 The entry is compared by term as well as index. An old log can be long enough and still hold an earlier leader's entries, which a
 heartbeat would otherwise commit.
 
-## What is not promised
-
-The last row is a choice. A rollback that leaves no trace in the files, and whose only witness is unreachable, cannot be told from a
-restart, and can lose a commit. Waiting there would stop every shard that has one dead and one restarted replica. Placement's sync marks
-are a second witness, and strict recovery closes the gap for those who prefer to wait. Two old disks in one group are a lost majority.
-
 ## What it costs
 
-In the test rig (5,000 seeds, simulated time), a group whose three replicas all restart has a leader after 160 ms at the median and
-664 ms at worst. With its leader dead and one replica restarted it takes 802 ms and 1,304 ms: the wait passes inside the election timeout.
-A running group pays one more number in each heartbeat.
+One `pwrite` to memory for each sync of the log, which takes 0.3 to 0.4 µs, and two bytes in each Raft message. With `scripts/bench peak --rate 8000` on six cores, in a build
+without link-time optimisation, a commit took 479, 456 and 456 µs of CPU with the file, and 460 and 470 without (`NODE_FLAGS="--run-dir /proc/none"`).
+
+On three real processes on a busy machine, every shard took writes 0.76 to 1.4 s after one node was restarted while another was dead, and 0.44 to 0.62 s after all three
+started without evidence (five tries each). The real cost is the wait: a lost disk together with a reboot now needs an operator, as it did in 38 of 500 simulator seeds.
 
 ## Each rule has a test that fails without it
 
-Checked by taking the rule out. The tests are in `core/replication/tests/group/`.
+The simulator starts an earlier disk of any node in its place, at a new address, or on another machine with the same address, and parts it from its original. It judges
+by the same checks as ever. `scripts/mutants NAME` takes a rule out.
 
-| rule | test |
-|---|---|
-| a leader's answer condemns the disk | `a_leader_proves_a_disk_old` |
-| so does its heartbeat | `a_heartbeat_proves_a_disk_old_when_the_inquiry_goes_unheard` |
-| a suspect disk waits | `a_restored_disk_waits_for_the_only_witness` |
-| no support for a log worse than a witness's | `a_disk_that_looks_restored_loses_no_commit` |
-| no vote in a term that has begun | `a_restarted_replica_votes_in_no_term_that_has_begun` |
+| name | rule | seeds that fail without it |
+|---|---|--:|
+| `restored_waits` | time is not evidence | 35 of 200 |
+| `evidence_mark` | evidence does not cover a disk that was rolled back | 2 of 200 |
+| `evidence_replica` | nor a replica that was verified under other evidence | 35 of 200 |
+| `evidence_unverified` | nor one that has only been waiting | 3 of 200 |
+| `incarnation_fence` | an earlier incarnation is refused | 10 of 200 |
+| `incarnation_recorded` | and still is after its witness restarts | 6 of 200 |
+
+NARROW
 
 ## What went wrong
 
@@ -76,3 +120,6 @@ Checked by taking the rule out. The tests are in `core/replication/tests/group/`
   which no log was good enough and the group had no leader for ever. Its shortest report is now the one that counts.
 - The disk was vouched for when the silence ended, while the conditions above lived only in memory. See [bugs.md](bugs.md).
 - A suspect replica asked only the voters on its own disk, who may all have left. A leader's answer now names the present ones.
+- `status` advised `trust-disk` at the address in the shard map. A node that has moved and waits cannot update the map, so that was its old address.
+- Two replicas that restarted together each let the other campaign first, by the same number of ticks, and split the vote. That wait is now random.
+- The simulated operator asked any node for `status`, and in one seed of 2,000 kept asking nodes that had yet to join.

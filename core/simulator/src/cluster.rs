@@ -524,8 +524,7 @@ impl Cluster {
                 };
                 say!(self, "== m{index}: {}", event.describe(name));
                 let has_diverged = matches!(event, Event::ReplicaDiverged { .. });
-                let may_diverge = self.setup.tuning.replication.prefer_availability;
-                ensure!(!has_diverged || may_diverge, Durable, "m{index}: {event:?}");
+                ensure!(!has_diverged, Durable, "m{index}: {event:?}");
                 self.events.push((self.now, index, event));
             }
             Effect::Dispose(_) | Effect::Slow(..) => {}

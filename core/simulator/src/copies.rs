@@ -148,7 +148,8 @@ impl Run {
     /// Does what `status` says for a replica that waits for one whose disk is gone or stopped, or
     /// that is its group's only voter. After anything else, the cluster must recover by itself.
     pub fn trust_waiting_disks(&mut self) -> Verdict {
-        let running = self.cluster.running();
+        let mut running = self.cluster.running();
+        running.retain(|&machine| self.cluster.is_member(machine));
         let groups = self.cluster.map.iter().flat_map(|map| map.groups.values());
         let has_lost_replica = groups.into_iter().any(|group| {
             group.leaving.iter().any(|&old| group.replica_on(old.node()) != Some(old))

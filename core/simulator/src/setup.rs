@@ -66,6 +66,8 @@ impl Setup {
     /// Turns the features on, and changes whatever else it takes for them to be reached.
     pub fn with(mut self, features: Features, dice: &mut Dice) -> Setup {
         self.features = features;
+        // That is safe for as long as no disk is old.
+        self.tuning.replication.prefer_availability = !features.copies && dice.chance(0.2);
         if !features.faults {
             // An anchor that forgets attempts while their requests still live must answer `UNKNOWN`.
             self.tuning.shard.floor_lag = Tuning::default().shard.floor_lag;

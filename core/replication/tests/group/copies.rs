@@ -44,12 +44,19 @@ fn the_original_of_a_moved_replica_is_refused_even_after_its_witness_restarts() 
 }
 
 #[test]
-fn so_it_is_by_a_member_that_joined_after_the_move() {
+fn so_it_is_by_a_member_that_became_a_voter_after_the_move() {
     let mut rig = Rig::new();
-    let left_behind = original(&mut rig, 2);
-    move_node(&mut rig, 2);
     rig.cuts.extend([(2, 3), (3, 2)]);
     rig.set_target(&[0, 2, 3], Some(0));
+    rig.within(5000, |rig| !rig.report(3).silent);
+    // It stays a learner while the leader cannot hear it, and so is no witness of the move.
+    rig.within(5000, |rig| rig.report(3).last_index > 0);
+    rig.cuts.insert((3, 0));
+    rig.within(5000, |rig| rig.report(3).verified);
+    let left_behind = original(&mut rig, 2);
+    move_node(&mut rig, 2);
+    assert_eq!(rig.report(0).membership.learners.len(), 1);
+    rig.cuts.remove(&(3, 0));
     rig.within(5000, |rig| rig.is_settled());
     rig.run(500);
     rig.kill(1);
