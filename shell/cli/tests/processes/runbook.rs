@@ -4,6 +4,8 @@ use std::{fs, process::Command, thread::sleep, time::Duration};
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tallyport_model::ClusterId;
+use tallyport_storage::quarantine;
 
 use crate::{
     nodes::Nodes,
@@ -81,6 +83,51 @@ fn a_lost_majority_points_to_recover_and_is_degraded_afterwards_until_it_has_thr
     nodes.await_healthy(0, &[0, 3, 4]);
     nodes.stop(&[0], Signal::KILL);
     nodes.expect(3, "gold");
+}
+
+#[test]
+fn a_survivor_whose_machine_has_rebooted_can_be_recovered_from() {
+    let mut nodes = Nodes::form(3, "gold");
+    nodes.stop(&ALL, Signal::KILL);
+    nodes.lose_evidence(0);
+    nodes.start(&[0]);
+    recover(&nodes, 0, [1, 2]);
+    nodes.expect(0, "gold");
+    nodes.start(&[3, 4]);
+    nodes.await_healthy(0, &[0, 3, 4]);
+}
+
+#[test]
+fn a_folder_in_quarantine_is_a_whole_data_directory() {
+    let mut nodes = Nodes::form(3, "gold");
+    nodes.stop(&[0], Signal::INT);
+    let folder = quarantine::set_aside(&nodes.dir(0), ClusterId(1)).unwrap();
+    fs::rename(folder, nodes.dir(3)).unwrap();
+    nodes.write(1, "silver");
+
+    (nodes.join, nodes.flags) = (vec![3], "--new-cluster rescue".into());
+    nodes.start(&[3]);
+    recover(&nodes, 3, [1, 2]);
+    nodes.expect(3, "gold");
+    nodes.expect(1, "silver");
+}
+
+#[test]
+fn a_copy_of_part_of_a_cluster_decommissions_the_missing_node_and_not_its_original() {
+    let mut nodes = Nodes::form(3, "gold");
+    let original = nodes.await_healthy(0, &ALL);
+    nodes.stop(&[0, 1], Signal::INT);
+    [0, 1].into_iter().for_each(|node| nodes.copy(node, node + 3));
+    nodes.start(&[0, 1]);
+
+    (nodes.join, nodes.flags) = (COPY.into(), "--new-cluster staging".into());
+    nodes.start(&[3, 4]);
+    nodes.expect(3, "gold");
+    nodes.start(&[5]);
+    nodes.await_status(3, "a fourth node", |it| it["nodes"].as_array().unwrap().len() == 4);
+    output_of(decommission(&nodes, 3, 2));
+    nodes.await_healthy(3, &COPY);
+    assert_eq!(nodes.await_healthy(2, &ALL), original);
 }
 
 #[test]
