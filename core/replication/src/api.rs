@@ -129,6 +129,8 @@ pub struct Tuning {
     pub restart_patience: Duration,
     /// Trust the disk at every start. An old one can then lose commits.
     pub prefer_availability: bool,
+    /// A separate cluster begins with this disk, however old it is and whoever is missing.
+    pub is_separating: bool,
     /// The node was told of no other, so a disk that lists no other voter is taken to be right.
     pub is_only_node: bool,
 }
@@ -160,6 +162,7 @@ impl Default for Tuning {
             catch_up_patience: Duration::from_secs(10),
             restart_patience: Duration::from_millis(500),
             prefer_availability: false,
+            is_separating: false,
             is_only_node: false,
         }
     }

@@ -117,6 +117,9 @@ impl Group {
     ) -> Group {
         let Standing { evidence: verified_under, is_diverged, .. } = found.record.standing;
         let (mut group, is_log_replaced) = Group::open(found, evidence, seed, tuning, now);
+        if group.tuning.is_separating {
+            group.skip_original_terms();
+        }
         if is_diverged {
             group.stop_as_diverged();
         } else {

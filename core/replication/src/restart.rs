@@ -29,6 +29,9 @@ use crate::{Effect, Group, members};
 const MAX_WITNESSES: usize = 64;
 /// A cluster's only node listens for this many times `restart_patience`, in case it has company.
 const LONE_PATIENCE: u32 = 3;
+/// No group holds this many elections between two copies of its disks. Terms are rounded to it, so
+/// that the copies begin at the same one. It is far less than the leap of a recovery's term.
+const SEPARATION_TERMS: u64 = 1 << 20;
 
 pub(crate) enum Verification {
     Running(Recovery),
@@ -84,7 +87,7 @@ impl Group {
             nonce: self.rng.u64(..),
             began: self.age,
             has_evidence,
-            is_trusted: self.tuning.prefer_availability,
+            is_trusted: self.tuning.prefer_availability || self.tuning.is_separating,
             claim: None,
             silent: true,
             has_reported_wait: false,
@@ -99,6 +102,14 @@ impl Group {
         if let Verification::Running(recovery) = &mut self.verification {
             recovery.is_trusted = true;
         }
+    }
+
+    /// The other replicas' disks may have been copied later than ours, and may be started later too.
+    /// Whatever the separate cluster commits meanwhile must win an election against their logs.
+    pub(crate) fn skip_original_terms(&mut self) {
+        let term = (self.raft.term + SEPARATION_TERMS).next_multiple_of(SEPARATION_TERMS);
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.observe_raft();
     }
 
     pub(crate) fn is_silent(&self) -> bool {

@@ -70,10 +70,9 @@ pub fn run(config: &Config) -> Result<()> {
     let mut door = Door::open(config)?;
     let dir = config.dir.display();
     let mut files = DataFiles::new(config);
-    let mut next_life = config.clone();
-    while let Ending::Stopped(stop) = life::live(&next_life, &mut files, &mut door)? {
-        // A separate cluster begins with these files, however old they are and whoever is missing.
-        next_life.prefer_availability = config.prefer_availability || stop == Stop::Separated;
+    let mut is_separating = false;
+    while let Ending::Stopped(stop) = life::live(config, is_separating, &mut files, &mut door)? {
+        is_separating = stop == Stop::Separated;
         match stop {
             Stop::Drained => break,
             Stop::Removed => {

@@ -41,7 +41,13 @@ pub enum Ending {
     Interrupted,
 }
 
-pub fn live(config: &Config, files: &mut DataFiles, door: &mut Door) -> Result<Ending> {
+/// `is_separating` is set for the first life in a cluster that `--new-cluster` has made of these files.
+pub fn live(
+    config: &Config,
+    is_separating: bool,
+    files: &mut DataFiles,
+    door: &mut Door,
+) -> Result<Ending> {
     let shares = Shares::of(config.memory);
     let sleepers: Result<Vec<_>, _> = (0..config.threads).map(|_| Sleeper::new()).collect();
     let sleepers = sleepers.context("raise the limit on open files")?;
@@ -74,7 +80,8 @@ pub fn live(config: &Config, files: &mut DataFiles, door: &mut Door) -> Result<E
     let mut drivers = Vec::new();
     for (index, sleeper) in (0..).zip(sleepers) {
         let memory = shares.caches / usize::from(config.threads);
-        match Worker::new(worker_config(&shared, index, memory), &recovered, shared.now()) {
+        let worker_config = worker_config(&shared, index, memory, is_separating);
+        match Worker::new(worker_config, &recovered, shared.now()) {
             Ok(worker) => drivers.push(Driver::new(shared.clone(), index, worker, sleeper)?),
             Err(_) => return Ok(Ending::Stopped(Stop::Foreign("the node's record".into()))),
         }
@@ -228,7 +235,7 @@ fn random() -> u64 {
     std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0)
 }
 
-fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
+fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool) -> node::Config {
     let config = &shared.config;
     let mut tuning = node::Tuning::default();
     tuning.coordinator.max_reply_bytes = Shares::of(config.memory).largest_reply();
@@ -236,6 +243,7 @@ fn worker_config(shared: &Shared, index: u16, memory: usize) -> node::Config {
     tuning.coordinator.max_edited_bytes = Shares::of(config.memory).largest_edits();
     tuning.placement.dead_after = config.dead_after;
     tuning.replication.prefer_availability = config.prefer_availability;
+    tuning.replication.is_separating = is_separating;
     tuning.replication.is_only_node = config.is_only_node();
     node::Config {
         node: shared.roster.node,

@@ -190,6 +190,34 @@ fn copies_of_running_nodes_that_were_taken_seconds_apart_form_a_cluster() {
 }
 
 #[test]
+fn a_newer_copy_that_starts_late_cannot_undo_what_the_new_cluster_has_acknowledged() {
+    let mut nodes = Nodes::form(3, "before");
+    nodes.stop(&ALL, Signal::INT);
+    [0, 1].into_iter().for_each(|node| nodes.copy(node, node + 3));
+    // The last copy is from several elections later, so its logs would win any ordinary one.
+    for _ in 0..4 {
+        nodes.start(&ALL);
+        nodes.write(2, "after");
+        nodes.stop(&ALL, Signal::INT);
+    }
+    nodes.copy(2, 5);
+
+    (nodes.join, nodes.flags) = (COPY.into(), "--new-cluster staging".into());
+    nodes.start(&[3, 4]);
+    nodes.write(3, "staging");
+    nodes.start(&[5]);
+    let status = nodes.await_status(3, "the conflict", |it| verdict(it).starts_with("DIVERGED"));
+    nodes.expect(3, "staging");
+    assert!(verdict(&status).contains(&format!("files of {},", nodes.host(5))), "{status}");
+
+    nodes.stop(&[5], Signal::KILL);
+    fs::remove_dir_all(nodes.dir(5)).unwrap();
+    nodes.start(&[5]);
+    nodes.await_healthy(3, &COPY);
+    nodes.expect(5, "staging");
+}
+
+#[test]
 fn a_whole_cluster_moves_though_the_node_that_all_the_others_name_has_an_old_map() {
     let mut nodes = Nodes::form(4, "gold");
     nodes.stop(&[3], Signal::TERM);
