@@ -601,8 +601,9 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 
 - **Symptom.** One seed in 12,000. The cluster was healthy, but a new machine said `WAITING` for a minute.
 - **Cause.** Its files stopped opening before the cluster had admitted it. A node sets files aside only on the word of the cluster that they belong to, and no cluster knew these.
-- **Fix.** None in the node, which cannot tell this from a wrong `--join` on a member of another cluster. The runbook says to empty the directory, and the simulator's operator does so,
-  but only for a node that has never saved a record and that the map knows by neither name nor address.
+- **Fix.** At first there was none, and the simulator's operator emptied the directory. Now a marker file proves that the files never held anything, and the node
+  starts afresh. See [damaged-disks](damaged-disks.md#a-node-that-is-damaged-as-it-joins).
+- **Test.** `a_node_that_is_damaged_before_it_joins_starts_afresh`.
 
 ## A dead shard's queue was taken for overload
 
@@ -638,7 +639,18 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Fix.** The roll call counts a stopped or damaged learner as a missing voter. A first fix waited for every such learner to be removed, but the planner keeps one for which it has no other place, so a node with an old disk waited for ever (seed 6001788).
 - **Test.** `a_stopped_learner_counts_as_a_voter_that_is_missing`.
 
-## Not yet fixed: a leaving machine that loses its disk
+## A decommission left a member behind
 
-- **Symptom.** Seed 5000577, at `817b74f`. A machine lost its disk and rejoined under a new name just as its decommission finished. `status` then listed a member that was down and had no replicas. No data was at stake.
-- **Cure for now.** Decommission that address again.
+- **Symptom.** Seed 5000577, at `817b74f`. After a decommission, `status` listed a member at that address that was down and had no replicas. No data was at stake.
+- **Cause.** The machine had lost its disk, and started as a new node just after its old self had left. The node that the operator asked had heard the newcomer's greeting
+  15 microseconds earlier, and still answered that all was done. The operator switched the machine off, and the planner then admitted it on the strength of that one greeting.
+- **Fix.** The command is done only when the address has ignored invitations for a second. A newcomer there is admitted and decommissioned in its turn. That second replaces a sleep in the command.
+  Forgetting members that never report was argued: one whose reports were merely lost would come back as a stranger, and be treated as an old disk.
+- **Test.** `a_machine_that_starts_on_an_empty_disk_as_its_decommission_ends_leaves_no_member_behind`.
+
+## `status` promised a failure that the cluster could not take
+
+- **Symptom.** A test of the runbook grew a recovered cluster to three nodes, waited for `HEALTHY`, and killed the first node. One shard never elected a leader again.
+- **Cause.** Inferred from the code, since that run's status was not kept. A group that is going from two voters to three needs a majority of both sets, and `status` counted only the new one.
+- **Fix.** It counts whichever set has less to spare.
+- **Tests.** `a_group_that_is_growing_to_three_voters_is_as_weak_as_the_two_that_it_had`, and the test that found it.

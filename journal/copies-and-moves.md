@@ -42,6 +42,21 @@ the port itself, and it exits if a node answers.
 - An old copy that is let in while its original is down announces its address before it is found old, and peers would have gone on dialling that. They
   now go back to the map's address when a dial fails.
 
+## What running the runbook found
+
+Each of these procedures was written down before any test ran it.
+
+- **A move could make two clusters.** Each node derived the new ID from its own map, and a node that had been stopped early had an older one. Deriving it from the oldest member was argued, but
+  that member can leave between two maps. Letting the newest map's holder decide fails when the only node that the others name has the old map. So the nodes pass the newest map around,
+  and one decides only when every member says that it holds the same version.
+- **A move just after a decommission waited for ever,** for the node that had left, because that change was saved at leisure. It is now saved at once.
+- **Copies that were taken seconds apart were found old,** since the last copy's planner remembered how far the other originals had synced. A mark is now stored with its cluster's ID, and counts in no other.
+- **A newer copy that started late undid acknowledged writes.** With `--new-cluster`, two copies of three had begun to serve. The third had seen more elections in the original, so its logs won, the other two
+  diverged, and 2 of 6 shards stopped. Shutting latecomers out was argued, but then two nodes that start a few seconds apart have no majority. Instead each replica leaps at least 2^20 terms as it separates.
+  The latecomer is then the one that diverges, and it is replaced.
+- **A secure node that moved kept a certificate for its old host.** Peers check no host, so the cluster was healthy while clients refused the node. It now warns as it starts. It does not refuse to,
+  since clients may know it by another name than the one that it advertises.
+
 ## What is not solved
 
 A copy whose `--join` names the original cluster, while its own original is silent and has written nothing since, is a move by all the evidence. It takes

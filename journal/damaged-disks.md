@@ -37,11 +37,28 @@ and the node still needs a fresh roll call that shows a sound majority for every
 
 Only the files' own cluster may answer, and a set in quarantine is named for it. Otherwise a slip in `--join` would let any healthy cluster release them.
 
+## A node that is damaged as it joins
+
+**Before it has joined,** no cluster can speak for its files, so it waited for an operator. Letting any cluster in `--join` release them would undo the rule above. Instead a new directory has a marker file,
+which is removed and synced before the first write to the log. Bad files that still have it are discarded. The witness alone could not prove this, since it is not synced.
+
+**While it is being filled by a cluster of one,** things were worse. Small groups, the map's among them, made it their second voter at once, and a group of two stops when either fails.
+So a bad disk in the new node stopped the old one. Our first fix only withdrew a failed learner, and passed its test only because every copy there took equally long.
+
+| option | verdict |
+|---|---|
+| Shrink the group by force when the other node says that its files are unusable. | That is `recover` without an operator. If the two nodes say so in turn, it loses commits. |
+| Make no second copy until there is a third node. | After a recovery, a second copy is the most urgent thing there is. |
+| **Keep the second replica a learner until every copy is complete, or a third is added.** | Built. A failed learner is withdrawn, so the node gets its majority and starts again. |
+
+Once the learners are promoted it is a cluster of two, which tolerates no failure.
+
 ## Every path that deletes data
 
 | path | whose judgment |
 |---|---|
 | a directory without `IDENTITY` was cleared | It was the node's own. Now there are two copies of that file, and a directory is cleared only if `IDENTITY.draft` shows that it never served. |
+| bad files that never held anything are discarded | The node's own, on the proof of the marker above. |
 | a damaged or old directory was erased | It was the node's own, or one leader's. Now it is a roll call's, as above. |
 | a damaged replica was dropped at once | It was the node's own. Now it stays until the map drops it. The planner replaces it on the same node only after its leader has noticed its silence and still has a sound majority. |
 | raft-engine cut its log at the first bad write | It was the library's, before any check had run. Now the log is first opened read-only, and is cut only if what goes was never acknowledged. |

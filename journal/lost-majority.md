@@ -98,3 +98,15 @@ The simulator's checker reads back every transaction and compares the truth with
 - **A restarted survivor seemed to have committed nothing,** on real nodes, because its saved commit index was stale.
 
 After these, 20,000 seeds passed. The rarest of the faults had shown in one seed of 20,000, so others of that kind may remain.
+
+## What `status` and `decommission` say
+
+A recovery cuts a group's target down to one replica, and `status` compared each group with its target. So it said "HEALTHY, 0 under-replicated" with one copy of everything.
+Always wanting three would make a cluster that was formed with one node unhealthy for ever. Counting the lost members was argued too, but it asks a cluster of two for a third node once
+it has replaced one. Instead the recovery writes down how many replicas the group had. `status` says `DEGRADED` until it has them again, and how many nodes to add. Files in quarantine stay until then too.
+
+During a lost majority, `decommission` told the operator to add a node, which cannot help. The roll call now says whether any group without a leader has at most half of its replicas
+on nodes that answer, so that an election is not mistaken for a loss. The command then refuses and names `recover`, as `status` does.
+
+The runbook's way to read the lost disks had never been run, and did not work, because the note that a node was lost went with it into the new cluster. `--new-cluster` now clears that note.
+`recover` also refused to work on such a copy while the original ran, since it took the original's nodes for its own. It now compares cluster IDs.
