@@ -83,12 +83,24 @@ has applied all that it knows to be committed. Logging a change proves the one b
 that log. If that change is a promotion, it began a joint state, in which every commit also needs a majority of the listed voters. If it ends
 the joint state, the newcomers are listed already. Waiting for learners too was argued and is needless, and a dead one would stop the group.
 
-A disk that lists no voter but itself has nobody to ask, and the cluster may have grown since the copy. So it waits to be spoken to. But a one-node cluster must
-survive a reboot by itself. So if `--join` names no other node and the evidence file does not show a rollback, it listens for 1.5 seconds and then serves. This is the one
-place where time stands in for evidence, and the seal did catch a file-level copy here.
+A disk that lists no voter but itself has nobody to ask, and the cluster may have grown since the copy. So it waits to be spoken to, [even if it really is alone](#a-cluster-of-one-node).
 
 The entry is compared by term as well as index. An old log can be long enough and still hold an earlier leader's entries, which a
 heartbeat would otherwise commit.
+
+## A cluster of one node
+
+Take an image of a cluster's only machine, grow the cluster to three, and boot the image where the others cannot reach it. Its disk, its flags and all that it hears are
+the same as after an ordinary reboot of a cluster that never grew. Whatever it does in one case it does in the other, so no design both serves there and loses nothing here.
+
+| option | verdict |
+|---|---|
+| Listen for 1.5 seconds and then serve, if `--join` names no other node. | Built first, and removed by "Make a cluster's only node wait after a reboot". The image acknowledges writes that are then wiped, and reads miss all that came after it. |
+| Refuse to grow until the first node's `--join` names another. | Argued. It helps if only the data is restored, but an image of the machine has the old flags too. |
+| Decide at `init` whether the cluster may ever grow. | Argued. It is safe and needs no operator, but adds a kind of cluster, and a wrong choice costs a backup and a restore. |
+| **Wait, unless the operator says otherwise.** | Chosen. It is the rule for every other replica, so it removed a mechanism. |
+
+A restart of the process still serves at once. An operator who knows that the cluster will not grow says so once, with `--prefer-availability`, and `init --nodes 1` tells them that.
 
 ## What it costs
 

@@ -266,10 +266,14 @@ fn note_disks(roll: &Roll, status: &mut Status) {
             0 => String::new(),
             count => format!(", as do replicas on {count} other nodes"),
         };
+        let (awaited, remedy) = match status.nodes.len() {
+            1 => ("an operator", "if the cluster has never had another node,"),
+            _ => ("a missing replica", "bring it back, or"),
+        };
         status.verdict += &format!(
-            "; {waiting_replicas} replicas on {addr} wait for a missing replica to confirm that \
-             their disk is current{others}: bring it back, or run `tallyport trust-disk --host \
-             {addr}`, which can lose acknowledged writes if that disk was restored or copied"
+            "; {waiting_replicas} replicas on {addr} wait for {awaited} to confirm that their \
+             disk is current{others}: {remedy} run `tallyport trust-disk --host {addr}`, which \
+             can lose acknowledged writes if that disk was restored or copied"
         );
     }
     let diverged = status.nodes.iter().filter(|node| node.diverged_replicas > 0);

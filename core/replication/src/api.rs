@@ -131,8 +131,6 @@ pub struct Tuning {
     pub prefer_availability: bool,
     /// A separate cluster begins with this disk, however old it is and whoever is missing.
     pub is_separating: bool,
-    /// The node was told of no other, so a disk that lists no other voter is taken to be right.
-    pub is_only_node: bool,
 }
 
 impl Default for Tuning {
@@ -163,7 +161,6 @@ impl Default for Tuning {
             restart_patience: Duration::from_millis(500),
             prefer_availability: false,
             is_separating: false,
-            is_only_node: false,
         }
     }
 }

@@ -3,8 +3,8 @@
 //! Raft is safe only if no replica forgets, and a restored or copied disk looks like any other. So
 //! a replica that starts is silent until it has evidence, which is one of two things.
 //!
-//! - The machine's [`Evidence`] covers the replica: it was verified here, and the disk is still as
-//!   it was left.
+//! - The machine's [`Evidence`](tallyport_model::disk::Evidence) covers the replica: it was verified
+//!   here, and the disk is still as it was left.
 //! - The other voters have answered: all of them, or a leader and a majority without us. A leader
 //!   may prove that we have forgotten entries, and then we never take part again. Otherwise we
 //!   claim a new incarnation from them (see `incarnation.rs`), and make up for whatever we may
@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{
     Instant, ReplicaId,
-    disk::{Evidence, Membership, Position},
+    disk::{Membership, Position},
     event::Event,
     placement::Participation,
     probe,
@@ -27,8 +27,8 @@ use crate::{Effect, Group, members};
 
 /// Replicas outside the membership that we remember having heard from; any more are not asked.
 const MAX_WITNESSES: usize = 64;
-/// A cluster's only node listens for this many times `restart_patience`, in case it has company.
-const LONE_PATIENCE: u32 = 3;
+/// A replica says that it waits once it has done so for this many times `restart_patience`.
+const REPORT_WAIT_AFTER: u32 = 3;
 /// No group holds this many elections between two copies of its disks. Terms are rounded to it, so
 /// that the copies begin at the same one. It is far less than the leap of a recovery's term.
 const SEPARATION_TERMS: u64 = 1 << 20;
@@ -133,7 +133,8 @@ impl Group {
                     && !self.is_blank()
                     && !self.may_support(self.last())
                     && self.leader().is_none()
-                    && self.age - recovery.began > self.tuning.restart_patience * LONE_PATIENCE =>
+                    && self.age - recovery.began
+                        > self.tuning.restart_patience * REPORT_WAIT_AFTER =>
             {
                 Participation::Waiting
             }
@@ -359,18 +360,13 @@ impl Group {
     }
 
     /// A disk that lists no other voter may be from before its group grew. The replicas that were
-    /// about to be added would know. A cluster's only node has nobody to ask, and can only listen.
+    /// about to be added would know. If there are none, only an operator can say.
     fn is_sole_voter_still(&self, recovery: &Recovery) -> bool {
-        let Evidence { is_rolled_back, .. } = self.evidence;
         let mut newcomers = self.target.iter().filter(|&&id| id != self.replica).peekable();
-        if self.is_blank() || is_rolled_back {
-            false
-        } else if newcomers.peek().is_some() {
-            newcomers.all(|&id| recovery.has_answered(id))
-        } else {
-            self.tuning.is_only_node
-                && self.age - recovery.began >= self.tuning.restart_patience * LONE_PATIENCE
-        }
+        !self.is_blank()
+            && !self.evidence.is_rolled_back
+            && newcomers.peek().is_some()
+            && newcomers.all(|&id| recovery.has_answered(id))
     }
 
     /// A leader is known to be current only if a majority without us knows of no later term.

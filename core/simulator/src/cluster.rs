@@ -220,8 +220,7 @@ impl Cluster {
         let wall = wall_time(self.now) + wall_error;
         let workers = dice.pick(&setup.workers);
         let recovered = machine.open_disk(|| NodeId::from_random(dice.bits()));
-        let mut tuning = setup.tuning.clone();
-        tuning.replication.is_only_node = join.iter().all(|&other| other == address);
+        let tuning = &setup.tuning;
         let thread = |worker| {
             let config = Config {
                 node: machine.node,

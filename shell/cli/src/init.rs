@@ -54,6 +54,12 @@ pub fn run(args: Args) -> Result<()> {
     }
     drop(progress);
     println!("{formed}");
+    if formed.nodes == 1 {
+        eprintln!(
+            "after a reboot, a cluster's only node waits for `tallyport trust-disk`; if this \
+             cluster will never grow, run the node with --prefer-availability"
+        );
+    }
     Ok(())
 }
 

@@ -49,11 +49,6 @@ pub struct Security {
 }
 
 impl Config {
-    /// Whether `--join` names no other node.
-    pub(crate) fn is_only_node(&self) -> bool {
-        self.join.iter().all(|peer| *peer == self.peer_advertise || *peer == self.peer_listen)
-    }
-
     pub(crate) fn tls(&self) -> Option<&NodeTls> {
         self.security.as_ref().map(|security| &security.tls)
     }

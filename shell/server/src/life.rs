@@ -244,7 +244,6 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
     tuning.placement.dead_after = config.dead_after;
     tuning.replication.prefer_availability = config.prefer_availability;
     tuning.replication.is_separating = is_separating;
-    tuning.replication.is_only_node = config.is_only_node();
     node::Config {
         node: shared.roster.node,
         identity: Identity {

@@ -556,15 +556,10 @@ fn a_disk_restored_to_when_it_was_the_only_voter_does_not_elect_itself() {
 }
 
 #[test]
-fn the_only_voter_restarts_by_itself_and_is_restored_on_its_operators_word() {
+fn the_only_voter_restarts_by_itself_and_reboots_on_its_operators_word() {
     let (mut rig, _) = rig_with_one_voter();
     rig.restart(2);
     rig.write(1);
-    rig.tuning.is_only_node = true;
-    rig.reboot(2);
-    rig.within(2000, |rig| rig.report(2).verified);
-    rig.write(1);
-    rig.nodes[2].evidence.is_rolled_back = true;
     rig.reboot(2);
     rig.run(10_000);
     assert!(rig.report(2).silent);

@@ -175,6 +175,10 @@ impl Plan {
         for (option, value) in options {
             arguments.extend(value.into_iter().flat_map(|value| [option.into(), value.into()]));
         }
+        if self.nodes == 1 {
+            // It has nobody to ask after a reboot, and `dev` never grows a cluster.
+            arguments.push("--prefer-availability".into());
+        }
         arguments
     }
 }

@@ -80,25 +80,46 @@ fn a_rolled_back_disk_waits_and_if_it_is_trusted_the_lost_writes_are_kept() {
 }
 
 #[test]
-fn the_only_node_serves_after_a_reboot_but_after_a_rollback_only_on_its_operators_word() {
+fn a_disk_from_when_its_cluster_had_one_node_does_not_serve_alone_after_a_reboot() {
     let mut nodes = Nodes::form(1, "before");
+    let alone = nodes.join.clone();
     nodes.stop(&[0], Signal::KILL);
-    nodes.lose_evidence(0);
-    nodes.copy(0, 1);
-    nodes.start(&[0]);
+    nodes.copy(0, 3);
+    nodes.start(&ALL);
+    nodes.await_healthy(0, &ALL);
     nodes.write(0, "after");
 
-    nodes.stop(&[0], Signal::KILL);
+    nodes.stop(&ALL, Signal::KILL);
+    nodes.lose_evidence(0);
     fs::remove_dir_all(nodes.dir(0)).unwrap();
-    nodes.copy(1, 0);
+    nodes.copy(3, 0);
+    nodes.join = alone;
+    nodes.start(&[0]);
+    nodes.await_advice_to_trust(0);
+    nodes.start(&[1, 2]);
+    nodes.await_healthy(1, &ALL);
+    nodes.expect(0, "after");
+}
+
+#[test]
+fn the_only_node_serves_after_a_reboot_on_its_operators_word_which_a_flag_can_give() {
+    let mut nodes = Nodes::form(1, "gold");
+    nodes.stop(&[0], Signal::KILL);
+    nodes.lose_evidence(0);
     nodes.start(&[0]);
     nodes.await_advice_to_trust(0);
     nodes.trust_disk(0);
-    nodes.expect(0, "before");
+    nodes.expect(0, "gold");
     nodes.await_healthy(0, &[0]);
 
     // That word is needed once.
     nodes.stop(&[0], Signal::KILL);
     nodes.start(&[0]);
-    nodes.expect(0, "before");
+    nodes.expect(0, "gold");
+
+    nodes.stop(&[0], Signal::KILL);
+    nodes.lose_evidence(0);
+    nodes.flags = "--prefer-availability".into();
+    nodes.start(&[0]);
+    nodes.expect(0, "gold");
 }
