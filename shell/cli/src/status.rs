@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tallyport_model::placement::{NodeStatus, Role, StalledShard, Status};
 
 use crate::{admin::Admin, options::Host};
@@ -17,7 +17,7 @@ pub const LOST_MAJORITY: &str = "a majority is lost: start the nodes that are do
 pub struct Args {
     #[command(flatten)]
     host: Host,
-    /// Print everything, for programs
+    /// Print everything, for programs, and exit with 0 even if shards are unavailable
     #[arg(long)]
     json: bool,
 }
@@ -30,10 +30,17 @@ pub fn run(args: Args) -> Result<()> {
         false => describe(&status, out),
     };
     // A reader such as `head` may stop as soon as it has the verdict.
-    Ok(written.or_else(|error| match error.kind() {
+    written.or_else(|error| match error.kind() {
         io::ErrorKind::BrokenPipe => Ok(()),
         _ => Err(error),
-    })?)
+    })?;
+    let unavailable = status.shards.unavailable;
+    ensure!(
+        args.json || unavailable == 0,
+        "{unavailable} of {} shards are unavailable; see the runbook",
+        status.shards.total
+    );
+    Ok(())
 }
 
 fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {

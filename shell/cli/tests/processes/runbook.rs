@@ -68,6 +68,7 @@ fn a_lost_majority_points_to_recover_and_is_degraded_afterwards_until_it_has_thr
     assert!(fails(decommission(&nodes, 0, 1)).contains("`tallyport recover`"));
     let status = tallyport(&format!("status --host {}", nodes.host(0))).output().unwrap();
     assert!(String::from_utf8_lossy(&status.stdout).contains("`tallyport recover`"));
+    assert!(!status.status.success());
 
     recover(&nodes, 0, [1, 2]);
     for (count, advice) in [(1, "add 2 nodes"), (2, "add 1 node")] {
