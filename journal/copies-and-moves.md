@@ -52,7 +52,7 @@ Each of these procedures was written down before any test ran it.
 - **A move just after a decommission waited for ever,** for the node that had left, because that change was saved at leisure. It is now saved at once.
 - **Copies that were taken seconds apart were found old,** since the last copy's planner remembered how far the other originals had synced. A mark is now stored with its cluster's ID, and counts in no other.
 - **A newer copy that started late undid acknowledged writes.** With `--new-cluster`, two copies of three had begun to serve. The third had seen more elections in the original, so its logs won, the other two
-  diverged, and 2 of 6 shards stopped. Shutting latecomers out was argued, but then two nodes that start a few seconds apart have no majority. Instead each replica leaps at least 2^20 terms as it separates.
+  diverged, and 2 of 6 shards stopped. Shutting latecomers out was argued, but then two nodes that start a few seconds apart have no majority. Instead a replica that goes on without the others [skips many terms](old-disks.md#what-a-hostile-reading-found).
   The latecomer is then the one that diverges, and it is replaced.
 - **A secure node that moved kept a certificate for its old host.** Peers check no host, so the cluster was healthy while clients refused the node. It now warns as it starts. It does not refuse to,
   since clients may know it by another name than the one that it advertises.

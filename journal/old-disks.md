@@ -102,6 +102,21 @@ the same as after an ordinary reboot of a cluster that never grew. Whatever it d
 
 A restart of the process still serves at once. An operator who knows that the cluster will not grow says so once, with `--prefer-availability`, and `init --nodes 1` tells them that.
 
+## What a hostile reading found
+
+A reader who had not written the design attacked it on real processes. Four attacks lost acknowledged writes that the documents called safe.
+
+| attack | result | cause | change |
+|---|---|---|---|
+| Freeze a node of a cluster made by `--new-cluster`, replace it by a clone, and thaw it across a partition. | Both sides acknowledged writes, and 9 were lost. | The trust that `--new-cluster` gives lasted for the life of the process. | A replica that has been superseded is never trusted by a flag. |
+| Move a shard's only voter while a second copy is being made, grow the cluster, and start the original alone. | 953 writes were lost. | The learner's answer counted as evidence, but a learner cannot refuse an original that is a majority by itself. | A sole voter without evidence always waits for an operator. Making it ask its learners even with evidence was argued, but a dead learner would then stop it, and a frozen original asks nobody. |
+| Move and trust a node while a follower is away. Later start the original beside that follower. | Both sides acknowledged writes. | Followers do not speak to each other, so that one never learnt the new incarnation. | Each replica announces its number until every member has recorded it. Putting the numbers in every heartbeat was argued, and would cost something for ever. |
+| Trust an old disk, write, and bring back the missing node. | 80 writes that were acknowledged *after* the trust vanished, and `status` said `HEALTHY`. | The group used a term again, so two entries had one position. | A trusted replica skips 2^16 to 2^17 terms. That replaced the leap that only `--new-cluster` made. |
+
+Three more remain. A node that is found old stops answering, so a rebooted replica of its shard waits for an operator. Snapshots of every node that are restored at their old addresses
+prove each other old, so the runbook now says to give them new ones. And the witness of a wrongly trusted disk stops only for what it *knows* to be committed. Stopping for any entry that
+a trusted group overwrites was argued, but every leader that is killed under load has such entries, so a rightly trusted disk would raise the same alarm.
+
 ## What it costs
 
 One `pwrite` to memory for each sync of the log, which takes 0.3 to 0.4 µs, and two bytes in each Raft message. With `scripts/bench peak --rate 8000` on six cores, in a build

@@ -102,7 +102,7 @@ impl Group {
     }
 
     fn unverified(mut self) -> Group {
-        self.begin_verification(false);
+        self.begin_verification(false, self.tuning.prefer_availability);
         self.write(Discard::Everything);
         self
     }
@@ -117,16 +117,14 @@ impl Group {
     ) -> Group {
         let Standing { evidence: verified_under, is_diverged, .. } = found.record.standing;
         let (mut group, is_log_replaced) = Group::open(found, evidence, seed, tuning, now);
-        if group.tuning.is_separating {
-            group.skip_original_terms();
-        }
         if is_diverged {
             group.stop_as_diverged();
         } else {
             let has_evidence = verified_under == Some(evidence.id);
             // Evidence that has once failed to cover the replica must never do so again.
             group.writer.is_record_stale = verified_under.is_some() && !has_evidence;
-            group.begin_verification(has_evidence);
+            let is_trusted = group.tuning.prefer_availability || group.tuning.is_separating;
+            group.begin_verification(has_evidence, is_trusted);
         }
         if is_log_replaced {
             tallyport_model::probe::reached("replication: crashed while replacing its log");
@@ -282,6 +280,7 @@ impl Group {
         self.age = self.age + self.tuning.tick;
         self.applier.tick();
         self.tick_verification();
+        self.announce_incarnation();
         self.tick_election();
         self.pull();
         self.tick_leadership(now);

@@ -6,6 +6,9 @@
 //! carries its sender's number, and one with an older number is refused. Any majority that counts
 //! the original includes one of those witnesses.
 //!
+//! A trusted disk takes its number without them, so every replica also announces its number to each
+//! other member until that one has recorded it. Two followers would otherwise never speak.
+//!
 //! A member that joins later learns the numbers with its snapshot, and with each change of
 //! membership, so it knows them before its vote counts.
 
@@ -32,11 +35,20 @@ pub(crate) struct Incarnations {
     /// The request to which each replica's highest number was granted. A restart forgets these, and
     /// a request that is repeated is then refused, and replaced by a higher one.
     granted_to: BTreeMap<ReplicaId, u64>,
+    /// The members that are not known to have recorded `own`.
+    uninformed: Vec<ReplicaId>,
 }
 
 impl Incarnations {
     pub fn new(own: u64, highest: KnownIncarnations) -> Incarnations {
-        Incarnations { own, highest, granted_to: BTreeMap::new() }
+        Incarnations { own, highest, ..Incarnations::default() }
+    }
+
+    /// An announcement has the number itself as its nonce.
+    pub fn note_response(&mut self, from: ReplicaId, nonce: u64) {
+        if nonce == self.own {
+            self.uninformed.retain(|&member| member != from);
+        }
     }
 
     pub fn known(&self, replica: ReplicaId) -> u64 {
@@ -63,6 +75,25 @@ impl Incarnations {
 }
 
 impl Group {
+    pub(crate) fn begin_announcing_incarnation(&mut self) {
+        if self.incarnations.own > 0 {
+            self.incarnations.uninformed =
+                members::others(&self.membership, self.replica).collect();
+        }
+    }
+
+    pub(crate) fn announce_incarnation(&mut self) {
+        if self.incarnations.uninformed.is_empty() || self.is_silent() {
+            return;
+        }
+        let Incarnations { own, uninformed, .. } = &mut self.incarnations;
+        uninformed.retain(|&id| members::others(&self.membership, self.replica).any(|it| it == id));
+        let announcement = Body::RecoveryRequest { nonce: *own, claim: Some(*own) };
+        for member in uninformed.clone() {
+            self.send(member, announcement.clone());
+        }
+    }
+
     /// Learns the numbers in a message, and returns whether the rest of it may be heeded.
     pub(crate) fn check_incarnations(&mut self, message: &Message) -> bool {
         if let Some(known) = &message.known {

@@ -29,9 +29,9 @@ use crate::{Effect, Group, members};
 const MAX_WITNESSES: usize = 64;
 /// A replica says that it waits once it has done so for this many times `restart_patience`.
 const REPORT_WAIT_AFTER: u32 = 3;
-/// No group holds this many elections between two copies of its disks. Terms are rounded to it, so
-/// that the copies begin at the same one. It is far less than the leap of a recovery's term.
-const SEPARATION_TERMS: u64 = 1 << 20;
+/// A trusted disk skips at least this many terms, which is more than it can have forgotten. It is
+/// far less than the leap of a recovery's term.
+const SKIPPED_TERMS: u64 = 1 << 16;
 
 pub(crate) enum Verification {
     Running(Recovery),
@@ -82,12 +82,12 @@ impl Recovery {
 }
 
 impl Group {
-    pub(crate) fn begin_verification(&mut self, has_evidence: bool) {
+    pub(crate) fn begin_verification(&mut self, has_evidence: bool, is_trusted: bool) {
         self.verification = Verification::Running(Recovery {
             nonce: self.rng.u64(..),
             began: self.age,
             has_evidence,
-            is_trusted: self.tuning.prefer_availability || self.tuning.is_separating,
+            is_trusted,
             claim: None,
             silent: true,
             has_reported_wait: false,
@@ -104,10 +104,11 @@ impl Group {
         }
     }
 
-    /// The other replicas' disks may have been copied later than ours, and may be started later too.
-    /// Whatever the separate cluster commits meanwhile must win an election against their logs.
-    pub(crate) fn skip_original_terms(&mut self) {
-        let term = (self.raft.term + SEPARATION_TERMS).next_multiple_of(SEPARATION_TERMS);
+    /// A replica that is missing may know of later terms than we do. If we used one of them again,
+    /// two different entries would have one position, and its log could undo what we commit now.
+    /// The distance is random, so that two disks that are trusted apart do not meet either.
+    fn skip_forgotten_terms(&mut self, highest: u64) {
+        let term = highest + self.rng.u64(SKIPPED_TERMS..2 * SKIPPED_TERMS);
         self.raft.become_follower(term, raft::INVALID_ID);
         self.observe_raft();
     }
@@ -197,7 +198,8 @@ impl Group {
         self.observe_raft();
     }
 
-    /// Another process has claimed this replica's name, so whatever evidence we had is void.
+    /// Another process has claimed this replica's name, so whatever evidence we had is void. So is
+    /// any word that an operator gave for the disk before that was known.
     pub(crate) fn verify_again(&mut self) {
         let is_unverified = matches!(&self.verification,
             Verification::Running(recovery) if recovery.silent && !recovery.has_evidence);
@@ -205,7 +207,7 @@ impl Group {
             probe::reached("replication: superseded by a later incarnation");
             self.step_down();
             self.writer.is_record_stale = true;
-            self.begin_verification(false);
+            self.begin_verification(false, false);
         }
     }
 
@@ -263,8 +265,13 @@ impl Group {
         // What it has yet to apply may be its own promotion.
         let electable = self.is_electable() || !knows_voters;
         let state = RecoveryState { last: self.last(), electable, granted, accepted, membership };
+        let is_announcement = claim == Some(nonce);
         let response = Body::RecoveryResponse { nonce, state };
-        if granted { self.send_once_recorded(asker, response) } else { self.send(asker, response) }
+        if granted || is_announcement {
+            self.send_once_recorded(asker, response)
+        } else {
+            self.send(asker, response)
+        }
     }
 
     /// Whether our membership is at most one change behind our log. That is enough: whatever was
@@ -282,6 +289,7 @@ impl Group {
         nonce: u64,
         RecoveryState { last, electable, granted, accepted, membership }: RecoveryState,
     ) {
+        self.incarnations.note_response(witness, nonce);
         let is_contradicted = accepted.is_some_and(|it| self.is_contradicted_by(term, it));
         let is_old = accepted.is_some_and(|accepted| self.has_forgotten(term, accepted));
         let Verification::Running(recovery) = &mut self.verification else { return };
@@ -339,6 +347,7 @@ impl Group {
             }
         } else if recovery.is_trusted && is_patience_over {
             probe::reached("replication: took part on an operator's word");
+            self.skip_forgotten_terms(self.highest_term(recovery));
             self.end_silence(self.incarnations.next(self.replica));
         }
     }
@@ -354,19 +363,11 @@ impl Group {
             self.knows_voters().then_some(&self.membership),
             best_informed.map_or(Some(&self.membership), |it| it.membership.as_deref()),
         ];
+        // A sole voter may be from before its group grew. Nor can anyone refuse its original, which
+        // is a majority by itself. So only an operator can speak for it.
         let mut voters = lists.into_iter().flatten().flat_map(members::voters);
         lists.iter().all(|list| list.is_some_and(have_answered))
-            && (voters.any(|id| id != self.replica) || self.is_sole_voter_still(recovery))
-    }
-
-    /// A disk that lists no other voter may be from before its group grew. The replicas that were
-    /// about to be added would know. If there are none, only an operator can say.
-    fn is_sole_voter_still(&self, recovery: &Recovery) -> bool {
-        let mut newcomers = self.target.iter().filter(|&&id| id != self.replica).peekable();
-        !self.is_blank()
-            && !self.evidence.is_rolled_back
-            && newcomers.peek().is_some()
-            && newcomers.all(|&id| recovery.has_answered(id))
+            && voters.any(|id| id != self.replica)
     }
 
     /// A leader is known to be current only if a majority without us knows of no later term.
@@ -395,6 +396,7 @@ impl Group {
         }
         self.writer.is_record_stale |= self.incarnations.own != incarnation;
         self.incarnations.own = incarnation;
+        self.begin_announcing_incarnation();
         if term > self.raft.term {
             self.raft.become_follower(term, raft::INVALID_ID);
         }

@@ -3,6 +3,7 @@
 
 use tallyport_model::{
     disk::{Applied, Entry, EntryKind, Membership, Position},
+    placement::Participation,
     replication::{Body, Health, Message, RecoveryState},
 };
 
@@ -57,6 +58,15 @@ fn heal(rig: &mut Rig, node: usize) {
     (node.paused, node.disk.log_stalled, node.disk.engine_stalled) = (false, false, false);
 }
 
+/// A group's only voter needs its operator's word after a reboot. No other replica is given it.
+fn trust_if_sole_voter(rig: &mut Rig, node: usize) {
+    let Membership { voters, outgoing, .. } = rig.report(node).membership;
+    let is_waiting = rig.group(node).participation() == Participation::Waiting;
+    if is_waiting && voters == [replica(node)] && outgoing.is_empty() {
+        rig.group(node).trust_disk();
+    }
+}
+
 fn work(rig: &mut Rig, steps: usize) {
     for _ in 0..steps {
         let node = rig.rng.usize(..NODES);
@@ -79,7 +89,10 @@ fn faults_cost_only_time() {
         rig.mischief = 0;
         rig.cuts.clear();
         (0..NODES).for_each(|node| heal(&mut rig, node));
-        rig.within(20_000, |rig| rig.is_settled());
+        rig.within(20_000, |rig| {
+            (0..NODES).for_each(|node| trust_if_sole_voter(rig, node));
+            rig.is_settled()
+        });
         rig.write(1);
     });
 }

@@ -44,6 +44,21 @@ fn the_original_of_a_moved_replica_is_refused_even_after_its_witness_restarts() 
 }
 
 #[test]
+fn so_it_is_by_a_follower_that_was_away_when_the_moved_disk_was_trusted() {
+    let mut rig = Rig::new();
+    let left_behind = original(&mut rig, 2);
+    rig.isolate(1);
+    rig.reboot(2);
+    rig.group(2).trust_disk();
+    rig.within(5000, |rig| rig.report(2).verified);
+    rig.write(1);
+    assert_eq!(rig.leader(), Some(0));
+    rig.cuts.clear();
+    rig.run(1000);
+    original_makes_no_majority(rig, left_behind, 1);
+}
+
+#[test]
 fn so_it_is_by_a_member_that_became_a_voter_after_the_move() {
     let mut rig = Rig::new();
     rig.cuts.extend([(2, 3), (3, 2)]);
@@ -177,4 +192,53 @@ fn a_replica_whose_committed_entry_is_contradicted_stops_for_good() {
             rig.reboot(0);
         }
     }
+}
+
+#[test]
+fn a_superseded_replica_waits_though_its_operator_prefers_availability() {
+    let mut rig = Rig::new();
+    let left_behind = original(&mut rig, 2);
+    move_node(&mut rig, 2);
+    rig.tuning.prefer_availability = true;
+    original_makes_no_majority(rig, left_behind, 1);
+}
+
+#[test]
+fn what_is_committed_after_an_old_disk_was_trusted_is_kept() {
+    let mut rig = Rig::new();
+    rig.run(20);
+    let copy = rig.nodes[2].disk.clone();
+    rig.isolate(1);
+    for leader in [2, 0, 2, 0] {
+        rig.set_target(&[0, 1, 2], Some(leader));
+        rig.within(5000, |rig| rig.leader() == Some(leader));
+        rig.write(5);
+    }
+    rig.run(500);
+    rig.kill(0);
+    rig.checks_promises = false;
+    rig.lose_messages();
+    rig.cuts.clear();
+    rig.restore(2, copy);
+    rig.group(2).trust_disk();
+    rig.within(5000, |rig| rig.report(1).elected || rig.report(2).elected);
+    rig.run(500);
+    rig.restart(0);
+    rig.within(5000, |rig| rig.group(0).participation() == Participation::Diverged);
+    assert!([1, 2].iter().all(|&node| rig.group(node).participation() == Participation::Normal));
+}
+
+#[test]
+fn a_sole_voter_that_has_moved_waits_though_its_learner_answers() {
+    let mut rig = Rig::new();
+    rig.set_target(&[2], Some(2));
+    rig.within(5000, |rig| rig.is_settled());
+    rig.isolate(3);
+    rig.set_target(&[2, 3], Some(2));
+    rig.within(5000, |rig| rig.report(2).membership.learners.len() == 1);
+    rig.run(500);
+    rig.reboot(2);
+    rig.cuts.clear();
+    rig.run(10_000);
+    assert_eq!(rig.group(2).participation(), Participation::Waiting);
 }

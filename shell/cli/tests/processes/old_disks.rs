@@ -86,7 +86,7 @@ fn a_disk_from_when_its_cluster_had_one_node_does_not_serve_alone_after_a_reboot
     nodes.stop(&[0], Signal::KILL);
     nodes.copy(0, 3);
     nodes.start(&ALL);
-    nodes.await_healthy(0, &ALL);
+    nodes.await_status(0, "three copies", |it| it["tolerates"] == 1 && it["healthy"] == true);
     nodes.write(0, "after");
 
     nodes.stop(&ALL, Signal::KILL);
