@@ -139,11 +139,16 @@ impl Roster {
         if self.touched.is_empty() { self.alarms.first().map(|alarm| alarm.0) } else { Some(now) }
     }
 
-    /// Drops the replicas that `view` does not list, and starts those that it does. A replica that
-    /// has diverged stays, whatever the view says, and no other takes its place.
+    /// Drops the replicas that `view` does not list, and starts those that it does. A shard's replica
+    /// that has diverged stays, whatever the view says, and no other takes its place.
     pub fn adopt(&mut self, view: &View, around: &mut Surroundings) {
         let ours = view.duties.iter().filter(|duty| around.post.owns(Place::Group(duty.group)));
-        let diverged = self.diverged();
+        let mut diverged = self.diverged();
+        // The map holds no client's data, and a recovery cannot finish without founding it anew.
+        let founds_map = |duty: &&Duty| duty.group == GroupId::MAP && !duty.founders.is_empty();
+        if let Some(founder) = view.duties.iter().find(founds_map) {
+            diverged.retain(|old| old.group != GroupId::MAP || old.replica == founder.replica);
+        }
         let duties: BTreeMap<GroupId, &Duty> =
             ours.chain(&diverged).map(|duty| (duty.group, duty)).collect();
 
