@@ -32,6 +32,8 @@ pub struct Outbox {
     rounds_begun: u64,
     rounds_confirmed: u64,
     awaiting_round: VecDeque<Unconfirmed>,
+    /// How many of those only tell a coordinator who leads.
+    leadership_notices: usize,
     highest_read: Timestamp,
     pub ready: Vec<Effect>,
 }
@@ -40,6 +42,10 @@ struct Unconfirmed {
     round: u64,
     batch: u64,
     effect: Effect,
+}
+
+fn is_leadership_notice(effect: &Effect) -> bool {
+    matches!(effect, Effect::Reply { message: ToCoordinator::Leading, .. })
 }
 
 impl Outbox {
@@ -128,6 +134,7 @@ impl Outbox {
             return self.send_after(batch, effect);
         }
         self.hurry(batch);
+        self.leadership_notices += usize::from(is_leadership_notice(&effect));
         let before = self.awaiting_round.iter().rposition(|held| held.round <= round);
         self.awaiting_round
             .insert(before.map_or(0, |it| it + 1), Unconfirmed { round, batch, effect });
@@ -148,8 +155,10 @@ impl Outbox {
         self.urgent |= batch > self.taken;
     }
 
+    /// The answers that wait for a round. Every coordinator asks a new leader whether it leads, and
+    /// those notices are left out, so that they do not take the place of reads.
     pub fn unconfirmed(&self) -> usize {
-        self.awaiting_round.len()
+        self.awaiting_round.len() - self.leadership_notices
     }
 
     pub fn take_batch(&mut self) -> Bytes {
@@ -185,7 +194,26 @@ impl Outbox {
         assert!(round <= self.rounds_begun, "round {round} confirmed before it began");
         self.rounds_confirmed = self.rounds_confirmed.max(round);
         while let Some(held) = self.awaiting_round.pop_front_if(|held| held.round <= round) {
+            self.leadership_notices -= usize::from(is_leadership_notice(&held.effect));
             self.send_eventually(held.batch, held.effect);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{Address, NodeId, Place};
+
+    use super::*;
+
+    #[test]
+    fn notices_of_who_leads_wait_for_a_round_without_counting_as_reads() {
+        let mut outbox = Outbox::default();
+        let to = Address { node: NodeId(1), place: Place::Coordinator(0) };
+        outbox.send_confirmed(0, Effect::Reply { to, message: ToCoordinator::Leading });
+        assert_eq!((outbox.unconfirmed(), outbox.ready.len()), (0, 0));
+        assert!(outbox.take_round());
+        outbox.confirmed(1);
+        assert_eq!((outbox.unconfirmed(), outbox.ready.len()), (0, 1));
     }
 }
