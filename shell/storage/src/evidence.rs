@@ -57,6 +57,9 @@ impl EvidenceFile {
         let boot = fs::read_to_string(BOOT_ID)?;
         let owner = Owner { boot, node, dir: fs::canonicalize(dir)? };
         create_private(run_dir)?;
+        if fs::canonicalize(run_dir)?.starts_with(&owner.dir) {
+            return Err(io::Error::other("it is inside --dir, so a copy of that would include it"));
+        }
         let path = path_of(run_dir, &owner.dir, node);
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;

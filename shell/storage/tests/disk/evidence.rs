@@ -96,3 +96,9 @@ fn only_the_files_of_nodes_that_are_long_gone_are_removed() {
     assert_eq!(files().len(), 3);
     assert_eq!(run(stopped.path(), run_dir.path()), first);
 }
+
+#[test]
+fn a_file_that_would_be_copied_with_the_directory_is_not_used() {
+    let dir = scratch();
+    assert_ne!(run(dir.path(), dir.path()).id, run(dir.path(), dir.path()).id);
+}
