@@ -266,8 +266,9 @@ fn note_disks(roll: &Roll, status: &mut Status) {
             0 => String::new(),
             count => format!(", as do replicas on {count} other nodes"),
         };
-        let (awaited, remedy) = match status.nodes.len() {
-            1 => ("an operator", "if the cluster has never had another node,"),
+        let members = status.nodes.iter().filter(|node| node.role != Role::Lost);
+        let (awaited, remedy) = match members.count() {
+            1 => ("an operator", "if no other node of this cluster exists,"),
             _ => ("a missing replica", "bring it back, or"),
         };
         status.verdict += &format!(
