@@ -19,6 +19,8 @@ pub(crate) enum Caller {
     Batch,
     /// A command in the pipeline that goes by itself.
     Queued(Sequence),
+    /// The pipeline, which wants the time for the commands that are about to start.
+    Clock,
     /// An `ASYNC` command, by its place among those that are unanswered.
     Async(usize),
 }

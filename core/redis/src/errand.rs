@@ -6,26 +6,25 @@
 //! requests share the command's deadline, which is what ends an errand that keeps starting again.
 
 use tallyport_model::{
-    probe,
+    Timestamp, probe,
     request::{Answer, Request},
     step::{Fault, Op, Output, Reason, Step},
 };
 
 use crate::{
-    Call, Response,
+    Call, Moment, Response,
     block::{Block, Exec},
     client::{Awaited, Client},
     error::{Error, Result},
     inquiry::Inquiry,
     outcome::{BLOCK_POSITIONS, settled},
     plan::Plan,
+    shape::Shape,
 };
 
 pub struct Errand {
     /// A command outside `MULTI` is a block that is not open.
     block: Block,
-    /// Whether it has made any request yet.
-    has_asked: bool,
     plan: Plan,
     /// How many of the block's deferred commands, and of its other steps, are in the plan.
     done: usize,
@@ -40,7 +39,6 @@ impl Errand {
     pub fn start(block: Block, client: &mut Client) -> Result {
         let errand = Errand {
             block,
-            has_asked: false,
             plan: Plan::default(),
             done: 0,
             copied: 0,
@@ -52,10 +50,7 @@ impl Errand {
 
     pub fn resume(mut self: Box<Self>, response: Response, client: &mut Client) -> Result {
         match (response, self.ending.take()) {
-            (Response::Moment(moment), _) => {
-                let inquiry = Some(Box::new(Inquiry::new(moment, self.block.open)));
-                (self.plan, self.done, self.copied) = (Plan { inquiry, ..Plan::default() }, 0, 0);
-            }
+            (Response::Moment(moment), _) => self.restart(moment),
             (Response::Answer(Answer::Outdated), _) => {
                 probe::reached("an errand starts again");
                 return client.call(Call::Moment, Awaited::Errand(self));
@@ -82,7 +77,48 @@ impl Errand {
         self.block.memory() + self.plan.memory()
     }
 
+    /// The errand's one request, if the time is all that it needs to know. Such a command may join
+    /// the pipeline, which compiles it again as it starts, so that a lifetime counts from then.
+    pub fn compile_at(&mut self, moment: Moment) -> Option<(Request, Awaited)> {
+        self.restart(moment);
+        match self.compile() {
+            Ok(Exec::Ask(request, shapes)) => Some((request, self.awaited(shapes))),
+            _ => None,
+        }
+    }
+
+    /// The same at a later time, unless it would make no difference. Random draws stay independent
+    /// of other commands', because the errand keeps its own serial number.
+    pub fn recompile_at(&mut self, wall: Timestamp) -> Option<(Request, Awaited)> {
+        let earlier = self.plan.moment().ok().filter(|moment| moment.wall != wall)?;
+        self.compile_at(Moment { wall, ..earlier })
+    }
+
+    fn restart(&mut self, moment: Moment) {
+        let inquiry = Some(Box::new(Inquiry::new(moment, self.block.open)));
+        (self.plan, self.done, self.copied) = (Plan { inquiry, ..Plan::default() }, 0, 0);
+    }
+
     fn proceed(mut self: Box<Self>, client: &mut Client) -> Result {
+        match self.compile() {
+            Ok(Exec::Ask(request, shapes)) => {
+                let ending = self.awaited(shapes);
+                self.ask(request, Some(ending), client)
+            }
+            Ok(Exec::Trivial(shapes)) if !self.block.open => {
+                shapes[0].reply(&[], &mut client.replies);
+                Ok(())
+            }
+            Ok(exec) => client.exec(exec),
+            Err((number, error)) => match self.inquiry().take_question() {
+                Some(question) => self.ask(question, None, client),
+                None => self.fail_unless_outdated(number, error, client),
+            },
+        }
+    }
+
+    /// Compiles the commands that are left. If one fails or has a question, gives its number.
+    fn compile(&mut self) -> std::result::Result<Exec, (usize, Error)> {
         while let Some(command) = self.block.deferred.get(self.done) {
             self.plan.steps.extend_from_slice(&self.block.plan.steps[self.copied..command.place]);
             let (before, number) = (self.plan.steps.len(), command.number);
@@ -93,10 +129,7 @@ impl Errand {
                 Err(error) => {
                     self.plan.steps.truncate(before);
                     self.plan.key_bytes = key_bytes;
-                    return match self.inquiry().take_question() {
-                        Some(question) => self.ask(question, None, client),
-                        None => self.fail_unless_outdated(number, error, client),
-                    };
+                    return Err((number, error));
                 }
             }
             self.inquiry().next_command();
@@ -108,19 +141,11 @@ impl Errand {
         if !self.block.open && steps.iter().all(|step| matches!(step.op, Op::Unchanged { .. })) {
             steps.clear();
         }
-        match self.block.conclude(steps, self.block.shapes.clone()) {
-            Exec::Ask(request, shapes) if self.block.open => {
-                self.ask(request, Some(Awaited::Exec(shapes)), client)
-            }
-            Exec::Ask(request, mut shapes) => {
-                self.ask(request, Some(Awaited::Lone(shapes.remove(0))), client)
-            }
-            Exec::Trivial(shapes) if !self.block.open => {
-                shapes[0].reply(&[], &mut client.replies);
-                Ok(())
-            }
-            exec => client.exec(exec),
-        }
+        Ok(self.block.conclude(steps, self.block.shapes.clone()))
+    }
+
+    fn awaited(&self, mut shapes: Vec<Shape>) -> Awaited {
+        if self.block.open { Awaited::Exec(shapes) } else { Awaited::Lone(shapes.remove(0)) }
     }
 
     /// A command may have failed only because the earlier commands' steps were worked out from keys
@@ -160,11 +185,6 @@ impl Errand {
         client: &mut Client,
     ) -> Result {
         self.ending = ending;
-        // A command that needed only the time is now like any other, and may join the pipeline.
-        if let Some(ending) = self.ending.take_if(|_| !self.has_asked) {
-            return client.request(request, ending);
-        }
-        self.has_asked = true;
         client.request(request, Awaited::Errand(self))
     }
 

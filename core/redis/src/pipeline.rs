@@ -7,7 +7,8 @@
 //! been written.
 //!
 //! Only a command that is one request, on keys that it names, is queued here. The session runs any
-//! other once the pipeline is empty.
+//! other once the pipeline is empty. A command that depends on the time, as `SET ... EX` does, is
+//! compiled again when it starts, so that its wait here does not shorten a key's life.
 
 mod batch;
 mod key_order;
@@ -26,8 +27,9 @@ use tallyport_model::{
 pub use self::batch::has_succeeded;
 use self::{batch::Batching, key_order::KeyOrder};
 use crate::{
-    Call, Response,
+    Call, Moment, Response,
     client::{Awaited, Client},
+    errand::Errand,
     limits::{MAX_IN_FLIGHT_BYTES, PIPELINE_WIDTH},
 };
 
@@ -52,6 +54,9 @@ pub struct Pipeline {
     /// The memory that the entries' requests take, and that their replies take.
     request_bytes: usize,
     reply_bytes: usize,
+    /// How many entries have an errand, and the latest time that the node has told for them.
+    timed: usize,
+    pub moment: Option<Moment>,
     /// The node may allow less than [`MAX_IN_FLIGHT_BYTES`].
     pub allowance: Option<usize>,
 }
@@ -73,6 +78,8 @@ struct Entry {
     request: Option<Request>,
     /// Nothing, once the command has been answered.
     awaited: Option<Awaited>,
+    /// What compiles it, if it depends on the time and may yet have to start.
+    errand: Option<Box<Errand>>,
     reply: Vec<u8>,
     is_plain: bool,
     must_go_alone: bool,
@@ -136,6 +143,20 @@ impl Pipeline {
             self.ready.push(Reverse(sequence));
         }
         self.entry(sequence).request = Some(request);
+    }
+
+    /// Attaches its errand to the command that was queued last.
+    pub fn attach_errand(&mut self, errand: Box<Errand>) {
+        let entry = self.entries.back_mut().expect("a command has just been queued");
+        let bytes = size_of::<Errand>() + errand.memory();
+        (entry.errand, entry.bytes) = (Some(errand), entry.bytes + bytes);
+        self.request_bytes += bytes;
+        self.timed += 1;
+    }
+
+    /// Whether the node must tell the time before any more commands start.
+    pub fn needs_time(&self, now: Instant) -> bool {
+        self.timed > 0 && self.moment.is_none_or(|moment| moment.now < now)
     }
 
     /// Queues the reply to a command that needed no request. The pipeline must not be empty.
@@ -204,7 +225,24 @@ impl Pipeline {
 
     fn start_alone(&mut self, sequence: Sequence, client: &mut Client) -> Request {
         self.note_start(sequence, client);
+        self.update_time(sequence);
+        self.drop_errand(sequence);
         self.entry(sequence).request.take().expect("a command goes alone only once")
+    }
+
+    /// Compiles a command again with the present time, if it depends on that. Its keys are the same.
+    fn update_time(&mut self, sequence: Sequence) {
+        let Some(Moment { wall, .. }) = self.moment else { return };
+        let entry = self.entry(sequence);
+        if let Some((request, awaited)) = entry.errand.as_mut().and_then(|it| it.recompile_at(wall))
+        {
+            probe::reached("a queued command is compiled again with a later time");
+            (entry.request, entry.awaited) = (Some(request), Some(awaited));
+        }
+    }
+
+    fn drop_errand(&mut self, sequence: Sequence) {
+        self.timed -= usize::from(self.entry(sequence).errand.take().is_some());
     }
 
     fn note_start(&mut self, sequence: Sequence, client: &mut Client) {
@@ -219,6 +257,7 @@ impl Pipeline {
         sequence: Sequence,
         response: Response,
     ) -> Option<usize> {
+        self.drop_errand(sequence);
         let awaited = self.entry(sequence).awaited.take().expect("a command is answered once");
         let before = client.replies.unsent().len();
         let result = client.resume(awaited, response).map_err(|it| client.replies.error(it));

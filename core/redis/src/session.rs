@@ -12,7 +12,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    Call, CallId, LoadShedder, Policy, RequestSummary, Response,
+    Call, CallId, LoadShedder, Moment, Policy, RequestSummary, Response,
     access::{Access, NOT_LOGGED_IN},
     arrivals::Arrivals,
     block::Block,
@@ -53,6 +53,10 @@ pub struct Session {
     pipeline: Pipeline,
     /// The command that was compiled last.
     current: Source,
+    /// Whether it is known that this command cannot be queued, and runs when the pipeline is empty.
+    is_current_alone: bool,
+    /// Whether the node has told the time since a queued command last had a chance to start.
+    is_time_fresh: bool,
     arrivals: Arrivals,
     /// Whether something has happened since a poll last found nothing to do.
     needs_poll: bool,
@@ -73,6 +77,8 @@ impl Session {
             client,
             pipeline: Pipeline::default(),
             current: Source::default(),
+            is_current_alone: false,
+            is_time_fresh: false,
             arrivals: Arrivals::default(),
             has_served: false,
             needs_poll: false,
@@ -114,9 +120,9 @@ impl Session {
     /// until it returns nothing. The session has no timers, so it need not be called otherwise.
     pub fn poll(&mut self, now: Instant) -> Option<(CallId, Call)> {
         self.note_progress(now);
-        while let Some((id, call)) = self.next_call() {
-            // An `ASYNC` command was vetted as it was compiled.
-            let is_vetted = matches!(id, Caller::Async(_));
+        while let Some((id, call)) = self.next_call(now) {
+            // An `ASYNC` command was vetted as it was compiled, and the pipeline acts for no user.
+            let is_vetted = matches!(id, Caller::Async(_) | Caller::Clock);
             match if is_vetted { Ok(call) } else { self.client.vet(call) } {
                 Ok(Call::Request(request)) => {
                     // With no input left, a lone request is all that there is to do.
@@ -157,19 +163,23 @@ impl Session {
         }
     }
 
-    fn next_call(&mut self) -> Option<(Caller, Call)> {
+    fn next_call(&mut self, now: Instant) -> Option<(Caller, Call)> {
         while self.client.awaited.is_none() && self.may_run() && self.run_next().is_some() {}
         if let Some((place, request)) = self.client.overlap.uncollected.take() {
             return Some((Caller::Async(place), Call::Request(request)));
         }
-        // Asking the time has no effect, so it need not wait for earlier commands.
-        if self.pipeline.is_empty() || matches!(self.client.call, Some(Call::Moment)) {
+        // A command that needs only the time is told it early, so that its keys can be known.
+        let asks_time = matches!(self.client.call, Some(Call::Moment)) && !self.is_current_alone;
+        if self.pipeline.is_empty() || asks_time {
             let call = self.client.call.take()?;
             (self.client.command, self.client.read_at) = (self.current.name, self.current.read_at);
             return Some((Caller::Current, call));
         }
         if self.is_output_full() {
             return None;
+        }
+        if !std::mem::take(&mut self.is_time_fresh) && self.pipeline.needs_time(now) {
+            return Some((Caller::Clock, Call::Moment));
         }
         if let Some((sequence, request)) = self.pipeline.start_single(&mut self.client) {
             return Some((Caller::Queued(sequence), Call::Request(request)));
@@ -184,7 +194,7 @@ impl Session {
         let has_fallback = match caller {
             Caller::Batch => self.pipeline.batch_len() > 1,
             Caller::Current => matches!(self.client.awaited, Some(Awaited::WholeSets(..))),
-            Caller::Queued(_) | Caller::Async(_) => false,
+            Caller::Queued(_) | Caller::Async(_) | Caller::Clock => false,
         };
         let begun = self.arrivals.begun(self.client.read_at);
         let request = match request {
@@ -241,6 +251,7 @@ impl Session {
         let end = self.arrivals.received() - self.parser.backlog() as u64;
         client.read_at = self.arrivals.read_at(end);
         self.current = Source { name: client.command, bytes, end, read_at: client.read_at };
+        self.is_current_alone = bytes >= LARGE_COMMAND_BYTES.get();
         self.enqueue_current(unsent);
         Some(())
     }
@@ -252,7 +263,7 @@ impl Session {
         if is_behind_others && self.output().len() > unsent {
             self.pipeline.enqueue_reply(self.client.replies.take_back(unsent));
         }
-        if self.current.bytes < LARGE_COMMAND_BYTES.get() {
+        if !self.is_current_alone {
             self.pipeline.enqueue(&mut self.client, self.current);
         }
     }
@@ -262,7 +273,11 @@ impl Session {
         use Answer::{Overloaded, Unavailable, Unknown};
         let has_failed = matches!(response, Response::Answer(Overloaded | Unavailable | Unknown));
         let (unsent, client) = (self.client.replies.unsent().len(), &mut self.client);
+        if let Response::Moment(moment) = response {
+            (self.pipeline.moment, self.is_time_fresh) = (Some(moment), true);
+        }
         match id.0 {
+            Caller::Clock => {}
             Caller::Current => self.finish_current(response),
             Caller::Batch => self.pipeline.finish_batch(client, response),
             Caller::Queued(sequence) => self.pipeline.finish_single(client, sequence, response),
@@ -277,6 +292,13 @@ impl Session {
 
     fn finish_current(&mut self, response: Response) {
         let awaited = self.client.awaited.take().expect("a response follows a call");
+        let awaited = match (awaited, &response) {
+            (Awaited::Errand(errand), &Response::Moment(moment)) if !self.is_current_alone => {
+                let Some(errand) = self.enqueue_errand(errand, moment) else { return };
+                Awaited::Errand(errand)
+            }
+            (awaited, _) => awaited,
+        };
         let shows_read_size = matches!(awaited, Awaited::Lone(_) | Awaited::WholeSets(..))
             && matches!(response, Response::Answer(Answer::Snapshot { .. }))
             && has_succeeded(&response);
@@ -287,6 +309,24 @@ impl Session {
             self.pipeline.adjust_width(false, 1, self.output().len() - unsent);
         }
         self.enqueue_current(unsent);
+    }
+
+    /// Queues a command that needed only the time. Any other runs alone, and is given back if it
+    /// may do so now. If it may not, it asks the time again when the pipeline is empty.
+    fn enqueue_errand(&mut self, mut errand: Box<Errand>, moment: Moment) -> Option<Box<Errand>> {
+        let client = &mut self.client;
+        if let Some((request, awaited)) = errand.compile_at(moment) {
+            (client.call, client.awaited) = (Some(Call::Request(request)), Some(awaited));
+            self.pipeline.enqueue(client, self.current);
+            self.pipeline.attach_errand(errand);
+            return None;
+        }
+        self.is_current_alone = true;
+        if self.pipeline.is_empty() {
+            return Some(errand);
+        }
+        (client.call, client.awaited) = (Some(Call::Moment), Some(Awaited::Errand(errand)));
+        None
     }
 
     /// Answers `OVERLOADED` to up to `most` of the next `ASYNC` commands, for as long as `refuses`
@@ -348,6 +388,7 @@ impl Session {
     pub fn commands_of(&self, id: CallId) -> Vec<u64> {
         match id.0 {
             Caller::Current | Caller::Async(_) => vec![self.current.end],
+            Caller::Clock => Vec::new(),
             Caller::Queued(sequence) => vec![self.pipeline.source(sequence).end],
             Caller::Batch => self.pipeline.batch_sources().map(|source| source.end).collect(),
         }

@@ -154,3 +154,31 @@ fn a_read_is_not_refused_because_an_older_one_in_its_batch_was_late() {
     assert_eq!(rig.answer(0, |_| Answer::Overloaded), Some(1));
     assert_eq!(rig.answer(0, success), Some(2500));
 }
+
+#[test]
+fn a_lifetime_counts_from_when_its_command_starts_however_long_it_was_queued() {
+    let large = format!("MULTI|SET k v PX 1000|{}EXEC|", format!("DEL {:0>100}|", 0).repeat(500));
+    for commands in [
+        "SET k v PX 1000|",
+        "PEXPIRE k 1000|PEXPIRE j 1000|",
+        "MULTI|TXID b|PSETEX k 1000 v|EXEC|",
+        "MULTI|SET k v PX 1000|RENAME k j|EXEC|",
+        &large,
+    ] {
+        let mut rig = Rig::new("DEL warm-up|");
+        rig.answer(0, success);
+        rig.send(&format!("TXN a DEL k|{commands}"));
+        let (first, request, _) = rig.poll().unwrap();
+        for _ in 0..3 {
+            assert!(rig.poll().is_none());
+            rig.take_replies();
+        }
+        rig.now = 1500;
+        rig.session.respond(first, Response::Answer(success(&request)));
+        let started = format!("{:?}", rig.poll().unwrap().1);
+        assert!(
+            started.contains("Until(2500)") && !started.contains("Until(1000)"),
+            "{started:.200}"
+        );
+    }
+}

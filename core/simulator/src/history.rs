@@ -78,7 +78,7 @@ pub struct Exchange {
     pub statement: Statement,
     /// Whether it was sent after `CLIENT UNORDERED ON`.
     pub is_unordered: bool,
-    /// The time that the session was last told for it, from which a lifetime counts.
+    /// The time at which it last started, from which a lifetime counts.
     pub wall: UnixMillis,
     /// The calls that the session made for it, in order. Some may have served others too.
     pub calls: Vec<usize>,
@@ -128,6 +128,15 @@ pub struct History {
 }
 
 impl History {
+    /// A request is about to be made for an exchange. If it is the first, or the first since a
+    /// shared one failed, lifetimes must count from now, however long the statement was queued.
+    pub fn note_start(&mut self, exchange: usize, wall: UnixMillis) {
+        let exchange = &mut self.exchanges[exchange];
+        if exchange.calls.last().is_none_or(|&call| self.calls[call].exchanges.len() > 1) {
+            exchange.wall = wall;
+        }
+    }
+
     pub fn of(setup: &Setup) -> History {
         let (shards, skew) = (setup.shards, setup.skew);
         History { shards, skew, max_write_steps: setup.max_write_steps(), ..History::default() }

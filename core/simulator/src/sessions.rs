@@ -155,6 +155,9 @@ impl Run {
                     }
                     Call::Request(request) => {
                         let exchanges = connection.exchanges_of(id);
+                        for &exchange in &exchanges {
+                            cluster.history.note_start(exchange, millis_of(wall));
+                        }
                         let call = cluster.request_for(
                             connection.machine,
                             connection.worker,

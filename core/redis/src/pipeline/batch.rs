@@ -66,6 +66,7 @@ impl Pipeline {
             return Some(self.start_alone(first, client));
         }
         self.note_start(first, client);
+        (0..count).for_each(|place| self.update_time(self.plain[place]));
         let commands = || self.plain_entries().take(count).map(Entry::steps);
         let mut steps = Vec::with_capacity(commands().map(<[Step]>::len).sum());
         commands().for_each(|own| steps.extend_from_slice(own));
