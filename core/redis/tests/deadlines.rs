@@ -182,3 +182,14 @@ fn a_lifetime_counts_from_when_its_command_starts_however_long_it_was_queued() {
         );
     }
 }
+
+#[test]
+fn a_small_command_is_not_taken_for_a_large_one_because_of_the_unparsed_input_behind_it() {
+    // Refusing this MULTI for want of memory would have the commands of its block run one by one.
+    let mut rig = Rig::new("GET a|*1|$5|MU");
+    let outputs = vec![Output::Text("v".repeat(MAX_VALUE_BYTES)[..].into())];
+    rig.answer(1, |_| Answer::Snapshot { at: Timestamp(1), outputs });
+    rig.send(&format!("LTI|{}", "PING|".repeat(10_000)));
+    assert!(rig.poll().is_none());
+    assert_eq!(rig.session.large_command(), None);
+}

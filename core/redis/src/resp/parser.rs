@@ -112,7 +112,8 @@ impl Parser {
     /// and how many more its current argument needs.
     pub fn large_command(&self) -> Option<(usize, usize)> {
         let missing = match self.state {
-            _ if self.oversized.is_some() => return None,
+            // Input that has not been parsed may finish this command, and hold many others.
+            _ if self.oversized.is_some() || !self.starved => return None,
             State::Body { length, .. } => (self.cursor + length).saturating_sub(self.buffer.len()),
             State::Length { .. } => 0,
             _ => return None,
