@@ -1,5 +1,7 @@
 //! How much a client may ask at once, and how much a session holds for it.
 
+use std::time::Duration;
+
 use tallyport_model::Threshold;
 
 /// A longer key or field is refused.
@@ -51,6 +53,9 @@ pub const PIPELINE_WIDTH: Threshold = Threshold::new(1000, 9);
 /// When the oldest command has been served this many times in a row, with no failure, the commands
 /// behind them count as having been read no earlier than the first of those times.
 pub const PROMPT_RUN: usize = 128;
+/// A session itself refuses a queued command that has waited this long. The node would refuse it too,
+/// but only one such command in each turn, which is too slow for a long queue to be answered in time.
+pub const MAX_QUEUE_WAIT: Duration = Duration::from_millis(2500);
 /// With this many `ASYNC` commands unanswered, the next waits its turn.
 pub const MAX_ASYNC: usize = 16_384;
 /// The unit in which a connection is served. It is the most that is read at once, that is read ahead,

@@ -22,7 +22,10 @@ use crate::{
     errand::Errand,
     error::{Error, Limit, Result},
     inquiry::DEFERRED,
-    limits::{BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_STALLED_INPUT_BYTES, MAX_STRANGER_BYTES},
+    limits::{
+        BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_QUEUE_WAIT, MAX_STALLED_INPUT_BYTES,
+        MAX_STRANGER_BYTES,
+    },
     pipeline::{Pipeline, Source, has_succeeded},
     plan::Plan,
     resp::{Arguments, Frame, Parser, is},
@@ -124,6 +127,9 @@ impl Session {
             // An `ASYNC` command was vetted as it was compiled, and the pipeline acts for no user.
             let is_vetted = matches!(id, Caller::Async(_) | Caller::Clock);
             match if is_vetted { Ok(call) } else { self.client.vet(call) } {
+                Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
+                    self.respond(CallId(id), Response::Answer(Answer::Overloaded));
+                }
                 Ok(Call::Request(request)) => {
                     // With no input left, a lone request is all that there is to do.
                     self.needs_poll = self.is_pipelining()
@@ -151,6 +157,11 @@ impl Session {
     /// Whether [`Session::poll`] may have something to do.
     pub fn needs_poll(&self) -> bool {
         self.needs_poll
+    }
+
+    fn has_waited_too_long(&self, caller: Caller, now: Instant) -> bool {
+        matches!(caller, Caller::Batch | Caller::Queued(_))
+            && self.arrivals.begun(self.client.read_at) + MAX_QUEUE_WAIT <= now
     }
 
     fn note_progress(&mut self, now: Instant) {

@@ -193,3 +193,15 @@ fn a_small_command_is_not_taken_for_a_large_one_because_of_the_unparsed_input_be
     assert!(rig.poll().is_none());
     assert_eq!(rig.session.large_command(), None);
 }
+
+#[test]
+fn a_long_queue_that_has_run_out_of_time_is_refused_at_once_and_later_commands_are_not() {
+    for commands in [on_one_key(300), "INCR k|GET k|".repeat(150)] {
+        let mut rig = Rig::new(&commands);
+        rig.answer(MAX_QUEUE_WAIT.as_millis() as u64, |_| Answer::Unavailable);
+        rig.send("DEL k|");
+        assert_eq!(rig.answer(1, |_| Answer::Unknown), Some(2500));
+        let replies = String::from_utf8_lossy(rig.session.output());
+        assert_eq!(replies.matches("-OVERLOADED").count(), 299);
+    }
+}
