@@ -16,7 +16,6 @@ A session now compiles commands ahead into a queue ([`pipeline.rs`](../core/redi
 - **A failed batch** has had no effect, so its first command goes again alone, under the first try's deadline, and batches then double in size. One rule thus covers a step that fails,
   a shard that is down or full, a missing right and a reply that is too large: only a command that went alone reports an error.
 - **`UNKNOWN` is the exception.** The batch may have committed, so every write in it is told so. A read among them is told `UNAVAILABLE`. Running that read again would be wrong, since it could see a write that was sent after it.
-- **A command that arrives by itself** skips the queue, so a connection with one request at a time pays nothing.
 
 These were considered and not built:
 
@@ -28,7 +27,7 @@ These were considered and not built:
 
 The queue replaced the older way of merging reads, which kept their bytes in the parser in order to parse them again.
 
-## Numbers
+## First numbers
 
 Three nodes with one worker each, and the client, shared three cores of a machine whose load average was 50 to 110. The build had no link-time optimisation, and each node-redis figure
 is from 4 seconds, so all of this is rough. The client was node-redis 6.4.0 with 64 callers and 100,000 wallets. Each cell is a rate on one connection, and then the rate on 64.
@@ -41,7 +40,7 @@ is from 4 seconds, so all of this is rough. The client was node-redis 6.4.0 with
 | `SET`s by `redis-cli --pipe` | 1,028 | 34,474; 60,523 | 3,558 | 98,120; 109,272; 71,094 |
 
 The aim of 0.6 of the rate on 64 connections is met, with 0.83 at worst. Ratios above 1 probably mean only that the client shared the nodes' cores, and does less work with one socket.
-The aim of 100,000 `SET`s a second was not met on disk here. It has not been measured on a quiet machine.
+The aim of 100,000 `SET`s a second was not met on disk here. [The later numbers](#numbers-on-quiet-cores) are from quiet cores.
 
 The session's own cost (`cargo run --release -p tallyport-redis --example cost`) is unchanged for a lone `TXN` (627 ns before, 582 after) and a lone `GET` (148, 153).
 A pipelined `GET` went from 85 to 237 ns, which is the price of having one mechanism.
@@ -66,11 +65,73 @@ A batch that has had to wait for a lock should make the next one smaller, but a 
 **An error in the old retry was found by reading.** When a merged read was refused for want of a right, its first command went again under the deadline of whichever request the connection
 had made last, however long ago. A refusal by the session now starts no deadline.
 
+## One caller's trouble
+
+The first design was fast while all went well. Under faults, one caller's trouble reached the others on its connection:
+
+| what was seen | cause | what changed |
+|---|---|---|
+| Reads of healthy shards waited 14 s behind refusals for a lost one. | Each command got fresh time when it reached the head of the queue. | A command has one deadline, which runs from when the node read it ([`arrivals.rs`](../core/redis/src/arrivals.rs)). |
+| A fee account took a connection from 29,180 trades a second to 858. | Trades that shared any key ran one at a time. | Commands with IDs that only add to a key overlap ([`key_order.rs`](../core/redis/src/pipeline/key_order.rs)). |
+| Callers who buy from one numbered counter ran one at a time. | They read the counter, so their order shows. | `CLIENT UNORDERED ON` lets a client say that it needs no order. |
+| A stopping node neither served its connections nor closed them. | It stopped reading before it handed over its shards. | It serves during the hand-over, answers what it has read, and closes. |
+| A command of 32 KiB in a block or after `ASYNC` could wait in its socket without limit. | It could not be refused: `EXECABORT` would read as final, and an `ASYNC` reply needs its number. | `EXEC` answers `OVERLOADED` for such a block, and the parser keeps the number of a command that it drops. |
+| Work went on for clients that had hung up. | A connection was closed only when a write failed. | It is closed when the kernel reports the reset. |
+
+The last change is smaller than we expected. Of 2,000 dependent transactions from a client that had hung up, 3 ran before it and 2 after, since the deadlines had already removed the backlog.
+It matters when no further reply is ready to be written. Closing at the end of the input would be sooner still, but would fail clients that close only their sending side and go on reading.
+
+### Plain writes that share a transaction share their fate
+
+Eight connections pipeline single-key `INCR`s, and two of five nodes die. If a batch's anchor is on a shard that is lost, the batch's keys on healthy shards stay locked until that shard returns.
+Each of those writes would have been safe alone. We built and ran the alternative:
+
+| option | keys held on healthy shards | `redis-cli --pipe`, a second |
+|---|---|---|
+| Batch all plain writes in a row. **Chosen.** | 15 | 70,287 |
+| Batch only those that share a slot (`4301e2e`, removed by `48a37b9`). | 0 in three tries | 591 |
+| The chosen design, after `CLIENT UNORDERED ON`. | 0 in three tries | |
+
+Both rates are from a busy machine and a build without link-time optimisation. Batching by shard would do little better than by slot, since neighbouring commands rarely share a shard.
+
+No simple design gives order, speed and independence together. If nobody may see a later write without an earlier one, then either the later waits for the earlier to commit, at one commit's latency for each,
+or they commit together. In that case a shard that holds one of them cannot decide alone. It could not commit when the others fall silent, since an earlier write may never have reached its shard,
+and it could not abort, since the client may have been told `OK`. Sending the whole batch to every shard would let any of them finish it, but that is a second commit protocol, with a copy of each write for each shard.
+
+So the default keeps Redis's order and the speed of bulk loads. A connection that many callers share needs neither, and should send `CLIENT UNORDERED ON`, as the TypeScript package does.
+
+### Three bugs that reviewers and the simulator found
+
+- **A lifetime counted from when its command was queued.** To let `SET ... EX` overlap others, we told it the time early, reasoning that asking the time has no effect. Behind 6,000 transactions on its key,
+  `SET k lease EX 1` was acknowledged and had already expired. The simulator missed it, because its model took whatever time the session had been told.
+  Making such commands run alone again would be correct, but a `SET ... EX` before each trade would then stall the whole connection. So a queued command keeps its arguments, and is compiled again when it starts.
+  The simulator now takes the time from its own clock, and fails at seed 0 without the fix.
+- **A `MULTI` could be refused as a large request,** and the commands of its block then ran one by one. While a client left its replies untaken, the parser stood in the middle of a small command, and all the input behind it was counted as that command's.
+  A command is now large only when the parser has used up its input.
+- **Late commands were refused one in each turn,** so the last of a long queue was answered after 3.001 s in one seed. The session now refuses, all together, those that have waited 2.5 s.
+
+## Numbers on quiet cores
+
+Three nodes with three workers each, and the client, had 12 cores to themselves. The data was on a disk that other work shared. It is the release build, and each figure is from 3 seconds of
+[`scripts/callers.cjs`](../scripts/callers.cjs), which runs 64 callers on stock node-redis 6.4.0.
+
+| trades a second | one connection | 64 connections | ratio |
+|---|---|---|---|
+| `TXN` | 16,947 | 18,282 | 0.93 |
+| `TXN` with a fee | 15,134 | 13,526 | 1.12 |
+| `MGET`, then `TXN` | 12,682 | 12,412 | 1.02 |
+| `SET ... EX`, then `TXN` | 8,935 | 10,562 | 0.85 |
+| a numbered counter | 580 | 14,782 | 0.04 |
+| the same, unordered | 15,127 | 16,861 | 0.90 |
+
+The aim of 0.6 is met, except where the rules require order: callers who all read one counter need `CLIENT UNORDERED ON`.
+`redis-cli --pipe` loaded a million new keys at 157,511, 164,355 and 151,247 a second, against an aim of 100,000.
+
 ## How it is checked
 
 - [`ordering.rs`](../core/redis/tests/ordering.rs) states the rules in five lines, and holds a session to them against a node that answers in any order and fails in every way.
 - The transcripts `callers.txt` and `batches.txt` show each case. Five rules were taken out in turn (they are in `scripts/mutants.toml`), and these tests noticed each.
 - The harness's *pipelines* scenario checks order on shared keys, and the 3 seconds, through crashes, partitions and lost majorities.
 - [A process test](../shell/cli/tests/processes/pipelines.rs) checks that no snapshot shows a later plain write without an earlier one, while nodes die.
-
-The simulator's clients do not pipeline.
+- [`deadlines.rs`](../core/redis/tests/deadlines.rs) checks the deadlines and the lifetimes against a clock that it controls.
+- The simulator's Redis clients pipeline through the same `Session`, with and without `CLIENT UNORDERED ON`, and it checks their order and their replies.
