@@ -175,6 +175,11 @@ impl Engine {
         self.db.write_opt(batch, &options)
     }
 
+    /// Returns once RocksDB is neither stalled nor out of space, which only a write can find out.
+    fn wait_until_writable(&self) -> Result<(), DiskError> {
+        self.patiently(|| self.try_write(WriteBatch::default()))
+    }
+
     /// Waits a while for RocksDB to take writes again. Returns whether to try again.
     fn wait_out_stall(&self) -> bool {
         let is_stalled = || self.db.property_int_value(properties::IS_WRITE_STOPPED) == Ok(Some(1));

@@ -105,9 +105,9 @@ impl Reclaimer<'_> {
         self.set_cutoff(0.0);
         for group in deletions.groups.iter().copied().chain(others).collect::<BTreeSet<_>>() {
             let (start, end) = (keys::row(group, &[]), keys::after_rows(group, &[]));
-            Family::ALL.into_iter().for_each(|family| self.compact(family, &start, &end));
+            Family::ALL.into_iter().try_for_each(|family| self.compact(family, &start, &end))?;
         }
-        self.collect_blobs();
+        self.collect_blobs()?;
         if deletions.sequence > self.reclaimed_through {
             self.engine.activity().deletions.merge(deletions);
         }
@@ -115,7 +115,7 @@ impl Reclaimer<'_> {
     }
 
     /// Compacts a range a few tables at a time, so that the disk can close in between.
-    fn compact(&self, family: Family, start: &[u8], end: &[u8]) {
+    fn compact(&self, family: Family, start: &[u8], end: &[u8]) -> Result<(), DiskError> {
         let Engine { db, space, .. } = self.engine;
         let tables = db.live_files().unwrap_or_default().into_iter();
         let tables = tables.filter(|table| table.column_family_name == family.name());
@@ -128,15 +128,19 @@ impl Reclaimer<'_> {
         let mut options = CompactOptions::default();
         options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         for step in bounds.windows(2).take_while(|_| !space.is_stopping()) {
+            // A compaction begins with a flush. While RocksDB is out of space each would fail at
+            // once and unreported, and put off its recovery by another second.
+            self.engine.wait_until_writable()?;
             let family = self.engine.family(family);
             db.compact_range_cf_opt(family, Some(step[0]), Some(step[1]), &options);
             space.check();
         }
+        Ok(())
     }
 
     /// Moves the live values out of the oldest blob files, as many at a time as there is space for,
     /// until little garbage is left or every file has had its turn.
-    fn collect_blobs(&mut self) {
+    fn collect_blobs(&mut self) -> Result<(), DiskError> {
         let space = &self.engine.space;
         let mut files_left = self.blob_files();
         let target =
@@ -145,9 +149,10 @@ impl Reclaimer<'_> {
             files_left = files_left.saturating_sub(self.affordable_files());
             self.set_cutoff(self.affordable_cutoff());
             for family in BLOB_FAMILIES {
-                self.compact(family, &keys::row(GroupId(0), &[]), &[keys::APPLIED]);
+                self.compact(family, &keys::row(GroupId(0), &[]), &[keys::APPLIED])?;
             }
         }
+        Ok(())
     }
 
     /// While collection is on, every compaction moves the oldest blobs, even if they all live. So it
