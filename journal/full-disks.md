@@ -83,6 +83,9 @@ A transaction with an ID used to be refused on full disks even if it only delete
 | Take one only if its transaction removed something | A small key is smaller than its receipt, so that bounds nothing. |
 | **A token bucket on each leader: 10,000, then one a second** | Chosen. That is ten million keys a shard at once, a cure is always possible, and the reserve lasts for days. |
 
+"A cure is always possible" was wrong. An application that went on with its own small deletes emptied the bucket in seconds and then took each new token, and the operator's large delete
+was refused for as long as that lasted. So a transaction that frees more than 1 KiB on its ID's shard, beyond its reply, now needs no token. It gives back more than its receipt takes.
+
 ## A log that was kept for a slow follower
 
 A leader kept its log for any follower that was still moving, until its own disk was full: 570 MiB for 6 MB of keys. Cutting at the budget itself would be simplest, but a shard that takes longer to copy

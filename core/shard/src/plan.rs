@@ -250,6 +250,14 @@ impl Plan {
         if changed > MAX_CHANGE_BYTES { Err(too_large) } else { Ok(trial) }
     }
 
+    /// By how much the trial would shrink the keys' values.
+    pub fn freed_bytes(&self, trial: &Trial, cache: &Cache) -> usize {
+        let drafts = self.keys.iter().zip(&trial.drafts).filter(|(_, draft)| draft.written);
+        drafts
+            .map(|(&key, draft)| cache[key].value.bytes().saturating_sub(draft.value.bytes()))
+            .sum()
+    }
+
     /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail, and
     /// have kept what it changes as it was, so they log no more than the trial allowed for.
     pub fn replay(&self, cache: &Cache) -> Trial {

@@ -305,16 +305,16 @@ impl Leader {
             Ok(Some(conflict)) => return self.wait(job, conflict, clock),
             Err(refusal) => return self.refuse(job, refusal, clock),
         }
-        let needs_allowance = self.disk_is_full && job.plan.receipt.is_some();
-        if needs_allowance && !self.receipt_allowance.take(clock.now()) {
-            return self.refuse(job, Refusal::DiskFull, clock);
-        }
         // Any number of parked jobs may wake at once.
         if self.batch_is_full() {
             probe::reached("a job wakes to a full batch");
             return self.refuse(job, Refusal::Busy, clock);
         }
-        match job.plan.try_out(&self.cache) {
+        let trial = job.plan.try_out(&self.cache);
+        if !self.may_store_receipt(&job.plan, trial.as_ref().ok(), clock.now()) {
+            return self.refuse(job, Refusal::DiskFull, clock);
+        }
+        match trial {
             Ok(trial) if !self.has_room_for(&trial) => self.refuse(job, Refusal::Busy, clock),
             Ok(trial) => self.run(job, trial, clock),
             Err(fault) => self.refuse(job, Refusal::Failed(fault), clock),

@@ -88,6 +88,18 @@ fn full_disks_take_a_burst_of_deletes_with_ids_and_then_only_a_trickle() {
 }
 
 #[test]
+fn small_deletes_with_ids_cannot_starve_one_that_frees_space() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.run(&format!("SET a1 {}, SET a2 1", "x".repeat(2000))), "ok");
+    rig.shard('a').leader.refuse_writes(true);
+    (0..20_000).take_while(|n| rig.run(&format!("ID a{n}, DEL a0")) == "ok").for_each(drop);
+    assert_eq!(rig.run("ID a-small, DEL a2"), "DiskFull");
+    assert_eq!(rig.run("ID a-fails, IF a2 GE 2, DEL a1"), "DiskFull");
+    assert_eq!(rig.run("ID a-large, DEL a1"), "ok");
+    assert_eq!(rig.run("ID a-again, DEL a1"), "DiskFull");
+}
+
+#[test]
 fn a_new_leader_pushes_what_it_inherits_a_few_at_a_time() {
     let mut rig =
         Rig::tuned(|it| (it.shard.cleanup_budget, it.coordinator.window_floor) = (10, 1000));
