@@ -5,9 +5,9 @@
 //! [modes](Mode). Adds share a counter by [escrow].
 //!
 //! A request yields to every holder and to every *older* waiter, so the oldest never starves. There
-//! are two exceptions. A request that will hold nothing, such as an anchor's, passes those that will,
-//! because it is done in an instant and delays none of them. And when a lock is granted, everybody
-//! who is waiting for it in the same mode joins in, as in a phase-fair reader-writer lock.
+//! are two exceptions. A request that will hold nothing, such as an anchor's, passes every waiter but
+//! an expiry, because it is done in an instant and delays none of them. And when a lock is granted,
+//! everybody who is waiting for it in the same mode joins in, as in a phase-fair reader-writer lock.
 //!
 //! Deadlock is avoided by wound-wait. Whenever a lock gains a holder or a waiter, the table sets a
 //! timer on it, and when that is due every holder that is younger than a waiter with which it
@@ -36,6 +36,9 @@ pub use self::{
     mode::Mode,
 };
 use crate::{Tuning, cache::KeyId};
+
+/// The priority of the deletion of an expired key. It is older than any attempt.
+pub const EXPIRY_PRIORITY: Attempt = Attempt { birth: Timestamp(0), incarnation: 0 };
 
 /// What a lock protects: a whole key, or one field of a hash.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -19,7 +19,7 @@ use crate::{
     cache::{Cache, Sleeper, Stamp},
     delegation,
     ledger::{OwedReceipt, Record},
-    locks::{Lock, LockRequest, LockWaiter, Mode, Owner},
+    locks::{EXPIRY_PRIORITY, Lock, LockRequest, LockWaiter, Mode, Owner},
     plan::{Limits, Plan, Trial},
 };
 
@@ -193,8 +193,8 @@ impl Leader {
     pub(crate) fn expire(&mut self, attempt: Attempt, plan: Plan, clock: &mut Clock) {
         let from = Address { node: NodeId(0), place: Place::Agent };
         let nobody = Requester { from, deadline: clock.now() + self.tuning.suspicion };
-        let oldest = Attempt::default();
-        self.advance(Job::new(nobody, attempt, oldest, Task::Expire, plan, clock.now()), clock);
+        let job = Job::new(nobody, attempt, EXPIRY_PRIORITY, Task::Expire, plan, clock.now());
+        self.advance(job, clock);
     }
 
     fn begin(

@@ -15,7 +15,7 @@ use tallyport_model::{
 };
 
 use super::{
-    HolderStatus, LockHolder, LockRequest, LockResult, LockWaiter, Mode, Owner,
+    EXPIRY_PRIORITY, HolderStatus, LockHolder, LockRequest, LockResult, LockWaiter, Mode, Owner,
     escrow::{Pool, Verdict},
     small_set::SmallSet,
     verify::Users,
@@ -312,9 +312,9 @@ impl Lock {
     }
 
     fn has_older_waiter(&self, waiter: LockWaiter, mode: Mode) -> bool {
-        oldest_of_each_class(&self.waiters).any(|((holds, other), owner)| {
+        oldest_of_each_class(&self.waiters).any(|((_, other), owner)| {
             owner.priority < waiter.owner.priority
-                && (waiter.holds || !holds)
+                && (waiter.holds || owner.priority == EXPIRY_PRIORITY)
                 && mode.conflicts_with(other)
         })
     }

@@ -191,7 +191,7 @@ fn a_guard_that_its_own_transaction_makes_true_is_not_tried_early() {
 fn a_stream_of_sharers_does_not_starve_an_older_writer() {
     let mut rig = Rig::new();
     let holder = rig.prepare("ADD a 1, ADD b 1");
-    let (writer, sharer) = (rig.send("SET b 100"), rig.send("ADD b 1"));
+    let (writer, sharer) = (rig.send("SET b 100"), rig.send("ADD a2 1, ADD b 1"));
     assert_eq!(rig.answer(sharer), WAITING);
     assert_eq!([rig.decide(&holder), rig.answer(writer), rig.answer(sharer)], ["ok"; 3]);
     assert_eq!(rig.run("GET b"), "101");
@@ -204,7 +204,7 @@ fn a_waiter_that_gives_up_lets_those_behind_it_through() {
     rig.send("SET b 2, SET b2 2");
     rig.kill_coordinator();
     rig.pass(200);
-    let behind = rig.send("SET b2 3");
+    let behind = rig.send("SET a2 1, SET b2 3");
     assert_eq!(rig.answer(behind), WAITING);
     rig.pass(150);
     assert_eq!(rig.answer(behind), "ok");

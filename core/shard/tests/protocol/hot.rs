@@ -179,3 +179,24 @@ fn selling_out_during_a_failover_sells_each_unit_once() {
     assert_eq!(answers, ["aborted: Guard", "aborted: Guard", "aborted: Guard", "ok"]);
     assert_eq!(rig.run("GET a, GET b"), "20 0");
 }
+
+#[test]
+fn a_write_that_will_hold_nothing_passes_one_that_waits_for_another_key() {
+    let mut rig = Rig::new();
+    let holder = rig.prepare("SET a 1, SET b1 1");
+    let (both, one) = (rig.send("SET b1 2, SET b2 2"), rig.send("SET b2 3"));
+    assert_eq!([rig.answer(both), rig.answer(one)], [WAITING, "ok"]);
+    assert_eq!([rig.decide(&holder), rig.answer(both)], ["ok", "ok"]);
+}
+
+#[test]
+fn a_write_that_will_hold_nothing_does_not_pass_an_expiry() {
+    let mut rig = Rig::new();
+    let soon = rig.shard('b').clock.wall() + 10;
+    assert_eq!(rig.run(&format!("SET b 7, EXPIRE b {soon}")), "ok");
+    let holder = rig.prepare("ADD a 1, ADD b 1");
+    rig.pass(20);
+    let late = rig.send("ADD b 1");
+    assert_eq!([rig.answer(late), rig.decide(&holder), rig.wait(late)], [WAITING, "ok", "ok"]);
+    assert_eq!(rig.run("GET b"), "1");
+}
