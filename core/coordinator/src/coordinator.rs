@@ -248,8 +248,8 @@ impl Coordinator {
             return;
         }
         match message {
-            ToCoordinator::Hot { key, heat: rate } => {
-                return heat.note(key, rate, now, tuning.heat);
+            ToCoordinator::Hot { key, heat: rate, rank } => {
+                return heat.note(key, rate, rank, now, tuning.heat);
             }
             ToCoordinator::DiskFull => return routes.set_full(shard, now + tuning.fresh),
             ToCoordinator::NotLeading { leader } => {

@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 use tallyport_model::{
     GroupId, Slot,
+    protocol::LockRank,
     step::{Output, Step},
 };
 
@@ -18,8 +19,17 @@ pub struct Part {
     pub outputs: Option<Vec<Output>>,
     /// Whether the shard has said that this message is waiting for a lock.
     pub is_waiting: bool,
-    /// Whether it is among those of a write that take their locks in order of shard.
+    /// Whether it is among those of a write that take their locks one after another.
     pub is_ordered: bool,
+    /// If it is, the rank of its keys when the attempt began.
+    pub rank: LockRank,
+}
+
+impl Part {
+    /// Ordered parts take their locks from the least of these to the greatest.
+    pub fn lock_order(&self) -> (LockRank, GroupId) {
+        (self.rank, self.shard)
+    }
 }
 
 pub struct Parts {
@@ -58,6 +68,7 @@ impl Parts {
                 outputs: None,
                 is_waiting: false,
                 is_ordered: false,
+                rank: LockRank::default(),
             });
             self.parts.len() - 1
         })

@@ -261,8 +261,8 @@ impl Write {
     }
 
     /// Marks the parts that others are likely to want too, if there are several. Those take their
-    /// locks one after another in order of shard, so attempts that agree on which they are cannot
-    /// deadlock. A deadlock is dear on a hot key, because a whole queue stands behind it.
+    /// locks one after another, in order of rank and then of shard, so attempts that agree on the
+    /// ranks cannot deadlock. A deadlock is dear on a hot key, because a whole queue stands behind it.
     ///
     /// Counters that are read back are ordered before they are known to be hot only if that adds no
     /// round of consensus, which is when one of the two ordered parts is the anchor.
@@ -279,6 +279,19 @@ impl Write {
         if count(parts) == 1 {
             parts.iter_mut().for_each(|part| part.is_ordered = false);
         }
+        for part in parts.iter_mut().filter(|part| part.is_ordered) {
+            part.rank = world.heat.rank_of(&part.steps, now, world.tuning.heat);
+        }
+    }
+
+    /// Whether the ranks that shards have reported since the attempt began give another order of
+    /// locks. A shard reports a key's rank before it lets an attempt hold that key or wait for it.
+    fn is_out_of_order(&self, world: &World, now: Instant) -> bool {
+        let mut ordered: SmallVec<[_; 4]> =
+            self.parts.parts.iter().filter(|part| part.is_ordered).collect();
+        ordered.sort_unstable_by_key(|part| part.lock_order());
+        let rank_now = |part: &Part| world.heat.rank_of(&part.steps, now, world.tuning.heat);
+        !ordered.iter().is_sorted_by_key(|part| (rank_now(part), part.shard))
     }
 
     /// The anchor takes its locks last and holds none. So it is the last of the ordered parts, or
@@ -290,7 +303,7 @@ impl Write {
             receipt + weigh(&parts[place].steps)
         };
         let ordered = places.clone().filter(|&place| parts[place].is_ordered);
-        let last = ordered.max_by_key(|&place| parts[place].shard);
+        let last = ordered.max_by_key(|&place| parts[place].lock_order());
         let contended = last.or(hot.first().map(|it| it.place));
         contended.or_else(|| places.max_by_key(cost)).expect("a write has a part")
     }
@@ -352,7 +365,7 @@ impl Write {
             return;
         }
         let ordered = self.participants().filter(|part| part.is_ordered && part.outputs.is_none());
-        let next = ordered.map(|part| part.shard).min();
+        let next = ordered.min_by_key(|part| part.lock_order()).map(|part| part.shard);
         for (place, part) in self.parts.parts.iter_mut().enumerate() {
             let is_due = !part.is_ordered || next == Some(part.shard);
             if place != self.anchor && part.sent.is_none() && is_due {
@@ -415,12 +428,19 @@ impl Write {
         self.refused(Refusal::Failed(fault), world, now)
     }
 
-    /// A wounded attempt that is waiting for a lock may be part of a deadlock, so it gives way.
-    fn yield_if_wounded(&mut self, world: &mut World, now: Instant) {
-        if !self.is_wounded || self.parts.parts.iter().all(|part| !part.is_waiting) {
+    /// An attempt that is waiting for a lock may be part of a deadlock if it has been wounded, or if
+    /// it has taken its locks in another order than the rest. So it gives way.
+    fn yield_if_deadlock_is_possible(&mut self, world: &mut World, now: Instant) {
+        if self.parts.parts.iter().all(|part| !part.is_waiting) {
             return;
         }
-        probe::reached("a wounded attempt gives way");
+        if self.is_wounded {
+            probe::reached("a wounded attempt gives way");
+        } else if self.is_out_of_order(world, now) {
+            probe::reached("an attempt that locks out of order gives way");
+        } else {
+            return;
+        }
         match &self.phase {
             Phase::Resting { .. } => {}
             Phase::Preparing { .. } => self.abandon(world, now),
@@ -468,18 +488,18 @@ impl Write {
             }
             (ToCoordinator::Waiting { .. }, Phase::Preparing { .. }) if is_unanswered => {
                 part.is_waiting = true;
-                self.yield_if_wounded(world, clock.now());
+                self.yield_if_deadlock_is_possible(world, clock.now());
                 return None;
             }
             (ToCoordinator::Waiting { .. }, Phase::Deciding(_)) if place == self.anchor => {
                 part.is_waiting = true;
-                self.yield_if_wounded(world, clock.now());
+                self.yield_if_deadlock_is_possible(world, clock.now());
                 return None;
             }
             (ToCoordinator::Wound { .. }, _) => {
                 // A shard wounds only an attempt to which it has granted its locks.
                 (self.is_wounded, part.is_waiting) = (true, false);
-                self.yield_if_wounded(world, clock.now());
+                self.yield_if_deadlock_is_possible(world, clock.now());
                 return None;
             }
             (

@@ -202,6 +202,7 @@ pub enum ToCoordinator {
     Hot {
         key: Blob,
         heat: u32,
+        rank: LockRank,
     },
     /// The shard has no room for writes, so send none for a while. This needs no log entry, unlike
     /// the refusal of a Decide, and so it gets out even when not one more byte can be written.
@@ -232,6 +233,11 @@ pub enum ToCoordinator {
         attempt: Attempt,
     },
 }
+
+/// A contended key's place in the order in which transactions take their locks. Its shard gives a
+/// hotter key a higher rank, so that it is locked later, and if possible not held at all.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LockRank(pub u8);
 
 /// A key for which several requests are waiting.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -237,7 +237,7 @@ impl Leader {
 
     /// Counts each job once, when it first waits or runs. One that fails on arrival does not count,
     /// so a key that has sold out cools, and is then refused as a participant, with nothing logged.
-    fn report_heat(&mut self, job: &Job) {
+    fn report_heat(&mut self, job: &Job, must_wait: bool) {
         if job.is_queued || matches!(job.task, Task::Seal(_) | Task::Expire) {
             return;
         }
@@ -249,14 +249,14 @@ impl Leader {
                 continue;
             }
             let (number, heat) = key.heat.count(job.arrived);
-            // Such a coordinator has already done all that it would do about a hot key.
-            let is_known =
-                matches!(job.task, Task::Decide(_)) || *mode == Mode::Delegated && number > 1;
+            // Any other coordinator may be about to hold or wait for locks in the wrong order.
+            let is_known = matches!(job.task, Task::Decide(_)) && !must_wait;
             // However few want it exclusively, they hold up all the rest if they are not anchored.
             let is_hot =
                 heat >= self.tuning.hot || self.locks.get(lock).is_some_and(Lock::is_crowded);
             if is_hot && (!is_known || number.is_multiple_of(HOT_REMINDER)) {
-                let message = ToCoordinator::Hot { key: key.name.clone(), heat };
+                let message =
+                    ToCoordinator::Hot { key: key.name.clone(), heat, rank: key.heat.rank() };
                 self.outbox.send(Effect::Reply { to: job.from, message });
             }
         }
@@ -327,7 +327,7 @@ impl Leader {
     }
 
     fn run(&mut self, mut job: Job, mut trial: Trial, clock: &mut Clock) {
-        self.report_heat(&job);
+        self.report_heat(&job, false);
         self.leave_queues(&mut job);
         self.note_edits_logged(job.attempt);
         let Job { from, attempt, task, plan, requests, .. } = job;

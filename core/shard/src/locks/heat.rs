@@ -1,31 +1,93 @@
-//! How often a key is wanted in a way that cannot simply be shared.
+//! How often a key is wanted in a way that cannot simply be shared, and its rank in the order of locks.
 
 use std::time::Duration;
 
-use tallyport_model::Instant;
+use tallyport_model::{Instant, Threshold, protocol::LockRank};
 
 /// Requests are counted over windows of this length.
 const WINDOW: Duration = Duration::from_millis(125);
+const WINDOWS_A_SECOND: u32 = 1000 / WINDOW.as_millis() as u32;
+/// The smoothed rate loses this fraction of itself in each window, and gains as much of the new rate.
+const SMOOTHING_DIVISOR: u32 = 4;
+/// After this many idle windows, nothing is left of any smoothed rate.
+const MAX_IDLE_WINDOWS: u32 = 48;
+/// Keys that are wanted less often than twice this, a second, all have the lowest rank. Coordinators
+/// hear of such keys too seldom to agree on them.
+const RANK_UNIT: Threshold = Threshold::new(32, 1);
 
-/// One key's requests in the current window and in the one before.
+/// One key's requests in the current window and in those before.
 #[derive(Default)]
 pub struct Heat {
     window: u32,
     requests: u16,
     requests_before: u16,
+    /// In requests a second, over the last few windows that have ended.
+    smoothed_rate: u16,
+    rank: LockRank,
 }
 
 impl Heat {
     /// Counts one request. Returns its number in this window, and the rate a second.
     pub fn count(&mut self, now: Instant) -> (u16, u32) {
         let window = (now.0 / WINDOW.as_nanos() as u64) as u32;
-        if window != self.window {
-            let adjacent = window == self.window.wrapping_add(1);
-            self.requests_before = if adjacent { self.requests } else { 0 };
-            (self.window, self.requests) = (window, 0);
+        // A job that waited for a load is counted late, and belongs to the current window.
+        if window > self.window {
+            self.begin_window(window);
         }
         self.requests = self.requests.saturating_add(1);
         let per_window = u32::from(self.requests.max(self.requests_before));
-        (self.requests, per_window * (1000 / WINDOW.as_millis() as u32))
+        (self.requests, per_window * WINDOWS_A_SECOND)
+    }
+
+    /// The logarithm of the key's rate. It changes only when the rate has clearly left its range,
+    /// because coordinators that have heard different ranks may take their locks in different orders.
+    pub fn rank(&self) -> LockRank {
+        self.rank
+    }
+
+    fn begin_window(&mut self, window: u32) {
+        let smooth = |old: u32, new: u32| (old * (SMOOTHING_DIVISOR - 1) + new) / SMOOTHING_DIVISOR;
+        let idle = window - self.window - 1;
+        let mut rate =
+            smooth(self.smoothed_rate.into(), u32::from(self.requests) * WINDOWS_A_SECOND);
+        for _ in 0..idle.min(MAX_IDLE_WINDOWS) {
+            if rate == 0 {
+                break;
+            }
+            rate = smooth(rate, 0);
+        }
+        let rank_of = |rate: u32| LockRank((rate / RANK_UNIT.get() as u32).max(1).ilog2() as u8);
+        self.rank = self.rank.clamp(rank_of(rate * 3 / 4), rank_of(rate * 4 / 3));
+        self.smoothed_rate = rate.try_into().unwrap_or(u16::MAX);
+        self.requests_before = if idle == 0 { self.requests } else { 0 };
+        (self.window, self.requests) = (window, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The key's rank after each of some windows that have these numbers of requests.
+    fn ranks(windows: impl Iterator<Item = u32>) -> Vec<u8> {
+        let mut heat = Heat::default();
+        let after = |(requests, window): (u32, u32)| {
+            (0..requests).for_each(|_| _ = heat.count(Instant(0) + WINDOW * window));
+            heat.rank().0
+        };
+        windows.zip(0..).map(after).collect()
+    }
+
+    #[test]
+    fn a_rate_that_wavers_about_the_boundary_of_two_ranks_keeps_one() {
+        // The boundary is at 1,024 requests a second, which is 128 in a window.
+        let ranks = ranks([90, 90, 170, 170].into_iter().cycle().take(80));
+        assert_eq!(ranks[10..], [3; 70]);
+    }
+
+    #[test]
+    fn a_rank_follows_a_rate_up_and_down() {
+        let ranks = ranks([[1500; 16], [0; 16], [1; 16]].into_iter().flatten());
+        assert_eq!((ranks[0], ranks[15], ranks[47]), (0, 7, 0));
     }
 }

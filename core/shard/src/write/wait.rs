@@ -103,7 +103,7 @@ impl Leader {
     /// Parks a job until the first lock that it cannot have changes.
     pub(super) fn wait(&mut self, mut job: Job, conflict: Conflict, clock: &mut Clock) {
         let (now, waiter) = (clock.now(), job.waiter());
-        self.report_heat(&job);
+        self.report_heat(&job, true);
         if !job.is_queued {
             if let Some(refusal) = self.reason_not_to_wait(&job) {
                 return self.refuse(job, refusal, clock);

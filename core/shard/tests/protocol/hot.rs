@@ -200,3 +200,35 @@ fn a_write_that_will_hold_nothing_does_not_pass_an_expiry() {
     assert_eq!([rig.answer(late), rig.decide(&holder), rig.wait(late)], [WAITING, "ok", "ok"]);
     assert_eq!(rig.run("GET b"), "1");
 }
+
+/// For a second and a half, `b` is wanted 1,000 times a second and `c` a tenth as often.
+fn rank_b_above_c(rig: &mut Rig) {
+    for _ in 0..150 {
+        (0..10).for_each(|_| assert_eq!(rig.run("SET b 1"), "ok"));
+        assert_eq!(rig.run("SET c 1"), "ok");
+        rig.pass(10);
+    }
+}
+
+#[test]
+fn a_key_that_has_long_been_much_hotter_is_the_anchor_though_its_shard_comes_first() {
+    let mut rig = Rig::new();
+    rank_b_above_c(&mut rig);
+    let both = rig.prepare("SET b 2, SET c 2");
+    assert_eq!(['b', 'c'].map(|shard| rig.report(shard).open_intents), [0, 1]);
+    assert_eq!(rig.decide(&both), "ok");
+}
+
+#[test]
+fn an_attempt_that_learns_that_it_locks_out_of_order_gives_way_at_once() {
+    const PAIR: &str = "ADD b 1, GET b, ADD c 1, GET c";
+    let mut rig = Rig::new();
+    rank_b_above_c(&mut rig);
+    let holder = rig.prepare(PAIR);
+    // This coordinator has heard of neither key, so it begins with the earlier shard.
+    rig.use_coordinator_ahead_by(0);
+    let newcomer = rig.send(PAIR);
+    rig.pass(5);
+    assert_eq!(rig.report('b').open_intents, 0);
+    assert_eq!([rig.decide(&holder), rig.wait(newcomer)], ["ok", "ok"]);
+}
