@@ -625,6 +625,38 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** The fault was the simulator's. Megabytes had been queued while the link carried 20 kB a second, and kept those departure times after it was cured.
 - **Fix.** The drill delivers the backlog when the link is wide again, as the scripted scenarios already did.
 
+## Pipelined `HINCRBY`s gave one serial number twice
+
+- **Symptom.** With no fault at all, 9,003 of 128,000 serial numbers were handed out twice at `68ee86e`. A pipeline of `HINCRBY`, `HGET` and `INCR` made two nodes of three panic.
+- **Cause.** Two features that each passed their own tests. A long run of steps on one hash is sorted, and its outputs are put back in the request's order. [Delegation](counter-delegation.md) found the outputs that it had to correct by counting the *sorted* steps, so it corrected the wrong ones.
+  The simulator's clients never pipelined, so no seed had a run long enough to be sorted.
+- **Fix** (`70e35ab`). A step's place in the request and its place in the plan have different types, and only the sort can turn one into the other. The compiler then showed the same mistake in the guard check.
+  Steps that return nothing no longer join a delegation, because the anchor learns a member's amount from its outputs.
+- **Tests.** `a_member_whose_steps_are_sorted_has_the_right_outputs_corrected`, `a_guard_check_whose_steps_are_sorted_hides_the_right_outputs` and `steps_that_return_nothing_join_no_delegation`.
+  The simulator now pipelines, shrinks the length at which steps are sorted, and compares every reply with a serial model.
+
+## One failing request made a worker spin for ever
+
+- **Symptom.** A block with 33,000 keys, one of whose commands failed, kept its worker in one turn for ever. Sending it again to another node stopped the cluster. No log said why.
+- **Cause.** Such a failure is checked by a read of the keys that the block consulted. That read was large enough to need a permit, and was never told that it had been given one, so it asked again without end.
+- **Fix** (`12ef71a`, `1d25f6d`). The read is told, and a task that asks for a permit that it has fails an assertion. For the whole class, a [watchdog](../shell/server/src/crash.rs) ends a process whose worker has used 10 s of processor time in one turn, or has been blocked in one for 30 s.
+  Its message, and that of any panic, names the shard, the log index and the request, also on a leader that inherited the request.
+- **Tests.** `a_failure_is_reported_even_if_the_read_that_checks_it_needs_room`, whose first version had too few keys and passed without the fix, and `a_turn_that_spins_or_is_blocked_is_stuck`. A simulated turn that never ends fails its seed.
+
+## Wound-wait missed a deadlock
+
+- **Symptom.** Six hot counters stood still for 17 s of 20, and 10 of 14 races on an idle cluster took 800 ms.
+- **Cause.** A waiter wounded younger holders only when its grace ended or when it was woken. A younger attempt could join a group of holders later, past a waiter that slept on another of its locks, and was never wounded. The deadlock lasted until a wait timed out, and that timeout hid it from the simulator.
+- **Fix** (`3974a55`). Wounding belongs to the lock, and no longer to the waiter: see [the lock table](lock-table.md#wounds-belong-to-the-lock).
+- **Tests.** `a_younger_attempt_that_joins_a_group_past_an_older_waiter_gives_way_to_it`. After every simulated turn the lock table checks that no waiter is behind a younger holder that it is not about to wound.
+
+## A write that had only waited was answered `UNKNOWN`
+
+- **Symptom.** With no fault, pipelined writes that had done nothing but wait for a lock got `UNKNOWN`.
+- **Cause.** A write counted its time from when it reached the coordinator, and its call from when the command arrived. After a wait in the pipeline, the call ran out while the write still thought that it had time to wait at its anchor.
+- **Fix** (`62ec726`). A request has one [deadline](../core/coordinator/src/deadline.rs), which travels to the shards. Every wait ends then, and only the reply to an attempt that has already run is awaited for longer. It replaced four timeouts.
+- **Tests.** `a_write_that_arrived_long_ago_waits_only_for_the_rest_of_its_time_and_has_no_effect`. A quarter of the simulator's seeds have no fault, and fail if anybody hears `UNKNOWN`.
+
 ## Overload was reported as `UNKNOWN` or `UNAVAILABLE`
 
 - **Symptom.** The independent check saw transactions on contended counters answered `UNKNOWN` with no fault at all, and `UNAVAILABLE` while every shard had a majority. No answer was wrong.

@@ -35,6 +35,14 @@ The price is that a transaction with several contended keys prepares them in tur
 Wound-wait remains for the deadlocks that an order cannot prevent, such as those on keys that nobody knew to be contended. A wound is now a request to the holder's coordinator, which gives way only if its transaction is itself waiting.
 A holder that is about to commit is therefore left to do so.
 
+## Wounds belong to the lock
+
+At first each waiter did its own wounding, when its grace ended and whenever it was woken. Joining a group is a way past a waiter that wakes nobody, so [deadlocks went unseen](bugs.md#wound-wait-missed-a-deadlock).
+Wounding at each such way past would have mended that one case. Instead, a lock gains a holder or a waiter through one function, which sets a timer if the lock then has both. When the timer is due, every holder that conflicts with an older waiter is wounded, however it got there.
+That replaced both the waiters' wounds and a sweep for the members of delegations. It looks only at the oldest waiter of each mode, so its cost still does not depend on the queue.
+
+[`verify.rs`](../core/shard/src/locks/verify.rs) states the rule afresh, from the intents and the jobs and not from the table's indexes. The simulator and the protocol tests run it after every turn, so a timeout cannot hide a missed wound.
+
 ## What is left
 
 Transactions that overwrite or compare two hot keys on different shards still go one at a time, at two rounds of consensus each. Their rate no longer falls as more clients wait, but it is low. [Designing for hot keys](../docs/hot-keys.md) says how to avoid them.
