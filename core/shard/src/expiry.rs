@@ -27,7 +27,7 @@ use crate::{
     layout::{self, Space},
     ledger::{REAPER, Record},
     locks::{LockId, LockRequest},
-    plan::{Plan, Trial},
+    plan::{Limits, Plan, Trial},
 };
 
 /// The number of the one load that reads the index.
@@ -40,20 +40,31 @@ const MAX_OVERDUE_LOADS: Threshold = Threshold::new(32, 1);
 const PERIOD: Duration = Duration::from_millis(100);
 
 impl Leader {
-    /// Expires those of a loaded plan's keys whose time has passed, at once unless an intent holds
+    /// Loads a plan's keys, and expires those whose time has passed, at once unless an intent holds
     /// them. Returns how many times `sleeper` will be woken; none means that the plan can run.
     #[inline]
-    pub(crate) fn clear_overdue(
+    pub(crate) fn load_and_expire(
         &mut self,
-        plan: &Plan,
+        plan: &mut Plan,
         sleeper: Sleeper,
+        limits: Limits,
         clock: &mut Clock,
     ) -> usize {
+        let loads = plan.load(sleeper, limits, &mut self.cache, &mut self.outbox);
         let Calendar { earliest, loading, .. } = self.cache.calendar;
-        if earliest.is_none() && !loading { 0 } else { self.find_overdue(plan, sleeper, clock) }
+        let may_expire = earliest.is_some() || loading;
+        let is_overdue = |id| self.cache[id].traits.is_overdue(clock);
+        if loads > 0 || !may_expire || !plan.keys().any(is_overdue) {
+            return loads;
+        }
+        match self.expire_overdue(plan, sleeper, clock) {
+            // What a plan needs of one key can depend on the size of others, which may now be gone.
+            0 => plan.load(sleeper, limits, &mut self.cache, &mut self.outbox),
+            loads => loads,
+        }
     }
 
-    fn find_overdue(&mut self, plan: &Plan, sleeper: Sleeper, clock: &mut Clock) -> usize {
+    fn expire_overdue(&mut self, plan: &Plan, sleeper: Sleeper, clock: &mut Clock) -> usize {
         let mut loads = 0;
         for id in plan.keys() {
             if !self.cache[id].traits.is_overdue(clock) {

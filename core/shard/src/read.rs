@@ -77,16 +77,9 @@ impl Leader {
         let _activity = reader.plan.enter(Action::Read, reader.asking.call, None);
         Work::ShardAttempt.count();
         let room = if reader.asking.bulky { usize::MAX } else { self.tuning.bulky };
-        reader.loads = reader.plan.load(
-            Sleeper::Reader(reader.asking.call),
-            Limits::Read { room },
-            &mut self.cache,
-            &mut self.outbox,
-        );
-        if reader.loads == 0 {
-            reader.loads =
-                self.clear_overdue(&reader.plan, Sleeper::Reader(reader.asking.call), clock);
-        }
+        let sleeper = Sleeper::Reader(reader.asking.call);
+        reader.loads =
+            self.load_and_expire(&mut reader.plan, sleeper, Limits::Read { room }, clock);
         if reader.loads == 0 && reader.position.is_none() {
             clock.observe(reader.asking.at);
             if matches!(reader.asking.pass, Pass::Alone | Pass::GuardCheck) {

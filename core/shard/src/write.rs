@@ -279,16 +279,11 @@ impl Leader {
         if !self.admit_edits(job.attempt, &job.plan) {
             return self.refuse(job, Refusal::Busy, clock);
         }
-        job.loads = job.plan.load(
-            Sleeper::Job(job.attempt),
-            Limits::Write,
-            &mut self.cache,
-            &mut self.outbox,
-        );
-        let is_expiry = matches!(job.task, Task::Expire);
-        if job.loads == 0 && !is_expiry {
-            job.loads = self.clear_overdue(&job.plan, Sleeper::Job(job.attempt), clock);
-        }
+        let (sleeper, limits) = (Sleeper::Job(job.attempt), Limits::Write);
+        job.loads = match job.task {
+            Task::Expire => job.plan.load(sleeper, limits, &mut self.cache, &mut self.outbox),
+            _ => self.load_and_expire(&mut job.plan, sleeper, limits, clock),
+        };
         if job.loads > 0 {
             self.jobs.insert(job.attempt, job);
             return;

@@ -122,3 +122,23 @@ fn a_failure_is_reported_even_if_the_read_that_checks_it_needs_room() {
     let line = "UNCHANGED d, ".repeat(33_000) + "ADD b 1";
     assert_eq!(rig.run(&line), "aborted: NotInteger");
 }
+
+#[test]
+fn a_deletion_that_is_no_longer_bulky_once_its_keys_have_expired_loads_what_it_now_needs() {
+    let mut rig = Rig::new();
+    let fields: Vec<_> = (0..500).map(|field| format!("SET b.{field} 1")).collect();
+    assert_eq!(rig.run(&fields.join(", ")), "ok");
+    rig.pass(100);
+    rig.fail_over('b');
+    let (soon, value) = (rig.shard('b').clock.wall() + 1050, "x".repeat(1 << 20));
+    for key in 1..10 {
+        assert_eq!(rig.run(&format!("SET b{key} {value}, EXPIRE b{key} {soon}")), "ok");
+    }
+    // The request is the first to find that the strings are overdue.
+    while rig.shard('b').clock.wall() <= soon {
+        rig.pass(1);
+    }
+    let deletions: Vec<_> = (1..10).map(|key| format!("DEL b{key}")).collect();
+    assert_eq!(rig.run(&format!("{}, DEL b", deletions.join(", "))), "ok");
+    assert_eq!(rig.run("GET b.7, GET b1"), "nil nil");
+}
