@@ -21,6 +21,8 @@ use crate::{
 
 /// With this many requests waiting for a key, coordinators are told which key it is.
 const CONTENDED_QUEUE: Threshold = Threshold::new(4, 1);
+/// A job with no more locks than this is tried again whenever it wakes, since a guard may now fail.
+const FEW_LOCKS: Threshold = Threshold::new(16, 1);
 
 /// Why a job must wait, in terms of the places of its lock requests.
 pub(super) struct Conflict {
@@ -121,9 +123,13 @@ impl Leader {
                 self.locks.enqueue(waiter, &job.requests[place..=place], now);
             }
         }
-        let request = &job.requests[conflict.first];
-        self.locks.get_mut(&request.lock).expect("it is queued there").sleep(waiter, request);
-        job.sleeps_on = Some(conflict.first);
+        self.sleep(job, conflict.first);
+    }
+
+    fn sleep(&mut self, mut job: Job, place: usize) {
+        let request = &job.requests[place];
+        self.locks.get_mut(&request.lock).expect("it is queued there").sleep(job.waiter(), request);
+        job.sleeps_on = Some(place);
         self.jobs.insert(job.attempt, job);
     }
 
@@ -247,8 +253,7 @@ impl Leader {
 
     fn wake_delegates(&mut self, id: &LockId, clock: &mut Clock) {
         for attempt in self.locks.get_mut(id).map(Lock::take_new_delegates).unwrap_or_default() {
-            let job = self.jobs.remove(&attempt).expect("a sleeper is parked");
-            self.advance(job, clock);
+            self.wake_job(attempt, clock);
         }
     }
 
@@ -260,18 +265,35 @@ impl Leader {
         {
             let job = &self.jobs[&owner.attempt];
             let request = &job.requests[job.sleeps_on.expect("it is among the sleepers")];
-            let sleeps_on = match self.check_lock(job, request) {
-                LockResult::Waits => true,
-                LockResult::Uncertain => request.needs_exact_value,
-                LockResult::Granted | LockResult::Crowded | LockResult::Fails(_) => false,
-            };
-            if sleeps_on {
+            if self.must_sleep_on(job, request) {
                 done = Some(class);
             } else {
-                let job = self.jobs.remove(&owner.attempt).expect("it was just found");
-                self.advance(job, clock);
+                self.wake_job(owner.attempt, clock);
             }
         }
+    }
+
+    fn must_sleep_on(&self, job: &Job, request: &LockRequest) -> bool {
+        match self.check_lock(job, request) {
+            LockResult::Waits => true,
+            LockResult::Uncertain => request.needs_exact_value,
+            LockResult::Granted | LockResult::Crowded | LockResult::Fails(_) => false,
+        }
+    }
+
+    /// Trying a job again costs as much as it has keys, and each of those may have a holder. So a
+    /// large job first sleeps on each later lock that it cannot have, and is tried after the last.
+    fn wake_job(&mut self, attempt: Attempt, clock: &mut Clock) {
+        let mut job = self.jobs.remove(&attempt).expect("a sleeper is parked");
+        if job.requests.len() > FEW_LOCKS.get() {
+            let mut later = job.sleeps_on.expect("it is a sleeper") + 1..job.requests.len();
+            if let Some(next) = later.find(|&it| self.must_sleep_on(&job, &job.requests[it])) {
+                probe::reached("a large job goes on to sleep on a later lock");
+                self.stop_sleeping(&mut job);
+                return self.sleep(job, next);
+            }
+        }
+        self.advance(job, clock);
     }
 
     /// Refuses the jobs whose deadlines have passed, whatever they are waiting for.

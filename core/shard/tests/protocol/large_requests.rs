@@ -4,6 +4,7 @@ use tallyport_model::{
     Blob,
     request::{Answer, Label, Request, Ticket},
     step::{Edit, Kind, Look, Op, Output, Reason, Step},
+    work::Work,
 };
 
 use crate::{
@@ -126,7 +127,7 @@ fn a_failure_is_reported_even_if_the_read_that_checks_it_needs_room() {
 #[test]
 fn a_deletion_that_is_no_longer_bulky_once_its_keys_have_expired_loads_what_it_now_needs() {
     let mut rig = Rig::new();
-    let fields: Vec<_> = (0..500).map(|field| format!("SET b.{field} 1")).collect();
+    let fields: Vec<_> = (0..500).map(|field| format!("SET b0.{field} 1")).collect();
     assert_eq!(rig.run(&fields.join(", ")), "ok");
     rig.pass(100);
     rig.fail_over('b');
@@ -139,6 +140,18 @@ fn a_deletion_that_is_no_longer_bulky_once_its_keys_have_expired_loads_what_it_n
         rig.pass(1);
     }
     let deletions: Vec<_> = (1..10).map(|key| format!("DEL b{key}")).collect();
-    assert_eq!(rig.run(&format!("{}, DEL b", deletions.join(", "))), "ok");
-    assert_eq!(rig.run("GET b.7, GET b1"), "nil nil");
+    assert_eq!(rig.run(&format!("{}, DEL b0", deletions.join(", "))), "ok");
+    assert_eq!(rig.run("GET b0.7, GET b1"), "nil nil");
+}
+
+#[test]
+fn a_large_write_is_not_tried_again_for_each_holder_that_it_waits_for() {
+    let mut rig = Rig::new();
+    let holders: Vec<_> =
+        (0..20).map(|key| rig.prepare(&format!("ADD a 1, ADD b{key} 1"))).collect();
+    let sets: Vec<_> = (0..20).map(|key| format!("SET b{key} 7")).collect();
+    let large = rig.send(&sets.join(", "));
+    Work::ShardAttempt.take();
+    holders.iter().for_each(|holder| assert_eq!(rig.decide(holder), "ok"));
+    assert_eq!((&*rig.answer(large), Work::ShardAttempt.take()), ("ok", 20 + 1));
 }
