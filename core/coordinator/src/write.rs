@@ -586,13 +586,13 @@ impl Write {
         })
     }
 
-    /// A step has failed. If the steps were worked out from an earlier read, that may be only because
-    /// they are out of date, and the shard that failed them knows only about its own keys. So the
-    /// failure stands only if none of the keys that were consulted has changed since.
+    /// A step has failed. If the steps were worked out from an earlier read, by us or by a client that
+    /// watches it, that may be only because they are out of date. The shard that failed them knows
+    /// only about its own keys. So the failure stands only if none of the keys that were consulted
+    /// has changed since.
     fn failed(&mut self, fault: Fault, world: &World) -> Option<Progress> {
-        let steps = self.parts.parts.iter().flat_map(|part| &part.steps);
-        let consulted = steps.filter(|step| matches!(step.op, Op::Unchanged { .. }));
-        let consulted: Vec<_> = consulted.map(|it| Step { answered: true, ..it.clone() }).collect();
+        let consulted = self.consulted(fault).map(|it| Step { answered: true, ..it.clone() });
+        let consulted: Vec<_> = consulted.collect();
         if consulted.is_empty() {
             return Some(self.abort(fault, world));
         }
@@ -602,6 +602,15 @@ impl Write {
         None
     }
 
+    /// The steps that would explain this fault, if they failed too.
+    fn consulted(&self, fault: Fault) -> impl Iterator<Item = &Step> {
+        self.parts.parts.iter().flat_map(|part| &part.steps).filter(move |step| match step.op {
+            Op::Unchanged { .. } => true,
+            Op::Watch { .. } => fault.reason != Reason::Watch,
+            _ => false,
+        })
+    }
+
     fn judge_failure(&mut self, progress: Progress, world: &World) -> Progress {
         let Progress::Done(answer) = progress else { return progress };
         let (fault, _) = self.unproven_failure.take().expect("its read has just ended");
@@ -609,7 +618,15 @@ impl Write {
             Answer::Snapshot { outputs, .. } if outputs.iter().all(|it| *it == Output::Nil) => {
                 self.abort(fault, world)
             }
-            Answer::Snapshot { .. } => self.give_up(Answer::Outdated, world),
+            Answer::Snapshot { outputs, .. } => {
+                let mut results = self.consulted(fault).zip(outputs);
+                match results.find(|(_, output)| *output == Output::Failed(Reason::Watch)) {
+                    Some((&Step { position, .. }, _)) => {
+                        self.abort(Fault { reason: Reason::Watch, position }, world)
+                    }
+                    None => self.give_up(Answer::Outdated, world),
+                }
+            }
             error => self.give_up(error, world),
         }
     }

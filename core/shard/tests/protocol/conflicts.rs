@@ -305,3 +305,11 @@ fn writes_that_remove_nothing_share_an_expiring_hash_and_keep_its_expiry() {
     assert_eq!(rig.run("ALL bag, TTL bag"), "1-fields integer(99999999999999)");
     assert_eq!(rig.run("DEL bag"), "ok");
 }
+
+#[test]
+fn a_watch_that_has_failed_on_one_shard_explains_a_failure_on_another() {
+    let mut rig = Rig::new();
+    assert_eq!([rig.run("SET a 1, SET b word"), rig.run("GET a")], ["ok", "1"]);
+    assert_eq!(rig.run("WATCH a, ADD b 1"), "aborted: NotInteger");
+    assert_eq!([rig.run("SET a 2"), rig.run("WATCH a, ADD b 1")], ["ok", "aborted: Watch"]);
+}
