@@ -205,7 +205,9 @@ impl Write {
             && self.participants().all(|part| part.outputs.is_some())
         {
             let anchor = self.parts.parts[self.anchor].shard;
-            if !world.reach_fresh(anchor, now) {
+            // After a long wait for a lock, the anchor is silent only because nobody has asked it.
+            let may_yet_answer = now - since < world.tuning.quiet && world.reach(anchor, now);
+            if !may_yet_answer && !world.reach_fresh(anchor, now) {
                 probe::reached("an anchor goes quiet before the Decide");
                 self.abandon(world, now);
                 return Progress::Held(anchor);

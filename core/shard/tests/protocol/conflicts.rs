@@ -313,3 +313,13 @@ fn a_watch_that_has_failed_on_one_shard_explains_a_failure_on_another() {
     assert_eq!(rig.run("WATCH a, ADD b 1"), "aborted: NotInteger");
     assert_eq!([rig.run("SET a 2"), rig.run("WATCH a, ADD b 1")], ["ok", "aborted: Watch"]);
 }
+
+#[test]
+fn an_attempt_that_waited_long_for_a_lock_asks_its_anchor_and_does_not_start_again() {
+    let mut rig = Rig::new();
+    let holder = rig.prepare("SET c a-value-long-enough-to-make-this-the-anchor, SET b 1");
+    let waiter = rig.send("SET a 1, SET b 2");
+    rig.pass(600);
+    assert_eq!([rig.decide(&holder), rig.wait(waiter)], ["ok", "ok"]);
+    assert_eq!(rig.sent(Prepare), 2);
+}
