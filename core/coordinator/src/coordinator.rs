@@ -269,7 +269,9 @@ impl Coordinator {
                 self.note_waiting(call, shard, contended.clone(), now);
                 self.deliver(call, shard, message, clock);
             }
-            ToCoordinator::Wound { attempt } => self.deliver(attempt, shard, message, clock),
+            ToCoordinator::Wound { attempt } | ToCoordinator::NextInLine { attempt } => {
+                self.deliver(attempt, shard, message, clock)
+            }
             ToCoordinator::Prepared { attempt, .. }
             | ToCoordinator::Decided { attempt, .. }
             | ToCoordinator::Sealed { call: attempt, .. }

@@ -19,6 +19,8 @@ pub struct Part {
     pub outputs: Option<Vec<Output>>,
     /// Whether the shard has said that this message is waiting for a lock.
     pub is_waiting: bool,
+    /// Whether it has also said that the wait is nearly over.
+    pub is_next_in_line: bool,
     /// Whether it is among those of a write that take their locks one after another.
     pub is_ordered: bool,
     /// If it is, the rank of its keys when the attempt began.
@@ -67,6 +69,7 @@ impl Parts {
                 sent: None,
                 outputs: None,
                 is_waiting: false,
+                is_next_in_line: false,
                 is_ordered: false,
                 rank: LockRank::default(),
             });
@@ -91,7 +94,8 @@ impl Parts {
 
     pub fn reset(&mut self) {
         for part in &mut self.parts {
-            (part.sent, part.outputs, part.is_waiting) = (None, None, false);
+            (part.sent, part.outputs) = (None, None);
+            (part.is_waiting, part.is_next_in_line) = (false, false);
         }
     }
 

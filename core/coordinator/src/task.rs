@@ -65,8 +65,12 @@ impl Task {
         world: &mut World,
         clock: &mut Clock,
     ) -> Option<Progress> {
-        let is_notice =
-            matches!(reply, ToCoordinator::Waiting { .. } | ToCoordinator::Wound { .. });
+        let is_notice = matches!(
+            reply,
+            ToCoordinator::Waiting { .. }
+                | ToCoordinator::Wound { .. }
+                | ToCoordinator::NextInLine { .. }
+        );
         match self {
             Task::Write(write) => write.receive(shard, reply, world, clock),
             _ if is_notice => None,

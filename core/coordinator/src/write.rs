@@ -76,7 +76,8 @@ enum Phase {
     Preparing {
         contender: Contender,
         above: Timestamp,
-        /// When the Prepares were sent, or when the last of them that had to wait was answered.
+        /// When the Prepares were sent, or when the last of them that had to wait was answered or
+        /// was said to be next in line.
         since: Instant,
     },
     Deciding(Box<Decide>),
@@ -350,13 +351,17 @@ impl Write {
             anchor: Slot::first_of(self.parts.parts[anchor].shard, world.routes.shards()),
         };
         if self.parts.parts.len() > 1 {
-            // Asked for now, the answer will be here by the time that the Prepares are.
-            let since = earlier(now, world.tuning.majority_ttl);
-            world.confirm_majority(self.parts.parts[anchor].shard, since, now);
+            self.ask_anchor_for_majority(world, now);
         }
         (self.is_wounded, self.awaits_first_answer, self.guard_check) = (false, false, None);
         self.phase = Phase::Preparing { contender, above: attempt.birth, since: now };
         self.send_prepares(deadline, world, now);
+    }
+
+    /// Asked for now, the answer will be here by the time that the Prepares have been answered.
+    fn ask_anchor_for_majority(&self, world: &mut World, now: Instant) {
+        let since = earlier(now, world.tuning.majority_ttl);
+        world.confirm_majority(self.parts.parts[self.anchor].shard, since, now);
     }
 
     /// Sends the Prepares that are due. They all leave together, except that each ordered part waits
@@ -498,6 +503,11 @@ impl Write {
                 self.yield_if_deadlock_is_possible(world, clock.now());
                 return None;
             }
+            (ToCoordinator::NextInLine { .. }, Phase::Preparing { since, .. }) if is_unanswered => {
+                (part.is_next_in_line, *since) = (true, clock.now());
+                self.ask_anchor_for_majority(world, clock.now());
+                return None;
+            }
             (ToCoordinator::Wound { .. }, _) => {
                 // A shard wounds only an attempt to which it has granted its locks.
                 (self.is_wounded, part.is_waiting) = (true, false);
@@ -508,7 +518,7 @@ impl Write {
                 ToCoordinator::Prepared { result, edited_bytes, .. },
                 Phase::Preparing { above, since, .. },
             ) if place != self.anchor && part.outputs.is_none() => {
-                if std::mem::take(&mut part.is_waiting) {
+                if std::mem::take(&mut part.is_waiting) && !part.is_next_in_line {
                     *since = clock.now();
                 }
                 match result {

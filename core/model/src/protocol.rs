@@ -232,6 +232,11 @@ pub enum ToCoordinator {
     Wound {
         attempt: Attempt,
     },
+    /// The counter that this attempt waits for will be delegated to its anchor next. So this is the
+    /// time to confirm that anchor's majority, rather than while the counter is held.
+    NextInLine {
+        attempt: Attempt,
+    },
 }
 
 /// A contended key's place in the order in which transactions take their locks. Its shard gives a

@@ -300,12 +300,21 @@ impl Lock {
         })
     }
 
-    /// The sleepers that may be able to join a delegation that has just begun.
-    pub fn take_new_delegates(&mut self) -> Vec<Attempt> {
+    /// The anchor of a delegation that has begun since this was last asked.
+    pub fn take_new_delegation(&mut self) -> Option<Slot> {
         let is_new = std::mem::take(&mut self.has_new_delegation);
-        let Some(Delegation { anchor, .. }) = self.delegation.filter(|_| is_new) else {
-            return Vec::new();
-        };
+        self.delegation.filter(|_| is_new).map(|delegation| delegation.anchor)
+    }
+
+    /// The sleeper that will begin the next delegation, unless an older one comes.
+    pub fn oldest_delegate(&self) -> Option<Attempt> {
+        let class = (true, Mode::Delegated);
+        let mut sleepers = self.sleepers.range((class, Owner::default())..=(class, LAST_OWNER));
+        sleepers.next().map(|(_, owner)| owner.attempt)
+    }
+
+    /// The sleepers that could be part of a delegation to this anchor.
+    pub fn delegates_of(&self, anchor: Slot) -> Vec<Attempt> {
         let sleepers =
             self.sleepers_by_anchor.range((anchor, Owner::default())..=(anchor, LAST_OWNER));
         sleepers.map(|(_, owner)| owner.attempt).collect()

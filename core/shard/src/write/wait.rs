@@ -7,7 +7,7 @@
 //! left to finish. That matters when one write waits for thousands of adds.
 
 use tallyport_model::{
-    Clock, Instant, Threshold, probe,
+    Clock, Instant, Slot, Threshold, probe,
     protocol::{Attempt, Contention, Refusal, ToCoordinator},
     work::Work,
 };
@@ -127,10 +127,14 @@ impl Leader {
     }
 
     fn sleep(&mut self, mut job: Job, place: usize) {
-        let request = &job.requests[place];
-        self.locks.get_mut(&request.lock).expect("it is queued there").sleep(job.waiter(), request);
+        let (request, waiter, attempt) = (&job.requests[place], job.waiter(), job.attempt);
+        self.locks.get_mut(&request.lock).expect("it is queued there").sleep(waiter, request);
+        let counter = (request.mode == Mode::Delegated).then(|| request.lock.clone());
         job.sleeps_on = Some(place);
-        self.jobs.insert(job.attempt, job);
+        self.jobs.insert(attempt, job);
+        if counter.is_some_and(|id| self.next_anchor(&id) == waiter.anchor) {
+            self.tell_next_in_line(attempt);
+        }
     }
 
     fn reason_not_to_wait(&self, job: &Job) -> Option<Refusal> {
@@ -251,10 +255,32 @@ impl Leader {
         }
     }
 
+    /// If a delegation has just begun, wakes those that may join it, and tells those that are next.
     fn wake_delegates(&mut self, id: &LockId, clock: &mut Clock) {
-        for attempt in self.locks.get_mut(id).map(Lock::take_new_delegates).unwrap_or_default() {
+        let Some(anchor) = self.locks.get_mut(id).and_then(Lock::take_new_delegation) else {
+            return;
+        };
+        for attempt in self.delegates_of(id, anchor) {
             self.wake_job(attempt, clock);
         }
+        for attempt in self.next_anchor(id).map(|it| self.delegates_of(id, it)).unwrap_or_default()
+        {
+            self.tell_next_in_line(attempt);
+        }
+    }
+
+    fn delegates_of(&self, id: &LockId, anchor: Slot) -> Vec<Attempt> {
+        self.locks.get(id).map(|lock| lock.delegates_of(anchor)).unwrap_or_default()
+    }
+
+    /// The anchor to which this counter will probably be delegated next.
+    fn next_anchor(&self, id: &LockId) -> Option<Slot> {
+        self.jobs[&self.locks.get(id)?.oldest_delegate()?].waiter().anchor
+    }
+
+    fn tell_next_in_line(&mut self, attempt: Attempt) {
+        let (to, message) = (self.jobs[&attempt].from, ToCoordinator::NextInLine { attempt });
+        self.outbox.send(Effect::Reply { to, message });
     }
 
     /// Takes each class of sleepers in order of priority, as far as the first that must sleep on.

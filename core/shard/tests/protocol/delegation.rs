@@ -199,3 +199,29 @@ fn a_guard_check_whose_steps_are_sorted_hides_the_right_outputs() {
     rig.allow(Resolve);
     assert_eq!([rig.decide(&holder), rig.wait(waiter)], ["ok", "ok"]);
 }
+
+#[test]
+fn the_next_anchor_shows_its_majority_before_it_is_given_the_counter() {
+    let mut rig = with_fixed_anchors();
+    let holder = rig.prepare("SET a2 1, SET b 10");
+    let (first, second) = (rig.send(PAIR), rig.send(ELSEWHERE));
+    rig.pass(50);
+    rig.delay(Prepared);
+    assert_eq!(rig.decide(&holder), "ok");
+    rig.pass(20);
+    rig.delay(Leading);
+    rig.allow(Prepared);
+    assert_eq!([rig.outputs(first), rig.outputs(second)], ["11 11", "12"]);
+}
+
+#[test]
+fn a_counter_is_not_left_with_an_anchor_that_lost_its_majority_while_it_waited() {
+    let mut rig = with_fixed_anchors();
+    let holder = rig.prepare("SET a2 1, SET b 10");
+    let (first, second) = (rig.send(PAIR), rig.send(ELSEWHERE));
+    rig.pass(10);
+    rig.shard('d').cut_off();
+    rig.pass(10);
+    assert_eq!([rig.decide(&holder), rig.wait(first)], ["ok", "ok"]);
+    assert_eq!([rig.wait(second), rig.run("ADD b 1")], ["Unavailable", "ok"]);
+}

@@ -44,6 +44,7 @@ pub enum Kind {
     Status,
     Read,
     Wound,
+    Leading,
     ReadPinned,
     Other,
 }
@@ -75,6 +76,7 @@ impl Letter {
             Message::Coordinator(ToCoordinator::Prepared { .. }) => Kind::Prepared,
             Message::Coordinator(ToCoordinator::Decided { .. }) => Kind::Decided,
             Message::Coordinator(ToCoordinator::Wound { .. }) => Kind::Wound,
+            Message::Coordinator(ToCoordinator::Leading) => Kind::Leading,
             _ => Kind::Other,
         }
     }
