@@ -24,6 +24,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_TURN_CPU: Duration = Duration::from_secs(10);
 /// An idle worker begins a turn every second, so one that is asleep this often in a row is blocked.
 const MAX_CHECKS_ASLEEP: u32 = 30;
+/// How long a node that must stop waits for its reason to be logged.
+const LAST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// From now on, a panic is logged together with what its thread was working on.
 pub fn log_panics() {
@@ -31,6 +33,10 @@ pub fn log_panics() {
     ONCE.call_once(|| {
         let usual = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
+            // Where a panic unwinds, as in a test, it does not end the process.
+            if cfg!(panic = "abort") {
+                abort_even_if_log_blocks();
+            }
             let thread = std::thread::current();
             let message = panic.payload_as_str().unwrap_or("no message");
             let place = panic.location().map(ToString::to_string).unwrap_or_default();
@@ -41,6 +47,15 @@ pub fn log_panics() {
             );
             usual(panic);
         }));
+    });
+}
+
+/// The log may be a pipe that nobody reads, and that may be the very reason why a worker is stuck.
+fn abort_even_if_log_blocks() {
+    // If no thread can be started, the caller still aborts once it has logged.
+    let _ = std::thread::Builder::new().spawn(|| {
+        std::thread::sleep(LAST_MESSAGE_TIMEOUT);
+        std::process::abort();
     });
 }
 
@@ -127,6 +142,7 @@ impl TurnWatchdog {
             threads.retain(|thread| Arc::strong_count(&thread.turns) > 1);
             for thread in threads.iter_mut() {
                 if let Some(fault) = thread.sample().and_then(|it| thread.turn.observe(it)) {
+                    abort_even_if_log_blocks();
                     tracing::error!(
                         activity = thread.activity(),
                         "{} {fault}, so the node stops; this is a bug",
