@@ -33,6 +33,7 @@ use crate::{
     key::{Key, Part},
     layout::{self, KeyRow, Space},
     outbox::Outbox,
+    turn_budget::Cost,
 };
 
 /// The most keys that a sweep, and that a load, looks at for something to evict. When all of them
@@ -99,6 +100,8 @@ pub struct Cache {
     /// See [`Tuning::max_request_memory`](crate::Tuning::max_request_memory).
     pub max_request_memory: usize,
     reservations: Reservations,
+    /// The work that requests have done on these keys in this turn.
+    pub cost: Cost,
 }
 
 impl Cache {
@@ -124,6 +127,7 @@ impl Cache {
             vast: u64::MAX,
             max_request_memory: usize::MAX,
             reservations: Reservations::default(),
+            cost: Cost::default(),
         }
     }
 
@@ -291,7 +295,7 @@ impl Cache {
 
     /// The key as it was at `at`, unless that is too long ago.
     pub fn rewind(&self, id: KeyId, at: Timestamp) -> Option<Draft> {
-        self[id].rewind(at, &self.history)
+        self[id].rewind(at, &self.history, &self.cost)
     }
 
     pub fn bytes(&self) -> usize {

@@ -10,7 +10,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    fields::{self, Entry, FieldKey},
+    fields::{self, Entry, FieldKey, MAX_PACKED_FIELDS},
     head::{Growth, MAX_HEAD_BYTES, Traits, Value},
     history::Undo,
     key::Key,
@@ -98,6 +98,23 @@ impl Draft {
             Op::Look(look) => self.look(key, look)?,
             Op::Edit { edit, .. } => self.edit(key, field, edit)?,
         })
+    }
+
+    /// How many fields a step would list, or delete one by one. See also [`Draft::effort`].
+    #[inline]
+    pub fn fields_walked(&self, op: &Op) -> usize {
+        match op {
+            Op::Fields
+                if self.fields.is_empty() && self.value.fields() <= MAX_PACKED_FIELDS.get() =>
+            {
+                0
+            }
+            Op::Fields => self.value.fields(),
+            Op::Set { field: None, .. } | Op::Delete { field: None } if !self.vast => {
+                self.value.fields()
+            }
+            _ => 0,
+        }
     }
 
     /// Ends the steps, after which `value` is the whole truth.

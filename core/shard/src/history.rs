@@ -94,7 +94,7 @@ impl History {
 }
 
 impl Past {
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         let held = match &self.undo {
             Undo::Text { was } | Undo::Field { was, .. } => {
                 was.as_ref().map_or(0, Blob::heap_bytes)

@@ -10,6 +10,7 @@ use crate::{
     layout::{self, RowName, Space},
     locks::Heat,
     outbox::Outbox,
+    turn_budget::Cost,
 };
 
 /// A part of a key that may have to be loaded.
@@ -138,10 +139,11 @@ impl Key {
     }
 
     /// The key as it was at `at`, unless that is too long ago.
-    pub fn rewind(&self, at: Timestamp, history: &History) -> Option<Draft> {
+    pub fn rewind(&self, at: Timestamp, history: &History, cost: &Cost) -> Option<Draft> {
         let mut draft = (at >= self.known_from).then(|| Draft::of(self))?;
         let newer = if self.version > at { self.past } else { Chain::default() };
         for past in history.walk(newer).take_while(|past| past.highest > at) {
+            cost.charge(1, past.bytes());
             if past.at > at {
                 draft.undo(self, &past.undo);
             }

@@ -31,6 +31,7 @@ use crate::{
     retention::{self, Archivist},
     settle::Intent,
     survey::{self, Listing},
+    turn_budget::TurnBudget,
     view::{self, Visit},
     write::{Job, Requester},
 };
@@ -54,6 +55,7 @@ pub struct Leader {
     pub(crate) archivist: Archivist,
     pub(crate) locks: LockTable,
     pub(crate) large_edits: Vec<LargeEdit>,
+    pub(crate) turn_budget: TurnBudget,
     pub(crate) delegated_sums: DelegatedSums,
     /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
     pub(crate) unlogged_intents: VecDeque<(u64, Attempt, Timestamp)>,
@@ -121,6 +123,7 @@ impl Leader {
             restoration,
             archivist: Archivist::new(now),
             large_edits: Vec::new(),
+            turn_budget: TurnBudget::default(),
             unlogged_intents: VecDeque::new(),
             wait_notices_due: VecDeque::new(),
             lookups_due: VecDeque::new(),
@@ -228,7 +231,7 @@ impl Leader {
         Ok(())
     }
 
-    fn wake(&mut self, sleeper: Sleeper, clock: &mut Clock) {
+    pub(crate) fn wake(&mut self, sleeper: Sleeper, clock: &mut Clock) {
         match sleeper {
             Sleeper::Job(attempt) => self.job_loaded(attempt, clock),
             Sleeper::Reader(call) => self.reader_loaded(call, clock),
@@ -238,7 +241,7 @@ impl Leader {
     }
 
     /// Wakes the requests that were waiting for memory, as far as there now is some.
-    fn admit_loads(&mut self, clock: &mut Clock) {
+    pub(crate) fn admit_loads(&mut self, clock: &mut Clock) {
         while let Some(sleeper) = self.cache.next_admitted() {
             self.wake(sleeper, clock);
         }
@@ -254,6 +257,7 @@ impl Leader {
             self.look_up_for_reader(call, clock);
         }
         self.finish_postponed(clock);
+        self.resume_deferred(clock);
         self.look_at_calendar(clock);
         self.retire_outcomes(clock);
         if self.next_sweep <= now {
@@ -292,6 +296,7 @@ impl Leader {
         let dues = [
             sweep,
             at_once,
+            self.turn_budget.deadline(),
             calendar,
             self.archivist.deadline(),
             self.batch_due,

@@ -20,6 +20,7 @@
 //! | `restore`, `retention` | taking in a backup; retiring old outcomes |
 //! | `cache`, `key`, `head`, `fields`, `history` | values in memory, and their recent past |
 //! | `plan`, `draft`, `edit`, `sample` | what steps need in memory, and what they do |
+//! | `turn_budget` | why no turn is long, whatever its requests cost |
 //! | `batch_limit` | why no log entry is too large to send |
 //! | `outbox`, `layout` | the open log entry, held messages, and the names of rows |
 
@@ -50,6 +51,7 @@ mod retention;
 mod sample;
 mod settle;
 mod survey;
+mod turn_budget;
 mod understudy;
 mod view;
 mod write;

@@ -32,6 +32,7 @@ use crate::{
     locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
     outbox::Outbox,
     sample::{Draws, Pool},
+    turn_budget::Cost,
 };
 
 /// A request that names more fields of one hash than this locks the whole hash.
@@ -277,7 +278,8 @@ impl Plan {
         for (step, &place) in steps.filter(|&(step, &it)| chosen(step, self.keys[it as usize])) {
             let fault = |reason| Fault { reason, position: step.position };
             let key = &cache[self.keys[place as usize]];
-            let output = spent.run(&mut drafts[place as usize], key, step).map_err(fault)?;
+            let output =
+                spent.run(&mut drafts[place as usize], key, step, &cache.cost).map_err(fault)?;
             if step.answered {
                 size += output.size();
                 if size > MAX_WRITE_REPLY_BYTES {
@@ -327,7 +329,8 @@ impl Plan {
         for (step, &place) in self.steps.iter().zip(&self.places) {
             let key = &cache[self.keys[place as usize]];
             let has_room = size <= MAX_OUTPUT_BYTES;
-            let output = match has_room.then(|| spent.run(&mut drafts[place as usize], key, step)) {
+            let draft = &mut drafts[place as usize];
+            let output = match has_room.then(|| spent.run(draft, key, step, &cache.cost)) {
                 Some(Err(Reason::Outdated)) if Draws::seed_of(&step.op).is_some() => return None,
                 Some(output) => output.unwrap_or_else(Output::Failed),
                 None => too_large.clone(),
@@ -390,8 +393,31 @@ struct Spent {
 }
 
 impl Spent {
+    /// Runs a step, and charges the turn for all that it went through or copied.
     #[inline]
-    fn run(&mut self, draft: &mut Draft, key: &Key, step: &Step) -> Result<Output, Reason> {
+    fn run(
+        &mut self,
+        draft: &mut Draft,
+        key: &Key,
+        step: &Step,
+        cost: &Cost,
+    ) -> Result<Output, Reason> {
+        let (effort, built) = (self.effort, self.built);
+        let fields = draft.fields_walked(&step.op);
+        let output = self.run_within_limits(draft, key, step);
+        let returned = output.as_ref().map_or(0, Output::size);
+        let units = (self.effort - effort).saturating_add(1 + fields as u64);
+        cost.charge(units as usize, returned + self.built - built);
+        output
+    }
+
+    #[inline]
+    fn run_within_limits(
+        &mut self,
+        draft: &mut Draft,
+        key: &Key,
+        step: &Step,
+    ) -> Result<Output, Reason> {
         if !matches!(step.op, Op::Look(_) | Op::Edit { .. }) {
             return draft.run(key, &step.op);
         }

@@ -80,6 +80,9 @@ impl Leader {
         let sleeper = Sleeper::Reader(reader.asking.call);
         reader.loads =
             self.load_and_expire(&mut reader.plan, sleeper, Limits::Read { room }, clock);
+        if reader.loads == 0 {
+            reader.loads = self.defer_if_over_budget(sleeper, clock.now()).into();
+        }
         if reader.loads == 0 && reader.position.is_none() {
             clock.observe(reader.asking.at);
             if matches!(reader.asking.pass, Pass::Alone | Pass::GuardCheck) {

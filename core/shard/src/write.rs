@@ -284,6 +284,10 @@ impl Leader {
             Task::Expire => job.plan.load(sleeper, limits, &mut self.cache, &mut self.outbox),
             _ => self.load_and_expire(&mut job.plan, sleeper, limits, clock),
         };
+        // An expiry is never deferred, since the request that began it expects its key to be gone.
+        if job.loads == 0 && !matches!(job.task, Task::Expire) {
+            job.loads = self.defer_if_over_budget(sleeper, clock.now()).into();
+        }
         if job.loads > 0 {
             self.jobs.insert(job.attempt, job);
             return;

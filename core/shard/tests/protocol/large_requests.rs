@@ -10,8 +10,8 @@ use tallyport_model::{
 use crate::{
     large_values::{edit, outputs_of, steps},
     rig::{
-        Kind::{Decide, Decided, ReadPinned},
-        Rig,
+        Kind::{Decide, Decided, Read, ReadPinned},
+        Rig, WAITING,
     },
     script,
 };
@@ -154,4 +154,22 @@ fn a_large_write_is_not_tried_again_for_each_holder_that_it_waits_for() {
     Work::ShardAttempt.take();
     holders.iter().for_each(|holder| assert_eq!(rig.decide(holder), "ok"));
     assert_eq!((&*rig.answer(large), Work::ShardAttempt.take()), ("ok", 20 + 1));
+}
+
+#[test]
+fn reads_that_each_undo_a_large_commit_are_spread_over_several_turns() {
+    let mut rig = Rig::new();
+    let fields: Vec<_> = (0..1000).map(|field| format!("SET b0.{field} 1")).collect();
+    let rewrite = fields.join(", ");
+    assert_eq!([rig.run(&rewrite), rig.run("GET c")], ["ok", "10"]);
+    rig.delay(Read);
+    let readers: Vec<_> = (0..20).map(|_| rig.send("GET b0.7, GET c")).collect();
+    let reads = rig.intercept(Read);
+    rig.allow(Read);
+    (0..30).for_each(|_| assert_eq!(rig.run(&rewrite), "ok"));
+    rig.pass(1);
+    rig.deliver(&reads);
+    let waiting = readers.iter().filter(|&&it| rig.answer(it) == WAITING).count();
+    assert!(waiting >= 10, "only {waiting} were left for later turns");
+    readers.iter().for_each(|&it| assert_eq!(rig.wait(it), "1 10"));
 }
