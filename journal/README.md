@@ -10,6 +10,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [fast-reads](fast-reads.md) | Rounds, leases and vouchers, and a shortcut that went too far. |
 | [cpu-per-trade](cpu-per-trade.md) | Where the CPU went, and each try at getting it back. |
 | [cache-misses](cache-misses.md) | Winning back some of the CPU that admission control and the lock table cost. |
+| [twice-the-trades](twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
 | [read-tail](read-tail.md) | Why the budget ended with half the cores idle, and what moved it. |
 | [dead-coordinator](dead-coordinator.md) | How intents are settled, and readers served, when their coordinator dies. |
 | [failover-storm](failover-storm.md) | What happens when a leader dies with 10,000 transactions in flight. |

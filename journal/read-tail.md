@@ -30,9 +30,9 @@ Pinning looked like the cure, and **on a quiet machine it was not:**
 
 There were two causes. On a machine that is busy elsewhere, the kernel seems to stop looking for an idle core. And on any machine the log's thread got behind compaction:
 its channel yields the core before it sleeps, and a nice thread's core does not count as idle. The storage now has queues that do not yield, and
-its background threads [stand aside](../shell/server/src/background.rs) while there is time to spare.
+its background threads [stand aside](../shell/server/src/scheduling/mod.rs) while there is time to spare.
 
-The server does not pin its threads. Nodes that share a machine, or containers with a quota, would all choose the same cores.
+The server did not then pin its threads ([it now does](twice-the-trades.md), when it is safe). Nodes that share a machine, or containers with a quota, would all choose the same cores.
 `scripts/bench` does now give each node four cores, as separate machines would; `CROWD=1` shares them as before. After the other changes that mattered little:
 5.2 ms with two workers and 3.8 with three at 27,000/s, against 3.9 and 3.8.
 

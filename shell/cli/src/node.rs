@@ -55,6 +55,9 @@ pub struct Args {
     /// Worker threads [default: three for every four cores, up to 16]
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_THREADS))]
     threads: Option<u16>,
+    /// Never pin workers to cores or let them poll, even when nothing else is using those cores
+    #[arg(long)]
+    no_pinning: bool,
     /// The bound on caches and buffers
     #[arg(long, default_value_t = DEFAULT_MEMORY)]
     memory: ByteSize,
@@ -113,6 +116,7 @@ pub fn run(args: Args) -> Result<()> {
     let security =
         args.certs.map(|own| certs::load(&own, args.require_client_certs)).transpose()?;
     die_with_dev();
+    crate::allocator::fit_to(args.memory);
     start_logging(args.log_format);
     tallyport_server::run(&Config {
         dir: args.dir,
@@ -123,6 +127,7 @@ pub fn run(args: Args) -> Result<()> {
         http: args.http,
         join: args.join,
         threads: args.threads.unwrap_or_else(|| threads_for(cores()) as u16),
+        may_pin: !args.no_pinning,
         memory: args.memory.as_u64() as usize,
         release_memory: crate::allocator::release,
         zone: args.zone.unwrap_or_default(),

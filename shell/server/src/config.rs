@@ -21,6 +21,8 @@ pub struct Config {
     pub join: Vec<String>,
     /// From 1 to 256.
     pub threads: u16,
+    /// Whether busy workers may take cores for themselves, and poll.
+    pub may_pin: bool,
     /// In bytes, for all caches and buffers together.
     pub memory: usize,
     /// Makes the allocator give its free pages back to the system at once.

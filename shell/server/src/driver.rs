@@ -23,7 +23,7 @@ use crate::{
     mailbox::{MAIL, Sleeper},
     meter::Meter,
     monitor,
-    pace::Pace,
+    pacing::Pacer,
     peers::{self, Copies, Lane, Peers, Target},
     shared::Shared,
     system, users,
@@ -48,7 +48,7 @@ pub struct Driver {
     post: Post,
     scratch: Vec<u8>,
     mail: Vec<Mail>,
-    pace: Pace,
+    pacer: Pacer,
     intake: IntakeBudget,
     winding_down: bool,
     exiting: bool,
@@ -81,6 +81,7 @@ impl Driver {
         let on_resolved = move |resolved| mailbox.post(Mail::Resolved(Box::new(resolved)));
         Ok(Driver {
             worker,
+            pacer: Pacer::new(node.activity.clone()),
             clients: Clients::new(
                 sleeper.registry().try_clone()?,
                 node.clients.clone(),
@@ -107,7 +108,6 @@ impl Driver {
             sleeper,
             scratch: vec![0; SCRATCH],
             mail: Vec::new(),
-            pace: Pace::default(),
             intake: IntakeBudget::default(),
             winding_down: false,
             exiting: false,
@@ -125,11 +125,12 @@ impl Driver {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         while !self.exiting {
             turns.begin_turn();
-            self.sleeper.sleep(self.time_to_spare(), &mut events, &mut self.mail);
+            self.await_input(&mut events);
             let now = self.post.node.now();
             self.worker.set_wall(now, system::wall_time());
-            self.worker.measure_load(now, system::thread_cpu_time);
-            self.pace.count(events.iter().count());
+            let polled = self.pacer.polling_time();
+            self.worker.measure_load(now, || system::thread_cpu_time().saturating_sub(polled));
+            self.pacer.count(events.iter().count());
             for event in events.iter().filter(|event| event.token() != MAIL) {
                 if event.token().0 < peers::FIRST_TOKEN {
                     self.clients.note(event);
@@ -142,9 +143,18 @@ impl Driver {
             let ended = self.post.node.now();
             self.intake.end_turn(ended - now);
             self.worker.end_turn(now, ended);
-            if let Some(nap) = self.pace.nap(now, ended) {
-                std::thread::sleep(nap);
-            }
+            self.pacer.end_turn(now, ended);
+        }
+    }
+
+    /// Returns with the sockets' events and the mail, or when something falls due.
+    fn await_input(&mut self, events: &mut Events) {
+        let found = self.pacer.poll(self.time_to_spare(), || {
+            self.sleeper.sleep(Duration::ZERO, events, &mut self.mail);
+            !events.is_empty() || !self.mail.is_empty()
+        });
+        if !found {
+            self.sleeper.sleep(self.time_to_spare(), events, &mut self.mail);
         }
     }
 
@@ -225,7 +235,7 @@ impl Driver {
     }
 
     fn open_mail(&mut self, now: Instant) {
-        self.pace.count(self.mail.len());
+        self.pacer.count(self.mail.len());
         for mail in self.mail.drain(..) {
             match mail {
                 Mail::Input(input) => self.worker.handle(now, input),

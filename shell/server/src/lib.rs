@@ -12,8 +12,6 @@
 //! they have in common. Start with `driver.rs`, which is one turn of a worker from wake-up to sleep.
 
 mod admin;
-#[cfg(target_os = "linux")]
-mod background;
 mod clients;
 mod config;
 mod crash;
@@ -27,10 +25,12 @@ mod mailbox;
 mod memory;
 mod meter;
 mod monitor;
-mod pace;
+mod pacing;
 mod peers;
 mod porter;
 mod ports;
+#[cfg(target_os = "linux")]
+mod scheduling;
 mod shared;
 mod slowlog;
 mod socket;

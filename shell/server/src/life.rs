@@ -22,6 +22,7 @@ use crate::{
     mailbox::{Mailbox, Sleeper},
     memory::{self, Lookout, Shares},
     monitor,
+    pacing::WorkerActivity,
     peers::{CopyBudget, Roster},
     porter,
     shared::Shared,
@@ -69,6 +70,7 @@ pub fn live(
         door: door.mailbox(),
         porter: porter.mailbox(),
         warden: Arc::new(Warden::start(config, mailboxes.clone())?),
+        activity: Arc::new(WorkerActivity::new(config.threads)),
         inquiries: Inquiries::default(),
         slow_log: Arc::new(SlowLog::new(config.threads)),
         events: monitor::EventLog::default(),
@@ -125,10 +127,11 @@ pub fn live(
             thread.spawn_scoped(scope, || porter::run(&shared, porter)).map(drop)
         });
         #[cfg(target_os = "linux")]
-        let _minding = {
-            let (minding, stop) = std::sync::mpsc::channel();
-            let thread = std::thread::Builder::new().name("background".into());
-            thread.spawn_scoped(scope, move || crate::background::mind(&stop)).map(|_| minding)
+        let _monitoring = {
+            let ((monitoring, stop), workers) = (std::sync::mpsc::channel(), &shared.activity);
+            let monitor = move || crate::scheduling::monitor(workers, config.may_pin, &stop);
+            let thread = std::thread::Builder::new().name("scheduling".into());
+            thread.spawn_scoped(scope, monitor).map(|_| monitoring)
         };
         let ending = started.map(|()| preside(&shared, door));
         shared.porter.post(None);

@@ -61,6 +61,9 @@ use crate::{
 pub const BACKGROUND_THREADS: [&str; 5] =
     ["rocksdb:", "disk-engine", "disk-janitor", "disk-reclaimer", "disk-shredder"];
 
+/// The name of the thread that writes the log, for which every commit waits.
+pub const LOG_THREAD: &str = "disk-log";
+
 /// An open data directory. Dropping it finishes the queued writes and flushes the engine.
 pub struct Disk {
     // Fields drop in order: the queues close, so the threads end, and then the files close.

@@ -1,0 +1,3 @@
+# Twice the trades for each core
+
+Pinning, polling, huge pages and profile-guided optimisation. The measurements are under way.

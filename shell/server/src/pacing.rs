@@ -1,0 +1,164 @@
+//! What a worker does between turns.
+//!
+//! A turn has a fixed cost in system calls, and waking a thread costs more than serving a read. So
+//! when inputs are frequent a worker pauses between turns, ignores them all, and then takes them
+//! together. When they are sparse a pause would gather nothing, and it makes none.
+//!
+//! A worker that is [pinned](crate::scheduling) to a core of its own waits by polling. Nobody then
+//! pays to wake it, and it starts at once. Any other worker sleeps.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tallyport_model::Instant;
+
+/// The least time from the start of one turn to the start of the next, while busy.
+const STRIDE: Duration = Duration::from_micros(100);
+/// A worker is busy while a stride brings it at least this many sockets and pieces of mail.
+const BUSY_INPUTS: u32 = 4;
+/// Busyness is judged afresh this often.
+const WINDOW: Duration = Duration::from_millis(10);
+/// A shorter sleep would cost more than the wake-up that it might save.
+const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
+/// A worker that has polled for this long in vain goes to sleep.
+const LONGEST_POLL: Duration = Duration::from_millis(1);
+/// Between two polls the core is left to its other hardware thread, for a microsecond or two.
+const SPINS_PER_POLL: u32 = 64;
+
+/// What the workers and the scheduling monitor tell each other.
+pub struct WorkerActivity {
+    count: usize,
+    working_nanos: AtomicU64,
+    pub are_pinned: AtomicBool,
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+impl WorkerActivity {
+    pub fn new(workers: u16) -> WorkerActivity {
+        WorkerActivity { count: workers.into(), working_nanos: 0.into(), are_pinned: false.into() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// The time that all the workers have spent in turns.
+    pub fn working_time(&self) -> Duration {
+        Duration::from_nanos(self.working_nanos.load(Relaxed))
+    }
+}
+
+pub struct Pacer {
+    activity: Arc<WorkerActivity>,
+    window_began: Instant,
+    /// The inputs of this window, and the time that its turns took.
+    inputs: u32,
+    worked: Duration,
+    is_busy: bool,
+    polls: bool,
+    polling_time: Duration,
+}
+
+impl Pacer {
+    pub fn new(activity: Arc<WorkerActivity>) -> Pacer {
+        Pacer {
+            activity,
+            window_began: Instant(0),
+            inputs: 0,
+            worked: Duration::ZERO,
+            is_busy: false,
+            polls: false,
+            polling_time: Duration::ZERO,
+        }
+    }
+
+    pub fn count(&mut self, inputs: usize) {
+        self.inputs = self.inputs.saturating_add(inputs as u32);
+    }
+
+    /// The processor time that has gone on polling, which is no sign of load.
+    pub fn polling_time(&self) -> Duration {
+        self.polling_time
+    }
+
+    /// Pauses after a turn, if that is worth it.
+    pub fn end_turn(&mut self, began: Instant, ended: Instant) {
+        match self.pause_after(began, ended) {
+            Some(pause) if self.polls => _ = self.poll(pause, || false),
+            Some(pause) => std::thread::sleep(pause),
+            None => {}
+        }
+    }
+
+    /// If this worker polls, tries `has_input` for at most `limit`. Says whether input was found.
+    pub fn poll(&mut self, limit: Duration, mut has_input: impl FnMut() -> bool) -> bool {
+        if !self.polls || limit.is_zero() {
+            return false;
+        }
+        let (began, mut waited) = (std::time::Instant::now(), Duration::ZERO);
+        let found = loop {
+            let found = has_input();
+            if found || waited >= limit.min(LONGEST_POLL) {
+                break found;
+            }
+            (0..SPINS_PER_POLL).for_each(|_| std::hint::spin_loop());
+            // One of the disk's readers may be waiting for this core.
+            std::thread::yield_now();
+            waited = began.elapsed();
+        };
+        self.polling_time += waited;
+        found
+    }
+
+    fn pause_after(&mut self, began: Instant, ended: Instant) -> Option<Duration> {
+        self.worked += ended - began;
+        let window = ended - self.window_began;
+        if window >= WINDOW {
+            self.is_busy = STRIDE * self.inputs >= window * BUSY_INPUTS;
+            self.polls = self.activity.are_pinned.load(Relaxed);
+            self.activity.working_nanos.fetch_add(self.worked.as_nanos() as u64, Relaxed);
+            (self.window_began, self.inputs, self.worked) = (ended, 0, Duration::ZERO);
+        }
+        STRIDE.checked_sub(ended - began).filter(|pause| self.is_busy && *pause >= SHORTEST_PAUSE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pauses_at_one_input_every(gap: Duration) -> bool {
+        let (mut pacer, mut now) = (Pacer::new(Arc::new(WorkerActivity::new(1))), Instant(0));
+        let mut turn = || {
+            now = now + gap;
+            pacer.count(1);
+            pacer.pause_after(now, now).is_some()
+        };
+        (0..10_000).map(|_| turn()).last().unwrap()
+    }
+
+    #[test]
+    fn only_a_crowd_is_kept_waiting() {
+        assert!(pauses_at_one_input_every(Duration::from_micros(10)));
+        assert!(!pauses_at_one_input_every(Duration::from_micros(200)));
+    }
+
+    #[test]
+    fn only_a_pinned_worker_polls_and_it_does_not_poll_for_long() {
+        let activity = Arc::new(WorkerActivity::new(1));
+        let (mut pacer, for_ever) = (Pacer::new(activity.clone()), Duration::MAX);
+        pacer.end_turn(Instant(0), Instant(0) + WINDOW);
+        assert!(!pacer.poll(for_ever, || unreachable!()));
+        activity.are_pinned.store(true, Relaxed);
+        pacer.end_turn(Instant(0) + WINDOW, Instant(0) + 2 * WINDOW);
+        assert!(pacer.poll(for_ever, || true));
+        assert!(!pacer.poll(for_ever, || false));
+        assert!(pacer.polling_time() >= LONGEST_POLL);
+        assert_eq!(activity.working_time(), 2 * WINDOW);
+    }
+}

@@ -1,0 +1,164 @@
+//! Finds the process's threads by their names, and sets their cores and priorities.
+//!
+//! Every failure is ignored, since the thread then runs as it did before, only with a longer tail.
+
+use std::{fs, time::Duration};
+
+use rustix::{
+    process::{Pid, getpriority_process, setpriority_process},
+    thread::{CpuSet, sched_setaffinity},
+};
+use tallyport_storage::{BACKGROUND_THREADS, LOG_THREAD};
+
+use super::Cores;
+
+/// The time slice that the log's thread asks for. Since Linux 6.12, a thread that wakes may preempt
+/// one whose slice is longer.
+const LOG_SLICE: Duration = Duration::from_micros(100);
+/// Linux preempts only for a thread that has had less than its share of the core, so the log's
+/// share must be large. At this niceness the engine still gets a tenth of a busy core.
+const BACKGROUND_NICENESS: i32 = 10;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Worker(usize),
+    Log,
+    Background,
+    /// It holds locks that workers need, so it keeps its priority.
+    Allocator,
+}
+
+impl Role {
+    /// The other threads are never pinned. The disk's readers, above all, may need every core.
+    fn of(name: &str) -> Option<Role> {
+        match name.strip_prefix("worker-") {
+            Some(index) => index.parse().ok().map(Role::Worker),
+            None if name.starts_with("jemalloc") => Some(Role::Allocator),
+            None if name == LOG_THREAD => Some(Role::Log),
+            None => {
+                BACKGROUND_THREADS.iter().any(|it| name.starts_with(it)).then_some(Role::Background)
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Threads {
+    /// Empty until the node is first busy.
+    found: Vec<(Pid, Role)>,
+    /// The cores among which they are pinned.
+    pinned_to: Option<Cores>,
+    are_in_idle_class: bool,
+}
+
+impl Threads {
+    /// The processor time that the engine's threads have used.
+    pub fn background_time(&mut self) -> Option<Duration> {
+        if self.found.is_empty() {
+            self.found = find();
+            self.with_role(Role::Log).for_each(|log| set_slice(log, LOG_SLICE));
+        }
+        let of_thread = |thread: Pid| {
+            let path = format!("/proc/self/task/{}/schedstat", thread.as_raw_pid());
+            fs::read_to_string(path).ok()?.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+        };
+        self.with_role(Role::Background).map(of_thread).sum()
+    }
+
+    /// Pins the threads among `cores`, or with none lets them run anywhere again.
+    pub fn place(&mut self, cores: Option<&Cores>, workers: usize) {
+        if self.pinned_to.as_ref() == cores {
+            return;
+        }
+        self.pinned_to = cores.cloned();
+        self.found = find();
+        let Some(cores) = cores else {
+            tracing::debug!("threads are no longer pinned");
+            let all = Cores::allowed().unwrap_or_default();
+            return self.found.iter().for_each(|&(thread, _)| confine(thread, all.numbers()));
+        };
+        let cores = cores.in_order_of_preference();
+        let (dedicated, rest) = cores.split_at(workers);
+        tracing::debug!("workers are pinned to cores {dedicated:?}");
+        for &(thread, role) in &self.found {
+            match role {
+                Role::Worker(index) => confine(thread, &dedicated[index..=index]),
+                Role::Log | Role::Background | Role::Allocator => confine(thread, rest),
+            }
+        }
+        // This cannot be undone without a privilege, so it waits until the cores prove to be ours.
+        for thread in self.with_role(Role::Background).map(Some) {
+            if getpriority_process(thread).is_ok_and(|niceness| niceness < BACKGROUND_NICENESS) {
+                _ = setpriority_process(thread, BACKGROUND_NICENESS);
+            }
+        }
+    }
+
+    pub fn are_in_idle_class(&self) -> bool {
+        self.are_in_idle_class
+    }
+
+    pub fn set_idle_class(&mut self, idle: bool) {
+        if std::mem::replace(&mut self.are_in_idle_class, idle) != idle {
+            self.with_role(Role::Background).for_each(|thread| _ = set_idle_class(thread, idle));
+        }
+    }
+
+    fn with_role(&self, role: Role) -> impl Iterator<Item = Pid> {
+        self.found.iter().filter(move |found| found.1 == role).map(|found| found.0)
+    }
+}
+
+fn find() -> Vec<(Pid, Role)> {
+    let identify = |task: fs::DirEntry| {
+        let role = Role::of(fs::read_to_string(task.path().join("comm")).ok()?.trim_end())?;
+        Some((Pid::from_raw(task.file_name().to_str()?.parse().ok()?)?, role))
+    };
+    fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(identify).collect()
+}
+
+fn confine(thread: Pid, cores: &[usize]) {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    _ = sched_setaffinity(Some(thread), &set);
+}
+
+/// Tries it on a thread that has nothing to lose.
+pub fn may_leave_idle_class() -> bool {
+    let (sender, verdict) = std::sync::mpsc::channel();
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    let _ = std::thread::Builder::new().spawn(move || {
+        let _ = sender.send(rustix::thread::gettid());
+        released.recv()
+    });
+    let may = verdict.recv().is_ok_and(|it| set_idle_class(it, true) && set_idle_class(it, false));
+    drop(release);
+    may
+}
+
+fn set_idle_class(thread: Pid, idle: bool) -> bool {
+    let class = if idle { libc::SCHED_IDLE } else { libc::SCHED_OTHER };
+    set_attributes(thread, class, Duration::ZERO)
+}
+
+fn set_slice(thread: Pid, slice: Duration) {
+    set_attributes(thread, libc::SCHED_OTHER, slice);
+}
+
+/// Keeps the thread's niceness. A slice of zero means the kernel's own.
+#[expect(unsafe_code, reason = "no safe library offers sched_setattr")]
+fn set_attributes(thread: Pid, class: i32, slice: Duration) -> bool {
+    let Ok(niceness) = getpriority_process(Some(thread)) else { return false };
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: class as u32,
+        sched_flags: 0,
+        sched_nice: niceness,
+        sched_priority: 0,
+        sched_runtime: slice.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the call only reads the structure, which states its own size.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, thread.as_raw_pid(), &attributes, 0) == 0 }
+}
