@@ -4,18 +4,22 @@
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 FAULTS := cargo run --release --locked --bin tallyport-faults -- run
 
-.PHONY: build demo faults test setup
+.PHONY: build unprofiled demo faults test setup
 
-# The binary: target/release/tallyport.
-build: setup
+# The binary: target/release/tallyport, optimised for a profile of the workloads.
+build: unprofiled
+	@scripts/optimize || echo "Could not optimise for a profile. target/release/tallyport is the ordinary build, which is about a sixth slower."
+
+# The same without the profile, which saves five minutes.
+unprofiled: setup
 	cargo build --release --locked
 
 # A local cluster under trade load, whose nodes you can kill while the coin total holds.
-demo: build
+demo: unprofiled
 	@scripts/demo
 
 # Breaks real clusters under load and checks each promise. Try SCENARIOS='mixed --rounds 10'.
-faults: build
+faults: unprofiled
 	$(FAULTS) $(SCENARIOS)
 
 # Every check. CI runs exactly this.
