@@ -224,9 +224,18 @@ impl Pairs {
     }
 
     pub fn get(&self, name: &[u8]) -> Option<&[u8]> {
+        self.prefetch();
         // Names tend to share a length and a prefix, so the last byte spares most calls to `memcmp`.
         let is_name = |other: &[u8]| other.last() == name.last() && other == name;
         self.iter().find(|(other, _)| is_name(other)).map(|(_, value)| value)
+    }
+
+    /// Each pair's position depends on the one before, so a search of a cold buffer would wait for
+    /// main memory once for each cache line. These loads are independent, so their waits overlap.
+    #[inline]
+    fn prefetch(&self) {
+        const CACHE_LINE: usize = 64;
+        std::hint::black_box(self.packed.iter().step_by(CACHE_LINE).fold(0, |all, it| all | it));
     }
 
     /// With one field set or removed. If the fields were in byte order, they still are.

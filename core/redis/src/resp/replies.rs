@@ -70,7 +70,15 @@ impl Replies {
 
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
         let bytes = bytes.as_ref();
-        self.number(b'$', bytes.len());
+        // An inventory is dozens of short strings, whose lengths are not worth a call to `memcpy`.
+        match bytes.len() {
+            length @ ..10 => self.buffer.extend([b'$', b'0' + length as u8, b'\r', b'\n']),
+            length @ ..100 => {
+                let (tens, units) = (b'0' + length as u8 / 10, b'0' + length as u8 % 10);
+                self.buffer.extend([b'$', tens, units, b'\r', b'\n']);
+            }
+            length => self.number(b'$', length),
+        }
         self.buffer.extend_from_slice(bytes);
         self.buffer.extend_from_slice(b"\r\n");
     }

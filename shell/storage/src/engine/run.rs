@@ -7,6 +7,7 @@ use std::{cmp::Ordering, sync::Arc};
 
 use bytes::Bytes;
 use tallyport_model::{
+    HashMap,
     codec::Malformed,
     rows::{Change, Changes},
 };
@@ -16,6 +17,10 @@ const LARGE_BYTES: usize = 512;
 
 /// With this many rows to a word of the filter, it lets one absent row in fifty through.
 const ROWS_A_WORD: usize = 4;
+
+/// Names are compared whole if only so many begin alike, or if they agree for so many bytes.
+const FEW_TIES: usize = 3;
+const DEEPEST_SORT: usize = 64;
 
 #[derive(Default)]
 pub struct Run {
@@ -80,6 +85,10 @@ impl<'a> Outcome<'a> {
         Outcome { fresh: self.fresh, ..later }
     }
 
+    fn packed_size(&self) -> usize {
+        self.name.len() + self.value().map(<[u8]>::len).filter(|&it| it < LARGE_BYTES).unwrap_or(0)
+    }
+
     fn matters(&self) -> bool {
         !(self.fresh && matches!(self.value, Value::Deleted))
     }
@@ -108,11 +117,48 @@ impl Net<'_> {
             };
             steps.push(Outcome { head: head(name), name, value, fresh });
         }
-        // The sort is stable, so each row's changes stay in the order of the log.
-        steps.sort_by(Outcome::order);
-        let histories = steps.chunk_by(|a, b| a.order(b).is_eq());
-        let outcomes = histories.map(|history| history[0].then(history[history.len() - 1]));
-        Ok(Net { prefixes, run: Run::gather(outcomes.filter(Outcome::matters), steps.len(), 0) })
+        let mut outcomes = one_for_each_row(steps);
+        outcomes.retain(Outcome::matters);
+        let bytes = outcomes.iter().map(Outcome::packed_size).sum();
+        Ok(Net { prefixes, run: Run::gather(in_order(&outcomes), outcomes.len(), bytes) })
+    }
+}
+
+/// Folds each row's changes, which are in the order of the log, into one outcome. Many rows cancel
+/// out, and hashing a row costs much less than sorting it.
+fn one_for_each_row(steps: Vec<Outcome>) -> Vec<Outcome> {
+    let mut places = HashMap::with_capacity_and_hasher(steps.len(), Default::default());
+    let mut outcomes = Vec::with_capacity(steps.len());
+    for step in steps {
+        let place = *places.entry(step.name).or_insert(outcomes.len());
+        match outcomes.get_mut(place) {
+            Some(earlier) => *earlier = Outcome::then(*earlier, step),
+            None => outcomes.push(step),
+        }
+    }
+    outcomes
+}
+
+/// Sorts by name, eight bytes at a time, so that nearly every comparison is of two integers.
+fn in_order<'a>(outcomes: &[Outcome<'a>]) -> impl Iterator<Item = Outcome<'a>> {
+    let mut keys: Vec<_> = outcomes.iter().enumerate().map(|(at, it)| (it.head, at)).collect();
+    sort_from(0, &mut keys, outcomes);
+    keys.into_iter().map(|(_, at)| outcomes[at])
+}
+
+/// The keys' names agree before `offset`, and each key holds its name's next eight bytes.
+fn sort_from(offset: usize, keys: &mut [(u64, usize)], outcomes: &[Outcome]) {
+    keys.sort_unstable_by_key(|key| key.0);
+    let offset = offset + size_of::<u64>();
+    for tied in keys.chunk_by_mut(|a, b| a.0 == b.0) {
+        if tied.len() <= FEW_TIES || offset >= DEEPEST_SORT {
+            tied.sort_unstable_by_key(|key| outcomes[key.1].name);
+            continue;
+        }
+        for key in &mut *tied {
+            key.0 = head(outcomes[key.1].name.get(offset..).unwrap_or_default());
+        }
+        sort_from(offset, tied, outcomes);
     }
 }
 
@@ -295,6 +341,19 @@ mod tests {
             Change::Put { row: b"a", value: b"3" },
         ];
         assert_outcomes(&changes, &[(b"a", Some(b"3")), (b"a\0", None), (b"b", Some(&large))]);
+    }
+
+    #[test]
+    fn names_that_begin_alike_come_in_order_whatever_their_lengths() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut name = || {
+            let (zeros, others) = (random.usize(..2 * DEEPEST_SORT), random.usize(..4));
+            std::iter::repeat_n(0, zeros).chain((0..others).map(|_| random.u8(..3))).collect()
+        };
+        let names: Vec<Vec<u8>> = (0..3000).map(|_| name()).collect();
+        let changes: Vec<_> = names.iter().map(|row| Change::Delete { row }).collect();
+        let (run, expected) = (run(&changes), std::collections::BTreeSet::from_iter(&names));
+        assert!((0..run.rows()).map(|place| run.at(place).unwrap().name).eq(expected));
     }
 
     #[test]
