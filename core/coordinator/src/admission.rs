@@ -1,153 +1,215 @@
 //! Admission control: how much work a coordinator starts, and what happens to the rest.
 //!
-//! Overload must queue *here*, where nothing has been spent on a request and it holds no locks,
-//! and not in the shards. Everything that can be a bottleneck therefore has a [limiter](Resource):
-//! each shard, each key for which requests are waiting, and the room for large messages. A request
-//! holds a [`Permit`] from each limiter that it uses, and if any of them is full, it waits in the
-//! queue of the fullest. A slow shard or a contended key thus fills only its own queue.
+//! Overload must queue *here*, where nothing has been spent on a request and it holds no locks. So
+//! each [`Resource`] that can be a bottleneck has a limiter, which is a [`window`] and a [`queue`].
+//! A request starts if all of its limiters have room. Otherwise it waits in the queue of its
+//! [`Admission::bottleneck`], and is refused if it waits too long. A slow shard or a hot
+//! key thus fills only its own queue. Once a request has started it is never held back again, so
+//! work that holds intents goes before work that holds none.
 //!
-//! - [`window`] says how the limits follow the measured rate and delay.
-//! - [`queue`] says who is served next, and who is answered `OVERLOADED`.
-//! - [`popularity`] finds the keys whose traffic must not crowd out everybody else's.
+//! A coordinator does not estimate any queue from its round trips. Each worker measures how long its
+//! inputs wait, and each lock how long its oldest waiter has, and they report that as a [`Pressure`].
 
-mod popularity;
 mod queue;
+mod recovery;
 mod window;
 
-use std::{hash::BuildHasher, time::Duration};
+use std::{hash::BuildHasher, ops::Range, time::Duration};
 
 use slab::Slab;
 use smallvec::SmallVec;
-use tallyport_model::{Blob, GroupId, HashMap, Instant, event::Event, protocol::Contention};
+use tallyport_model::{
+    GroupId, HashMap, Instant, Pressure, consistency::Consistency, verify, work::Work,
+};
 
-pub use self::queue::Queued;
-use self::{popularity::Popularity, queue::AdmissionQueue, window::Window};
+pub use self::queue::QueuedRequest;
+use self::{queue::AdmissionQueue, recovery::Recovery, window::Window};
 use crate::Tuning;
 
-/// Each shard's window is at least this large, however many shards share `Tuning::window_floor`.
-const LEAST_SHARD_WINDOW: usize = 4;
-const CONTENDED_KEY_WINDOW: usize = 4;
-/// A key that serves its waiters in groups takes each anchor in turn, so a fair wait for it is long.
-const GROUP_HORIZON: Duration = Duration::from_millis(250);
-/// No request starts while one of its limiters has this many times its limit in flight.
-const MAX_OVERDRAFT: f32 = 1.5;
-/// A key keeps its limiter for this long after a shard last said that requests were waiting for it.
-const CONTENTION_TTL: Duration = Duration::from_secs(1);
+/// A hot key feels its workers' pressure this much more strongly than a shard does, which makes its
+/// share 25 times smaller. So a flood for a few keys is held back before it delays any others.
+const HOT_KEY_BIAS: f32 = 1.5;
+/// When this many keys have limiters, a report of another is ignored until some have cooled.
+const MAX_KEYS: usize = 4096;
 /// A key for which this many requests wait is worth a line in the log.
 const NOTEWORTHY_QUEUE: usize = 32;
-/// A request of this weight takes whole turns of its workers. If others are waiting, the next does
-/// not start until this many times as long again has passed, or this much time at most.
-const HUGE_WEIGHT: usize = 8 << 20;
-const PAUSE_FACTOR: u32 = 3;
-const MAX_PAUSE: Duration = Duration::from_millis(600);
+/// In a queue no longer than this, a request may wait until its deadline.
+const SHORT_QUEUE: usize = 8;
+/// A queue is long if it holds more than this fraction of its window.
+const QUEUE_DIVISOR: usize = 4;
+const TIE_BREAKER_STEP: u32 = 0x85eb_ca6b;
 
 /// Stands for a key. Two keys with one hash would only share a limit.
-type KeyHash = u64;
+pub type KeyHash = u64;
 
-fn hash_of(key: &[u8]) -> KeyHash {
+pub fn hash_of(key: &[u8]) -> KeyHash {
     HashMap::<(), ()>::default().hasher().hash_one(key)
 }
 
 /// Something that only so many requests should use at once.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Resource {
+    /// A shard, and the worker that leads it.
     Shard(GroupId),
-    /// A key for which requests are waiting in its shard. Reads and writes are limited apart.
-    ContendedKey {
-        key: KeyHash,
+    /// A key that its shard has called hot or contended, by its hash. Reads and writes are apart.
+    Key {
+        hash: KeyHash,
         is_read: bool,
     },
-    /// A hot key, or a field of one, that each attempt must hold alone for two rounds of consensus.
-    ExclusiveKey(Blob, Option<Blob>),
-    /// For these two, a permit is for a number of bytes.
+    /// The memory for large messages. These two have a fixed limit, in bytes.
     LargeReads,
     LargeWrites,
 }
 
+impl Resource {
+    pub fn key(key: &[u8], is_read: bool) -> Resource {
+        Resource::Key { hash: hash_of(key), is_read }
+    }
+}
+
 /// Names a limiter for as long as anybody holds its permit or waits for one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LimiterId(u32);
-
-/// One request's share of one limiter.
-#[derive(Debug)]
-pub struct Permit {
-    pub limiter: LimiterId,
-    weight: usize,
-    /// When it was granted, if so little else was in flight that its delay shows the bare latency.
-    unloaded_since: Option<Instant>,
-}
-
-/// Where a request is waiting.
-#[derive(Debug, Clone, Copy)]
-pub struct QueuePlace {
-    pub limiter: LimiterId,
-    flow: queue::Flow,
-}
 
 pub type Limiters = SmallVec<[LimiterId; 8]>;
 
-/// One resource's limit, and the requests that wait for it.
-pub struct Limiter {
+/// One request's part of one limiter's window.
+#[derive(Debug)]
+pub struct Permit {
+    pub limiter: LimiterId,
+    cost: usize,
+}
+
+struct Limiter {
     resource: Resource,
     window: Window,
     queue: AdmissionQueue,
-    /// When a shard last said that its key was contended.
-    contended_at: Option<Instant>,
-    was_logged: bool,
-    /// Whether it is in `Admission::busy`.
+    /// When a shard last reported its key.
+    reported: Instant,
+    /// When the last of its permits in `Admission::pausing` comes back.
+    paused_until: Instant,
+    /// Whether many requests have waited for its key at once.
+    was_crowded: bool,
+    /// Whether it is in `Admission::with_queues`.
     is_listed: bool,
 }
 
 /// All of a coordinator's limiters.
-#[derive(Default)]
 pub struct Admission {
-    /// The shards' come first, in order, and are never removed.
+    /// The two for large messages come first, and then the shards' in order. Only keys' are removed.
     limiters: Slab<Limiter>,
-    shards: u16,
-    others: HashMap<Resource, LimiterId>,
-    /// The limiters that a sweep must visit: those with a queue, and all that are not a shard's.
-    busy: Vec<LimiterId>,
-    /// Limiters that have a queue, and may have room for the first in it.
+    /// The keys' limiters, for writes and for reads.
+    keys: [HashMap<Resource, LimiterId>; 2],
+    keys_pruned: Instant,
+    /// The limiters that may have a queue, which a sweep must visit.
+    with_queues: Vec<LimiterId>,
+    /// The limiters that have a queue, and may have room for the first in it.
     freed: Vec<LimiterId>,
-    /// The permits of huge requests that have ended, and when each is to be given back.
+    /// Permits that are kept until these times, because their windows are less than one request.
     pausing: Vec<(Instant, Permit)>,
-    popularity: Popularity,
     queued: usize,
-    /// Until when some queue may be overloaded.
-    overloaded_until: Instant,
+    /// The latest time for which some queue has been, or may yet be, overloaded.
+    overload: Range<Instant>,
+    recovery: Recovery,
+    /// Whether its neighbours find this node slow.
+    pub is_slow: bool,
+    /// Until when no request for a hot key is refused unheard, so that its guards can be tried.
+    racing_until: Instant,
+    /// Changes with each request that is taken, to choose evenly among limiters that are equally full.
+    tie_breaker: u32,
 }
 
 impl Admission {
-    pub fn set_shards(&mut self, shards: u16, tuning: &Tuning) {
-        let least = LEAST_SHARD_WINDOW.min(tuning.window_floor);
-        let floor = (tuning.window_floor / usize::from(shards.max(1))).max(least);
-        for shard in (self.shards..shards).map(GroupId) {
-            let id =
-                self.insert(Resource::Shard(shard), Window::adaptive(floor, tuning.target_delay));
-            assert_eq!(id, Admission::shard(shard), "the number of shards changed under load");
+    const FIRST_SHARD: u32 = 2;
+
+    pub fn new(tuning: &Tuning) -> Admission {
+        let mut admission = Admission {
+            limiters: Slab::new(),
+            keys: Default::default(),
+            keys_pruned: Instant(0),
+            with_queues: Vec::new(),
+            freed: Vec::new(),
+            pausing: Vec::new(),
+            queued: 0,
+            overload: Instant(0)..Instant(0),
+            recovery: Recovery::default(),
+            is_slow: false,
+            racing_until: Instant(0),
+            tie_breaker: 0,
+        };
+        for resource in [Resource::LargeReads, Resource::LargeWrites] {
+            admission.insert(resource, Window::fixed(tuning.large_bytes_limit));
         }
-        self.shards = self.shards.max(shards);
+        admission
+    }
+
+    pub fn add_shard(&mut self, shard: GroupId, tuning: &Tuning) {
+        let id = self.insert(Resource::Shard(shard), Window::new(tuning.initial_window, tuning));
+        assert_eq!(id, Admission::shard(shard), "the number of shards changed under load");
+    }
+
+    fn insert(&mut self, resource: Resource, window: Window) -> LimiterId {
+        let (queue, reported, paused_until) = Default::default();
+        let limiter = Limiter {
+            resource,
+            window,
+            queue,
+            reported,
+            paused_until,
+            was_crowded: false,
+            is_listed: false,
+        };
+        LimiterId(self.limiters.insert(limiter) as u32)
     }
 
     pub fn shard(shard: GroupId) -> LimiterId {
-        LimiterId(shard.0.into())
+        LimiterId(Admission::FIRST_SHARD + u32::from(shard.0))
     }
 
-    /// The shard that a limiter protects, unless it protects something else.
-    pub fn shard_of(&self, id: LimiterId) -> Option<GroupId> {
-        (id.0 < self.shards.into()).then_some(GroupId(id.0 as u16))
+    /// A key has a limiter only while it is hot.
+    pub fn find(&self, resource: Resource) -> Option<LimiterId> {
+        match resource {
+            Resource::LargeReads => Some(LimiterId(0)),
+            Resource::LargeWrites => Some(LimiterId(1)),
+            Resource::Shard(shard) => Some(Admission::shard(shard)),
+            Resource::Key { is_read, .. } => {
+                self.keys[usize::from(is_read)].get(&resource).copied()
+            }
+        }
     }
 
-    /// How many requests are waiting, in all of the queues together.
-    pub fn queued(&self) -> usize {
-        self.queued
+    pub fn resource(&self, id: LimiterId) -> Resource {
+        self.limiters[id.0 as usize].resource
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.busy.is_empty()
+    /// A shard has said that a key is hot or contended. Returns its limiter, unless there are too many.
+    pub fn note_key(
+        &mut self,
+        key: &[u8],
+        is_read: bool,
+        tuning: &Tuning,
+        now: Instant,
+    ) -> Option<LimiterId> {
+        let (resource, table) = (Resource::key(key, is_read), usize::from(is_read));
+        let id = self.find(resource).or_else(|| {
+            (self.keys[table].len() < MAX_KEYS).then(|| {
+                let id = self.insert(resource, Window::new(tuning.initial_window / 2, tuning));
+                self.keys[table].insert(resource, id);
+                id
+            })
+        })?;
+        self.limiters[id.0 as usize].reported = now;
+        Some(id)
     }
 
-    /// The limiters that a new request needs.
+    /// How many requests wait for a key, given those in its shard, if it is news that there are many.
+    pub fn take_news_of_crowd(&mut self, id: LimiterId, in_shard: u32) -> Option<usize> {
+        let Limiter { queue, was_crowded, .. } = &mut self.limiters[id.0 as usize];
+        let waiting = in_shard as usize + queue.requests.len();
+        (waiting >= NOTEWORTHY_QUEUE && !std::mem::replace(was_crowded, true)).then_some(waiting)
+    }
+
+    /// The limiters of a request for these shards and keys.
     pub fn limiters_for<'a>(
         &self,
         shards: impl Iterator<Item = GroupId>,
@@ -155,292 +217,315 @@ impl Admission {
         is_read: bool,
     ) -> Limiters {
         let mut limiters: Limiters = shards.map(Admission::shard).collect();
-        if !self.others.is_empty() {
+        if !self.keys[usize::from(is_read)].is_empty() {
             let first_key = limiters.len();
             for key in keys {
-                let id = self.others.get(&Resource::ContendedKey { key: hash_of(key), is_read });
-                limiters.extend(id.copied().filter(|id| !limiters[first_key..].contains(id)));
+                let id = self.find(Resource::key(key, is_read));
+                limiters.extend(id.filter(|id| !limiters[first_key..].contains(id)));
             }
         }
         limiters
     }
 
-    /// Whether any queue is refusing requests on arrival.
-    pub fn is_overloaded(&self, now: Instant) -> bool {
-        now < self.overloaded_until
+    /// The limiter for which a request must wait, if any of those that it needs is full.
+    ///
+    /// One that needs several would never find them all free at once. So each queue that it has
+    /// already been through doubles how far it may overdraw the others, whose own queues pay for that.
+    pub fn bottleneck(
+        &self,
+        limiters: &[LimiterId],
+        cost: usize,
+        queues_passed: u8,
+    ) -> Option<LimiterId> {
+        let is_full = |Limiter { window, queue, .. }: &Limiter| match queues_passed {
+            0 => !window.has_room(cost) || !queue.requests.is_empty(),
+            _ => window.load() >= (1_u64 << queues_passed.min(32)) as f32,
+        };
+        // Only one limiter judges a request. If each could refuse it, a general overload would admit
+        // the reads of one shard and hardly any transactions of several.
+        let rank = |(id, limiter): &(LimiterId, &Limiter)| {
+            let is_key = matches!(limiter.resource, Resource::Key { .. });
+            // Requests for the same keys meet in one queue, and so keep their order.
+            let draw =
+                if is_key { id.0 } else { (id.0 ^ self.tie_breaker).wrapping_mul(0x9e37_79b9) };
+            ((limiter.window.load() as u32).max(1), is_key, draw)
+        };
+        let limiters = limiters.iter().map(|&id| (id, &self.limiters[id.0 as usize]));
+        limiters.filter(|(_, limiter)| is_full(limiter)).max_by_key(rank).map(|(id, _)| id)
     }
 
-    /// Whether a request that would have to wait for this limiter is to be refused instead.
-    pub fn refuses<'a>(
+    /// Whether a queue holds more than will start within a fraction of a round trip.
+    fn is_long(&self, id: LimiterId) -> bool {
+        let Limiter { window, queue, .. } = &self.limiters[id.0 as usize];
+        (queue.requests.len() * QUEUE_DIVISOR) as f32 > window.limit()
+    }
+
+    /// A short queue always has room, so that one destination's backlog cannot shut out the others.
+    pub fn has_room_in_queue(&self, id: LimiterId, tuning: &Tuning) -> bool {
+        self.queued < tuning.max_requests || !self.is_long(id)
+    }
+
+    /// Whether a request would most likely be refused after its wait in this queue. If so, it is taken
+    /// to have been.
+    pub fn refuses_unheard(&mut self, id: LimiterId, tuning: &Tuning, now: Instant) -> bool {
+        let may_fail_guard =
+            matches!(self.resource(id), Resource::Key { .. }) && self.is_racing(now);
+        let is_refused = self.limiters[id.0 as usize].queue.is_overloaded(now)
+            && self.is_long(id)
+            && !may_fail_guard;
+        if is_refused {
+            self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
+            self.overload.end = self.limiters[id.0 as usize].queue.set_overloaded(1, tuning, now);
+        }
+        is_refused
+    }
+
+    /// Whether any queue may be overloaded.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overload.end
+    }
+
+    /// A guard has failed, on workers under this pressure. The losers of a race need no permit, so while
+    /// their shards have time to tell them so, they are not refused unheard. Returns whether they have.
+    pub fn note_race(&mut self, workers: Pressure, tuning: &Tuning, now: Instant) -> bool {
+        let has_time = workers.ratio() * HOT_KEY_BIAS < 1.0;
+        if has_time {
+            self.racing_until = now + tuning.admission_interval;
+        }
+        has_time
+    }
+
+    pub fn is_racing(&self, now: Instant) -> bool {
+        now < self.racing_until
+    }
+
+    /// A shard is silent, or slow although its worker is not busy. That is taken for the cause of
+    /// any backlog, unless there was an overload well before it.
+    pub fn note_fault(&mut self, is_outage: bool, tuning: &Tuning, now: Instant) {
+        if !self.is_overloaded(now) || now - self.overload.start < tuning.resend {
+            self.recovery.note_fault(tuning, now);
+            self.overload.end = now;
+        }
+        if is_outage {
+            self.recovery.last_outage = now;
+        }
+    }
+
+    pub fn acquire(&mut self, limiter: LimiterId, cost: usize) -> Permit {
+        self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
+        let Limiter { window, queue, .. } = &mut self.limiters[limiter.0 as usize];
+        if queue.requests.is_empty() && window.has_room(cost + 1) {
+            queue.note_room();
+        }
+        window.acquire(cost);
+        Permit { limiter, cost }
+    }
+
+    /// A resource has reported its pressure in the course of one request. For a key, `workers` is
+    /// the highest that the request has met.
+    pub fn adjust(
         &mut self,
         id: LimiterId,
-        keys: impl Iterator<Item = &'a [u8]>,
+        own: Pressure,
+        workers: Pressure,
         tuning: &Tuning,
         now: Instant,
-    ) -> bool {
-        if !self[id].queue.is_overloaded(now) {
-            return false;
-        }
-        let flow = self.shard_of(id).and_then(|_| self.classify(keys));
-        let Limiter { window, queue, .. } = &mut self[id];
-        // A window's worth is served in about one horizon, and a fixed window's at an unknown pace.
-        let capacity = window.limit().max(tuning.short_queue / 16);
-        let is_full = queue.is_full_for(flow, capacity);
-        if is_full {
-            queue.note_refusal(tuning, now);
-            self.overloaded_until = now + tuning.burst_interval;
-        }
-        is_full
-    }
-
-    fn classify<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>) -> queue::Flow {
-        self.popularity.classify(keys.map(hash_of))
-    }
-
-    /// The limiter for a resource whose limit does not adapt.
-    pub fn fixed(&mut self, resource: Resource, tuning: &Tuning) -> LimiterId {
-        let limit = match resource {
-            Resource::ExclusiveKey(..) => tuning.exclusive_key_limit,
-            _ => tuning.large_bytes_limit,
+    ) {
+        let Limiter { resource, window, was_crowded, .. } = &mut self.limiters[id.0 as usize];
+        let bias = match resource {
+            // Everybody who wants the key would wait for this node's slow round trips.
+            Resource::Key { is_read: false, .. } if self.is_slow && *was_crowded => {
+                return window.adjust(f32::from(u16::MAX), tuning, now);
+            }
+            Resource::Shard(_) => 1.0,
+            Resource::Key { .. } => HOT_KEY_BIAS,
+            Resource::LargeReads | Resource::LargeWrites => return,
         };
-        self.others
-            .get(&resource)
-            .copied()
-            .unwrap_or_else(|| self.insert(resource, Window::fixed(limit)))
+        window.adjust(own.ratio().max(bias * workers.ratio()), tuning, now);
     }
 
-    /// A shard has said that requests are waiting for one of its keys. Returns that key's limiter,
-    /// and an event if this is the first time that many have been.
-    pub fn note_contention(
-        &mut self,
-        shard: GroupId,
-        Contention { key, waiting, is_served_in_groups }: Contention,
-        is_read: bool,
-        now: Instant,
-    ) -> (LimiterId, Option<Event>) {
-        // Its permits are held through all of a transaction's rounds, and a shard's through one.
-        let mut horizon = 6 * self[Admission::shard(shard)].window.horizon();
-        if is_served_in_groups {
-            horizon = horizon.max(GROUP_HORIZON);
-        }
-        let resource = Resource::ContendedKey { key: hash_of(&key), is_read };
-        let known = self.others.get(&resource).copied();
-        let id =
-            known.unwrap_or_else(|| self.insert(resource, Window::fixed(CONTENDED_KEY_WINDOW)));
-        let limiter = &mut self[id];
-        limiter.window.set_horizon(horizon);
-        limiter.contended_at = Some(now);
-        let waiting = waiting as usize + limiter.queue.len();
-        let is_news =
-            waiting >= NOTEWORTHY_QUEUE && !std::mem::replace(&mut limiter.was_logged, true);
-        (id, is_news.then(|| Event::hot_key(&key, waiting)))
-    }
-
-    /// The limiter in whose queue a request must wait, if any of these has no room for it.
-    pub fn fullest(
-        &mut self,
-        limiters: &[LimiterId],
-        weight: usize,
-        now: Instant,
-    ) -> Option<LimiterId> {
-        let mut fullest: Option<(f32, LimiterId)> = None;
-        for &id in limiters {
-            let Limiter { window, queue, .. } = &mut self[id];
-            if !window.has_room(weight, now) || !queue.is_empty() {
-                let load = window.load();
-                fullest = fullest.filter(|&(highest, _)| highest >= load).or(Some((load, id)));
+    /// Gives back a permit whose work was done, in this time.
+    pub fn complete(&mut self, permit: Permit, latency: Duration, tuning: &Tuning, now: Instant) {
+        let Limiter { resource, window, queue, paused_until, .. } =
+            &mut self.limiters[permit.limiter.0 as usize];
+        queue.note_served(now);
+        let longest_pause = match resource {
+            Resource::Shard(_) | Resource::Key { .. } => tuning.deadline,
+            // A trade takes several turns, and must not wait for a huge request in each of them.
+            _ if !queue.requests.is_empty() => tuning.resend,
+            _ => return self.release(permit),
+        };
+        // A stall must not be multiplied into a still longer pause.
+        match window.pause_after(permit.cost, latency.min(tuning.quiet)) {
+            Some(pause) => {
+                // Pauses follow one another, so that a request that overdrew the window pays for it.
+                *paused_until = (now + longest_pause).min(now.max(*paused_until) + pause);
+                self.pausing.push((*paused_until, permit));
             }
-        }
-        fullest.map(|(_, id)| id)
-    }
-
-    /// The limiter in whose queue a request must wait again, having reached the front of another.
-    ///
-    /// Such a request may overdraw its other limiters, since one that needs many would never find
-    /// all of them free at once. But it may not do so without bound.
-    pub fn overdrawn(&mut self, limiters: &[LimiterId], now: Instant) -> Option<LimiterId> {
-        limiters.iter().copied().find(|&id| {
-            let window = &mut self[id].window;
-            !window.has_room(1, now) && window.load() >= MAX_OVERDRAFT
-        })
-    }
-
-    pub fn acquire(&mut self, limiter: LimiterId, weight: usize, now: Instant) -> Permit {
-        let Limiter { window, queue, .. } = &mut self[limiter];
-        if queue.is_empty() {
-            queue.note_drained();
-        }
-        // A huge request goes alone.
-        let is_unloaded = window.acquire(weight) || weight >= HUGE_WEIGHT;
-        Permit { limiter, weight, unloaded_since: is_unloaded.then_some(now) }
-    }
-
-    /// Gives back a permit whose work is done, which shows that the resource can take more.
-    pub fn complete(&mut self, permit: Permit, now: Instant) {
-        let latency = permit.unloaded_since.map(|since| now - since);
-        self[permit.limiter].window.note_completion(latency, now);
-        self.release(permit);
-    }
-
-    /// As [`Admission::release`], but huge requests do not follow one another without a pause. A trade
-    /// takes several turns, and would otherwise wait for one of them in each.
-    pub fn release_with_pause(&mut self, permit: Permit, now: Instant) {
-        match permit.unloaded_since {
-            Some(since)
-                if permit.weight >= HUGE_WEIGHT && !self[permit.limiter].queue.is_empty() =>
-            {
-                self.pausing.push((now + MAX_PAUSE.min((now - since) * PAUSE_FACTOR), permit));
-            }
-            _ => self.release(permit),
+            None => self.release(permit),
         }
     }
 
     /// Gives back a permit that says nothing about the resource.
     pub fn release(&mut self, permit: Permit) {
-        let limiter = &mut self[permit.limiter];
-        limiter.window.release(permit.weight);
-        if !limiter.queue.is_empty() {
-            limiter.queue.note_progress();
+        let Limiter { window, queue, .. } = &mut self.limiters[permit.limiter.0 as usize];
+        window.release(permit.cost);
+        if !queue.requests.is_empty() {
             self.freed.push(permit.limiter);
         }
     }
 
-    /// Queues a request, unless there is no room even for that. A short queue always has room, so
-    /// that one destination's backlog cannot shut out the others.
-    pub fn enqueue<'a>(
-        &mut self,
-        limiter: LimiterId,
-        request: Queued,
-        keys: impl Iterator<Item = &'a [u8]>,
-        tuning: &Tuning,
-    ) -> Option<QueuePlace> {
-        let flow = self.shard_of(limiter).and_then(|_| self.classify(keys));
-        if self.queued >= tuning.max_requests
-            && self[limiter].queue.len_of(flow) >= tuning.short_queue
-        {
-            return None;
-        }
+    /// How many requests are waiting, in all of the queues together.
+    pub fn queued(&self) -> usize {
+        self.queued
+    }
+
+    /// When the request that has waited longest arrived.
+    pub fn oldest(&self) -> Option<Instant> {
+        let first = |id: &LimiterId| self.limiters[id.0 as usize].queue.requests.first();
+        self.with_queues.iter().filter_map(first).map(|request| request.arrived).min()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.with_queues.is_empty() && self.pausing.is_empty()
+    }
+
+    pub fn enqueue(&mut self, id: LimiterId, request: QueuedRequest) {
+        let limiter = &mut self.limiters[id.0 as usize];
+        self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
         self.queued += 1;
-        self[limiter].queue.push(flow, request);
-        self.list(limiter);
-        Some(QueuePlace { limiter, flow })
+        limiter.queue.requests.insert(request);
+        if !std::mem::replace(&mut limiter.is_listed, true) {
+            self.with_queues.push(id);
+        }
     }
 
-    /// Takes out a request that has ended while it waited.
-    pub fn withdraw(&mut self, place: QueuePlace, call: usize) {
+    /// Takes a request out of its queue.
+    pub fn withdraw(&mut self, id: LimiterId, request: QueuedRequest) {
+        let queue = &mut self.limiters[id.0 as usize].queue;
+        assert!(queue.requests.remove(&request), "{request:?} left a queue that it was not in");
         self.queued -= 1;
-        self[place.limiter].queue.remove(place.flow, call);
+        if queue.requests.is_empty() {
+            queue.forget_trend();
+        }
     }
 
-    /// The next request for which a limiter has room. The caller must acquire its permits at once.
-    pub fn next_admitted(&mut self, now: Instant) -> Option<(LimiterId, Queued)> {
+    /// The next call for which a limiter has room. The caller must withdraw it at once.
+    pub fn next_admitted(&mut self, now: Instant) -> Option<usize> {
         while let Some(&id) = self.freed.last() {
-            // A limiter whose queue has emptied may have been removed since.
-            if let Some(Limiter { window, queue, .. }) = self.limiters.get_mut(id.0 as usize)
-                && let Some(request) = queue.pop_if(|next| window.has_room(next.weight, now))
-            {
-                self.queued -= 1;
-                return Some((id, request));
+            let Limiter { window, queue, .. } = &self.limiters[id.0 as usize];
+            let is_behind = queue.is_overloaded(now) || self.recovery.is_under_way(now);
+            if let Some(first) = queue.next(is_behind).filter(|it| window.has_room(it.cost)) {
+                return Some(first.call);
             }
             self.freed.pop();
         }
         None
     }
 
-    /// Takes out the requests that have waited too long, and forgets the limiters that are unused.
-    /// `outage` says for how long a shard has had no leader, if it has none.
+    /// Lets time pass, and returns the calls that have waited too long, which the caller must
+    /// withdraw. `outage` says for how long a shard has had no leader, if it has none.
     pub fn sweep(
         &mut self,
         tuning: &Tuning,
         now: Instant,
         outage: impl Fn(GroupId) -> Option<Duration>,
-    ) -> Vec<(LimiterId, Queued)> {
-        while let Some(place) = self.pausing.iter().position(|(until, _)| *until <= now) {
-            let (_, permit) = self.pausing.swap_remove(place);
-            self.release(permit);
-        }
-        let (is_crowded, mut expired) = (self.queued >= tuning.short_queue, Vec::new());
-        for id in std::mem::take(&mut self.busy) {
-            let outage = self.shard_of(id).and_then(&outage);
-            let Limiter { resource, queue, .. } = &mut self[id];
-            // A key may serve only a few hundred requests a second, so even a few are a long wait.
-            let is_for_key =
-                matches!(resource, Resource::ContendedKey { .. } | Resource::ExclusiveKey(..));
-            let is_crowded = is_crowded || is_for_key && queue.len() >= tuning.short_queue / 8;
-            let timeout = queue.timeout(outage, is_crowded, tuning, now);
-            let before = expired.len();
-            queue.expire(timeout, now, |request| expired.push((id, request)));
-            if expired.len() > before {
-                queue.note_refusal(tuning, now);
+    ) -> Vec<(LimiterId, usize)> {
+        self.forget_cold_keys(tuning, now);
+        Work::EntryVisited.count_many(self.pausing.len() + self.with_queues.len());
+        let ended: Vec<_> = self.pausing.extract_if(.., |(until, _)| *until <= now).collect();
+        ended.into_iter().for_each(|(_, permit)| self.release(permit));
+
+        let mut expired = Vec::new();
+        for id in std::mem::take(&mut self.with_queues) {
+            let Limiter { resource, queue, is_listed, .. } = &mut self.limiters[id.0 as usize];
+            *is_listed = !queue.requests.is_empty();
+            if *is_listed {
+                let outage = if let Resource::Shard(it) = *resource { outage(it) } else { None };
+                self.sweep_queue(id, outage, &mut expired, tuning, now);
+                self.with_queues.push(id);
+                self.freed.push(id);
             }
-            if queue.is_overloaded(now) {
-                self.overloaded_until = now + tuning.burst_interval;
-            }
-            self.list_or_forget(id, now);
         }
-        self.queued -= expired.len();
         expired
     }
 
-    fn list_or_forget(&mut self, id: LimiterId, now: Instant) {
-        let is_shard = self.shard_of(id).is_some();
-        let limiter = &mut self[id];
-        let is_contended = limiter.contended_at.is_some_and(|at| now - at < CONTENTION_TTL);
-        limiter.is_listed = false;
-        if !limiter.queue.is_empty() {
-            self.freed.push(id);
-            self.list(id);
-        } else if !is_shard && (is_contended || !limiter.window.is_empty()) {
-            // While a key is no longer contended, its limiter only drains.
-            if !is_contended && limiter.contended_at.take().is_some() {
-                let resource = limiter.resource.clone();
-                self.others.remove(&resource);
-            }
-            self.list(id);
-        } else if !is_shard {
-            let limiter = self.limiters.remove(id.0 as usize);
-            if self.others.get(&limiter.resource) == Some(&id) {
-                self.others.remove(&limiter.resource);
-            }
+    fn sweep_queue(
+        &mut self,
+        id: LimiterId,
+        outage: Option<Duration>,
+        expired: &mut Vec<(LimiterId, usize)>,
+        tuning: &Tuning,
+        now: Instant,
+    ) {
+        let queue = &mut self.limiters[id.0 as usize].queue;
+        let is_excused = outage.is_some() || self.recovery.is_under_way(now);
+        if is_excused {
+            queue.excuse();
+        }
+        let is_growing = !is_excused && queue.is_growing(tuning, now);
+        // A client that has heard nothing for a second sends a copy, which would double a long queue.
+        let is_stale = queue.requests.len() > SHORT_QUEUE
+            && now - queue.last_served < tuning.resend
+            && now - self.recovery.last_outage >= tuning.queue_timeout;
+        let timeout = match outage {
+            Some(outage) if outage >= tuning.outage_timeout() => tuning.ping_timeout(),
+            None if is_growing || queue.is_overloaded(now) => tuning.admission_interval,
+            None if is_stale => tuning.queue_timeout,
+            _ => tuning.deadline,
+        };
+        let before = expired.len();
+        let overdue = queue.requests.iter().take_while(|it| now - it.arrived >= timeout);
+        expired.extend(overdue.map(|request| (id, request.call)));
+        if is_growing || !is_excused && expired.len() > before {
+            let start = if now < self.overload.end { self.overload.start } else { now };
+            self.overload = start..queue.set_overloaded(expired.len() - before, tuning, now);
         }
     }
 
-    fn insert(&mut self, resource: Resource, window: Window) -> LimiterId {
-        let (queue, is_shard) = (AdmissionQueue::default(), matches!(resource, Resource::Shard(_)));
-        let id = LimiterId(self.limiters.vacant_key() as u32);
-        if !is_shard {
-            self.others.insert(resource.clone(), id);
-            self.busy.push(id);
+    fn forget_cold_keys(&mut self, tuning: &Tuning, now: Instant) {
+        if now - self.keys_pruned < tuning.heat || !self.freed.is_empty() {
+            return;
         }
-        let (contended_at, was_logged, is_listed) = (None, false, !is_shard);
-        self.limiters.insert(Limiter {
-            resource,
-            window,
-            queue,
-            contended_at,
-            was_logged,
-            is_listed,
-        });
-        id
-    }
-
-    fn list(&mut self, id: LimiterId) {
-        if !std::mem::replace(&mut self[id].is_listed, true) {
-            self.busy.push(id);
+        self.keys_pruned = now;
+        for table in &mut self.keys {
+            table.retain(|_, id| {
+                let Limiter { window, reported, is_listed, .. } = &self.limiters[id.0 as usize];
+                let is_needed =
+                    now - *reported < tuning.heat || window.in_flight() > 0 || *is_listed;
+                if !is_needed {
+                    self.limiters.remove(id.0 as usize);
+                }
+                is_needed
+            });
         }
     }
-}
 
-impl std::ops::Index<LimiterId> for Admission {
-    type Output = Limiter;
-
-    fn index(&self, id: LimiterId) -> &Limiter {
-        &self.limiters[id.0 as usize]
-    }
-}
-
-impl std::ops::IndexMut<LimiterId> for Admission {
-    fn index_mut(&mut self, id: LimiterId) -> &mut Limiter {
-        &mut self.limiters[id.0 as usize]
+    /// Checks that the windows and the queues hold exactly these permits and these requests.
+    pub fn verify<'a>(
+        &'a self,
+        permits: impl Iterator<Item = &'a Permit>,
+        queued: impl Iterator<Item = (LimiterId, QueuedRequest)>,
+    ) -> Consistency {
+        Work::EntryVisited.count_many(self.limiters.len());
+        let mut expected = vec![(0, 0); self.limiters.capacity()];
+        for permit in permits.chain(self.pausing.iter().map(|(_, permit)| permit)) {
+            expected[permit.limiter.0 as usize].0 += permit.cost;
+        }
+        for (id, request) in queued {
+            let is_there = self.limiters[id.0 as usize].queue.requests.contains(&request);
+            verify!(is_there, "{request:?} is not in its queue");
+            expected[id.0 as usize].1 += 1;
+        }
+        let queued: usize = expected.iter().map(|(_, waiting)| waiting).sum();
+        verify!(queued == self.queued, "{queued} calls are queued, not {}", self.queued);
+        for (place, Limiter { resource, window, queue, is_listed, .. }) in &self.limiters {
+            let (in_flight, waiting) = (window.in_flight(), queue.requests.len());
+            verify!((in_flight, waiting) == expected[place], "{resource:?} has lost count");
+            verify!(window.limit() > 0.0, "{resource:?} has a limit of {}", window.limit());
+            verify!(waiting == 0 || *is_listed, "no sweep will find the queue for {resource:?}");
+            verify!(waiting == 0 || in_flight > 0, "requests wait for {resource:?}, which is idle");
+        }
+        Ok(())
     }
 }

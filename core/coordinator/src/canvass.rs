@@ -78,6 +78,10 @@ impl Canvass {
         }
     }
 
+    pub fn sent_to(&self, shard: GroupId) -> Option<Sent> {
+        *self.awaited.get(&shard)?
+    }
+
     /// `admitted` means that it has the permit that it last asked for.
     pub fn poll(
         &mut self,

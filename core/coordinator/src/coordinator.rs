@@ -1,29 +1,24 @@
 //! The requests in flight: how each is admitted, driven by replies and by time, and answered.
 
-mod shedding;
+mod admit;
+mod races;
 mod timing;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 
 use slab::Slab;
-use smallvec::SmallVec;
 use tallyport_model::{
-    Address, Blob, Clock, GroupId, HashMap, Instant, NodeId, Place, Slot, probe,
-    protocol::{Attempt, Contention, ToCoordinator},
+    Address, Blob, Clock, GroupId, HashMap, Instant, NodeId, Place, Pressure, Slot, probe,
+    protocol::{Attempt, ToCoordinator},
     request::{Answer, Request, Ticket},
     stages::{Stage, StageTimer},
     work::Work,
 };
 
-use self::shedding::SheddingEpisode;
+use self::admit::{CallAdmission, SheddingLog};
 use crate::{
-    Counters, Directory, Effect, Tuning,
-    admission::{Admission, LimiterId, Permit, QueuePlace, Queued, Resource},
-    deadline::Deadline,
-    progress::Progress,
-    task::Task,
-    world::World,
-    write,
+    Counters, Directory, Effect, Tuning, admission::Admission, deadline::Deadline,
+    guard_check::Contenders, progress::Progress, task::Task, world::World, write,
 };
 
 /// Smaller requests are bounded well enough by their number, and are never refused for their size.
@@ -40,6 +35,7 @@ pub struct Coordinator {
     /// How many resent requests have joined calls.
     joined: usize,
     admission: Admission,
+    contenders: Contenders,
     /// The calls that the next sweep polls. A call that is only queueing is not among them.
     to_poll: Vec<CallId>,
     /// For each shard, the calls that are waiting to hear from its leader.
@@ -47,7 +43,7 @@ pub struct Coordinator {
     /// The bytes in all the requests that are not small.
     bulk: usize,
     last_serial: u64,
-    shedding: Option<SheddingEpisode>,
+    shedding: SheddingLog,
     /// A call that takes this long reports its time by stage.
     slow_threshold: Option<Duration>,
     next_sweep: Instant,
@@ -63,16 +59,9 @@ struct Call {
     copies: Vec<Ticket>,
     id: Option<(Blob, u64)>,
     submitted: Instant,
-    admitted: Instant,
     task: Task,
     current: Option<Attempt>,
-    /// From its shards' and its contended keys' limiters.
-    permits: SmallVec<[Permit; 4]>,
-    /// From a limiter that its task asked for, such as the room for large replies.
-    task_permit: Option<Permit>,
-    queued: Option<(QueuePlace, QueuedFor)>,
-    /// In how many queues it has waited for admission, once it has reached the front of each.
-    queues_joined: u8,
+    admission: CallAdmission,
     /// The shard in whose `awaiting_leader` it is listed.
     awaits_leader: Option<GroupId>,
     is_to_poll: bool,
@@ -83,27 +72,22 @@ struct Call {
     bulk: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum QueuedFor {
-    Admission,
-    TaskPermit,
-}
-
 impl Coordinator {
     /// `incarnation` must be random, and differ between coordinators and between starts.
     pub fn new(incarnation: u64, tuning: Tuning) -> Coordinator {
         Coordinator {
+            admission: Admission::new(&tuning),
             world: World::new(incarnation, tuning),
             calls: Slab::new(),
             current: HashMap::default(),
             by_id: HashMap::default(),
             joined: 0,
-            admission: Admission::default(),
+            contenders: Contenders::default(),
             to_poll: Vec::new(),
             awaiting_leader: Vec::new(),
             bulk: 0,
             last_serial: 0,
-            shedding: None,
+            shedding: SheddingLog::default(),
             slow_threshold: None,
             next_sweep: Instant(0),
         }
@@ -111,7 +95,9 @@ impl Coordinator {
 
     /// Until this is called, every request is `Unavailable`.
     pub fn set_routes(&mut self, directory: Arc<dyn Directory>) {
-        self.admission.set_shards(directory.shards(), &self.world.tuning);
+        for shard in (self.world.routes.shards()..directory.shards()).map(GroupId) {
+            self.admission.add_shard(shard, &self.world.tuning);
+        }
         self.awaiting_leader.resize(directory.shards().into(), Vec::new());
         self.world.routes.set_directory(directory);
     }
@@ -129,11 +115,9 @@ impl Coordinator {
         if self.world.routes.shards() == 0 {
             return self.world.answer(ticket, Answer::Unavailable);
         }
-        if self.refuses_on_arrival(&request, submitted, clock.now()) {
-            return self.world.answer(ticket, Answer::Overloaded);
-        }
         let bulk = bulk_of(&request);
-        if !self.has_memory_for(bulk) {
+        let is_late = Deadline::after(submitted, &self.world.tuning).has_passed(clock.now());
+        if is_late || !self.has_memory_for(bulk) {
             return self.world.answer(ticket, Answer::Overloaded);
         }
         let id = match &request {
@@ -144,7 +128,8 @@ impl Coordinator {
         };
         if let Some(id) = &id {
             let place = *self.by_id.entry(id.clone()).or_insert(self.calls.vacant_key());
-            if let Some(first) = self.calls.get_mut(place) {
+            // A copy that arrived earlier must be answered earlier, so it goes by itself.
+            if let Some(first) = self.calls.get_mut(place).filter(|it| it.submitted <= submitted) {
                 probe::reached("a resent request joins its first copy");
                 self.joined += 1;
                 return first.copies.push(ticket);
@@ -158,20 +143,17 @@ impl Coordinator {
             copies: Vec::new(),
             id,
             submitted,
-            admitted: clock.now(),
             task: Task::new(request, &self.world, clock.now()),
             current: None,
-            permits: SmallVec::new(),
-            task_permit: None,
-            queued: None,
-            queues_joined: 0,
+            admission: CallAdmission::default(),
             awaits_leader: None,
             is_to_poll: false,
             locked_on: None,
             timer: StageTimer::start(Stage::Admission, clock.now()),
             bulk,
         });
-        self.admit(place, clock);
+        let progress = self.admit(place, clock);
+        self.proceed(place, progress, clock);
         self.start_admitted(clock);
     }
 
@@ -182,66 +164,14 @@ impl Coordinator {
         !too_large && self.in_flight() - self.admission.queued() < tuning.max_requests
     }
 
-    /// Starts a call, or queues it if one of its shards or keys has all the work that it should.
-    fn admit(&mut self, place: usize, clock: &mut Clock) {
-        let (call, now) = (&mut self.calls[place], clock.now());
-        let limiters = call.task.limiters(&self.admission);
-        // With no limit on its queues, a whole backlog could move to and fro between two of them.
-        let full = match call.queues_joined {
-            0 => self.admission.fullest(&limiters, 1, now),
-            1 => self.admission.overdrawn(&limiters, now),
-            _ => None,
-        };
-        call.queues_joined += 1;
-        match full {
-            None => {
-                call.admitted = now;
-                call.permits.extend(limiters.iter().map(|&it| self.admission.acquire(it, 1, now)));
-            }
-            Some(limiter) if self.enqueue(place, limiter, 1, QueuedFor::Admission) => {
-                probe::reached("a request queues for admission");
-                // Trying its guards would only add to the load of a shard that is already full.
-                if self.admission.shard_of(limiter).is_some() {
-                    return;
-                }
-            }
-            Some(limiter) => return self.shed(place, limiter, clock),
-        }
-        self.drive(place, None, clock);
-    }
-
-    /// Returns whether there was room in the queue.
-    fn enqueue(
+    /// Takes a message from a shard, and the pressure of the workers through which it came.
+    pub fn receive(
         &mut self,
-        place: usize,
-        limiter: LimiterId,
-        weight: usize,
-        reason: QueuedFor,
-    ) -> bool {
-        let (call, tuning) = (&mut self.calls[place], &self.world.tuning);
-        let request = Queued { call: place, weight, submitted: call.submitted };
-        let queued = self.admission.enqueue(limiter, request, call.task.keys(), tuning);
-        call.queued = queued.map(|queued| (queued, reason));
-        queued.is_some()
-    }
-
-    /// Starts the queued calls for which there is now room.
-    fn start_admitted(&mut self, clock: &mut Clock) {
-        let now = clock.now();
-        while let Some((limiter, request)) = self.admission.next_admitted(now) {
-            let call = &mut self.calls[request.call];
-            match call.queued.take().expect("it was in a queue") {
-                (_, QueuedFor::Admission) => self.admit(request.call, clock),
-                (_, QueuedFor::TaskPermit) => {
-                    call.task_permit = Some(self.admission.acquire(limiter, request.weight, now));
-                    self.drive(request.call, None, clock);
-                }
-            }
-        }
-    }
-
-    /// Takes a message from a shard.
-    pub fn receive(&mut self, from: Address, message: ToCoordinator, clock: &mut Clock) {
+        from: Address,
+        message: ToCoordinator,
+        pressure: Pressure,
+        clock: &mut Clock,
+    ) {
         let (World { routes, heat, tuning, effects, .. }, now) = (&mut self.world, clock.now());
         let Place::Group(shard) = from.place else { return };
         if shard.0 >= routes.shards() {
@@ -249,7 +179,11 @@ impl Coordinator {
         }
         match message {
             ToCoordinator::Hot { key, heat: rate, rank } => {
-                return heat.note(key, rate, rank, now, tuning.heat);
+                self.admission.note_key(&key, false, tuning, now);
+                if rate > 0 {
+                    heat.note(key, rate, rank, now, tuning.heat);
+                }
+                return;
             }
             ToCoordinator::DiskFull => return routes.set_full(shard, now + tuning.fresh),
             ToCoordinator::NotLeading { leader } => {
@@ -266,11 +200,16 @@ impl Coordinator {
                 routes.note_majority(shard, now);
             }
             ToCoordinator::Waiting { call, ref contended } => {
-                self.note_waiting(call, shard, contended.clone(), now);
-                self.deliver(call, shard, message, clock);
+                if let Some(place) = self.note_reply(call, shard, pressure, now) {
+                    self.calls[place].locked_on = Some(shard);
+                    self.note_waiting(place, contended.as_ref(), now);
+                    self.drive(place, Some((shard, message)), clock);
+                }
             }
             ToCoordinator::Wound { attempt } | ToCoordinator::NextInLine { attempt } => {
-                self.deliver(attempt, shard, message, clock)
+                if let Some(&place) = self.current.get(&attempt) {
+                    self.drive(place, Some((shard, message)), clock);
+                }
             }
             ToCoordinator::Prepared { attempt, .. }
             | ToCoordinator::Decided { attempt, .. }
@@ -282,64 +221,13 @@ impl Coordinator {
                 if let ToCoordinator::Prepared { .. } | ToCoordinator::Decided { .. } = message {
                     routes.note_majority(shard, now);
                 }
-                self.note_reply(attempt, shard, now);
-                self.deliver(attempt, shard, message, clock);
+                if let Some(place) = self.note_reply(attempt, shard, pressure, now) {
+                    self.drive(place, Some((shard, message)), clock);
+                }
             }
         }
         self.wake_calls_awaiting(shard, clock);
         self.start_admitted(clock);
-    }
-
-    fn deliver(
-        &mut self,
-        name: Attempt,
-        shard: GroupId,
-        message: ToCoordinator,
-        clock: &mut Clock,
-    ) {
-        if let Some(&place) = self.current.get(&name) {
-            self.drive(place, Some((shard, message)), clock);
-        }
-    }
-
-    /// A shard has done its part of a call, so it has room for another.
-    fn note_reply(&mut self, name: Attempt, shard: GroupId, now: Instant) {
-        let Some(&place) = self.current.get(&name) else { return };
-        let Call { permits, locked_on, .. } = &mut self.calls[place];
-        locked_on.take_if(|it| *it == shard);
-        if let Some(at) = permits.iter().position(|it| it.limiter == Admission::shard(shard)) {
-            self.admission.complete(permits.swap_remove(at), now);
-        }
-    }
-
-    /// A call is waiting for another transaction, which is no fault of its shards. From now on it
-    /// counts against the key that it is waiting for instead, so that other keys are not affected.
-    fn note_waiting(
-        &mut self,
-        name: Attempt,
-        shard: GroupId,
-        key: Option<Contention>,
-        now: Instant,
-    ) {
-        self.note_reply(name, shard, now);
-        let Some(&place) = self.current.get(&name) else { return };
-        self.calls[place].locked_on = Some(shard);
-        self.release_shard_permits(place, |_, _| true);
-        let (call, Some(key)) = (&mut self.calls[place], key) else { return };
-        let (limiter, event) = self.admission.note_contention(shard, key, call.task.is_read(), now);
-        self.world.effects.extend(event.map(Effect::Event));
-        if call.queued.is_none() && call.permits.iter().all(|it| it.limiter != limiter) {
-            call.permits.push(self.admission.acquire(limiter, 1, now));
-        }
-    }
-
-    fn release_shard_permits(&mut self, place: usize, chosen: impl Fn(&Task, GroupId) -> bool) {
-        let (Call { permits, task, .. }, admission) = (&mut self.calls[place], &mut self.admission);
-        for at in (0..permits.len()).rev() {
-            if admission.shard_of(permits[at].limiter).is_some_and(|shard| chosen(task, shard)) {
-                admission.release(permits.swap_remove(at));
-            }
-        }
     }
 
     fn wake_calls_awaiting(&mut self, shard: GroupId, clock: &mut Clock) {
@@ -366,32 +254,23 @@ impl Coordinator {
         self.next_sweep = now + tuning.sweep;
         routes.sweep(now, tuning, effects);
 
-        let unused_permit_ttl = 2 * tuning.target_delay + tuning.sweep;
         for (place, serial) in std::mem::take(&mut self.to_poll) {
             let Some(call) = self.calls.get_mut(place).filter(|it| it.serial == serial) else {
                 continue;
             };
             call.is_to_poll = false;
-            // A call that one shard is holding up must not use up the windows of its others.
-            if !call.permits.is_empty() && now - call.admitted >= unused_permit_ttl {
-                let awaited = call.awaits_leader;
-                self.release_shard_permits(place, |task, it| {
-                    awaited != Some(it) && !task.awaits(it)
-                });
-            }
+            self.release_idle_permits(place, now);
             self.drive(place, None, clock);
         }
         self.start_admitted(clock);
-        self.shed_expired(clock);
+        self.sweep_queues(clock);
         self.start_admitted(clock);
     }
 
     /// When [`Coordinator::tick`] is next needed.
     pub fn deadline(&self) -> Option<Instant> {
-        let busy = self.in_flight() > 0
-            || !self.world.routes.is_idle()
-            || !self.admission.is_idle()
-            || self.shedding.is_some();
+        let busy =
+            self.in_flight() > 0 || !self.world.routes.is_idle() || !self.is_admission_idle();
         let renewal = || self.world.pins.values().min().map(|&due| due.max(self.next_sweep));
         busy.then_some(self.next_sweep).or_else(renewal)
     }
@@ -440,6 +319,7 @@ impl Coordinator {
         let (task, world) = (&mut self.calls[place].task, &mut self.world);
         let _activity = task.enter();
         let progress = reply.and_then(|(shard, reply)| task.receive(shard, reply, world, clock));
+        self.check_contenders(place, progress.as_ref(), clock);
         self.proceed(place, progress, clock);
     }
 
@@ -447,9 +327,8 @@ impl Coordinator {
     fn proceed(&mut self, place: usize, mut progress: Option<Progress>, clock: &mut Clock) {
         loop {
             let next = progress.take().unwrap_or_else(|| self.poll(place, clock));
-            // A call keeps its task's permit, or its place in a queue, only while it needs them.
             if !matches!(next, Progress::Waiting | Progress::Confirming(_)) {
-                self.leave_task_limiter(place, clock.now());
+                self.suspend_admission(place, clock.now());
             }
             match next {
                 Progress::Done(answer) => return self.finish(place, answer, clock.now()),
@@ -457,7 +336,7 @@ impl Coordinator {
                 Progress::Waiting => break,
                 Progress::Confirming(shard) => break self.await_leader(place, shard),
                 Progress::NeedsPermit(resource, weight) => {
-                    progress = self.ask_for_permit(place, resource, weight, clock.now());
+                    progress = self.admit_large(place, (resource, weight), clock);
                 }
                 Progress::Held(shard) if self.may_wait_for_leader(place, shard, clock.now()) => {
                     break self.await_leader(place, shard);
@@ -474,13 +353,12 @@ impl Coordinator {
 
     fn poll(&mut self, place: usize, clock: &mut Clock) -> Progress {
         Work::CoordinatorPoll.count();
-        let (call, world) = (&mut self.calls[place], &mut self.world);
-        if call.queued.is_some() {
-            call.task.poll_while_queued(world, clock);
+        if self.calls[place].admission.is_queued() {
             return Progress::Waiting;
         }
+        let (call, world) = (&mut self.calls[place], &mut self.world);
         let deadline = Deadline::after(call.submitted, &world.tuning);
-        let has_permit = call.task_permit.is_some();
+        let has_permit = call.admission.has_large_permit();
         let progress = call.task.poll(deadline, has_permit, world, clock);
         // It would be granted the permit and polled again, without end.
         let asks_again = has_permit && matches!(progress, Progress::NeedsPermit(..));
@@ -488,44 +366,11 @@ impl Coordinator {
         progress
     }
 
-    /// Gives a task the permit or a place in the queue for it. If neither, it has to give up.
-    fn ask_for_permit(
-        &mut self,
-        place: usize,
-        resource: Resource,
-        weight: usize,
-        now: Instant,
-    ) -> Option<Progress> {
-        let limiter = self.admission.fixed(resource, &self.world.tuning);
-        if self.admission.fullest(&[limiter], weight, now).is_none() {
-            self.calls[place].task_permit = Some(self.admission.acquire(limiter, weight, now));
-            return None;
-        }
-        probe::reached("a call queues for a hot key or for room");
-        self.release_shard_permits(place, |_, _| true);
-        let is_refused =
-            self.admission.refuses(limiter, std::iter::empty(), &self.world.tuning, now);
-        let is_queued = !is_refused && self.enqueue(place, limiter, weight, QueuedFor::TaskPermit);
-        (!is_queued).then(|| self.calls[place].task.shed(Answer::Overloaded, &self.world))
-    }
-
-    fn leave_task_limiter(&mut self, place: usize, now: Instant) {
-        let call = &mut self.calls[place];
-        if let Some((queued, _)) = call.queued.take() {
-            self.admission.withdraw(queued, place);
-        }
-        if let Some(permit) = call.task_permit.take() {
-            self.admission.release_with_pause(permit, now);
-            // If it lost a race, so has everybody behind it, and their guards should be tried soon.
-            self.next_sweep = self.next_sweep.min(now + self.world.tuning.sweep / 4);
-        }
-    }
-
     fn may_wait_for_leader(&self, place: usize, shard: GroupId, now: Instant) -> bool {
         let (tuning, age) = (&self.world.tuning, now - self.calls[place].submitted);
         // Even a shard that has long been silent gets one ping's chance to be back.
-        let is_hopeless =
-            self.world.routes.silence(shard, now) >= tuning.deadline && age >= 3 * tuning.sweep;
+        let is_hopeless = self.world.routes.silence(shard, now) >= tuning.outage_timeout()
+            && age >= tuning.ping_timeout();
         age < tuning.deadline && !is_hopeless
     }
 
@@ -547,6 +392,7 @@ impl Coordinator {
 
     /// Sees that replies and sweeps will find a call that is waiting.
     fn keep_track_of(&mut self, place: usize) {
+        let needs_polling = !self.calls[place].admission.is_queued();
         let call = &mut self.calls[place];
         let current = call.task.current();
         if current != call.current {
@@ -556,7 +402,6 @@ impl Coordinator {
             }
             self.current.extend(current.map(|attempt| (attempt, place)));
         }
-        let needs_polling = call.queued.is_none() || call.task.has_conditions();
         if needs_polling && !std::mem::replace(&mut call.is_to_poll, true) {
             self.to_poll.push((place, call.serial));
         }
@@ -565,19 +410,15 @@ impl Coordinator {
     fn finish(&mut self, place: usize, answer: Answer, now: Instant) {
         self.report_if_slow(place, now);
         let call = self.calls.remove(place);
-        let was_served = matches!(answer, Answer::Final(_) | Answer::Snapshot { .. });
-        for permit in call.permits {
-            if was_served && self.admission.shard_of(permit.limiter).is_none() {
-                self.admission.complete(permit, now);
-            } else {
-                self.admission.release(permit);
-            }
-        }
+        self.end_admission(call.admission, &answer, now);
         if let Some(attempt) = call.current {
             self.current.remove(&attempt);
         }
-        if let Some(id) = &call.id {
-            self.by_id.remove(id);
+        if let Some(id) = call.id
+            && let Entry::Occupied(first) = self.by_id.entry(id)
+            && *first.get() == place
+        {
+            first.remove();
         }
         if let Some(shard) = call.awaits_leader {
             // Its entry is left for the next answer to clear away, unless that is long in coming.

@@ -1,23 +1,79 @@
 //! Refusing a waiting transaction as soon as one of its guards is false.
 //!
 //! A transaction may wait long for contended keys, only to fail on a guard that was false all along.
-//! So while it waits, its guards are tried by a read that waits for no lock, at first at once and then each time
-//! that its age has doubled. A guard that fails in a read fails the transaction, which is then
-//! ordered at the moment of that read. A guard that passes proves nothing, and is tried again when
-//! the transaction runs.
+//! So its guards are tried by a read that waits for no lock. A guard that fails in a read fails the
+//! transaction, which is then ordered at the moment of that read. A guard that passes proves nothing,
+//! and is tried again when the transaction runs.
+//!
+//! A transaction that waits in a shard is checked at once, and then each time that its age has doubled.
+//! Those that queue for admission are far more numerous, and are checked only on evidence of a race:
+//! when a guard on one key is found to be false, so are the queued guards on that key, most likely.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use tallyport_model::{
     HashSet, Instant,
     step::{Fault, Output, Reason, Step},
 };
 
+use crate::admission::KeyHash;
+
+/// How many of the keys whose guards have lately failed are remembered.
+const LOST_KEYS: usize = 8;
 /// Checks that find nothing wrong are wasted, so only this many are made in a second, or in a burst.
 const WASTED_PER_SECOND: u32 = 250;
-const WASTED_IN_A_BURST: u32 = 512;
+const WASTED_IN_A_BURST: u32 = 32;
 
-/// A token bucket that bounds the checks of one coordinator.
+/// The transactions that are queued for hot keys, by the keys that they guard.
+#[derive(Default)]
+pub struct Contenders {
+    calls: BTreeSet<(KeyHash, usize)>,
+    /// The keys on which guards have lately failed, the latest last.
+    lost: VecDeque<KeyHash>,
+    /// The keys that a transaction which has just committed had guarded.
+    pub may_be_won: Vec<KeyHash>,
+}
+
+impl Contenders {
+    pub fn insert(&mut self, key: KeyHash, call: usize) {
+        self.calls.insert((key, call));
+    }
+
+    pub fn remove(&mut self, key: KeyHash, call: usize) {
+        self.calls.remove(&(key, call));
+    }
+
+    /// Takes out one of the calls that guard this key.
+    pub fn pop(&mut self, key: KeyHash) -> Option<usize> {
+        let call = self.any(key)?;
+        self.remove(key, call);
+        Some(call)
+    }
+
+    pub fn any(&self, key: KeyHash) -> Option<usize> {
+        self.calls.range((key, 0)..=(key, usize::MAX)).next().map(|&(_, call)| call)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub fn note_lost(&mut self, key: KeyHash) {
+        if !self.is_lost(key) {
+            self.lost.drain(..(self.lost.len() + 1).saturating_sub(LOST_KEYS));
+            self.lost.push_back(key);
+        }
+    }
+
+    pub fn is_lost(&self, key: KeyHash) -> bool {
+        self.lost.contains(&key)
+    }
+}
+
+/// A token bucket that bounds the checks that are made without evidence.
 #[derive(Default)]
 pub struct CheckBudget {
     /// When the bucket will be full again.
@@ -33,11 +89,6 @@ impl CheckBudget {
             self.full_at = self.full_at.max(now) + CheckBudget::COST;
         }
         is_affordable
-    }
-
-    /// A check has ended a transaction, which suggests that others will too. It earns two more.
-    pub fn reward(&mut self) {
-        self.full_at.0 = self.full_at.0.saturating_sub(2 * CheckBudget::COST.as_nanos() as u64);
     }
 }
 

@@ -100,24 +100,17 @@ pub struct Tuning {
     pub renewal: Duration,
     /// How often all of the above are looked at.
     pub sweep: Duration,
-    /// How many attempts may be under way for one hot key that each must hold alone.
-    pub exclusive_key_limit: usize,
     /// A write that is larger than this is bulky.
     pub bulky: usize,
     /// How many bytes of bulky writes may be under way, and how many of bulky replies.
     pub large_bytes_limit: usize,
-    /// How many requests may always be in flight to the shards, divided evenly among them.
-    pub window_floor: usize,
-    /// How long the work in flight to a saturated shard should queue, in it or on the way there.
-    pub target_delay: Duration,
-    /// How long a request waits for admission at most.
+    /// How many requests may be in flight to one shard at first, and at most. A hot key starts at half.
+    pub initial_window: usize,
+    pub max_window: usize,
+    /// How often a queue's growth is judged, and how long a request waits in one that is overloaded.
+    pub admission_interval: Duration,
+    /// How long a request waits in a long queue that is not overloaded.
     pub queue_timeout: Duration,
-    /// A queue that has hardly shrunk in this long is overloaded.
-    pub burst_interval: Duration,
-    /// How long a request waits in a queue that is overloaded.
-    pub overload_timeout: Duration,
-    /// With fewer requests than this waiting, there is no overload, however slowly they move.
-    pub short_queue: usize,
     /// This many requests may be under way, and this many more may queue. Others are `Overloaded`.
     pub max_requests: usize,
     /// So are further large requests, when they would together be larger than this.
@@ -145,21 +138,31 @@ impl Default for Tuning {
             heat: ms(3000),
             renewal: ms(1000),
             sweep: ms(10),
-            exclusive_key_limit: 2,
             bulky: 128 << 10,
             large_bytes_limit: 2 << 20,
-            window_floor: 256,
-            target_delay: ms(10),
-            queue_timeout: ms(2000),
-            burst_interval: ms(300),
-            overload_timeout: ms(65),
-            short_queue: 64,
+            initial_window: 16,
+            max_window: 4096,
+            admission_interval: ms(50),
+            queue_timeout: ms(800),
             max_requests: 16_384,
             max_request_bytes: 64 << 20,
             max_reply_bytes: 256 << 20,
             max_edited_bytes: 64 << 20,
             max_write_keys: 1 << 16,
         }
+    }
+}
+
+impl Tuning {
+    /// How long a shard may be pinged in vain before its requests are refused. It is short of the
+    /// deadline, so that the commands behind a refused one on its connection still have time to run.
+    fn outage_timeout(&self) -> Duration {
+        self.deadline.saturating_sub(3 * self.quiet)
+    }
+
+    /// How long a request for such a shard still waits, in case a ping finds that it is back.
+    fn ping_timeout(&self) -> Duration {
+        3 * self.sweep
     }
 }
 

@@ -219,7 +219,8 @@ impl Routes {
                 // Briskly while a hand-over may be ending, or when a request is about to be
                 // refused; at leisure during an election.
                 Some((first, last)) => {
-                    let about_to_refuse = now - first >= tuning.deadline && route.wanted > last;
+                    let about_to_refuse =
+                        now - first >= tuning.outage_timeout() && route.wanted > last;
                     let brisk = route.leader.is_none()
                         && !route.is_untried()
                         && crowd == 1

@@ -21,7 +21,7 @@ pub struct Seal {
     fingerprint: Option<u64>,
     purpose: Purpose,
     pub call: Option<Attempt>,
-    sent: Option<Sent>,
+    pub sent: Option<Sent>,
     not_before: Instant,
     /// Whether something that this request sent may yet take effect.
     pub doubt: bool,

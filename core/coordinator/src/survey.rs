@@ -34,6 +34,10 @@ impl Surveying {
         self.awaited.iter().map(|(shard, _)| *shard)
     }
 
+    pub fn sent_to(&self, shard: GroupId) -> Option<Sent> {
+        self.awaited.iter().find(|(asked, _)| *asked == shard)?.1
+    }
+
     pub fn poll(&mut self, deadline: Deadline, world: &mut World, clock: &mut Clock) -> Progress {
         let now = clock.now();
         if let Some(shard) = self.shards().filter(|&shard| !world.reach(shard, now)).min() {

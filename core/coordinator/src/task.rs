@@ -116,18 +116,6 @@ impl Task {
         }
     }
 
-    /// Does what can be done without a permit.
-    pub fn poll_while_queued(&mut self, world: &mut World, clock: &mut Clock) {
-        if let Task::Write(write) = self {
-            write.check_guards(world, clock);
-        }
-    }
-
-    /// Whether [`Task::poll_while_queued`] could end it.
-    pub fn has_conditions(&self) -> bool {
-        matches!(self, Task::Write(write) if write.has_conditions())
-    }
-
     /// Names this task's request in the log if the thread fails before the scope ends.
     pub fn enter(&self) -> Scope {
         let parts = self.parts().into_iter().flat_map(|parts| &parts.parts);
@@ -157,15 +145,17 @@ impl Task {
         self.parts().into_iter().flat_map(Parts::keys)
     }
 
-    /// Whether it has sent this shard something, given that the shard has not answered yet.
-    pub fn awaits(&self, shard: GroupId) -> bool {
-        match self {
+    /// When its current message for this shard left, if one has.
+    pub fn sent_to(&self, shard: GroupId) -> Option<Instant> {
+        let sent = match self {
             Task::Read(Read { parts, .. }) | Task::Write(Write { parts, .. }) => {
-                parts.find(shard).is_some_and(|place| parts.parts[place].sent.is_some())
+                parts.parts[parts.find(shard)?].sent
             }
-            Task::Seal(seal) => seal.shard == shard,
-            Task::Survey(_) | Task::Canvass(_) => true,
-        }
+            Task::Seal(seal) => seal.sent.filter(|_| seal.shard == shard),
+            Task::Survey(survey) => survey.sent_to(shard),
+            Task::Canvass(canvass) => canvass.sent_to(shard),
+        };
+        sent.map(|sent| sent.at)
     }
 
     fn parts(&self) -> Option<&Parts> {

@@ -88,8 +88,10 @@ impl World {
         })
     }
 
-    /// Answers a resent request that joined its first copy. The transaction is counted only once.
+    /// Answers a resent request that joined its first copy. A transaction is counted only once, but
+    /// every refusal is.
     pub fn answer_copy(&mut self, ticket: Ticket, answer: Answer) {
+        self.counters.overloaded += u64::from(answer == Answer::Overloaded);
         self.effects.push(Effect::Answer { ticket, answer });
     }
 

@@ -19,7 +19,7 @@ use tallyport_model::{
 use self::cost::Cost;
 pub use self::cost::weigh;
 use crate::{
-    admission::Resource,
+    admission::{KeyHash, Resource, hash_of},
     deadline::Deadline,
     guard_check,
     parts::{Part, Parts},
@@ -57,15 +57,10 @@ pub struct Write {
     /// The name of the last check of its guards between attempts, and when the next is due.
     guard_check: Option<Attempt>,
     next_guard_check: Instant,
+    /// The key on which one of its guards has just been found to be false.
+    pub lost_on: Option<KeyHash>,
     /// A failure that is true only if this read finds nothing changed. See [`Write::failed`].
     unproven_failure: Option<(Fault, Box<Read>)>,
-}
-
-/// Of a part's steps that cannot share their keys, the one whose key is hottest.
-struct Hot<'a> {
-    place: usize,
-    step: &'a Step,
-    heat: u64,
 }
 
 enum Phase {
@@ -116,6 +111,7 @@ impl Write {
             awaits_first_answer: false,
             guard_check: None,
             next_guard_check: now,
+            lost_on: None,
             unproven_failure: None,
         }
     }
@@ -164,8 +160,12 @@ impl Write {
                 self.abandon(world, now);
             } else {
                 self.send_prepares(deadline, world, now);
-                if self.participants().any(|part| part.is_waiting) {
-                    self.check_guards(world, clock);
+                if self.participants().any(|part| part.is_waiting)
+                    && now >= self.next_guard_check
+                    && self.guarded_keys().next().is_some()
+                    && world.check_budget.try_spend(now)
+                {
+                    self.check_guards(None, world, clock);
                 }
             }
         }
@@ -190,15 +190,11 @@ impl Write {
                 return self.give_up(Answer::Overloaded, world);
             }
             if now >= until {
-                self.choose_lock_order(world, now);
-                let hot = self.hot_steps(world, now);
-                let anchor = self.choose_anchor(&hot);
-                if !admitted
-                    && let Some((resource, weight)) = self.permit_needed(anchor, &hot, world)
-                {
-                    return Progress::NeedsPermit(resource, weight);
+                if !admitted && (is_large || self.cost.has_many_rows) {
+                    return Progress::NeedsPermit(Resource::LargeWrites, self.cost.bytes);
                 }
-                drop(hot);
+                self.choose_lock_order(world, now);
+                let anchor = self.choose_anchor(world, now);
                 self.prepare(anchor, deadline, world, clock);
             }
         }
@@ -254,15 +250,6 @@ impl Write {
         parts.filter(|(place, _)| *place != self.anchor).map(|(_, part)| part)
     }
 
-    fn hot_steps(&self, world: &World, now: Instant) -> SmallVec<[Hot<'_>; 2]> {
-        let parts = self.parts.parts.iter().enumerate();
-        let hot = parts.filter_map(|(place, part)| {
-            let (step, heat) = world.heat.of(&part.steps, now, world.tuning.heat)?;
-            Some(Hot { place, step, heat: heat.into() })
-        });
-        hot.collect()
-    }
-
     /// Marks the parts that others are likely to want too, if there are several. Those take their
     /// locks one after another, in order of rank and then of shard, so attempts that agree on the
     /// ranks cannot deadlock. A deadlock is dear on a hot key, because a whole queue stands behind it.
@@ -299,7 +286,7 @@ impl Write {
 
     /// The anchor takes its locks last and holds none. So it is the last of the ordered parts, or
     /// else the one with a hot key, or else the one whose intents would cost most to log.
-    fn choose_anchor(&self, hot: &[Hot]) -> usize {
+    fn choose_anchor(&self, world: &World, now: Instant) -> usize {
         let (parts, places) = (&self.parts.parts, 0..self.parts.parts.len());
         let cost = |&place: &usize| {
             let receipt = if self.receipt == Some(place) { RECEIPT_WEIGHT } else { 0 };
@@ -307,36 +294,9 @@ impl Write {
         };
         let ordered = places.clone().filter(|&place| parts[place].is_ordered);
         let last = ordered.max_by_key(|&place| parts[place].lock_order());
-        let contended = last.or(hot.first().map(|it| it.place));
+        let is_hot = |part: &Part| world.heat.of(&part.steps, now, world.tuning.heat).is_some();
+        let contended = last.or_else(|| parts.iter().position(is_hot));
         contended.or_else(|| places.max_by_key(cost)).expect("a write has a part")
-    }
-
-    /// What to wait for, holding nothing, before an attempt begins.
-    fn permit_needed(
-        &self,
-        anchor: usize,
-        hot: &[Hot],
-        world: &World,
-    ) -> Option<(Resource, usize)> {
-        let room = (Resource::LargeWrites, self.cost.bytes);
-        if self.cost.bytes > world.tuning.bulky {
-            return Some(room);
-        }
-        let hot_key = self.exclusive_hot_key(anchor, hot).map(|key| (key, 1));
-        hot_key.or(self.cost.has_many_rows.then_some(room))
-    }
-
-    /// Attempts that all write a hot key as participants can only go one at a time, so more than a
-    /// few gain nothing.
-    fn exclusive_hot_key(&self, anchor: usize, hot: &[Hot]) -> Option<Resource> {
-        let held = hot.iter().filter(|it| it.place != anchor).max_by_key(|it| it.heat)?;
-        let (key, field) = (&held.step.key, held.step.op.field());
-        let steps = self.parts.parts[held.place].steps.iter();
-        let steps = steps.filter(|it| it.key == *key && it.op.field() == field);
-        // Steps on a counter are granted it in groups, which need a long queue and not a short one.
-        let is_exclusive = steps.clone().any(|it| it.op.writes())
-            && !steps.clone().all(Step::is_counter_operation);
-        is_exclusive.then(|| Resource::ExclusiveKey(key.clone(), field.cloned()))
     }
 
     fn prepare(&mut self, anchor: usize, deadline: Deadline, world: &mut World, clock: &mut Clock) {
@@ -385,23 +345,23 @@ impl Write {
         }
     }
 
-    pub fn has_conditions(&self) -> bool {
-        self.parts.parts.iter().any(|part| part.steps.iter().any(Step::is_condition))
+    /// The keys that it guards or watches.
+    pub fn guarded_keys(&self) -> impl Iterator<Item = KeyHash> {
+        self.parts.parts.iter().flat_map(|part| guarded_keys(&part.steps))
     }
 
-    /// Tries the guards on the shards that have not been sent their steps, if it is time to. See
+    /// Tries the guards on the shards that have not been sent their steps, or only on the one that has `key`. See
     /// [`guard_check`].
-    pub fn check_guards(&mut self, world: &mut World, clock: &mut Clock) {
+    pub fn check_guards(&mut self, key: Option<KeyHash>, world: &mut World, clock: &mut Clock) {
         let now = clock.now();
-        if now < self.next_guard_check || self.unproven_failure.is_some() {
+        if self.unproven_failure.is_some() {
             return;
         }
+        self.next_guard_check = now + (now - self.submitted).max(world.tuning.sweep / 8);
         for part in self.parts.parts.iter().filter(|part| part.sent.is_none()) {
-            if part.steps.iter().any(Step::is_condition)
+            if guarded_keys(&part.steps).any(|it| key.is_none_or(|key| it == key))
                 && world.reach(part.shard, now)
-                && world.check_budget.try_spend(now)
             {
-                self.next_guard_check = now + (now - self.submitted).max(world.tuning.sweep / 8);
                 let name = || *self.guard_check.get_or_insert_with(|| world.name(clock));
                 let call = self.phase.attempt().unwrap_or_else(name);
                 let (at, steps) = (clock.reading(), guard_check::conditions(&part.steps));
@@ -431,7 +391,6 @@ impl Write {
             Phase::Deciding(_) => return None,
         }
         probe::reached("a waiting transaction's guard is found to be false");
-        world.check_budget.reward();
         self.refused(Refusal::Failed(fault), world, now)
     }
 
@@ -579,6 +538,16 @@ impl Write {
 
     fn refused(&mut self, refusal: Refusal, world: &mut World, now: Instant) -> Option<Progress> {
         let fingerprint = self.label.as_ref().map(|label| label.fingerprint);
+        let fault = match &refusal {
+            Refusal::Failed(fault) => Some(fault),
+            Refusal::Settled(it) if let Outcome::Aborted(fault) = &it.outcome => Some(fault),
+            _ => None,
+        };
+        self.lost_on = fault.and_then(|fault| {
+            let mut steps = self.parts.parts.iter().flat_map(|part| &part.steps);
+            let step = steps.find(|step| step.position == fault.position && step.is_condition())?;
+            Some(hash_of(&step.key))
+        });
         Some(match refusal {
             Refusal::Settled(receipt) => Progress::Done(seal::answer(*receipt, fingerprint)),
             Refusal::Failed(Fault { reason: Reason::Outdated, .. }) => {
@@ -680,6 +649,10 @@ impl Write {
         seal.doubt = self.doubt;
         Progress::Sealing(Box::new(seal))
     }
+}
+
+fn guarded_keys(steps: &[Step]) -> impl Iterator<Item = KeyHash> {
+    steps.iter().filter(|step| step.is_condition()).map(|step| hash_of(&step.key))
 }
 
 /// Whether a step returns the value of a counter to which it, or the step before it, adds.

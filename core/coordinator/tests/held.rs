@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
-    Address, Clock, GroupId, Instant, NodeId, Place, Timestamp,
+    Address, Clock, GroupId, Instant, NodeId, Place, Pressure, Timestamp,
     protocol::ToCoordinator,
     request::{Answer, Request, Ticket},
 };
@@ -25,7 +25,7 @@ impl Directory for TwoShards {
 fn a_full_queue_refuses_only_requests_for_a_silent_shard() {
     let (dead, healthy) = ("foo", "bar");
     let mut clock = Clock::new(Instant(0), Timestamp(0));
-    let tuning = Tuning { window_floor: 1, max_requests: 2, short_queue: 1, ..Tuning::default() };
+    let tuning = Tuning { max_window: 1, max_requests: 2, ..Tuning::default() };
     let mut coordinator = Coordinator::new(1, tuning);
     coordinator.set_routes(Arc::new(TwoShards));
     let mut is_refused = |ticket, id: &str| {
@@ -43,12 +43,11 @@ fn a_full_queue_refuses_only_requests_for_a_silent_shard() {
 fn a_queue_for_a_dead_shard_is_not_taken_for_overload_before_its_silence_is_noticed() {
     let ms = Duration::from_millis;
     let mut clock = Clock::new(Instant(0), Timestamp(0));
-    let tuning =
-        Tuning { window_floor: 1, short_queue: 1, burst_interval: ms(20), ..Tuning::default() };
+    let tuning = Tuning { max_window: 1, admission_interval: ms(20), ..Tuning::default() };
     let mut coordinator = Coordinator::new(1, tuning);
     coordinator.set_routes(Arc::new(TwoShards));
     let leader = Address { node: NodeId(2), place: Place::Group(GroupId(1)) };
-    coordinator.receive(leader, ToCoordinator::Leading, &mut clock);
+    coordinator.receive(leader, ToCoordinator::Leading, Pressure(0), &mut clock);
     clock.advance(clock.now() + ms(1000));
     for ticket in 0..3 {
         coordinator.submit(Ticket(ticket), Request::Outcome { id: "foo".into() }, &mut clock);

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GroupId, NodeId, Timestamp, health,
+    GroupId, NodeId, Pressure, Timestamp, health,
     link::{self, RelayPath},
     placement,
     protocol::{ToCoordinator, ToShard},
@@ -43,6 +43,8 @@ pub struct Envelope {
     pub to: Address,
     /// The sender's clock, which keeps the receiver's in step.
     pub clock: Timestamp,
+    /// The pressure of the worker that sent it. It is set only on a message for a coordinator.
+    pub pressure: Pressure,
     pub message: Message,
     /// Only while the direct link between the two nodes is broken.
     pub relay: Option<Box<RelayPath>>,
@@ -51,7 +53,7 @@ pub struct Envelope {
 impl Envelope {
     /// An envelope that takes the direct link.
     pub fn new(from: Address, to: Address, clock: Timestamp, message: Message) -> Envelope {
-        Envelope { from, to, clock, message, relay: None }
+        Envelope { from, to, clock, pressure: Pressure(0), message, relay: None }
     }
 
     /// The node that the envelope must be carried to next: a relay, or its receiver.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::attempt::{Attempt, Contender};
 use crate::{
-    Blob, NodeId, ReplicaId, Slot, TimeLeft, Timestamp,
+    Blob, NodeId, Pressure, ReplicaId, Slot, TimeLeft, Timestamp,
     order::{Order, Report},
     receipt::{Label, Receipt},
     step::{Fault, Output, Step},
@@ -198,7 +198,8 @@ pub enum ToCoordinator {
         call: Attempt,
         result: Result<Reading, Refusal>,
     },
-    /// This key is wanted exclusively about `heat` times a second, so anchor on it.
+    /// This key is wanted exclusively about `heat` times a second, so anchor on it. With no heat,
+    /// it is only shared by very many.
     Hot {
         key: Blob,
         heat: u32,
@@ -249,8 +250,8 @@ pub struct LockRank(pub u8);
 pub struct Contention {
     pub key: Blob,
     pub waiting: u32,
-    /// Whether they are served in groups, so that a longer queue is a more productive one.
-    pub is_served_in_groups: bool,
+    /// How long the oldest of them has waited.
+    pub pressure: Pressure,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

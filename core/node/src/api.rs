@@ -43,6 +43,8 @@ pub struct Tuning {
     pub replication: replication::Tuning,
     pub placement: placement::Tuning,
     pub links: LinkTuning,
+    /// How long a worker lets its inputs wait, before coordinators send it next to nothing.
+    pub delay_target: Duration,
     /// How many messages may wait for a new leader to load its ledger. The rest are dropped.
     pub max_held: usize,
     /// How stale the agent's idea of this worker's counters may be.
@@ -59,6 +61,7 @@ impl Default for Tuning {
             replication: Default::default(),
             placement: Default::default(),
             links: Default::default(),
+            delay_target: Duration::from_millis(10),
             max_held: 1024,
             report_every: Duration::from_millis(250),
             drain_limit: Duration::from_secs(2),

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
-    Address, GroupId, Instant, Message, NodeId, Place, Slot,
+    Address, GroupId, Instant, Message, NodeId, Place, Pressure, Slot,
     placement::ShardMap,
     protocol::{ToCoordinator, ToShard},
     request::{Request, Ticket},
@@ -75,8 +75,15 @@ impl Desk {
         self.coordinator.submit(ticket, request, &mut post.clock);
     }
 
-    pub fn receive(&mut self, from: Address, message: ToCoordinator, post: &mut Post) {
-        self.coordinator.receive(from, message, &mut post.clock);
+    pub fn receive(
+        &mut self,
+        from: Address,
+        message: ToCoordinator,
+        pressure: Pressure,
+        post: &mut Post,
+    ) {
+        // The reply has waited for this worker too.
+        self.coordinator.receive(from, message, pressure.max(post.pressure), &mut post.clock);
     }
 
     /// Sends one shard's message to another, whose leader only the coordinator keeps track of.

@@ -33,11 +33,13 @@ impl IntakeBudget {
         self.spent >= self.allowance
     }
 
-    /// Sets the next turn's allowance, given how long this one took in all.
-    pub fn end_turn(&mut self, length: Duration) {
-        let other_work = length.saturating_sub(std::mem::take(&mut self.spent));
+    /// Sets the next turn's allowance, given how long this one took in all, and how much of that went
+    /// on writing refusals. Those come out of the same share.
+    pub fn end_turn(&mut self, length: Duration, refusing: Duration) {
+        let other_work = length.saturating_sub(std::mem::take(&mut self.spent) + refusing);
+        let share = (other_work / OTHER_WORK_DIVISOR).saturating_sub(refusing);
         // Turns vary, and what a long one did not use should not be lost to the short ones after it.
-        let smoothed = (self.allowance * 3 + other_work / OTHER_WORK_DIVISOR) / 4;
+        let smoothed = (self.allowance * 3 + share) / 4;
         self.allowance = smoothed.max(LEAST);
     }
 }
@@ -56,7 +58,7 @@ mod tests {
                 budget.spend(Duration::from_micros(10));
                 intake += Duration::from_micros(10);
             }
-            budget.end_turn(intake + other_work);
+            budget.end_turn(intake + other_work, Duration::ZERO);
         }
         assert!(intake.abs_diff(other_work / 2) <= Duration::from_micros(10), "{intake:?}");
     }

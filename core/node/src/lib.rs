@@ -8,6 +8,7 @@
 //!     for each input: worker.handle(now, input)
 //!     worker.turn(now, quick_load)
 //!     carry out worker.effects()
+//!     worker.end_turn(now, later)
 //! }
 //! ```
 //!
@@ -26,6 +27,7 @@ mod log_budget;
 mod note;
 mod office;
 mod post;
+mod pressure;
 mod replica;
 mod roster;
 mod step_limiter;

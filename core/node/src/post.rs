@@ -4,7 +4,8 @@
 use std::{collections::VecDeque, vec::Drain};
 
 use tallyport_model::{
-    Address, Clock, Envelope, Instant, Message, NodeId, Place, event::Event, link::RelayPath,
+    Address, Clock, Envelope, Instant, Message, NodeId, Place, Pressure, event::Event,
+    link::RelayPath,
 };
 
 use crate::{
@@ -19,6 +20,8 @@ pub(crate) struct Post {
     pub clock: Clock,
     pub counters: Counters,
     pub routes: PeerRoutes,
+    /// This worker's, in this turn.
+    pub pressure: Pressure,
     index: u16,
     workers: u16,
     echo_local: bool,
@@ -35,6 +38,7 @@ impl Post {
             clock: Clock::new(now, config.wall),
             counters: Counters::default(),
             routes: PeerRoutes::new(config.tuning.links.silence_timeout),
+            pressure: Pressure(0),
             index: config.index,
             workers: config.workers,
             echo_local: config.echo_local,
@@ -60,6 +64,9 @@ impl Post {
 
     pub fn send(&mut self, from: Place, to: Address, message: Message) {
         let mut envelope = self.envelope(from, to, message);
+        if let Place::Coordinator(_) = to.place {
+            envelope.pressure = self.pressure;
+        }
         if to.node != self.node {
             self.routes.route(&mut envelope, self.clock.now());
         }

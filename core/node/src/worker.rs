@@ -20,6 +20,7 @@ use crate::{
     load_meter::LoadMeter,
     note::{Directive, Memo, News},
     post::Post,
+    pressure::PressureMeter,
     replica::{self, Replica},
     roster::Roster,
     steward::Steward,
@@ -44,6 +45,7 @@ pub struct Worker {
     around: Surroundings,
     bulletins: Bulletins,
     fence: Fence,
+    pressure_meter: PressureMeter,
     memory: usize,
     cache_allowance: usize,
 }
@@ -72,6 +74,7 @@ impl Worker {
             roster: Roster::new(recovered, &post),
             bulletins: Bulletins::new(&tuning, recovered.mark, now),
             fence: Fence::default(),
+            pressure_meter: PressureMeter::new(tuning.delay_target),
             around: Surroundings {
                 post,
                 desk,
@@ -92,6 +95,7 @@ impl Worker {
     /// Takes one input. Follow a batch of them with a [`turn`](Worker::turn).
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.around.post.clock.advance(now);
+        self.pressure_meter.note_input();
         self.take(input);
     }
 
@@ -104,6 +108,7 @@ impl Worker {
     /// a second it asks for `cpu_time`, the processor time that this thread has used so far.
     pub fn measure_load(&mut self, now: Instant, cpu_time: impl FnOnce() -> Duration) {
         let Surroundings { load_meter, post, .. } = &mut self.around;
+        post.pressure = self.pressure_meter.pressure(now);
         if self.roster.is_disk_full() {
             load_meter.abandon_timed_write();
         }
@@ -137,9 +142,10 @@ impl Worker {
         }
     }
 
-    /// Tells how long a turn took, with its inputs and its effects, so that large writes can leave
-    /// time for others. Calling it is optional.
+    /// Tells how long a turn took, with its inputs and its effects, which is how long the next turn's
+    /// inputs have had to wait.
     pub fn end_turn(&mut self, began: Instant, ended: Instant) {
+        self.pressure_meter.end_turn(began, ended);
         self.around.step_limiter.end_turn(began, ended);
     }
 
@@ -216,6 +222,7 @@ impl Worker {
 
     /// Checks the consistency of the worker's state, just after a turn. It is too slow for a server.
     pub fn verify(&self) -> Consistency {
+        self.around.desk.coordinator().verify()?;
         self.roster.iter().try_for_each(|replica| replica.verify(self.around.post.now()))
     }
 
@@ -306,7 +313,7 @@ impl Worker {
         } else if envelope.to.node != around.post.node {
             return around.post.forward(envelope);
         }
-        let Envelope { from, to, clock, message, relay } = envelope;
+        let Envelope { from, to, clock, pressure, message, relay } = envelope;
         around.post.clock.observe(clock);
         // A stranger greets the agent without knowing whose it is.
         let for_this_node = to.node == around.post.node || to.place == Place::Agent;
@@ -334,7 +341,7 @@ impl Worker {
                 Place::Group(_),
                 Message::Coordinator(message @ ToCoordinator::NotLeading { .. }),
             ) if around.desk.is_shard(shard) => {
-                around.desk.receive(from, message, &mut around.post);
+                around.desk.receive(from, message, pressure, &mut around.post);
             }
             (Place::Group(sender), Place::Group(group), Message::Replication(message))
                 if sender == group =>
@@ -425,8 +432,12 @@ impl Worker {
                 self.bulletins.hurry();
             }
             Directive::Reroute(peer, relays) => self.around.post.routes.set_relays(peer, relays),
-            Directive::SlowNodes(nodes) => self.roster.set_slow_nodes(nodes),
             Directive::TrustDisk => self.roster.touch_all().for_each(Replica::trust_disk),
+            Directive::SlowNodes(nodes) => {
+                self.roster.set_slow_nodes(nodes);
+                let is_slow = self.roster.is_slow(self.around.post.node);
+                self.around.desk.coordinator_mut().set_slow(is_slow);
+            }
             Directive::Drain => {
                 self.around.desk.begin_drain();
                 self.roster.touch_all().for_each(Replica::hand_over);

@@ -251,7 +251,7 @@ impl Leader {
         let now = clock.now();
         self.wound_younger_holders(now);
         while let Some((_, attempt)) = self.wait_notices_due.pop_front_if(|(due, _)| *due <= now) {
-            self.send_wait_notice(attempt);
+            self.send_wait_notice(attempt, now);
         }
         while let Some((_, call)) = self.lookups_due.pop_front_if(|(due, _)| *due <= now) {
             self.look_up_for_reader(call, clock);

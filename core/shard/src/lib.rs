@@ -116,6 +116,8 @@ pub struct Tuning {
     /// For how long from its start a delegation takes new members, and they are safe from wounds.
     pub delegation_interval: Duration,
     pub delegation_grace: Duration,
+    /// How long a lock lets its oldest waiter wait, before coordinators send it next to nothing.
+    pub lock_delay_target: Duration,
     /// How long a reader hopes for a Resolve before the status record is looked up.
     pub lookup_delay: Duration,
     /// How long an intent may stand before its coordinator is presumed dead.
@@ -164,6 +166,7 @@ impl Default for Tuning {
             wound_grace: ms(1),
             delegation_interval: ms(10),
             delegation_grace: ms(50),
+            lock_delay_target: ms(150),
             lookup_delay: ms(1),
             suspicion: ms(1000),
             resend: ms(200),

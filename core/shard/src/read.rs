@@ -195,7 +195,7 @@ impl Leader {
     pub(crate) fn look_up_for_reader(&mut self, call: Attempt, clock: &Clock) {
         let Some(reader) = self.readers.get(&call).filter(|it| it.blocked_by > 0) else { return };
         let position = reader.position.expect("a reader that is blocked has a position");
-        let contended = reader.locks.iter().find_map(|id| self.contention(id, Mode::Read));
+        let contended = reader.locks.iter().find_map(|id| self.contention(id, clock.now()));
         let message = ToCoordinator::Waiting { call, contended };
         self.outbox.send(Effect::Reply { to: reader.asking.from, message });
 

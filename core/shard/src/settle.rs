@@ -95,6 +95,14 @@ impl Leader {
         self.unlogged_intents.push_back((batch, contender.attempt, clock.reading()));
     }
 
+    /// Counts an intent's time from when its Prepare arrived. If it ran from the grant, each Prepare
+    /// that a dead coordinator had left in a lock's queue would hold the lock for that long in turn.
+    pub(crate) fn suspect_from(&mut self, attempt: Attempt, arrived: Instant) {
+        if let Some(intent) = self.intents.get_mut(&attempt) {
+            intent.suspect_at = arrived + self.tuning.suspicion;
+        }
+    }
+
     /// Once an intent's `Prepared` has left, its attempt may commit at any moment, so from then on
     /// readers must wait for it. It will commit above the clock that the `Prepared` reported.
     pub(crate) fn publish_logged_intents(&mut self) {

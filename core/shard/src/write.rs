@@ -245,6 +245,15 @@ impl Leader {
             let key = &mut self.cache[lock.key];
             let counts = matches!(mode, Mode::Exclusive | Mode::Delegated)
                 || *mode == Mode::Read && key.has_history();
+            // A counter that everybody adds to needs no anchor, but its flood must be told from others.
+            if *mode == Mode::Add
+                && self.counters.prepares.is_multiple_of(u64::from(HOT_REMINDER).pow(2))
+                && self.locks.get(lock).is_some_and(Lock::is_crowded)
+            {
+                let message =
+                    ToCoordinator::Hot { key: key.name.clone(), heat: 0, rank: Default::default() };
+                self.outbox.send(Effect::Reply { to: job.from, message });
+            }
             if !counts || Some(lock.key) == job.plan.receipt {
                 continue;
             }
@@ -329,12 +338,15 @@ impl Leader {
         self.report_heat(&job, false);
         self.leave_queues(&mut job);
         self.note_edits_logged(job.attempt);
-        let Job { from, attempt, task, plan, requests, .. } = job;
+        let Job { from, attempt, task, plan, requests, arrived, .. } = job;
         let message = match task {
             Task::Prepare(contender, participant) => {
                 self.counters.prepares += 1;
                 let delegated = delegation::delegated_counters(&plan, &requests);
                 self.log_intent(from, contender, participant, plan, requests, clock);
+                if arrived < clock.now() {
+                    self.suspect_from(attempt, arrived);
+                }
                 self.join_delegations(contender.anchor, delegated, &mut trial.outputs, clock);
                 self.count_reply(trial.outputs.size());
                 let done = Done { at: clock.reading(), outputs: trial.outputs.into_reply() };

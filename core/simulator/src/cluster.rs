@@ -443,7 +443,8 @@ impl Cluster {
             worker.turn(now, &mut |group, query| disk.try_load(group, query));
             self.history.saw_clock(worker.clock(now));
             let length = cost.end(unsent.insert(worker.effects().collect()));
-            intake.end_turn(length);
+            intake.end_turn(length, Duration::ZERO);
+            worker.end_turn(now, now + length);
             self.longest_turn = self.longest_turn.max((length, index));
             thread.cpu_time += length;
             let is_restless = !had_input && worker.deadline().is_some_and(|due| due <= now);

@@ -133,7 +133,6 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
         coordinator.outcome_grace => [millis(0), millis(5)];
         coordinator.heat => [millis(100)];
         coordinator.majority_ttl => [millis(0)];
-        coordinator.exclusive_key_limit => [1];
         coordinator.max_request_bytes => [200_000];
         coordinator.bulky => [40];
         coordinator.large_bytes_limit => [400];
@@ -170,12 +169,12 @@ fn shrunken_tuning(dice: &mut Dice) -> Tuning {
             shard.max_exclusive_queue => [1];
             shard.max_sharers => [2];
             coordinator.max_requests => [32];
-            coordinator.target_delay => [millis(1)];
-            coordinator.window_floor => [2, 8];
-            coordinator.burst_interval => [millis(50)];
-            coordinator.short_queue => [1];
+            coordinator.max_window => [1, 4];
+            coordinator.admission_interval => [millis(20)];
+            shard.lock_delay_target => [millis(5)];
             replication.backlog_bytes => [5000];
             all.max_held => [0, 2];
+            all.delay_target => [millis(2)];
         }
     }
     all

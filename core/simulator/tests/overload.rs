@@ -18,5 +18,5 @@ fn check(seeds: &[u64]) {
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
 fn cold_traffic_holds_through_surges_and_recovers_from_stalls() {
-    check(&[16, 24]);
+    check(&[0, 8, 16, 24]);
 }

@@ -139,9 +139,9 @@ impl Driver {
                 }
             }
             self.open_mail(now);
-            self.turn(now);
+            let refusing = self.turn(now);
             let ended = self.post.node.now();
-            self.intake.end_turn(ended - now);
+            self.intake.end_turn(ended - now, refusing);
             self.worker.end_turn(now, ended);
             self.pacer.end_turn(now, ended);
         }
@@ -172,7 +172,8 @@ impl Driver {
             .map_or(LONGEST_SLEEP, |deadline| LONGEST_SLEEP.min(deadline - self.post.node.now()))
     }
 
-    fn turn(&mut self, now: Instant) {
+    /// Returns the time that went on writing to clients, if requests are being refused.
+    fn turn(&mut self, now: Instant) -> Duration {
         self.worker.set_slow_threshold(self.post.node.slow_log.threshold());
         self.read_peers(now);
         self.trade_mail(now);
@@ -189,7 +190,9 @@ impl Driver {
         while let Some((peer, count)) = self.post.peers.take_packet_count() {
             self.worker.note_packets(peer, count);
         }
+        let flush_began = self.worker.is_shedding(now).then(|| self.post.node.now());
         self.clients.flush(now);
+        let refusing = flush_began.map_or(Duration::ZERO, |began| self.post.node.now() - began);
 
         if self.winding_down && self.clients.wind_down() {
             self.winding_down = false;
@@ -197,6 +200,7 @@ impl Driver {
         }
         let tally = &self.post.node.tallies[usize::from(self.post.index)];
         self.meter.publish_if_due(&self.worker, tally, now);
+        refusing
     }
 
     fn work(&mut self, now: Instant) {

@@ -1,135 +1,96 @@
-//! A limit on the work in flight to one destination.
+//! One coordinator's limit on its work in flight to one resource.
 //!
-//! The limit is a floor, plus as much work as the destination completed within the last *horizon*.
-//! By Little's law, that holds its delay near the horizon when it is saturated, whatever its
-//! capacity is. While its delay is below the horizon the limit is never reached, and if it has to
-//! grow it doubles with each round trip, as in TCP's slow start. When the destination stalls,
-//! completions stop and the limit falls to the floor.
+//! The resource sets the limit, by the [`Pressure`](tallyport_model::Pressure) that it reports: every
+//! coordinator's *share* is `pressure ^ -8`. That is 256 requests when the delay is half of its
+//! target, one request at the target, and one request for a sixtieth of the time at 1.7 times the
+//! target. So any capacity and any number of coordinators settle at nearly the same delay, all
+//! coordinators get the same share, and a longer queue can only ever lower the limit.
+//!
+//! A curve so steep would oscillate if it were followed at once. A window therefore moves towards
+//! its share by a bounded factor in each round trip, as in TCP, and grows only while it is used.
 
 use std::time::Duration;
 
 use tallyport_model::Instant;
 
-/// However slow a destination is when it is not loaded, the horizon is no longer than this.
-const LONGEST_HORIZON: Duration = Duration::from_millis(250);
+use crate::Tuning;
 
-/// A network that has become slower is believed after one or two of these.
-const LATENCY_PERIOD: Duration = Duration::from_secs(2);
-/// The quickest work is a read of one round trip, and a transaction's anchor waits for about four.
-const ROUND_TRIPS_PER_PERMIT: u32 = 4;
+const MIN_LIMIT: f32 = 1.0 / 64.0;
+/// A window grows to no more than this many times what is in flight, which bounds a sudden burst.
+const HEADROOM: f32 = 3.0;
+/// The average of the work in flight is taken over about this many requests.
+const USAGE_SAMPLES: f32 = 8.0;
 
 pub struct Window {
+    /// It counts requests, or bytes if the limit is fixed.
     in_flight: usize,
-    floor: usize,
-    /// The completions so far, each fading with the horizon as its time constant.
-    recent: f32,
-    faded_at: Instant,
-    /// Zero if the limit is fixed at the floor.
-    horizon: Duration,
-    /// Set if the horizon follows the destination's latency.
-    target_delay: Option<Duration>,
-    bare_latency: BareLatency,
-}
-
-/// How long the destination takes when nothing is queued: the least recent latency of work that had
-/// little else of ours in front of it. An average would rise with the very queue that it is to limit.
-#[derive(Default)]
-struct BareLatency {
-    /// The least in the current period and in the one before. A period without samples is skipped.
-    current: Option<Duration>,
-    previous: Option<Duration>,
-    period_began: Instant,
-}
-
-impl BareLatency {
-    /// Takes a sample, and returns the estimate.
-    fn update(&mut self, sample: Duration, now: Instant) -> Duration {
-        if now - self.period_began >= LATENCY_PERIOD {
-            (self.previous, self.period_began) = (self.current.take(), now);
-        }
-        let least = *self.current.insert(self.current.map_or(sample, |least| least.min(sample)));
-        self.previous.map_or(least, |previous| previous.min(least))
-    }
+    limit: f32,
+    initial: f32,
+    /// How much has lately been in flight as a request started.
+    usage: f32,
+    adjusted: Instant,
 }
 
 impl Window {
+    pub fn new(initial: usize, tuning: &Tuning) -> Window {
+        Window::fixed(initial.clamp(1, tuning.max_window))
+    }
+
     pub fn fixed(limit: usize) -> Window {
-        Window {
-            in_flight: 0,
-            floor: limit,
-            recent: 0.0,
-            faded_at: Instant(0),
-            horizon: Duration::ZERO,
-            target_delay: None,
-            bare_latency: BareLatency::default(),
-        }
+        let limit = limit as f32;
+        Window { in_flight: 0, limit, initial: limit, usage: 1.0, adjusted: Instant(0) }
     }
 
-    /// One that adds about `target_delay` of queueing to whatever the network and the disks take.
-    pub fn adaptive(floor: usize, target_delay: Duration) -> Window {
-        Window { horizon: target_delay, target_delay: Some(target_delay), ..Window::fixed(floor) }
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
     }
 
-    pub fn horizon(&self) -> Duration {
-        self.horizon
-    }
-
-    pub fn set_horizon(&mut self, horizon: Duration) {
-        self.horizon = horizon;
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.in_flight == 0
+    pub fn limit(&self) -> f32 {
+        self.limit
     }
 
     /// Work that is larger than the limit goes alone.
-    pub fn has_room(&mut self, weight: usize, now: Instant) -> bool {
-        let wanted = self.in_flight + weight;
-        if wanted <= self.floor || self.is_empty() {
-            return true;
-        }
-        self.fade(now);
-        wanted <= self.limit()
+    pub fn has_room(&self, cost: usize) -> bool {
+        self.in_flight == 0 || ((self.in_flight + cost - 1) as f32) < self.limit
     }
 
-    /// How much may be in flight, as of the last look at whether there was room.
-    pub fn limit(&self) -> usize {
-        self.floor + self.recent as usize
-    }
-
-    /// The share of the limit that is in use.
+    /// How many times over the limit is in use.
     pub fn load(&self) -> f32 {
-        self.in_flight as f32 / (self.floor as f32 + self.recent)
+        self.in_flight as f32 / self.limit
     }
 
-    /// Returns whether so little is in flight that this work's latency will be the bare one.
-    pub fn acquire(&mut self, weight: usize) -> bool {
-        self.in_flight += weight;
-        self.in_flight <= self.floor
+    pub fn acquire(&mut self, cost: usize) {
+        self.in_flight += cost;
+        self.usage += (self.in_flight as f32 - self.usage) / USAGE_SAMPLES;
     }
 
-    pub fn release(&mut self, weight: usize) {
-        self.in_flight -= weight;
+    pub fn release(&mut self, cost: usize) {
+        self.in_flight -= cost;
     }
 
-    pub fn note_completion(&mut self, bare_latency: Option<Duration>, now: Instant) {
-        if self.horizon.is_zero() {
-            return;
-        }
-        self.fade(now);
-        self.recent += 1.0;
-        if let (Some(sample), Some(target)) = (bare_latency, self.target_delay) {
-            let distance = ROUND_TRIPS_PER_PERMIT * self.bare_latency.update(sample, now);
-            self.horizon = (target + distance).min(LONGEST_HORIZON);
-        }
+    /// Moves towards the share for this pressure, by one request's part of a round trip's change.
+    pub fn adjust(&mut self, pressure: f32, tuning: &Tuning, now: Instant) {
+        // This is above one if the limit is above the share. Square roots round alike on every
+        // machine, which powers do not, and a seed must replay exactly.
+        let excess = pressure * self.limit.sqrt().sqrt().sqrt();
+        let limit = if excess > 1.0 {
+            self.limit / (1.0 + (excess.sqrt() - 1.0) / self.usage)
+        } else {
+            self.limit * (1.0 + (0.5 / excess - 0.5).min(1.0) / self.usage)
+        };
+        let needed = (HEADROOM * self.usage).max(self.initial);
+        // What is not needed fades, or a surge would begin with the windows of the last one.
+        let elapsed = now - std::mem::replace(&mut self.adjusted, now);
+        let kept = 1.0 - (elapsed.as_secs_f32() / tuning.resend.as_secs_f32()).min(1.0);
+        let ceiling = needed + (self.limit - needed).max(0.0) * kept;
+        self.limit = limit.min(ceiling).min(tuning.max_window as f32).max(MIN_LIMIT);
     }
 
-    fn fade(&mut self, now: Instant) {
-        if now > self.faded_at && self.recent > 0.0 {
-            let horizon = self.horizon.as_secs_f32();
-            self.recent *= horizon / (horizon + (now - self.faded_at).as_secs_f32());
-        }
-        self.faded_at = now;
+    /// If one request costs more than the limit, and it took `latency`, then this long with none in
+    /// flight brings the average down to the limit.
+    pub fn pause_after(&self, cost: usize, latency: Duration) -> Option<Duration> {
+        let excess = cost as f32 / self.limit - 1.0;
+        (excess > 0.0).then(|| latency.mul_f32(excess))
     }
 }
 
@@ -139,43 +100,52 @@ mod tests {
 
     use super::*;
 
-    const MILLISECOND: Duration = Duration::from_millis(1);
+    const TARGET_MS: f32 = 20.0;
 
-    /// Offers without limit to a server that is `distance` away and serves `capacity` requests a
-    /// millisecond. Returns the rate and the latency, in milliseconds, at the end of ten seconds.
-    fn saturate(capacity: usize, distance: u32) -> (usize, u128) {
-        let (mut window, mut now) = (Window::adaptive(16, 20 * MILLISECOND), Instant(0));
-        let (mut in_flight, mut served, mut latency) = (VecDeque::new(), 0, Duration::ZERO);
-        for millisecond in 0..10_000 {
-            now = now + MILLISECOND;
-            for _ in 0..capacity {
-                let has_arrived =
-                    |(sent, _): &mut (Instant, bool)| now - *sent >= distance * MILLISECOND;
-                let Some((sent, is_bare)) = in_flight.pop_front_if(has_arrived) else { break };
-                latency = now - sent;
-                served += usize::from(millisecond >= 9000);
-                window.note_completion(is_bare.then_some(latency), now);
-                window.release(1);
+    /// So many coordinators offer without limit to a server that is `distance` milliseconds away and
+    /// serves `capacity` requests a millisecond. Returns the share of that capacity that was used, and
+    /// the mean wait in milliseconds, in the last ten seconds of a minute.
+    fn saturate(coordinators: usize, capacity: usize, distance: u64) -> (f32, f32) {
+        let tuning = Tuning::default();
+        let mut windows: Vec<_> = (0..coordinators).map(|_| (Window::new(8, &tuning), 0)).collect();
+        let (mut queue, mut replies) = (VecDeque::<(usize, u64)>::new(), VecDeque::new());
+        let (mut served, mut waited) = (0, 0);
+        for now in 0..60_000_u64 {
+            for (sender, sent) in queue.drain(..capacity.min(queue.len())) {
+                replies.push_back((now + distance, sender, sent, now - sent));
+                if now >= 50_000 {
+                    (served, waited) = (served + 1, waited + now - sent);
+                }
             }
-            while window.has_room(1, now) {
-                in_flight.push_back((now, window.acquire(1)));
+            while let Some((_, sender, sent, wait)) = replies.pop_front_if(|it| it.0 <= now) {
+                let (window, paused_until): &mut (Window, u64) = &mut windows[sender];
+                window.adjust(wait as f32 / TARGET_MS, &tuning, Instant(now * 1_000_000));
+                let pause = window.pause_after(1, Duration::from_millis((now - sent).min(100)));
+                window.release(1);
+                *paused_until = now + pause.unwrap_or_default().as_millis() as u64;
+            }
+            for (sender, (window, paused_until)) in windows.iter_mut().enumerate() {
+                while *paused_until <= now && window.has_room(1) {
+                    window.acquire(1);
+                    queue.push_back((sender, now));
+                }
             }
         }
-        (served / 1000, latency.as_millis())
+        (served as f32 / (10_000 * capacity) as f32, waited as f32 / served as f32)
     }
 
     #[test]
-    fn a_saturated_destination_is_kept_busy_with_a_short_queue_whatever_its_capacity() {
-        for capacity in [2, 50, 1000] {
-            let (rate, latency) = saturate(capacity, 1);
-            assert_eq!(rate, capacity);
-            assert!((20..60).contains(&latency), "{latency} ms at {capacity}");
+    fn a_server_is_kept_busy_with_a_short_queue_whatever_its_capacity_and_its_number_of_clients() {
+        for (coordinators, capacity) in [(1, 1), (3, 50), (45, 50), (400, 2), (2000, 10)] {
+            let (used, wait) = saturate(coordinators, capacity, 2);
+            let is_good = used > 0.95 && wait < 2.0 * TARGET_MS;
+            assert!(is_good, "{coordinators} on {capacity}: {used} is used, and {wait} ms waited");
         }
     }
 
     #[test]
     fn distance_is_not_taken_for_overload() {
-        let (rate, latency) = saturate(100, 60);
-        assert!(rate == 100 && latency < 300, "{rate} at {latency} ms");
+        let (used, wait) = saturate(9, 20, 60);
+        assert!(used > 0.75 && wait < 2.0 * TARGET_MS, "{used} is used, and {wait} ms waited");
     }
 }

@@ -26,7 +26,7 @@ impl Call {
     /// The call has done all that it can, and this is what it now waits for.
     pub(super) fn note_stage(&mut self, now: Instant) {
         let stage = match &self.task {
-            _ if self.queued.is_some() => Stage::Admission,
+            _ if self.admission.is_queued() => Stage::Admission,
             _ if self.awaits_leader.is_some() => Stage::Leader,
             _ if self.locked_on.is_some() => Stage::Lock,
             Task::Write(write) => write.stage(),

@@ -347,6 +347,11 @@ impl Lock {
         self.waiters.len() + self.readers.len()
     }
 
+    /// How many of the waiters would go on to hold it alone.
+    pub fn exclusive_waiters(&self) -> usize {
+        self.exclusive_waiters
+    }
+
     pub fn has_room(&self, waiter: LockWaiter, request: &LockRequest, tuning: &Tuning) -> bool {
         let is_exclusive = waiter.holds && request.mode == Mode::Exclusive;
         self.waiters.len() < tuning.max_queue

@@ -7,7 +7,7 @@
 //! left to finish. That matters when one write waits for thousands of adds.
 
 use tallyport_model::{
-    Clock, Instant, Slot, Threshold, probe,
+    Clock, Instant, Pressure, Slot, Threshold, probe,
     protocol::{Attempt, Contention, Refusal, ToCoordinator},
     work::Work,
 };
@@ -23,6 +23,9 @@ use crate::{
 const CONTENDED_QUEUE: Threshold = Threshold::new(4, 1);
 /// A job with no more locks than this is tried again whenever it wakes, since a guard may now fail.
 const FEW_LOCKS: Threshold = Threshold::new(16, 1);
+/// Exclusive holders go one at a time, so this many waiters keep a lock as busy as it can be.
+const EXCLUSIVE_QUEUE_TARGET: Threshold = Threshold::new(8, 2);
+const DELEGATION_DELAY_FACTOR: u32 = 4;
 
 /// Why a job must wait, in terms of the places of its lock requests.
 pub(super) struct Conflict {
@@ -108,6 +111,7 @@ impl Leader {
         self.report_heat(&job, true);
         if !job.is_queued {
             if let Some(refusal) = self.reason_not_to_wait(&job) {
+                self.outbox.ready.extend(self.wait_notice(&job, Some(conflict.first), now));
                 return self.refuse(job, refusal, clock);
             }
             self.locks.enqueue(waiter, &job.requests, now);
@@ -169,24 +173,34 @@ impl Leader {
     }
 
     /// The job has waited long enough for it to be worth telling its coordinator.
-    pub(crate) fn send_wait_notice(&mut self, attempt: Attempt) {
-        let Some(job) = self.jobs.get(&attempt) else { return };
-        if !matches!(job.task, Task::Expire) {
-            let request = job.sleeps_on.map(|place| &job.requests[place]);
-            let contended = request.and_then(|it| self.contention(&it.lock, it.mode));
-            let message = ToCoordinator::Waiting { call: attempt, contended };
-            self.outbox.send(Effect::Reply { to: job.from, message });
-        }
+    pub(crate) fn send_wait_notice(&mut self, attempt: Attempt, now: Instant) {
+        let notice =
+            self.jobs.get(&attempt).and_then(|job| self.wait_notice(job, job.sleeps_on, now));
+        self.outbox.ready.extend(notice);
     }
 
-    /// What to tell one that waits for a lock in this mode, if its queue is long enough to speak of.
-    pub(crate) fn contention(&self, id: &LockId, mode: Mode) -> Option<Contention> {
+    /// Tells a job's coordinator that it has met another transaction, at this one of its requests.
+    fn wait_notice(&self, job: &Job, place: Option<usize>, now: Instant) -> Option<Effect> {
+        let request = place.map(|place| &job.requests[place]);
+        let contended = request.and_then(|it| self.contention(&it.lock, now));
+        let message = ToCoordinator::Waiting { call: job.attempt, contended };
+        (!matches!(job.task, Task::Expire)).then_some(Effect::Reply { to: job.from, message })
+    }
+
+    /// What to tell one that waits for a lock, if its queue is long enough to speak of.
+    pub(crate) fn contention(&self, id: &LockId, now: Instant) -> Option<Contention> {
         let lock =
             self.locks.get(id).filter(|lock| lock.queue_length() >= CONTENDED_QUEUE.get())?;
+        let oldest = lock.oldest_waiter().and_then(|owner| self.jobs.get(&owner.attempt));
+        let delay = oldest.map(|job| now - job.arrived).unwrap_or_default();
+        let by_turns = Pressure::of_count(lock.exclusive_waiters(), EXCLUSIVE_QUEUE_TARGET.get());
+        // A delegated counter serves one anchor at a time, however many wait. So its delay hardly
+        // depends on its load, and a shorter queue would only make each group smaller.
+        let factor = if lock.delegation().is_some() { DELEGATION_DELAY_FACTOR } else { 1 };
         Some(Contention {
             key: self.cache[id.key].name.clone(),
             waiting: lock.queue_length() as u32,
-            is_served_in_groups: mode == Mode::Delegated || lock.delegation().is_some(),
+            pressure: Pressure::of(delay, self.tuning.lock_delay_target * factor).max(by_turns),
         })
     }
 

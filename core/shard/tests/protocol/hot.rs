@@ -11,7 +11,7 @@ fn heat_up(rig: &mut Rig) {
 
 #[test]
 fn a_line_for_two_hot_keys_holds_nothing_and_is_served_in_order() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::tuned(|it| it.coordinator.max_window = 2);
     heat_up(&mut rig);
     rig.delay(Decide);
     let line: Vec<_> = (0..50).map(|n| rig.send(&format!("SET b {n}, SET c {n}"))).collect();
@@ -30,7 +30,7 @@ fn a_line_for_two_hot_keys_holds_nothing_and_is_served_in_order() {
 #[test]
 fn a_queue_for_two_hot_keys_that_stands_is_shed_and_other_keys_do_not_notice() {
     const BOTH: &str = "SET b 1, SET c 1, ADD c3 1";
-    let mut rig = Rig::new();
+    let mut rig = Rig::tuned(|it| it.coordinator.max_window = 2);
     heat_up(&mut rig);
     rig.delay(Decide);
     let mut tickets = Vec::new();
@@ -58,7 +58,7 @@ fn a_queue_for_two_hot_keys_that_stands_is_shed_and_other_keys_do_not_notice() {
 #[test]
 fn the_losers_of_a_race_do_not_wait_their_turn_for_its_other_hot_keys() {
     const CLAIM: &str = "IF d EQ free, SET d taken, SET b 1, SET c 1";
-    let mut rig = Rig::new();
+    let mut rig = Rig::tuned(|it| it.coordinator.max_window = 2);
     heat_up(&mut rig);
     (0..800).for_each(|_| assert_eq!(rig.run("SET d free"), "ok"));
     rig.delay(Decide);
@@ -67,9 +67,9 @@ fn the_losers_of_a_race_do_not_wait_their_turn_for_its_other_hot_keys() {
     rig.delay(Decide);
     rig.deliver(&winner);
     rig.pass(5);
-    // Two more had been let through to the shards, and are held up by a Decide on its way.
+    // One more had been let through to the shards, and is held up by a Decide on its way.
     let count = |answer| racers.iter().filter(|&&it| rig.answer(it) == answer).count();
-    assert_eq!([count("ok"), count("aborted: Guard"), count(WAITING)], [1, 197, 2]);
+    assert_eq!([count("ok"), count("aborted: Guard"), count(WAITING)], [1, 198, 1]);
 }
 
 #[test]

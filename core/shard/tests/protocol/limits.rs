@@ -17,7 +17,7 @@ fn a_full_coordinator_refuses_at_once() {
 fn only_so_many_requests_wait_for_a_lost_shard_and_they_crowd_out_no_others() {
     let mut rig = Rig::tuned(|tuning| {
         let it = &mut tuning.coordinator;
-        (it.window_floor, it.max_requests, it.short_queue) = (1, 2, 1);
+        (it.max_window, it.max_requests) = (1, 2);
     });
     rig.shard('b').cut_off();
     rig.pass(1000);
@@ -102,7 +102,7 @@ fn small_deletes_with_ids_cannot_starve_one_that_frees_space() {
 #[test]
 fn a_new_leader_pushes_what_it_inherits_a_few_at_a_time() {
     let mut rig =
-        Rig::tuned(|it| (it.shard.cleanup_budget, it.coordinator.window_floor) = (10, 1000));
+        Rig::tuned(|it| (it.shard.cleanup_budget, it.coordinator.initial_window) = (10, 1000));
     (0..100).for_each(|_| drop(rig.prepare(TRANSFER)));
     rig.kill_coordinator();
     rig.fail_over('b');

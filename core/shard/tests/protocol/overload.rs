@@ -2,20 +2,16 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Instant, Timestamp, request::Request};
+use tallyport_model::{Instant, Pressure, Timestamp, request::Request};
 
 use crate::{
     rig::{Kind::*, Rig, TRANSFER, WAITING},
     script,
 };
 
-/// Shards here take no time, so a window that followed their rate would never be full.
+/// Workers here are under no pressure unless they are told to be, so a window would keep growing.
 fn with_fixed_window(requests: usize) -> Rig {
-    Rig::tuned(|it| {
-        it.coordinator.window_floor = requests;
-        it.coordinator.target_delay = Duration::ZERO;
-        it.coordinator.short_queue = 8;
-    })
+    Rig::tuned(|it| it.coordinator.max_window = requests)
 }
 
 /// Lets the commits that are under way be answered after 10 ms, and holds back the next ones.
@@ -94,22 +90,60 @@ fn transactions_that_a_stalled_participant_holds_up_soon_leave_their_anchors_win
     rig.shard('b').stalls.log = true;
     (0..100).for_each(|_| _ = rig.send(TRANSFER));
     let other = rig.send("SET a2 1");
-    rig.pass(30);
-    assert_eq!((&*rig.answer(other), rig.sent(Prepare)), ("ok", 3));
+    rig.pass(230);
+    assert_eq!((&*rig.answer(other), rig.sent(Prepare)), ("ok", 4));
 }
 
 #[test]
 fn a_flood_for_one_key_does_not_delay_the_other_keys_of_its_shard() {
-    let mut rig = with_fixed_window(2);
+    let mut rig = Rig::tuned(|it| it.coordinator.initial_window = 16);
+    rig.pressure = Pressure(60);
     rig.delay(Decided);
-    (0..100).for_each(|_| _ = rig.send("ADD b 1"));
+    (0..100).for_each(|_| _ = rig.send("SET b 1"));
     for round in 0..100 {
-        (0..20).for_each(|_| _ = rig.send("ADD b 1"));
+        (0..20).for_each(|_| _ = rig.send("SET b 1"));
         let bystander = rig.send(&format!("SET b{round} 1"));
         (0..2).for_each(|_| serve_one_round(&mut rig));
-        // The flood's first requests were queued before their key was known to be popular.
+        // The flood's first requests were queued before their key was known to be hot.
         assert!(round < 15 || rig.answer(bystander) == "ok", "in round {round}");
     }
+}
+
+#[test]
+fn a_worker_under_pressure_is_sent_less_than_one_request_at_a_time_until_that_ends() {
+    let mut rig = Rig::tuned(|it| it.coordinator.initial_window = 16);
+    let mut served_in_a_second = |pressure| {
+        rig.pressure = Pressure(pressure);
+        rig.delay(Decided);
+        let before = rig.sent(Decide);
+        for round in 0..100 {
+            (0..5).for_each(|n| _ = rig.send(&format!("SET b{pressure}x{round}x{n} 1")));
+            let decided = rig.intercept(Decided);
+            rig.delay(Decided);
+            rig.pass(10);
+            rig.deliver(&decided);
+        }
+        let served = rig.sent(Decide) - before;
+        rig.allow(Decided);
+        served
+    };
+    served_in_a_second(131);
+    let served = served_in_a_second(130);
+    assert!((5..=20).contains(&served), "{served}");
+    assert!(served_in_a_second(0) >= 400);
+}
+
+#[test]
+fn a_long_queue_that_does_not_grow_is_not_overload() {
+    let mut rig = with_fixed_window(2);
+    rig.delay(Decided);
+    let mut tickets: Vec<_> = (0..140).map(|_| rig.send(TRANSFER)).collect();
+    for _ in 0..300 {
+        tickets.extend([(); 2].map(|()| rig.send(TRANSFER)));
+        serve_one_round(&mut rig);
+    }
+    rig.allow(Decided);
+    assert!(tickets.iter().all(|&ticket| rig.answer(ticket) == "ok"));
 }
 
 #[test]
@@ -212,15 +246,10 @@ fn a_write_that_is_still_loading_at_its_deadline_has_no_effect() {
 
 #[test]
 fn a_write_that_spent_its_time_in_a_queue_does_not_blame_a_healthy_shard() {
-    let mut rig = Rig::tuned(|it| {
-        it.coordinator.window_floor = 1;
-        it.coordinator.target_delay = Duration::ZERO;
-        it.coordinator.queue_timeout = Duration::from_millis(2200);
-    });
+    let mut rig = with_fixed_window(1);
     rig.delay(Decided);
     let (_, queued) = (rig.send("SET a 1"), rig.send("SET a 2, SET b 2"));
-    rig.pass(2050);
+    rig.pass(1990);
     assert_eq!((rig.sent(Prepare), rig.answer(queued).as_str()), (0, WAITING));
-    rig.allow(Decided);
     assert_eq!(rig.wait(queued), "Overloaded");
 }

@@ -277,7 +277,9 @@ fn a_second_round_undoes_later_adds_in_whatever_order_they_resolved() {
 #[test]
 fn five_thousand_readers_of_a_dead_coordinators_keys_cost_one_lookup_a_shard() {
     // All of them are let through to the shards at once.
-    let rig = Rig::tuned(|tuning| tuning.coordinator.window_floor = 50_000);
+    let rig = Rig::tuned(|it| {
+        (it.coordinator.initial_window, it.coordinator.max_window) = (50_000, 50_000)
+    });
     assert_eq!(lookups_for_five_thousand_readers(rig), 8);
 }
 

@@ -12,7 +12,7 @@ use std::{
 
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
-    Address, Clock, GroupId, Instant, Message, NodeId, Place, ReplicaId, Timestamp,
+    Address, Clock, GroupId, Instant, Message, NodeId, Place, Pressure, ReplicaId, Timestamp,
     order::{Order, Pin},
     protocol::{ToCoordinator, ToShard, Voucher},
     request::{Answer, Outcome, Request, Ticket},
@@ -120,6 +120,8 @@ pub struct Rig {
     last_snapshot: Timestamp,
     /// Whether every read comes with a follower's word for its leader.
     pub vouches: bool,
+    /// What every shard's worker reports.
+    pub pressure: Pressure,
 }
 
 impl Rig {
@@ -129,6 +131,8 @@ impl Rig {
 
     pub fn tuned(tune: impl FnOnce(&mut Tuning)) -> Rig {
         let (now, mut tuning) = (Instant(0), Tuning::default());
+        // Most stories start all of their requests at one instant, before a window could grow.
+        tuning.coordinator.initial_window = 256;
         tune(&mut tuning);
         let elect = |_| Shard::elect(BTreeMap::new(), &tuning.shard, Clock::new(now, Timestamp(0)));
         let shards = (0..SHARDS).map(elect).collect();
@@ -146,6 +150,7 @@ impl Rig {
             answers,
             last_snapshot,
             vouches: false,
+            pressure: Pressure(0),
         };
         rig.use_coordinator_ahead_by(0);
         for line in ["SET a 10", "SET b 10", "SET c 10"] {
@@ -163,7 +168,12 @@ impl Rig {
         let mut clock = Clock::new(self.now, Timestamp(self.now.0 + (1 + hours) * HOUR));
         coordinator.set_routes(Arc::new(OneNode));
         for shard in (0..SHARDS).map(GroupId) {
-            coordinator.receive(address(Place::Group(shard)), ToCoordinator::Leading, &mut clock);
+            coordinator.receive(
+                address(Place::Group(shard)),
+                ToCoordinator::Leading,
+                Pressure(0),
+                &mut clock,
+            );
         }
         self.coordinators.push(Some((coordinator, clock)));
     }
@@ -360,7 +370,7 @@ impl Rig {
                     }
                     (Place::Coordinator(number), Message::Coordinator(message)) => {
                         if let Some((it, clock)) = &mut self.coordinators[usize::from(number)] {
-                            it.receive(address(from), message, clock);
+                            it.receive(address(from), message, self.pressure, clock);
                         }
                     }
                     _ => unreachable!("nothing else is sent"),

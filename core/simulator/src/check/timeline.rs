@@ -33,15 +33,22 @@ impl Version {
 }
 
 #[derive(Debug, Default)]
-pub struct Timeline(Vec<Version>);
+pub struct Timeline {
+    versions: Vec<Version>,
+    /// The places of the versions that were known before all later ones. It spares a search through
+    /// all of a hot key's versions for each request.
+    known_first: Vec<usize>,
+}
 
 impl Timeline {
     pub fn push(&mut self, version: Version) {
-        self.0.push(version);
+        while self.known_first.pop_if(|it| self.versions[*it].known >= version.known).is_some() {}
+        self.known_first.push(self.versions.len());
+        self.versions.push(version);
     }
 
     pub fn latest(&self) -> &Value {
-        self.after(self.0.len())
+        self.after(self.versions.len())
     }
 
     pub fn value_at(&self, at: Timestamp) -> &Value {
@@ -49,12 +56,15 @@ impl Timeline {
     }
 
     pub fn later_than(&self, at: Timestamp) -> &[Version] {
-        &self.0[self.count_at(at)..]
+        &self.versions[self.count_at(at)..]
     }
 
     /// A version above `at` that a request for `field`, sent at `sent`, should have come after.
     pub fn missed(&self, field: Option<&Blob>, at: Timestamp, sent: Time) -> Option<&Version> {
-        self.later_than(at).iter().find(|version| version.known < sent && version.touches(field))
+        let known = self.known_first.partition_point(|&place| self.versions[place].known < sent);
+        let last = *self.known_first[..known].last()?;
+        let later = self.versions.get(self.count_at(at)..=last)?;
+        later.iter().find(|version| version.known < sent && version.touches(field))
     }
 
     /// The values that a step on `field` may have met between `sent` and `heard`.
@@ -65,8 +75,8 @@ impl Timeline {
         heard: Time,
     ) -> impl Iterator<Item = &Value> {
         let before = |version: &Version| version.known < sent && version.touches(field);
-        let mut first = self.0.iter().rposition(before).map_or(0, |index| index + 1);
-        for (index, version) in self.0[..first].iter().enumerate().rev() {
+        let mut first = self.versions.iter().rposition(before).map_or(0, |index| index + 1);
+        for (index, version) in self.versions[..first].iter().enumerate().rev() {
             if version.excludes(field) {
                 break;
             }
@@ -74,15 +84,16 @@ impl Timeline {
                 first = index;
             }
         }
-        let last = self.0.iter().rposition(|version| version.sent <= heard).map_or(0, |i| i + 1);
+        let last =
+            self.versions.iter().rposition(|version| version.sent <= heard).map_or(0, |i| i + 1);
         (first..=last).map(|count| self.after(count))
     }
 
     fn count_at(&self, at: Timestamp) -> usize {
-        self.0.partition_point(|version| version.at <= at)
+        self.versions.partition_point(|version| version.at <= at)
     }
 
     fn after(&self, count: usize) -> &Value {
-        self.0[..count].last().map_or(&Value::Missing, |version| &version.value)
+        self.versions[..count].last().map_or(&Value::Missing, |version| &version.value)
     }
 }

@@ -1,0 +1,339 @@
+//! A call's one path through [admission control](crate::admission): starting, waiting, being
+//! refused, and giving its permits back.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tallyport_model::{
+    Clock, GroupId, Instant, Pressure, Slot,
+    consistency::Consistency,
+    event::Event,
+    probe,
+    protocol::{Attempt, Contention},
+    request::{Answer, Outcome},
+    verify,
+    work::Work,
+};
+
+use super::{Call, Coordinator};
+use crate::{
+    Effect,
+    admission::{Admission, LimiterId, Limiters, Permit, QueuedRequest, Resource},
+    progress::Progress,
+    routes::Routes,
+    world::World,
+};
+
+/// What a call holds of admission control, or waits for.
+#[derive(Default)]
+pub(super) struct CallAdmission {
+    permits: SmallVec<[Permit; 4]>,
+    granted: Instant,
+    queued: Option<(LimiterId, QueuedRequest)>,
+    queues_passed: u8,
+    /// The room that it needs for large messages, in place of its shards' and its keys' permits.
+    large: Option<(Resource, usize)>,
+    /// The highest pressure of any worker that has answered it.
+    pub workers: Pressure,
+    /// The key whose lock last reported its own pressure to it.
+    contended: Option<LimiterId>,
+}
+
+impl CallAdmission {
+    pub fn is_queued(&self) -> bool {
+        self.queued.is_some()
+    }
+
+    pub fn has_large_permit(&self) -> bool {
+        self.large.is_some() && !self.permits.is_empty()
+    }
+}
+
+/// What the log has been told of the requests that were answered `OVERLOADED`.
+#[derive(Default)]
+pub(super) struct SheddingLog {
+    /// The count of those answers at the last sweep.
+    counted: u64,
+    /// When the current episode began, when it last grew, and the count before it.
+    episode: Option<(Instant, Instant, u64)>,
+}
+
+impl Coordinator {
+    /// While its node is slow, a coordinator takes next to no locks for which many others wait.
+    pub fn set_slow(&mut self, is_slow: bool) {
+        self.admission.is_slow = is_slow;
+    }
+
+    /// Whether [`Coordinator::refuses`] is worth asking.
+    pub fn is_shedding(&self, now: Instant) -> bool {
+        self.admission.is_overloaded(now)
+    }
+
+    /// Whether a request for these keys is to be answered `OVERLOADED` by the caller, without being
+    /// submitted. It is judged and counted as if it had been. This is for callers that do not wait
+    /// for one reply before they send the next request. Making the others wait is what slows them down.
+    pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
+        let count = self.world.routes.shards();
+        let shards = keys.iter().map(|key| Slot::of(key).shard(count));
+        let limiters = self.admission.limiters_for(shards, keys.iter().copied(), is_read);
+        let is_refused = self.admission.bottleneck(&limiters, 1, 0).is_some_and(|id| {
+            self.admission.refuses_unheard(id, &self.world.tuning, now)
+                && self.refusal(id, now) == Answer::Overloaded
+        });
+        self.world.counters.overloaded += u64::from(is_refused);
+        is_refused
+    }
+
+    /// Starts a call, queues it or refuses it. Returns its progress, unless it is to be polled.
+    pub(super) fn admit(&mut self, place: usize, clock: &mut Clock) -> Option<Progress> {
+        let now = clock.now();
+        let Call { admission: call, task, submitted: arrived, serial, .. } = &mut self.calls[place];
+        let (limiters, cost): (Limiters, _) = match call.large {
+            Some((resource, bytes)) => (self.admission.find(resource).into_iter().collect(), bytes),
+            None => (task.limiters(&self.admission), 1),
+        };
+        let tuning = &self.world.tuning;
+        match self.admission.bottleneck(&limiters, cost, call.queues_passed) {
+            None => {
+                call.granted = now;
+                call.permits.extend(limiters.iter().map(|&id| self.admission.acquire(id, cost)));
+                None
+            }
+            Some(id) if self.admission.has_room_in_queue(id, tuning) => {
+                probe::reached("a request queues for admission");
+                let request =
+                    QueuedRequest { arrived: *arrived, serial: *serial, call: place, cost };
+                self.admission.enqueue(id, request);
+                call.queued = Some((id, request));
+                if let Resource::Key { .. } = self.admission.resource(id) {
+                    self.add_contender(place, clock);
+                }
+                None
+            }
+            Some(id) => Some(self.shed(place, id, now)),
+        }
+    }
+
+    /// As [`Coordinator::admit`], for a call that has found that its messages are large.
+    pub(super) fn admit_large(
+        &mut self,
+        place: usize,
+        room: (Resource, usize),
+        clock: &mut Clock,
+    ) -> Option<Progress> {
+        self.release_permits(place, |_, _| true);
+        let call = &mut self.calls[place].admission;
+        (call.large, call.queues_passed) = (Some(room), 0);
+        self.admit(place, clock)
+    }
+
+    /// Refuses a call for which this limiter has no room.
+    fn shed(&mut self, place: usize, id: LimiterId, now: Instant) -> Progress {
+        probe::reached("a request is shed");
+        let error = self.refusal(id, now);
+        self.calls[place].task.shed(error, &self.world)
+    }
+
+    /// The answer to a request for which this limiter has no room.
+    fn refusal(&self, id: LimiterId, now: Instant) -> Answer {
+        let is_down = |shard| outage(&self.world.routes, shard, self.world.tuning.quiet, now);
+        match self.admission.resource(id) {
+            Resource::Shard(shard) if is_down(shard).is_some() => Answer::Unavailable,
+            _ => Answer::Overloaded,
+        }
+    }
+
+    /// Starts the queued calls for which there is now room.
+    pub(super) fn start_admitted(&mut self, clock: &mut Clock) {
+        while let Some(place) = self.admission.next_admitted(clock.now()) {
+            self.leave_queue(place);
+            let passed = &mut self.calls[place].admission.queues_passed;
+            *passed = passed.saturating_add(1);
+            let progress = self.admit(place, clock);
+            self.proceed(place, progress, clock);
+        }
+        self.check_for_winners(clock);
+    }
+
+    fn leave_queue(&mut self, place: usize) {
+        if let Some((id, request)) = self.calls[place].admission.queued.take() {
+            self.admission.withdraw(id, request);
+            if let Resource::Key { .. } = self.admission.resource(id) {
+                self.remove_contender(place);
+            }
+        }
+    }
+
+    /// A call that is not going on with its attempt needs no place in a queue, and no large room.
+    pub(super) fn suspend_admission(&mut self, place: usize, now: Instant) {
+        self.leave_queue(place);
+        let call = &mut self.calls[place].admission;
+        if call.large.take().is_some()
+            && let Some(permit) = call.permits.pop()
+        {
+            self.admission.complete(permit, now - call.granted, &self.world.tuning, now);
+        }
+    }
+
+    /// A shard has done its part of a call, on a worker that is under this pressure.
+    pub(super) fn note_reply(
+        &mut self,
+        name: Attempt,
+        shard: GroupId,
+        pressure: Pressure,
+        now: Instant,
+    ) -> Option<usize> {
+        let (&place, tuning) = (self.current.get(&name)?, &self.world.tuning);
+        let Call { admission: call, locked_on, task, .. } = &mut self.calls[place];
+        locked_on.take_if(|it| *it == shard);
+        call.workers = call.workers.max(pressure);
+        let id = Admission::shard(shard);
+        // Nobody can measure a queue in the network, so a reply that is nearly overdue counts too.
+        let at = call.permits.iter().position(|permit| permit.limiter == id);
+        let latency = at.and(task.sent_to(shard)).map_or(Duration::ZERO, |sent| now - sent);
+        self.admission.adjust(id, Pressure::of(latency, tuning.resend), pressure, tuning, now);
+        if latency >= tuning.quiet && pressure.ratio() < 0.5 {
+            self.admission.note_fault(false, tuning, now);
+        }
+        if let Some(at) = at {
+            self.admission.complete(call.permits.swap_remove(at), latency, tuning, now);
+        }
+        Some(place)
+    }
+
+    /// A call is waiting for another transaction, which is no fault of its shards. From now on it
+    /// counts against the key that it is waiting for instead, so that other keys are not affected.
+    pub(super) fn note_waiting(
+        &mut self,
+        place: usize,
+        contention: Option<&Contention>,
+        now: Instant,
+    ) {
+        self.release_permits(place, |_, resource| matches!(resource, Resource::Shard(_)));
+        let (Call { admission: call, task, .. }, tuning) =
+            (&mut self.calls[place], &self.world.tuning);
+        let Some(Contention { key, waiting, pressure }) = contention else { return };
+        let Some(id) = self.admission.note_key(key, task.is_read(), tuning, now) else { return };
+        let crowd = self.admission.take_news_of_crowd(id, *waiting);
+        self.world.effects.extend(crowd.map(|it| Effect::Event(Event::hot_key(key, it))));
+        if call.queued.is_none() && call.large.is_none() {
+            if call.permits.iter().all(|permit| permit.limiter != id) {
+                call.permits.push(self.admission.acquire(id, 1));
+            }
+            call.contended = Some(id);
+            self.admission.adjust(id, *pressure, call.workers, tuning, now);
+        }
+    }
+
+    /// A call that one shard is holding up must not use up the windows of its other shards and keys.
+    pub(super) fn release_idle_permits(&mut self, place: usize, now: Instant) {
+        let call = &self.calls[place].admission;
+        let World { routes, tuning, .. } = &self.world;
+        let is_down = |permit: &Permit| match self.admission.resource(permit.limiter) {
+            Resource::Shard(shard) => outage(routes, shard, tuning.quiet, now).is_some(),
+            _ => false,
+        };
+        let is_stalled = call.permits.iter().any(is_down);
+        match (is_stalled, now - call.granted >= tuning.quiet) {
+            (false, false) => return,
+            (true, true) => self.admission.note_fault(true, tuning, now),
+            _ => {}
+        }
+        self.release_permits(place, |call, resource| match resource {
+            Resource::Shard(shard) => {
+                call.awaits_leader != Some(shard) && call.task.sent_to(shard).is_none()
+            }
+            Resource::Key { .. } => is_stalled,
+            Resource::LargeReads | Resource::LargeWrites => false,
+        });
+    }
+
+    fn release_permits(&mut self, place: usize, is_chosen: impl Fn(&Call, Resource) -> bool) {
+        let call = &mut self.calls[place];
+        for at in (0..call.admission.permits.len()).rev() {
+            if is_chosen(call, self.admission.resource(call.admission.permits[at].limiter)) {
+                self.admission.release(call.admission.permits.swap_remove(at));
+            }
+        }
+    }
+
+    /// Gives back what a call still holds at its end. Its keys were in use until then.
+    pub(super) fn end_admission(&mut self, call: CallAdmission, answer: &Answer, now: Instant) {
+        let tuning = &self.world.tuning;
+        for permit in call.permits {
+            if !matches!(self.admission.resource(permit.limiter), Resource::Key { .. }) {
+                self.admission.release(permit);
+                continue;
+            }
+            // One that failed may never have reached the key's lock.
+            let has_run = matches!(
+                answer,
+                Answer::Snapshot { .. } | Answer::Final(Outcome::Committed { .. })
+            );
+            if has_run && call.contended != Some(permit.limiter) {
+                self.admission.adjust(permit.limiter, Pressure(0), call.workers, tuning, now);
+            }
+            self.admission.complete(permit, now - call.granted, tuning, now);
+        }
+    }
+
+    /// Refuses the calls that have queued until their deadlines, and tells the log of all refusals.
+    pub(super) fn sweep_queues(&mut self, clock: &mut Clock) {
+        let (now, world) = (clock.now(), &self.world);
+        let outage = |shard| outage(&world.routes, shard, world.tuning.quiet, now);
+        for (id, place) in self.admission.sweep(&world.tuning, now, outage) {
+            let progress = self.shed(place, id, now);
+            self.proceed(place, Some(progress), clock);
+        }
+        self.log_shedding(now);
+    }
+
+    /// This goes by the count of answers, so the log misses none, whatever their cause was.
+    fn log_shedding(&mut self, now: Instant) {
+        let (log, count) = (&mut self.shedding, self.world.counters.overloaded);
+        let before = std::mem::replace(&mut log.counted, count);
+        let event = match &mut log.episode {
+            None if count > before => {
+                log.episode = Some((now, now, before));
+                let delay = self.admission.oldest().map_or(Duration::ZERO, |it| now - it);
+                Event::SheddingBegan { queued: self.admission.queued(), delay }
+            }
+            Some((_, last, _)) if count > before => return *last = now,
+            &mut Some((began, last, first)) if now - last >= self.world.tuning.deadline / 2 => {
+                log.episode = None;
+                Event::SheddingEnded { refused: count - first, lasted: last - began }
+            }
+            _ => return,
+        };
+        self.world.effects.push(Effect::Event(event));
+    }
+
+    /// Whether admission control needs no sweep.
+    pub(super) fn is_admission_idle(&self) -> bool {
+        self.admission.is_idle()
+            && self.shedding.episode.is_none()
+            && self.shedding.counted == self.world.counters.overloaded
+    }
+
+    /// Checks that the calls, the limiters and the totals agree. It is too slow for a server.
+    pub fn verify(&self) -> Consistency {
+        let calls = || self.calls.iter().map(|(_, call)| call);
+        Work::EntryVisited.count_many(self.calls.len());
+        let (mut bulk, mut joined) = (0, 0);
+        for call in calls() {
+            let CallAdmission { queued, permits, .. } = &call.admission;
+            verify!(queued.is_none() || permits.is_empty(), "a queued call holds permits");
+            verify!(queued.is_some() || call.is_to_poll, "nothing will end a call at its deadline");
+            (bulk, joined) = (bulk + call.bulk, joined + call.copies.len());
+        }
+        verify!((bulk, joined) == (self.bulk, self.joined), "the calls' totals are wrong");
+        let permits = calls().flat_map(|call| &call.admission.permits);
+        self.admission.verify(permits, calls().filter_map(|call| call.admission.queued))
+    }
+}
+
+/// For how long a shard has been pinged in vain, if it has no leader or one that has gone quiet.
+fn outage(routes: &Routes, shard: GroupId, quiet: Duration, now: Instant) -> Option<Duration> {
+    let silence = routes.silence(shard, now);
+    (routes.leader(shard).is_none() || silence >= quiet).then_some(silence)
+}
