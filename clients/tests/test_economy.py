@@ -1,0 +1,102 @@
+"""The recipes of docs/economy.md, as the guide shows them and in races."""
+
+import pytest
+
+from rig import Cluster
+from terminal import DOCS, Terminal
+
+PLAYERS = [f"p{number}" for number in range(12)]
+
+
+@pytest.fixture(scope="module")
+def economy(tmp_path_factory):
+    """A cluster, and a terminal in which the whole guide has been followed, so that its recipes are defined."""
+    with Cluster() as cluster, Terminal(tmp_path_factory.mktemp("economy")) as terminal:
+        terminal.follow((DOCS / "economy.md").read_text().replace("6379", str(cluster.ports[0])))
+        # From here on, each request goes to any node and is resent until its reply is final.
+        terminal.run(f"""db() {{
+            while reply=$(redis-cli -p $(({cluster.ports[0]} + RANDOM % 3)) "$@")
+                [[ $reply =~ ^.error..(UNAVAILABLE|OVERLOADED|UNKNOWN) ]]; do :; done
+            echo "$reply"
+        }}""")
+        for player in PLAYERS:
+            terminal.run(f"reward {{{player}}}welcome {player} 1000")
+        yield cluster.redis, terminal
+
+
+def race(terminal, commands):
+    """Runs the commands at once, and returns how many committed."""
+    return terminal.run(" & ".join(commands) + " & wait").count('"committed"')
+
+
+def owners(redis, item):
+    """Every inventory, listing and auction that holds the item."""
+    inventories = [key for key in redis.keys("inv:*") if redis.hexists(key, item)]
+    return inventories + [key for key in redis.keys("listing:*") + redis.keys("auction:*") if redis.hget(key, "item") == item]
+
+
+def assert_no_coin_was_made_or_lost(redis):
+    balances = redis.mget("mint", "treasury", *redis.keys("wallet:*"))
+    bids = [redis.hget(key, "bid") for key in redis.keys("auction:*")]
+    assert sum(map(int, balances + bids)) == 0
+    assert all(int(balance) >= 0 for balance in balances[1:])
+
+
+def test_a_wallet_is_not_overdrawn(economy):
+    redis, terminal = economy
+    terminal.run("reward thrifty-welcome thrifty 100")
+    assert race(terminal, [f"pay gift-{player} thrifty {player} 30" for player in PLAYERS]) == 3
+    assert_no_coin_was_made_or_lost(redis)
+
+
+def test_an_item_that_is_traded_listed_and_auctioned_at_once_goes_one_way(economy):
+    redis, terminal = economy
+    terminal.run("loot bob axe-1 +1")
+    trades = [f"trade axe-{player} {player} bob axe-1 +1 5" for player in PLAYERS]
+    assert race(terminal, ["list 20 bob axe-1 +1 5", "open_auction 21 bob axe-1 +1", *trades]) == 1
+    assert len(owners(redis, "axe-1")) == 1
+    assert_no_coin_was_made_or_lost(redis)
+
+
+def test_a_listing_is_bought_or_cancelled_once(economy):
+    redis, terminal = economy
+    terminal.run("loot bob bow-1 +1; list 30 bob bow-1 +1 40")
+    purchases = [f"buy bow-{player} {player} 30 bob bow-1 +1 40" for player in PLAYERS]
+    assert race(terminal, [*purchases, "cancel bow-back 30 bob bow-1 +1"]) == 1
+    assert len(owners(redis, "bow-1")) == 1
+    assert_no_coin_was_made_or_lost(redis)
+
+
+def test_an_auction_refunds_every_bid_but_the_winners(economy):
+    redis, terminal = economy
+    wallets = [f"wallet:{{{player}}}" for player in PLAYERS]
+    terminal.run("loot bob orb-1 +1; open_auction 40 bob orb-1 +1")
+    before = redis.mget(wallets)
+    for turn in range(3):
+        bidder, bid = redis.hmget("auction:{40}", "bidder", "bid")
+        bids = [f"bid orb-{turn}-{player} 40 {player} {int(bid) + 10} {bidder} {bid}" for player in PLAYERS]
+        assert race(terminal, bids) == 1
+        assert_no_coin_was_made_or_lost(redis)
+
+    winner = redis.hget("auction:{40}", "bidder")
+    race(terminal, [f"close_auction 40 bob orb-1 +1 {winner} 30"] * 3)
+    paid = {player: int(old) - int(new) for player, old, new in zip(PLAYERS, before, redis.mget(wallets)) if old != new}
+    assert paid == {winner: 30} and owners(redis, "orb-1") == [f"inv:{{{winner}}}"]
+    assert_no_coin_was_made_or_lost(redis)
+
+
+def test_a_drop_sells_its_stock_to_different_players(economy):
+    redis, terminal = economy
+    terminal.run("db TXN {cape}stock HADD drop:{cape} left 5")
+    assert race(terminal, [f"claim cape-{player}-{n} {player} cape 10" for player in PLAYERS for n in range(2)]) == 5
+    claims = filter(None, (redis.hget(f"claimed:{{{player}}}", "cape") for player in PLAYERS))
+    assert sorted(redis.execute_command("OUTCOME", id)[1][0] for id in claims) == list("12345")
+    assert_no_coin_was_made_or_lost(redis)
+
+
+def test_a_payment_is_granted_once_to_one_player(economy):
+    redis, terminal = economy
+    minted = int(redis.get("mint"))
+    race(terminal, [f"grant pay-1 {player} 500" for player in PLAYERS[:3] * 4])
+    assert int(redis.get("mint")) == minted - 500
+    assert_no_coin_was_made_or_lost(redis)
