@@ -319,7 +319,9 @@ fn an_attempt_that_waited_long_for_a_lock_asks_its_anchor_and_does_not_start_aga
     let mut rig = Rig::new();
     let holder = rig.prepare("SET c a-value-long-enough-to-make-this-the-anchor, SET b 1");
     let waiter = rig.send("SET a 1, SET b 2");
+    rig.delay(Decide);
     rig.pass(600);
-    assert_eq!([rig.decide(&holder), rig.wait(waiter)], ["ok", "ok"]);
+    rig.allow(Decide);
+    assert_eq!([rig.wait(holder.ticket), rig.wait(waiter)], ["ok", "ok"]);
     assert_eq!(rig.sent(Prepare), 2);
 }
