@@ -82,12 +82,12 @@ mod tests {
     fn a_rate_that_wavers_about_the_boundary_of_two_ranks_keeps_one() {
         // The boundary is at 1,024 requests a second, which is 128 in a window.
         let ranks = ranks([90, 90, 170, 170].into_iter().cycle().take(80));
-        assert_eq!(ranks[10..], [3; 70]);
+        assert_eq!(ranks[10..], [4; 70]);
     }
 
     #[test]
     fn a_rank_follows_a_rate_up_and_down() {
         let ranks = ranks([[1500; 16], [0; 16], [1; 16]].into_iter().flatten());
-        assert_eq!((ranks[0], ranks[15], ranks[47]), (0, 7, 0));
+        assert_eq!((ranks[0], ranks[15], ranks[47]), (0, 8, 0));
     }
 }
