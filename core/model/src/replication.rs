@@ -129,6 +129,14 @@ pub enum Body {
     },
     /// The answer to a message from an earlier incarnation than the sender knows.
     Superseded,
+    /// Asks the receiver to record the incarnations that come with this message.
+    Announce {
+        nonce: u64,
+    },
+    /// It has done so.
+    Announced {
+        nonce: u64,
+    },
 }
 
 /// What a replica knows that bears on whether another's disk is old.

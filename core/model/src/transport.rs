@@ -54,6 +54,8 @@ impl Message {
                     | Body::Vote { .. }
                     | Body::TakeOver
                     | Body::Superseded
+                    | Body::Announce { .. }
+                    | Body::Announced { .. }
                     | Body::RecoveryRequest { .. }
                     | Body::RecoveryResponse { .. }
             ),

@@ -318,13 +318,10 @@ impl Replica {
                     }
                 }
                 RaftEffect::OldDisk => {
-                    let reason = format!("{:?} has lost writes that it had synced", self.group);
+                    // If the disk already waits to be replaced, only this replica stops.
                     if around.disk_condition == DiskCondition::Sound {
+                        let reason = format!("{:?} has lost writes that it had synced", self.group);
                         around.post.emit(Effect::Stop(Stop::OldDisk(reason)));
-                    } else {
-                        // The disk is already waiting to be replaced, so only this replica stops.
-                        let damage = DiskEvent::Damaged { group: Some(self.group), detail: reason };
-                        around.post.tell_self(Input::Disk(damage));
                     }
                 }
             }

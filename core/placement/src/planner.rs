@@ -148,7 +148,12 @@ impl Planner {
         }
         let rest = match self.fleet.hear(&report, now) {
             Hearing::OldDisk => {
-                return out.send(node, Message::OldDisk { incarnation: report.incarnation });
+                out.send(node, Message::OldDisk { incarnation: report.incarnation });
+                if !report.disk_damaged {
+                    return;
+                }
+                // It needs the present map to find out when its files may go.
+                Duration::ZERO
             }
             Hearing::Ignored => Duration::ZERO,
             Hearing::Heard(tidings) => {

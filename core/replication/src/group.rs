@@ -280,7 +280,7 @@ impl Group {
         self.age = self.age + self.tuning.tick;
         self.applier.tick();
         self.tick_verification();
-        self.announce_incarnation();
+        self.announce_incarnations();
         self.tick_election();
         self.pull();
         self.tick_leadership(now);

@@ -6,8 +6,8 @@
 //! carries its sender's number, and one with an older number is refused. Any majority that counts
 //! the original includes one of those witnesses.
 //!
-//! A trusted disk takes its number without them, so every replica also announces its number to each
-//! other member until that one has recorded it. Two followers would otherwise never speak.
+//! A trusted disk takes its number without them. So a replica that starts, or meets a new number in
+//! use, announces the numbers to each other member until that one has recorded them.
 //!
 //! A member that joins later learns the numbers with its snapshot, and with each change of
 //! membership, so it knows them before its vote counts.
@@ -35,7 +35,8 @@ pub(crate) struct Incarnations {
     /// The request to which each replica's highest number was granted. A restart forgets these, and
     /// a request that is repeated is then refused, and replaced by a higher one.
     granted_to: BTreeMap<ReplicaId, u64>,
-    /// The members that are not known to have recorded `own`.
+    /// The nonce of the latest announcement, and the members that have yet to confirm it.
+    announcement: u64,
     uninformed: Vec<ReplicaId>,
 }
 
@@ -44,9 +45,8 @@ impl Incarnations {
         Incarnations { own, highest, ..Incarnations::default() }
     }
 
-    /// An announcement has the number itself as its nonce.
-    pub fn note_response(&mut self, from: ReplicaId, nonce: u64) {
-        if nonce == self.own {
+    pub fn note_announced(&mut self, from: ReplicaId, nonce: u64) {
+        if nonce == self.announcement {
             self.uninformed.retain(|&member| member != from);
         }
     }
@@ -67,7 +67,10 @@ impl Incarnations {
             Body::Append { entries, .. } => {
                 entries.iter().any(|entry| entry.kind == EntryKind::Membership)
             }
-            Body::Offer { .. } | Body::RecoveryResponse { .. } | Body::Superseded => true,
+            Body::Offer { .. }
+            | Body::RecoveryResponse { .. }
+            | Body::Superseded
+            | Body::Announce { .. } => true,
             _ => false,
         };
         is_needed.then(|| Box::new(self.highest.clone()))
@@ -75,22 +78,23 @@ impl Incarnations {
 }
 
 impl Group {
-    pub(crate) fn begin_announcing_incarnation(&mut self) {
-        if self.incarnations.own > 0 {
-            self.incarnations.uninformed =
-                members::others(&self.membership, self.replica).collect();
+    pub(crate) fn begin_announcing_incarnations(&mut self) {
+        let incarnations = &mut self.incarnations;
+        if incarnations.own > 0 || !incarnations.highest.0.is_empty() {
+            incarnations.announcement = self.rng.u64(..);
+            incarnations.uninformed = members::others(&self.membership, self.replica).collect();
         }
     }
 
-    pub(crate) fn announce_incarnation(&mut self) {
+    pub(crate) fn announce_incarnations(&mut self) {
         if self.incarnations.uninformed.is_empty() || self.is_silent() {
             return;
         }
-        let Incarnations { own, uninformed, .. } = &mut self.incarnations;
+        let Incarnations { announcement, uninformed, .. } = &mut self.incarnations;
         uninformed.retain(|&id| members::others(&self.membership, self.replica).any(|it| it == id));
-        let announcement = Body::RecoveryRequest { nonce: *own, claim: Some(*own) };
+        let nonce = *announcement;
         for member in uninformed.clone() {
-            self.send(member, announcement.clone());
+            self.send(member, Body::Announce { nonce });
         }
     }
 
@@ -112,7 +116,10 @@ impl Group {
             self.send(message.from, Body::Superseded);
             return false;
         }
-        self.raise_incarnation(message.from, message.incarnation);
+        if message.incarnation > self.incarnations.known(message.from) {
+            self.raise_incarnation(message.from, message.incarnation);
+            self.begin_announcing_incarnations();
+        }
         true
     }
 

@@ -121,7 +121,7 @@ impl Group {
         }
     }
 
-    /// Whether the replica will do nothing more, whatever it is sent.
+    /// Whether the replica will never take part again, whatever it is sent.
     pub(crate) fn is_stopped(&self) -> bool {
         matches!(self.verification, Verification::Old | Verification::Diverged)
     }
@@ -133,7 +133,7 @@ impl Group {
                 if !recovery.is_trusted
                     && !self.is_blank()
                     && !self.may_support(self.last())
-                    && self.leader().is_none()
+                    && !self.hears_a_leader()
                     && self.age - recovery.began
                         > self.tuning.restart_patience * REPORT_WAIT_AFTER =>
             {
@@ -142,6 +142,11 @@ impl Group {
             Verification::Running(_) | Verification::Old => Participation::Verifying,
             Verification::Done => Participation::Normal,
         }
+    }
+
+    /// A replica that may not campaign never forgets its last leader, so that alone says nothing.
+    fn hears_a_leader(&self) -> bool {
+        self.leader().is_some() && self.raft.election_elapsed < self.tuning.election_ticks.end
     }
 
     /// The evidence that the replica's record may name, so that the next start need not ask.
@@ -263,15 +268,10 @@ impl Group {
         let knows_voters = self.knows_voters();
         let membership = knows_voters.then(|| Box::new(self.membership.clone()));
         // What it has yet to apply may be its own promotion.
-        let electable = self.is_electable() || !knows_voters;
+        let electable = !self.is_stopped() && (self.is_electable() || !knows_voters);
         let state = RecoveryState { last: self.last(), electable, granted, accepted, membership };
-        let is_announcement = claim == Some(nonce);
         let response = Body::RecoveryResponse { nonce, state };
-        if granted || is_announcement {
-            self.send_once_recorded(asker, response)
-        } else {
-            self.send(asker, response)
-        }
+        if granted { self.send_once_recorded(asker, response) } else { self.send(asker, response) }
     }
 
     /// Whether our membership is at most one change behind our log. That is enough: whatever was
@@ -289,7 +289,6 @@ impl Group {
         nonce: u64,
         RecoveryState { last, electable, granted, accepted, membership }: RecoveryState,
     ) {
-        self.incarnations.note_response(witness, nonce);
         let is_contradicted = accepted.is_some_and(|it| self.is_contradicted_by(term, it));
         let is_old = accepted.is_some_and(|accepted| self.has_forgotten(term, accepted));
         let Verification::Running(recovery) = &mut self.verification else { return };
@@ -396,7 +395,7 @@ impl Group {
         }
         self.writer.is_record_stale |= self.incarnations.own != incarnation;
         self.incarnations.own = incarnation;
-        self.begin_announcing_incarnation();
+        self.begin_announcing_incarnations();
         if term > self.raft.term {
             self.raft.become_follower(term, raft::INVALID_ID);
         }

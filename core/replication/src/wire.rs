@@ -18,6 +18,7 @@ use crate::{
     Group, Tuning,
     log::{self, Log},
     members,
+    restart::Verification,
 };
 
 /// No real term or index gets this far, and arithmetic below it cannot overflow.
@@ -28,7 +29,11 @@ fn is_well_formed(message: &Message) -> bool {
         |at: Position| (1..=message.term).contains(&at.term) && (1..MAX_NUMBER).contains(&at.index);
     let has_term = match message.body {
         // raft-rs takes a message without a term for a command from its own application.
-        Body::RecoveryRequest { .. } | Body::RecoveryResponse { .. } | Body::Superseded => true,
+        Body::RecoveryRequest { .. }
+        | Body::RecoveryResponse { .. }
+        | Body::Superseded
+        | Body::Announce { .. }
+        | Body::Announced { .. } => true,
         _ => message.term > 0,
     };
     let is_sensible = match &message.body {
@@ -59,6 +64,12 @@ impl Group {
             return probe::reached("replication: message fenced off");
         }
         if self.is_stopped() {
+            // A replica that has rebooted waits for every other's answer, even an old disk's.
+            if let (Verification::Old, Body::RecoveryRequest { nonce, claim }) =
+                (&self.verification, message.body)
+            {
+                self.answer_recovery(message.from, nonce, claim);
+            }
             return;
         }
         self.wants_turn = true;
@@ -73,6 +84,8 @@ impl Group {
                 self.hear_witness(from, term, health, nonce, state)
             }
             Body::Superseded => {}
+            Body::Announce { nonce } => self.send_once_recorded(from, Body::Announced { nonce }),
+            Body::Announced { nonce } => self.incarnations.note_announced(from, nonce),
             _ if self.is_contradicted(term, &body) => self.diverge(),
             Body::Heartbeat { commit } if self.has_forgotten(term, commit) => self.condemn_disk(),
             _ if self.is_silent() => self.note_witness(from),

@@ -53,7 +53,9 @@ fn so_it_is_by_a_follower_that_was_away_when_the_moved_disk_was_trusted() {
     rig.within(5000, |rig| rig.report(2).verified);
     rig.write(1);
     assert_eq!(rig.leader(), Some(0));
+    // The follower comes back when only the leader is there to tell it.
     rig.cuts.clear();
+    rig.cuts.extend([(1, 2), (2, 1)]);
     rig.run(1000);
     original_makes_no_majority(rig, left_behind, 1);
 }
@@ -241,4 +243,32 @@ fn a_sole_voter_that_has_moved_waits_though_its_learner_answers() {
     rig.cuts.clear();
     rig.run(10_000);
     assert_eq!(rig.group(2).participation(), Participation::Waiting);
+}
+
+#[test]
+fn a_replica_that_is_proved_old_still_answers_one_that_has_rebooted() {
+    let mut rig = Rig::new();
+    rig.run(20);
+    let copy = rig.nodes[2].disk.clone();
+    rig.write(5);
+    rig.run(200);
+    rig.restore(2, copy);
+    rig.within(1000, |rig| rig.nodes[2].found_old);
+    rig.reboot(1);
+    rig.within(5000, |rig| rig.report(1).verified);
+    rig.write(1);
+}
+
+#[test]
+fn a_replica_whose_leader_dies_before_it_has_caught_up_says_that_it_waits() {
+    let mut rig = Rig::new();
+    rig.isolate(1);
+    rig.write(5);
+    rig.reboot(1);
+    rig.group(1).set_disk_full(true);
+    rig.cuts.clear();
+    rig.within(2000, |rig| rig.report(1).leader.is_some());
+    rig.kill(0);
+    rig.kill(2);
+    rig.within(3000, |rig| rig.group(1).participation() == Participation::Waiting);
 }

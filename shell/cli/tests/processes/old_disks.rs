@@ -1,6 +1,6 @@
 //! A restart, a reboot and a rollback, each while another node is missing.
 
-use std::fs;
+use std::{fs, thread::sleep, time::Duration};
 
 use rustix::process::Signal;
 
@@ -122,4 +122,26 @@ fn the_only_node_serves_after_a_reboot_on_its_operators_word_which_a_flag_can_gi
     nodes.flags = "--prefer-availability".into();
     nodes.start(&[0]);
     nodes.expect(0, "gold");
+}
+
+#[test]
+fn a_disk_that_is_known_to_be_old_still_answers_a_node_that_has_rebooted() {
+    let mut nodes = Nodes::form(5, "before");
+    nodes.stop(&[4], Signal::KILL);
+    nodes.copy(4, 5);
+    nodes.start(&[4]);
+    nodes.write(0, "after");
+    nodes.await_healthy(0, &[0, 1, 2, 3, 4]);
+    // The planner learns how far each disk has got from the nodes' periodic reports.
+    sleep(Duration::from_secs(2));
+
+    nodes.stop(&[0, 4], Signal::KILL);
+    [0, 4].into_iter().for_each(|node| nodes.lose_evidence(node));
+    fs::remove_dir_all(nodes.dir(4)).unwrap();
+    nodes.copy(5, 4);
+    nodes.start(&[4]);
+    sleep(Duration::from_secs(4));
+    nodes.start(&[0]);
+    nodes.expect(1, "after");
+    nodes.await_healthy(1, &[0, 1, 2, 3, 4]);
 }
