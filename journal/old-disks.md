@@ -110,12 +110,18 @@ A reader who had not written the design attacked it on real processes. Four atta
 |---|---|---|---|
 | Freeze a node of a cluster made by `--new-cluster`, replace it by a clone, and thaw it across a partition. | Both sides acknowledged writes, and 9 were lost. | The trust that `--new-cluster` gives lasted for the life of the process. | A replica that has been superseded is never trusted by a flag. |
 | Move a shard's only voter while a second copy is being made, grow the cluster, and start the original alone. | 953 writes were lost. | The learner's answer counted as evidence, but a learner cannot refuse an original that is a majority by itself. | A sole voter without evidence always waits for an operator. Making it ask its learners even with evidence was argued, but a dead learner would then stop it, and a frozen original asks nobody. |
-| Move and trust a node while a follower is away. Later start the original beside that follower. | Both sides acknowledged writes. | Followers do not speak to each other, so that one never learnt the new incarnation. | Each replica announces its number until every member has recorded it. Putting the numbers in every heartbeat was argued, and would cost something for ever. |
+| Move and trust a node while a follower is away. Later start the original beside that follower. | Both sides acknowledged writes. | Followers do not speak to each other, so that one never learnt the new incarnation. | A replica that meets a new number announces it until every member has recorded it. At first only its owner did, which failed when the owner was frozen as the follower returned. Putting the numbers in every heartbeat was argued, and would cost something for ever. |
 | Trust an old disk, write, and bring back the missing node. | 80 writes that were acknowledged *after* the trust vanished, and `status` said `HEALTHY`. | The group used a term again, so two entries had one position. | A trusted replica skips 2^16 to 2^17 terms. That replaced the leap that only `--new-cluster` made. |
 
-Three more remain. A node that is found old stops answering, so a rebooted replica of its shard waits for an operator. Snapshots of every node that are restored at their old addresses
-prove each other old, so the runbook now says to give them new ones. And the witness of a wrongly trusted disk stops only for what it *knows* to be committed. Stopping for any entry that
-a trusted group overwrites was argued, but every leader that is killed under load has such entries, so a rightly trusted disk would raise the same alarm.
+Two more attacks stopped shards. A node that was found old fell silent, so a rebooted replica of its shard waited for it, while it waited for that shard's majority. And snapshots of every
+node, restored at their old addresses, proved each other old and all waited. An old node now keeps its replicas open until it is replaced. Those that are proved old only answer questions.
+
+Two limits remain, and both need `trust-disk`.
+
+- **The original of a trusted disk must never run again.** If it is a sole voter, or meets only a replica that has been away since, then it sees exactly what it would see after a restart with one node dead,
+  and must serve. So `status` and `trust-disk` state that condition.
+- **The witness of a wrongly trusted disk stops only for what it knows to be committed.** Stopping for any entry that a trusted group overwrites was argued, but every leader that is killed under load
+  has such entries, so a rightly trusted disk would raise the same alarm. Knowing would take a synced commit index before each reply, which is a second sync for every commit.
 
 ## What it costs
 
@@ -139,7 +145,8 @@ by the same checks as ever. `scripts/mutants NAME` takes a rule out.
 | `incarnation_fence` | an earlier incarnation is refused | 10 of 200 |
 | `incarnation_recorded` | and still is after its witness restarts | 6 of 200 |
 
-NARROW
+Those figures are for seeds that all use copies. [swarm-testing](swarm-testing.md) has them for the ordinary mix. The other rules need a race that is too narrow for a few hundred seeds,
+and each has a story in [`copies.rs`](../core/replication/tests/group/copies.rs), which `scripts/mutants.toml` names.
 
 ## What went wrong
 
@@ -148,5 +155,6 @@ NARROW
 - The disk was vouched for when the silence ended, while the conditions above lived only in memory. See [bugs.md](bugs.md).
 - A suspect replica asked only the voters on its own disk, who may all have left. A leader's answer now names the present ones.
 - `status` advised `trust-disk` at the address in the shard map. A node that has moved and waits cannot update the map, so that was its old address.
+- A replica that may not campaign never forgot its last leader, and so never said that it was waiting. One seed of 2,000 left the shard map without a leader, and `status` without advice.
 - Two replicas that restarted together each let the other campaign first, by the same number of ticks, and split the vote. That wait is now random.
 - The simulated operator asked any node for `status`, and in one seed of 2,000 kept asking nodes that had yet to join.

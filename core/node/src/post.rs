@@ -137,11 +137,6 @@ impl Post {
         self.event_limiter.end_window_if_due(self.clock.now(), emit);
     }
 
-    /// Gives this worker an input in its next pass.
-    pub fn tell_self(&mut self, input: Input) {
-        self.local.push_back(input);
-    }
-
     pub fn has_local(&self) -> bool {
         !self.local.is_empty()
     }

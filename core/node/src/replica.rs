@@ -9,7 +9,7 @@ use tallyport_model::{
     Address, GroupId, Instant, Message, NodeId, Place, ReplicaId,
     activity::{self, Scope},
     consistency::Consistency,
-    disk::{DiskCondition, DiskEvent, DiskUsage, Done},
+    disk::{DiskCondition, DiskUsage, Done},
     placement::{Assignment, Leading, Participation, StallCause},
     probe,
     protocol::{ToCoordinator, ToShard, Voucher},
@@ -23,7 +23,7 @@ use self::{
     succession::{Farewell, Rehearsal},
 };
 use crate::{
-    Effect, Input, QuickLoad, ReplicaState, Stop,
+    Effect, QuickLoad, ReplicaState, Stop,
     office::Office,
     post::Post,
     surroundings::Surroundings,

@@ -274,7 +274,7 @@ fn note_disks(roll: &Roll, status: &mut Status) {
         status.verdict += &format!(
             "; {waiting_replicas} replicas on {addr} wait for {awaited} to confirm that their \
              disk is current{others}: {remedy} run `tallyport trust-disk --host {addr}`, which \
-             can lose acknowledged writes if that disk was restored or copied"
+             can lose acknowledged writes if that disk is an old copy, or if a copy of it ever runs"
         );
     }
     let diverged = status.nodes.iter().filter(|node| node.diverged_replicas > 0);

@@ -14,6 +14,17 @@ use tallyport_model::{
 use crate::{Effect, Group, restart::Verification};
 
 impl Group {
+    /// A trial election can tell us of a commit without raising our term. A late message from an
+    /// earlier leader may then rightly contradict that commit, and is only ignored.
+    pub(crate) fn note_commit_source(&mut self, term: u64, body: &Body) {
+        let senders_term = match *body {
+            Body::Canvass { trial, .. } => term - u64::from(trial),
+            Body::Vote { granted: false, .. } => term,
+            _ => return,
+        };
+        self.commit_heard_in = self.commit_heard_in.max(senders_term);
+    }
+
     /// Whether a message from the leader of `term` shows a log that lacks one of our committed entries.
     pub(crate) fn is_contradicted(&self, term: u64, body: &Body) -> bool {
         let contradicts = |position| self.is_contradicted_by(term, position);

@@ -54,6 +54,8 @@ pub struct Group {
     pub(crate) lead: Option<Leadership>,
     pub(crate) incoming: Option<Incoming>,
     pub(crate) verification: Verification,
+    /// The highest term of a replica whose part in an election may have raised our commit index.
+    pub(crate) commit_heard_in: u64,
     pub(crate) evidence: Evidence,
     pub(crate) incarnations: Incarnations,
     /// Set while the worker is short of memory for entries.
@@ -207,6 +209,7 @@ impl Group {
             lead: None,
             incoming: None,
             verification: Verification::Done,
+            commit_heard_in: 0,
             evidence,
             incarnations: Incarnations::new(record.standing.incarnation, record.standing.known),
             memory_share: None,

@@ -78,6 +78,7 @@ impl Group {
         }
         self.note_answer(&message);
         let Message { from, term, health, body, .. } = message;
+        self.note_commit_source(term, &body);
         match body {
             Body::RecoveryRequest { nonce, claim } => self.answer_recovery(from, nonce, claim),
             Body::RecoveryResponse { nonce, state } => {
@@ -86,7 +87,11 @@ impl Group {
             Body::Superseded => {}
             Body::Announce { nonce } => self.send_once_recorded(from, Body::Announced { nonce }),
             Body::Announced { nonce } => self.incarnations.note_announced(from, nonce),
-            _ if self.is_contradicted(term, &body) => self.diverge(),
+            _ if self.is_contradicted(term, &body) => {
+                if term >= self.commit_heard_in {
+                    self.diverge();
+                }
+            }
             Body::Heartbeat { commit } if self.has_forgotten(term, commit) => self.condemn_disk(),
             _ if self.is_silent() => self.note_witness(from),
 

@@ -127,8 +127,11 @@ impl Run {
         self.cluster.crash(original);
         self.copy_disk(original);
         let copy = self.start_copy(original, Duration::ZERO);
-        self.pass(millis(3500))?;
         let mut behind = self.any_other_than(&[original, copy]);
+        if self.dice.chance(0.3) {
+            self.trust_while_away(copy, behind)?;
+        }
+        self.pass(millis(3500))?;
         let spare = self.cluster.machines.iter().position(|machine| !machine.in_service);
         if let Some(spare) = spare.filter(|_| self.cluster.setup.features.moves) {
             self.strike(Fault::Join, copy);
@@ -137,6 +140,19 @@ impl Run {
         }
         self.schedule(millis(1000), Action::Repair(Repair::Start(original)));
         Ok((original, behind))
+    }
+
+    /// The disk is current, so trusting it must lose nothing, once `away` has come back.
+    fn trust_while_away(&mut self, machine: usize, away: usize) -> Verdict {
+        say!(self.cluster, "== m{machine}'s disk will be trusted while m{away} is away");
+        self.cut(seconds(6), |from, to| (from == away) != (to == away));
+        self.pass(seconds(4))?;
+        if let Some(AdminAnswer::DiskTrusted { replicas: 1.. }) =
+            self.ask(machine, AdminRequest::TrustDisk)?
+        {
+            tallyport_model::probe::reached("an operator trusts a disk that has moved");
+        }
+        self.pass(seconds(2))
     }
 
     fn any_other_than(&mut self, excluded: &[usize]) -> usize {

@@ -38,8 +38,8 @@ enum Command {
     Decommission(decommission::Args),
     /// List the shards that lost nodes took the majority of, and rebuild them if told to
     Recover(recover::Args),
-    /// Let the node at --host serve without evidence that its disk is current. If the disk was
-    /// restored or copied, acknowledged writes can be lost
+    /// Let the node at --host serve without evidence that its disk is current. If the disk is
+    /// an old copy, or another copy of it ever runs again, acknowledged writes can be lost
     TrustDisk(trust_disk::Args),
     /// Make a stopped node whose log is damaged start again, with all that can still be read
     Salvage(salvage::Args),

@@ -20,6 +20,7 @@ pub fn run(Args { host }: Args) -> Result<()> {
         AdminAnswer::DiskTrusted { replicas: 0 } => println!("no replica on {node} was waiting"),
         AdminAnswer::DiskTrusted { replicas } => {
             println!("{replicas} replicas on {node} now take part, with the disk as it is");
+            println!("if it was moved or copied, erase the other copies: none may ever run again");
         }
         other => bail!(reason_to_wait(other)?),
     }

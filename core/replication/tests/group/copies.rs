@@ -1,8 +1,16 @@
 //! Two disks with one replica's name, and what is left when a disk was trusted wrongly.
 
-use tallyport_model::{disk::Evidence, placement::Participation, protocol::Voucher};
+use tallyport_model::{
+    disk::{Evidence, Position},
+    placement::Participation,
+    protocol::Voucher,
+    replication::{Body, Health, Message},
+};
 
-use crate::{disk::Disk, rig::Rig};
+use crate::{
+    disk::Disk,
+    rig::{Rig, replica},
+};
 
 /// A node's disk with its machine's evidence, as a move leaves them behind.
 fn original(rig: &mut Rig, node: usize) -> (Disk, Evidence) {
@@ -271,4 +279,24 @@ fn a_replica_whose_leader_dies_before_it_has_caught_up_says_that_it_waits() {
     rig.kill(0);
     rig.kill(2);
     rig.within(3000, |rig| rig.group(1).participation() == Participation::Waiting);
+}
+
+#[test]
+fn a_leader_contradicts_no_commit_that_may_have_been_heard_from_a_later_term() {
+    for has_heard in [false, true] {
+        let mut rig = Rig::new();
+        rig.write(5);
+        rig.run(200);
+        let (term, index) = (rig.report(1).term, rig.report(1).committed);
+        let mut deliver = |from, term, body| {
+            let message = Message::new(replica(from), replica(1), term, Health::Fit, body);
+            rig.group(1).receive(replica(from).node(), message);
+        };
+        if has_heard {
+            let last = Position { term, index };
+            deliver(2, term + 3, Body::Canvass { trial: true, invited: false, last, commit: last });
+        }
+        deliver(0, term + 1, Body::Heartbeat { commit: Position { term: term + 1, index } });
+        assert_eq!(rig.group(1).participation() == Participation::Diverged, !has_heard);
+    }
 }
