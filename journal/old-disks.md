@@ -115,6 +115,7 @@ A reader who had not written the design attacked it on real processes. Four atta
 
 Two more attacks stopped shards. A node that was found old fell silent, so a rebooted replica of its shard waited for it, while it waited for that shard's majority. And snapshots of every
 node, restored at their old addresses, proved each other old and all waited. An old node now keeps its replicas open until it is replaced. Those that are proved old only answer questions.
+That first let the original of a moved node keep its name while both ran, and in one run of four a peer sent it the requests for 4 of 12 shards. So the planner closes it if it hears from both.
 
 Two limits remain, and both need `trust-disk`.
 

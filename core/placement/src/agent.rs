@@ -444,9 +444,6 @@ impl Agent {
             Message::Changes { cluster, deltas, rest } => {
                 self.changed(from, cluster, &deltas, rest, now)
             }
-            // The files already wait to be replaced. Meanwhile their replicas must go on answering,
-            // since one that has rebooted may need that to bring its group back.
-            Message::OldDisk { .. } if self.reporter.disk_damaged => {}
             Message::OldDisk { incarnation } if incarnation == self.reporter.incarnation => {
                 probe::reached("placement: the planner knows that this disk is old");
                 self.stop(Stop::OldDisk);

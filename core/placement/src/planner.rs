@@ -147,13 +147,11 @@ impl Planner {
             return probe::reached("placement: a planner has been superseded");
         }
         let rest = match self.fleet.hear(&report, now) {
-            Hearing::OldDisk => {
-                out.send(node, Message::OldDisk { incarnation: report.incarnation });
-                if !report.disk_damaged {
-                    return;
-                }
-                // It needs the present map to find out when its files may go.
-                Duration::ZERO
+            // Its files already wait to be replaced, and it needs the present map for that. Telling it
+            // again would close its replicas, whose answers one that has rebooted may need.
+            Hearing::OldDisk { is_duplicate: false } if report.disk_damaged => Duration::ZERO,
+            Hearing::OldDisk { .. } => {
+                return out.send(node, Message::OldDisk { incarnation: report.incarnation });
             }
             Hearing::Ignored => Duration::ZERO,
             Hearing::Heard(tidings) => {

@@ -26,7 +26,10 @@ pub(super) enum Hearing {
     Heard(Tidings),
     /// From a stranger, or overtaken by a later report.
     Ignored,
-    OldDisk,
+    OldDisk {
+        /// The process with the current disk is running too, so this one must give up the name.
+        is_duplicate: bool,
+    },
 }
 
 /// The most that a report has to tell.
@@ -49,6 +52,8 @@ pub(super) struct Node {
     up_since: Option<Instant>,
     incarnation: u64,
     sequence: u64,
+    /// The last process that reported from an old disk, and what `sequence` was then.
+    old_report: Option<(u64, u64)>,
     version: u64,
     /// A version of the map that lists it.
     listed_in: u64,
@@ -132,7 +137,10 @@ impl Fleet {
         let Some(node) = self.nodes.get_mut(&report.profile.id) else { return Hearing::Ignored };
         if report.incarnation != node.mark.incarnation && report.boot_mark < node.mark.synced {
             // Or this is a late report from an earlier process, which is not there to be told.
-            return Hearing::OldDisk;
+            let earlier = node.old_report.replace((report.incarnation, node.sequence));
+            let is_duplicate =
+                earlier.is_some_and(|it| it.0 == report.incarnation && it.1 != node.sequence);
+            return Hearing::OldDisk { is_duplicate };
         }
         let restarted = report.incarnation != node.incarnation;
         if !restarted && report.sequence <= node.sequence {

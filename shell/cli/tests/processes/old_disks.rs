@@ -145,3 +145,16 @@ fn a_disk_that_is_known_to_be_old_still_answers_a_node_that_has_rebooted() {
     nodes.expect(1, "after");
     nodes.await_healthy(1, &[0, 1, 2, 3, 4]);
 }
+
+#[test]
+fn the_original_of_a_moved_node_gives_up_its_name_while_both_run() {
+    let mut nodes = Nodes::form(3, "before");
+    nodes.stop(&[0], Signal::KILL);
+    nodes.copy(0, 3);
+    nodes.start(&[3]);
+    nodes.await_healthy(1, &[1, 2, 3]);
+    nodes.write(3, "after");
+    nodes.start(&[0]);
+    nodes.await_log(0, "rejoin as a new node");
+    [1, 2, 3].into_iter().for_each(|node| nodes.expect(node, "after"));
+}
