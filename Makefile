@@ -4,7 +4,7 @@
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 FAULTS := cargo run --release --locked --bin tallyport-faults -- run
 
-.PHONY: build unprofiled demo faults test setup
+.PHONY: build unprofiled demo docs faults test setup
 
 # The binary: target/release/tallyport, optimised for a profile of the workloads.
 build: unprofiled
@@ -18,6 +18,10 @@ unprofiled: setup
 demo: unprofiled
 	@scripts/demo
 
+# The documents as a searchable site: target/book/index.html. It fails if a link is broken.
+docs:
+	@scripts/book
+
 # Breaks real clusters under load and checks each promise. Try SCENARIOS='mixed --rounds 10'.
 faults: unprofiled
 	$(FAULTS) $(SCENARIOS)
@@ -27,6 +31,7 @@ test: setup
 	cargo fmt --all --check
 	scripts/deny
 	scripts/mutants --check
+	scripts/book
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace
 	cargo build --release --locked

@@ -32,4 +32,4 @@ turn in two or cost a whole turn for every miss that the engine has in memory.
 - **A shard's message to a follower is forwarded once.** A coordinator tries again at once, but a shard only after 200 ms, holding keys.
 - **Rows that do not decode stop the node; they do not rebuild the replica.** They passed their checksums, so every replica holds the
   same bytes, and rebuilding one after another would destroy them all.
-- **A draining node goes on serving,** and answers all that it has read before it exits, so that it leaves no intents for others to settle a second later. It once refused new requests instead: see [pipelines.md](pipelines.md#a-stopping-node).
+- **A draining node goes on serving,** and answers all that it has read before it exits, so that it leaves no intents for others to settle a second later. It once refused new requests instead: see [pipelines.md](pipelines.md#one-callers-trouble).
