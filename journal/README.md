@@ -63,6 +63,7 @@ An entry describes the code as it was when the decision was made; [ARCHITECTURE.
 | [lost-majority](lost-majority.md) | Rebuilding shards from one survivor, naming the transactions that this breaks, and keeping the lost nodes out. |
 | [placement](placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
 | [fleet](fleet.md) | Packets between machines, `ASYNC`, crews against spreading, a choked network, and idle nodes. |
+| [scaling-runs](scaling-runs.md) | Every run on 5 to 40 machines and on 1,000 nodes, and an estimate for 400 machines. |
 | [broken-links](broken-links.md) | Relaying around a link that has failed, at no cost while links work. |
 | [slow-links](slow-links.md) | Keeping large transfers from delaying heartbeats, and from being sent twice. |
 | [slow-nodes](slow-nodes.md) | Moving leaders off a machine that is slow but not dead, and off no other. |

@@ -1,7 +1,7 @@
 # A fleet: packets, replica sets, and a collapse
 
 The plan was 5, 15 and 40 machines. Seventeen were the most that could be had, generators included, so every figure here is from those or from one 32-core machine.
-[docs/scaling.md](../docs/scaling.md) describes them and has the results. Trials lasted 4 to 15 s and were single runs unless it says otherwise.
+[scaling-runs](scaling-runs.md) describes them and has the results, with later runs on 22 and 40 machines. Trials lasted 4 to 15 s and were single runs unless it says otherwise.
 Latencies are median / p99 in ms, and they moved with the network's mood, so counts of packets are the better evidence.
 
 ## Packets are the limit

@@ -76,7 +76,7 @@ No request failed, and every answer checked. The rate is higher than before, so 
 A run at 21,000/s on a busy machine was void, its generator being late. It had a p99 of 2.7 s over all, and thousands of requests counted as failures.
 
 Most of the long turns that remain take 3 to 5 ms and several hundred page faults, at about 7 µs each on this machine. Growing tables are the likely cause.
-On separate machines, commits used to dip for three seconds as a node's leads returned. In a [later run](../docs/scaling.md#one-machine-loses-power), on fifteen, they did not.
+On separate machines, commits used to dip for three seconds as a node's leads returned. In a [later run](scaling-runs.md#one-machine-loses-power), on fifteen, they did not.
 
 ## Not built
 
