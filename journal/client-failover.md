@@ -25,6 +25,8 @@ Without that, a request that was refused twice during an election would come rou
 - **node-redis's own reconnection is off.** It would return to the same node and hold callers meanwhile, and a new connection must be sent `CLIENT UNORDERED ON` before anything else.
 - **A number that is not a safe integer is refused,** since JavaScript may already have rounded the amount. So are commands such as `MULTI` and `ASYNC`, which would harm the other callers.
 
+One Node process with this package committed 15,529 trades a second with 64 callers, and 46,395 with 512, against three nodes on the same 12 cores. Each figure is from one run of 3 seconds.
+
 ## How it is checked
 
 [`test_failover.py`](../clients/tests/test_failover.py) runs 24 callers in each language at once, through a frozen node (8 s), a rolling restart (6 s) and a lost shard (21 s).

@@ -126,6 +126,10 @@ Three nodes with three workers each, and the client, had 12 cores to themselves.
 
 The aim of 0.6 is met, except where the rules require order: callers who all read one counter need `CLIENT UNORDERED ON`.
 `redis-cli --pipe` loaded a million new keys at 157,511, 164,355 and 151,247 a second, against an aim of 100,000.
+After the three fixes above and the new admission control, the same ratios were 0.94, 0.93, 1.21, 0.93, 0.04 and 1.06, and the loads ran at 188,918, 165,155 and 131,522.
+
+Replies in order have a price: a read waits for the commits before it. With `tallyport workload run peak --rate 20000` on tmpfs, the median read took 3.5 to 3.7 ms with `--multiplex` and 1.5 ms with `--async`,
+and trades took about 3.5 ms either way. On a disk that other clusters were using heavily, one run with `--multiplex` had a p99 of 160 ms for both. So a shared connection cannot be expected to keep the budget of 5 ms for reads.
 
 ## How it is checked
 

@@ -269,6 +269,13 @@ fn a_block_whose_large_command_waits_too_long_is_refused_but_not_aborted() {
 }
 
 #[test]
+fn a_large_watch_that_is_refused_dooms_the_next_exec() {
+    let watch = large_set().replacen("$3\r\nSET", "$5\r\nWATCH", 1);
+    let replies = replies_without_memory(watch + "MULTI\r\nDEL k\r\nEXEC\r\n");
+    assert_eq!(replies, "-OVERLOADED +OK +QUEUED *-1");
+}
+
+#[test]
 fn a_large_async_command_that_waits_too_long_is_refused_by_its_number() {
     let large = large_set().replacen("*3", "*5\r\n$5\r\nASYNC\r\n$1\r\n2", 1);
     let replies = replies_without_memory(format!("ASYNC 1 GET k\r\n{large}"));
