@@ -1,7 +1,8 @@
 # Journal
 
 One entry for each decision: the problem, the options with their numbers, and what went wrong on the way.
-An entry describes the code as it was when the decision was made; [ARCHITECTURE.md](../ARCHITECTURE.md) describes it now.
+Each entry opens with its latest conclusion, which says what has been superseded. The rest of an entry describes the code as it was when the decision was made.
+[ARCHITECTURE.md](../ARCHITECTURE.md) describes the code as it is now.
 
 | transactions | |
 |---|---|

@@ -1,5 +1,8 @@
 # The baseline
 
+**Conclusion.** The first complete version, `dfa01fd`, kept `peak` within budget at 6,000 trades a second, or 500 for each core. It is a point of comparison only.
+[Performance](../docs/performance.md) has the current figures.
+
 `dfa01fd` is the first commit that did all of the first version: a replicated cluster that settles cross-shard trades,
 its simulator, and the three workloads. Later versions are measured against it.
 

@@ -1,5 +1,8 @@
 # Broken links
 
+**Conclusion.** When the link between two nodes fails, their workers relay messages through a third node.
+Service resumes in about 0.6 s with no election, and the mechanism costs almost nothing while links work.
+
 ## The problem
 
 Cut only the link between nodes A and B of three. C reaches both, so every shard has a majority. A trade through C, between a shard

@@ -1,5 +1,7 @@
 # Bugs that tests found
 
+This is the list of bugs that have been fixed, oldest first. Each has its symptom, its cause, its fix and the test that guards against it. [Known bugs](../docs/known-bugs.md) lists those that are open.
+
 ## `init` gave way to a rival that was already dead
 
 - **Symptom:** a founder crashed midway, the next `init` was refused with "another init is under way", and no cluster formed.

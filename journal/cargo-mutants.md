@@ -1,5 +1,8 @@
 # Changing every operator
 
+**Conclusion.** One unfinished run of `cargo-mutants` left 477 of 2,224 mutants alive, and the simulator caught few of those. Most of the survivors change only a timeout or a size.
+The others led to new tests, apart from seven that are listed at the end. The run has not been repeated on later code.
+
     cargo install cargo-mutants --locked
     export CARGO_PROFILE_DEV_DEBUG=false CARGO_PROFILE_TEST_DEBUG=false
     mutants='cargo mutants --shuffle --timeout 100 --jobs 5 -C --tests'

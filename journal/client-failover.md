@@ -1,5 +1,8 @@
 # Which node a client uses, and a package for TypeScript
 
+**Conclusion.** A request that is refused tries other nodes alone. All of a client's callers move together only when their node stops answering, or serves nobody while another node does.
+The Python and TypeScript packages both follow this rule.
+
 ## The problem
 
 The Python client kept one "current node" for all its threads, and moved it on after any refusal. A lost shard is refused by every node, so the threads that needed it

@@ -1,5 +1,8 @@
 # Commands that read before they write
 
+**Conclusion.** A command such as `RENAME` reads a snapshot, works out its writes, and commits only if what it read is unchanged. That adds nothing to the commit protocol.
+The price is that such a command can starve on a key that is written all the time.
+
 **Problem.** A step acts on one key, but what `RENAME` writes on one shard depends on what it finds on another. It must
 work inside `MULTI` too, after the block's own writes, and under an ID. The rejected options were argued, not built.
 

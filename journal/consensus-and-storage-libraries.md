@@ -1,5 +1,8 @@
 # Consensus and storage: which libraries, and what they replicate
 
+**Conclusion.** Tallyport uses raft-rs for consensus, raft-engine for the log and RocksDB for the data.
+Raft replicates the rows that a leader changed, and not transactions, so followers evaluate nothing.
+
 A shard's thread must never wait, a thread serves many Raft groups, and the whole core must replay from a seed. The number
 that matters is trades a second per core, and every trade is paid for on three replicas.
 

@@ -1,5 +1,8 @@
 # Telling a copy from a move
 
+**Conclusion.** A node that starts at a new address runs under a temporary name until its `--join` addresses show whether it was moved or copied. That decides only which node gets a name.
+Safety does not depend on it, and comes from [evidence and incarnations](old-disks.md).
+
 ## The problem
 
 A node's name and its cluster's ID are in its files, so a copy has them too. A staging cluster that was made by copying three directories dialled the

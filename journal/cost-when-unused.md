@@ -1,5 +1,8 @@
 # What the studio features cost when unused
 
+**Conclusion.** When they were added, TLS and users, the wider Redis commands, the console and snapshots together added 2 to 3% to a worker's instructions while unused.
+That was close to their limit of 3%. It has not been measured again on later code.
+
 TLS and users, Redis's wider commands, the console and snapshots may together slow the main job by 3% at most when nobody uses them.
 Timing could not say: on our shared machines one build took from 425 to 566 µs a trade ([security](security.md)), and they have no hardware
 counters. So we counted a real node's user-space instructions with callgrind, at each feature's commit and at its parent.

@@ -1,5 +1,8 @@
 # CPU for each trade
 
+**Conclusion.** The main cost of a trade was the fixed cost of a worker's turn, and not the commit protocol. So a node has fewer workers than cores, and a busy worker pauses between turns.
+Two results here are superseded: the default is now [three workers for four cores](read-tail.md#how-many-workers), and [huge pages are now used](twice-the-trades.md).
+
 **The problem.** The first version took 730 µs for a `swap` and its reads, where one PostgreSQL on the
 same kind of host took 834. The aim was 0.6 of PostgreSQL's. [docs/performance.md](../docs/performance.md)
 has the final figures; these are the steps.

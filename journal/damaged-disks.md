@@ -1,5 +1,9 @@
 # A node never deletes data on its own judgment
 
+**Conclusion.** A node never deletes data because of a fault that only it has seen.
+It keeps bad files until every shard has a live majority without them, then sets them aside, and deletes them once the cluster is whole.
+The section on `chown` describes a mechanism that [evidence outside the directory](old-disks.md) has replaced.
+
 ## The problem
 
 A node that found its disk damaged or old erased it, and rejoined as a new member. Its only guard was that `--join` named some other address. That is

@@ -1,5 +1,7 @@
 # A coordinator dies with intents on eight shards
 
+**Conclusion.** A dead coordinator's intents were gone in about 1.5 s or less, against a promise of 5 s. Readers do not wait for that. Their shard asks the anchor once on behalf of all who are waiting.
+
 Its keys are claimed, nobody knows the outcome, and 5,000 readers want them. If readers queue behind the cleanup, or each asks
 the anchor for itself, one dead process becomes an outage.
 

@@ -1,6 +1,7 @@
 # Several exclusive hot keys, and who gives way
 
-The ranking by heat that this entry chose has been replaced: see [the lock table](lock-table.md).
+**Conclusion.** Wound-wait, with a grace of 1 ms, avoids deadlocks, and was three to four times quicker than wait-die on bundles.
+The order of locks that this entry chose is superseded by [the lock table's](lock-table.md#the-order-of-locks), and its figures for bundles by [counter delegation](counter-delegation.md).
 
 **The problem.** Only one shard can be the anchor. A transaction that reads back two hot counters must hold one of them for two rounds,
 and two such transactions can each hold what the other's anchor needs. The design's model found nothing better here than giving up at once.

@@ -1,5 +1,9 @@
 # Half an hour, a lost node, and twice the threads
 
+**Conclusion.** Half an hour at 22,000 trades a second stayed within budget as a whole, and within `--memory`.
+One ten-second window missed its aim, because of a stall that came every 604 s and was not explained.
+Going from one worker to two gave 1.8 times the rate, and going from three to six was not shown to scale. These runs are from builds before `779f5c6`.
+
 Unless it says otherwise, all of this is from before `e1a06c6`, on one virtual machine whose disk and other cores were busy with unrelated work (load 40 to 170).
 Even at half its capacity the cluster's read p99 there was 5 to 12 ms, so no rate was reliably within
 budget. "70% of the best" is therefore taken as 70% of the 2,250 a core that was aimed at; about 3,500 a core can be sustained.

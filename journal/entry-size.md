@@ -1,5 +1,8 @@
 # Why no log entry is too large to send
 
+**Conclusion.** Everything that can be written to a log entry is counted against one bound, which is checked at compile time and asserted for every entry.
+So no request, and no mix of requests, can make an entry that is too large to replicate.
+
 **Problem.** Outside testers stopped a shard for good in two ways. A block of a few KB that wrote a counter and read 70 MB had its whole reply
 logged in the status record. And 1,500 resends of one `TXN` with a 64 KB reply each logged the receipt again, in the record of its refusal.
 Either entry was over the 64 MiB that a link would carry, and every later leader tried to send it again.

@@ -1,5 +1,7 @@
 # Events: letting the core say what it does
 
+**Conclusion.** The core emits typed events as effects. The log, the console, the simulator's narration and the tests all read the same values.
+
 ## The problem
 
 The core may not write a log, and raft-rs's logger is compiled out. A worker logged only that its counts of replicas and leaders had changed.

@@ -1,5 +1,8 @@
 # Expiry
 
+**Conclusion.** A key is gone only once its deletion has been committed, so no clock and no change of leader can bring it back. An index by time finds the keys that nobody touches.
+One rule below has been narrowed since: on a hash that has an expiry, only a write that removes a field now locks the whole key.
+
 **Problem.** Redis treats a key as gone the moment the clock passes its time. With replicas and clocks that
 jump, that lets a key come back: a leader with a fast clock says "missing", fails, and its successor says
 "here". A listing that expired in one trade could be sold in the next. The options below were argued,

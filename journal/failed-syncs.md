@@ -1,5 +1,8 @@
 # What a restart may trust after a failed sync
 
+**Conclusion.** A node whose sync fails exits and keeps its files.
+At every start it copies the newest log files and syncs the copies, because rewriting them in place was shown to lose an acknowledged write.
+
 ## The problem
 
 A failed sync used to count as damage. The node wrote a file called `DAMAGED`, and then erased its directory to rejoin as a new node. When shared

@@ -1,5 +1,9 @@
 # A leader dies with 10,000 transactions in flight
 
+**Conclusion.** When a leader died with 12,000 transactions in flight, each got one outcome, commits resumed within 1.25 s, and the new leaders stayed.
+Recovery took several times as long when the nodes were starved of CPU.
+The queues and timeouts described here have since been replaced by [admission control](admission-control.md) and by one deadline for each request.
+
 A failover is dangerous twice. Everything in flight must get one outcome, and then the backlog must not knock over the new leader.
 
 ## What the system does

@@ -1,5 +1,9 @@
 # Fast reads: rounds, leases, vouchers, and a shortcut that went too far
 
+**Conclusion.** A leader confirms each read with a ReadIndex round, or with the acknowledgement of the follower through which the read came.
+Leases were built and removed, because a frozen machine would give a stale answer. Reading below a commit that is still being logged was also removed, because it broke strict serializability.
+The guess that the disk causes the tail of reads [proved mostly wrong](read-tail.md).
+
 **The problem.** `peak` leaves its budget through its reads, whose p99 may be 5 ms, long before it
 runs out of CPU. At 25,000 trades a second the first version's reads had a p99 of 24 ms. A read that
 came to the wrong node passed through seven turns of some worker, two of them for the round in which

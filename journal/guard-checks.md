@@ -1,5 +1,8 @@
 # Refusing the losers of a race
 
+**Conclusion.** While a transaction waits, its coordinator tries its guards with a read, and refuses it as soon as one is false. The budget for checks that is described below has been replaced.
+A transaction that queues for admission is now checked only after another guard on the same key has been found false.
+
 **The problem.** When 200 clients raced for one key and only one could pass its guard, the last refusal took 20 ms. If they also wrote two other shared keys, it took 158 ms, and up to 1,130.
 Each loser queued for the shared keys, took them for two rounds of consensus, and only then learned that its guard had been false all along.
 

@@ -1,5 +1,8 @@
 # Handing a shard to another node
 
+**Conclusion.** Before a planned leader transfer, the transferee follows the log and warms its cache, which cut the pause from 10 to 27 ms down to 2 to 7 ms.
+When this was last measured, at `88d49ff`, reads were still over budget for about 15 s as a node returned under load.
+
 When a node came back, the read budget (p99 5 ms) was broken for about ten seconds ([endurance](endurance.md#losing-a-node)).
 The guess was cold caches. **That was the smaller part.**
 

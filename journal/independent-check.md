@@ -1,10 +1,14 @@
 # An independent check of the promises
 
+**Conclusion.** The latest check, [the fourth](#the-fourth-check-after-the-work-on-overload-and-slow-nodes), found no lost commit and no wrong answer, but **none of its nine runs passed.** Promise 4 failed in eight of them, mostly behind contended keys and long pipelines.
+The code has changed since, so the earlier passes below say nothing about it.
+None of these checks found the [writes that a moved or restored disk could lose](old-disks.md#the-first-design-and-how-we-knew-that-it-was-wrong), which other experiments did.
+
 Tests written beside the code share its blind spots. So someone who had not written or read the code listed what the README and the
 documents promise, wrote a load and a checker from that list alone, and ran them while nodes failed. A second such person repeated it all
 on the round's last code, 457dbc7. That checker is not in this repository; [the fault harness](../docs/guarantees.md#checking-for-yourself) is the one that you can run.
 
-**On 457dbc7 the five promises held, and no answer was wrong.** One small promise about `--never-grown` did not hold, and was reworded.
+In that first check the five promises held, and no answer was wrong. One small promise about `--never-grown` did not hold, and was reworded.
 
 ## How
 

@@ -1,5 +1,8 @@
 # Intents, and who settles them
 
+**Conclusion.** A transaction's outcome is a record on one of its own shards, the anchor. Any participant can settle an intent by asking that shard, so nobody needs the coordinator.
+Parallel commits were not built. On one machine they would not raise the rate, but [runs on 40 machines](scaling-runs.md#40-machines-at-779f5c6) have since shown that round trips limit latency there.
+
 **The problem.** A trade touches several shards, and its coordinator may die at any moment. Somebody
 else must then find the one outcome within 5 seconds, and readers must not queue behind the wreck.
 Reports from CockroachDB, TiKV, YugabyteDB and Ignite show where this goes wrong: a resent prepare

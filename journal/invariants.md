@@ -1,5 +1,9 @@
 # Can the checks fail?
 
+**Conclusion.** `scripts/mutants` removes each rule that safety depends on, and shows that a test fails without it.
+The simulator alone noticed only about half of the rules, so both it and the short scenario tests are needed.
+[`mutants.toml`](../scripts/mutants.toml) is the current list, and has more rules than the runs recorded below.
+
     scripts/mutants                  every rule; it took nine minutes with --jobs 6 --seeds 300
     scripts/mutants ceiling wound    only these
     scripts/mutants --check          only that each edit still applies

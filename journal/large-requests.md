@@ -1,5 +1,8 @@
 # Admitting requests by their cost
 
+**Conclusion.** Requests are admitted by their cost and not by their number, so a crowd of large ones seldom delays a small one by more than a second. The margin was thin when CPU was short.
+Since these runs, a worker also charges each request's real work to a budget for the turn, and [admission control](admission-control.md) has one kind of limiter for shards, hot keys and large messages.
+
 **Problem.** After [large-values](large-values.md), no single command's cost was out of proportion to its answer. But admission still counted most requests as equal, and each coordinator
 counted only its own. So crowds of legal requests stalled everybody else.
 

@@ -1,5 +1,8 @@
 # Knowing a request's cost before paying it
 
+**Conclusion.** A key's header says how large the key is, so a leader can price a request before it loads anything.
+Fields are stored in the order of a hash of their names, so a scan or a random draw loads only a page. [large-requests](large-requests.md) deals with crowds of such requests.
+
 **Problem.** Outside testers found five ways for one client to stall a worker or overrun `--memory`. They had one cause: a leader learned how large a key was only by
 loading it, and had no way to load part of one. Every limit was checked after the work that it was meant to prevent.
 

@@ -1,5 +1,9 @@
 # Data larger than memory
 
+**Conclusion.** With five times as much data as memory, `peak` stayed within budget at 14,000 trades a second, as long as wallets and inventories fitted in memory.
+When they did not, even 4,000 a second was over budget. The overshoot of `--memory` that is described here [was fixed later](memory-bound.md).
+These runs were made before keys' headers got a column family of their own.
+
 With five times as much data as memory, page cache included, `peak` should keep half its rate, and a
 miss should delay nobody else. The first attempt measured neither: **the kernel killed the nodes.**
 

@@ -1,5 +1,8 @@
 # The load generator and its check
 
+**Conclusion.** The generator is open loop, tracks its own items so that its trades commit, and can check every coin, item and acknowledged ID afterwards.
+As first built it hid a collapse under overload, which [offering-overload](offering-overload.md) corrects.
+
 The generator must offer 60,000 transactions and 300,000 reads a second from the cores that the servers leave, and must not
 flatter them. The figures here come from a 32-core machine at a load average of 30 to 60, so they show costs, not limits.
 Alternatives are argued, not built, unless they have numbers.

@@ -1,5 +1,8 @@
 # What makes a log write slow
 
+**Conclusion.** Slow log writes came mostly from waiting for a core behind compaction, and from freeing large files, and seldom from the disk.
+So the engine's threads run in the idle scheduling class when that is safe, and files are freed in small steps. A node now also [keeps its log and its workers on separate cores](twice-the-trades.md).
+
 **The problem.** The tail of a commit was thought to be the disk's. So each write was timed in its parts, with the thread's wait for a core read from `schedstat`
 and the device's counters sampled beside it. All runs are single ones of 25 to 60 s on quiet virtual machines, three nodes on twelve cores and one disk. **Compare only within a table.**
 

@@ -1,5 +1,8 @@
 # Recovering from a lost majority
 
+**Conclusion.** `tallyport recover` rebuilds a shard from one survivor by one edit of the shard map, and only when an operator accepts the loss.
+It keeps the survivor's whole log, lists the transactions that are left half applied, and fences the lost nodes.
+
 A shard that lost two of its three disks was lost for good, although the third disk usually held every commit. The planner repairs only a group
 that has a leader, and in a cluster of three the shard map's own group was lost too. A backup needed every shard, so even the healthy shards could
 not be saved. An outside check showed this by killing two nodes and deleting their directories.

@@ -1,5 +1,8 @@
 # Making `--memory` hold in a bulk load
 
+**Conclusion.** Back-pressure on large commands and on log entries keeps a node within `--memory` during a bulk load. That was shown at 256 and 512 MiB, with two threads and twelve shards.
+It does not hold for smaller settings.
+
 [larger-than-memory](larger-than-memory.md) left small nodes overshooting `--memory` in a bulk load, for a reason that was not found. Watching the resident size and shrinking the caches
 could not help, because the caches were already at their least.
 

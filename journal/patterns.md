@@ -1,5 +1,7 @@
 # Requests that cost the session more than their size
 
+**Conclusion.** Patterns are compiled and matched in linear time, and the few that have no linear search are refused. That cut the worst requests from seconds of CPU to milliseconds.
+
 ## The problem
 
 A session runs on a worker's thread, so whatever it computes holds up that worker's other clients and the shards that it leads. An outside

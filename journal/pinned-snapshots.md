@@ -1,5 +1,8 @@
 # Pinned snapshots, backup and restore
 
+**Conclusion.** A long-lived snapshot is an engine snapshot and a small patch, so it takes no growing memory and slows no transaction. A change of leader still loses it, and a backup then starts again.
+The simulator has [since learnt to restore backups](larger-workloads.md).
+
 ## The problem
 
 An ordinary read rewinds a key through its undo log, which is kept for a second. An audit or a backup needs one moment for minutes or

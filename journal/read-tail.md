@@ -1,5 +1,8 @@
 # The tail of reads
 
+**Conclusion.** The tail of reads came from threads that waited for cores, and from long turns, and not from the disk. A node therefore runs three workers for every four cores.
+The decision below against pinning threads is superseded: a node now [pins its workers](twice-the-trades.md) when it finds that it has its cores to itself.
+
 **The problem.** `peak` left its budget at 16,000 to 19,000 trades a second, through a read p99 over 5 ms, with five of the twelve cores idle.
 [fast-reads](fast-reads.md) had blamed the log's syncs. That guess was mostly wrong: with the files on tmpfs, the tail was as bad (36 ms against 29, at 27,000/s).
 

@@ -1,5 +1,8 @@
 # Retiring outcomes
 
+**Conclusion.** Each shard logs a cutoff that only rises, and refuses any UUIDv7 ID from before it, so an outcome can be deleted without its ID ever running twice.
+The walk over all receipts that is described below is superseded. Receipts are now stored in the order of the time in their IDs, so deletion stops at the first young one.
+
 ## The problem
 
 Every transaction with an ID leaves a receipt. At 600,000 a second that is 52 billion a day, so someone will want them gone. But a

@@ -1,5 +1,8 @@
 # Retry budgets
 
+**Conclusion.** The project's clients back off with jitter, and take each resend from a shared token bucket.
+A token is given back when its resend is answered, so only resends that come to nothing are limited.
+
 **The problem.** The Rust and Python clients resent until a reply was final, with a pause that doubled to 500 ms. That slows one caller, but a process with many callers still resent in proportion to their number, for as long as the cluster refused them.
 The Rust client had two more faults, found by reading it. Its pauses had no jitter, and it closed its connection after every `OVERLOADED`, so on a secure cluster each refusal cost a TLS handshake and a password hash.
 

@@ -1,5 +1,9 @@
 # Scanning
 
+**Conclusion.** A `SCAN` cursor is a slot and 16 bits of a key's hash, so it works on any node after any failure.
+A scan lists candidate keys, and an ordinary snapshot read then says which of them exist.
+Two details below are superseded: fields are now [ordered by a hash of their names](large-values.md), and keys' headers are stored apart from their fields.
+
 **Problem.** `SCAN`'s cursor must fit in 64 bits, since clients parse it, and must work on any node after any
 failure. With 2 billion keys a slot has 122,000, and one hash tag can put millions in a slot. The engine lags the
 leader by a moment, and intents that are committed may not be applied yet. The rejected options were argued, not built.

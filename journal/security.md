@@ -1,5 +1,8 @@
 # Security
 
+**Conclusion.** Users live in the shard map, rights are checked on a request's steps, and a secure cluster is never open, even before `init`.
+TLS cost about 16% more CPU on `swap`, measured on a very busy machine. While unused, none of this has [a measurable cost](cost-when-unused.md).
+
 **The problem.** A studio must be able to lock the cluster down, with the Redis clients that it has, and
 whoever does not use any of it must pay nothing. [docs/security.md](../docs/security.md) says what was built.
 Options are argued and not built, unless they have numbers.

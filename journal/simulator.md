@@ -1,5 +1,10 @@
 # The simulator
 
+**Conclusion.** The simulator runs whole clusters of the real workers from one seed, and judges every answer by replaying the commits on a sequential model.
+It has missed some bugs that outside checks found, and each such gap has widened it.
+It now also covers [large values and restores](larger-workloads.md), [overload](simulated-work.md), [copied disks](old-disks.md) and [pipelined Redis commands](pipelines.md).
+The seeds that are named below replay only on the commits of their day.
+
     cargo run --profile simulation -p tallyport-simulator -- run --seeds 10000
     cargo run --profile simulation -p tallyport-simulator -- replay 1692 | grep ==
 

@@ -1,5 +1,7 @@
 # Slow links
 
+**Conclusion.** Heartbeats and votes have a connection of their own, large messages are sent in fragments, and no timer resends a large entry. A large transfer on a slow link then causes no election.
+
 ## The problem
 
 On links of 100 Mbit/s, one commit of 30 MB caused election after election. The entry took 2.4 s to send, the heartbeats of every shard on its lane

@@ -1,5 +1,7 @@
 # The slow log
 
+**Conclusion.** `SLOWLOG` keeps a slow request's name, ID and first keys, and never a value. The time of each stage is given as the command's last argument, so stock Redis clients can read the entry.
+
 **The problem.** The metrics said that requests were slow, but not which ones, or what they had waited for.
 
 **Where the stages go.** An entry of Redis's `SLOWLOG GET` has six items, and clients read them by position. A seventh item would be the tidy place for the stages, but a client that reads exactly six would lose its place in the stream.

@@ -1,5 +1,8 @@
 # Slow nodes: moving leaders off a machine that is slow but not dead
 
+**Conclusion.** A node's neighbours compare it with each other by pings, and a node that they find slow loses its leaders in about 2 s. Busy nodes were not evicted.
+The figures for overload and for clearing a backlog are from before [admission control](admission-control.md) was rebuilt.
+
 ## The problem
 
 On nine four-core machines at 30,000 trades a second, one sick machine raised everyone's p99 from under 62 ms to between 0.25 and 5 s. It kept

@@ -1,5 +1,8 @@
 # A stage before RocksDB
 
+**Conclusion.** Committed rows are merged in sorted runs in memory before they reach RocksDB. That cut the engine's CPU for a `peak` trade from about 65 µs to under 30.
+The test against a loss of power, which the last paragraph asks for, [has since passed](slow-nodes.md#power-loss) on virtual machines.
+
 **The problem.** On `peak`, the engine's thread, flushes and compaction took about 60 µs of a trade's 360. Most of the engine's share was cache misses
 in RocksDB's skip list. RocksDB's own log showed what was being inserted: 8.5 rows a trade on each replica. Five were data, mostly the same wallets and
 hash heads again and again. Two and a half were ledger rows and their tombstones, which live for about a second and so outlast a checkpoint.

@@ -1,5 +1,8 @@
 # Making `status` measure progress
 
+**Conclusion.** A watchdog calls a shard stalled when it has had writes to do for two seconds and has finished none, whatever the cause. `status` then says `STALLED`.
+A disk that hangs under an idle shard is noticed only at the next write.
+
 `status` said `HEALTHY` whenever every shard had a leader and replicas that had caught up with its commit index. A shard whose log had stopped passed both tests,
 because its followers still answered heartbeats, and nobody can fall behind a commit index that does not move. A log entry that was too large to send showed this:
 the shard took no writes, through restarts, and the cluster was called healthy.

@@ -1,5 +1,8 @@
 # Storage: one log and one engine for each node
 
+**Conclusion.** Each node has one raft-engine log and one RocksDB for all of its shards, with checks of our own to tell a torn log from a damaged one. Several details below are superseded.
+A failed sync [no longer marks the directory as damaged](failed-syncs.md), [full disks](full-disks.md) can be cured and are tested, rows pass through [sorted runs](staging.md) first, and keys' headers have a column family of their own.
+
 Every replica writes every trade, so a microsecond here is three in the figure that matters. The
 disk must also never pass off lost data as a clean start.
 

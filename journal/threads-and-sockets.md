@@ -1,5 +1,8 @@
 # Threads and sockets
 
+**Conclusion.** Each worker is one thread with one poller, and sends nothing until its turn ends, so that a system call carries many messages. Three details below are superseded.
+A node [no longer erases a bad disk by itself](damaged-disks.md), workers [pause between turns](cpu-per-trade.md#naps), and heartbeats have [their own connection](slow-links.md).
+
 ## The problem
 
 A study made before the server was written sent 128 bytes over loopback TCP. That cost 3.2 to 3.6 µs of CPU with both ends on

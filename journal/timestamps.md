@@ -1,5 +1,8 @@
 # Timestamps without an oracle, and without trusting clocks
 
+**Conclusion.** Timestamps come from hybrid logical clocks, with no oracle and no bound on skew. Each shard reports its newest commit, and a read goes again if that is later than its snapshot.
+The five promises therefore hold whatever the clocks say. Only strict serializability needs clocks that agree.
+
 **The problem.** A snapshot across shards needs one order of commits. Three million reads a second
 rule out asking anybody central for it, and the promises must hold with clocks that are hours out.
 

@@ -1,5 +1,7 @@
 # The worker: what is pure, and what a turn costs
 
+**Conclusion.** All of a node's logic, including draining and the sharing of the map between threads, is in the pure `Worker`. The server and the simulator therefore run the same node.
+
 **The problem.** The server and the simulator must run the same node, or the simulator proves little. Whatever the server decides for
 itself is untested by seeds. A worker is also the hot path: every request and every message passes through one.
 
