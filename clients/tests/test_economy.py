@@ -85,6 +85,14 @@ def test_an_auction_refunds_every_bid_but_the_winners(economy):
     assert_no_coin_was_made_or_lost(redis)
 
 
+def test_a_bidder_who_raises_needs_only_the_difference(economy):
+    redis, terminal = economy
+    terminal.run("reward keen-welcome keen 50; loot bob gem-1 +1; open_auction 41 bob gem-1 +1; bid gem-1 41 keen 40 bob 0")
+    assert race(terminal, ["bid gem-2 41 keen 51 keen 40"]) == 0
+    assert race(terminal, ["bid gem-3 41 keen 50 keen 40"]) == 1
+    assert_no_coin_was_made_or_lost(redis)
+
+
 def test_a_drop_sells_its_stock_to_different_players(economy):
     redis, terminal = economy
     terminal.run("db TXN {cape}stock HADD drop:{cape} left 5")
