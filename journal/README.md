@@ -77,6 +77,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | knowing that it works | |
 |---|---|
 | [simulator](simulator.md) | Whole clusters from a seed. |
+| [swarm-testing](swarm-testing.md) | Drawing features together, judging every reply, and how soon planted bugs are found. |
 | [larger-workloads](larger-workloads.md) | Large values, restores and commands that read first, in the simulator and on real processes. |
 | [cargo-mutants](cargo-mutants.md) | Every operator changed in turn, and the tests that were missing. |
 | [invariants](invariants.md) | Each rule taken out in turn, to see that a test fails. |

@@ -170,4 +170,5 @@ A node whose disk is being written has something new to say, so a busy fleet's p
 
 The nodes named in `--join` were 36 MB above the rest. Every link that had carried the whole map kept a buffer of that size, and quiet links now give theirs back. The largest node is now 5 MB above the median.
 
-An early run of 100 nodes that stayed unhealthy was not seen again in any start of 1,000, and is not explained.
+An early run of 100 nodes that stayed unhealthy was not seen again in any start of 1,000, and is not explained. Sixteen simulated starts of 100 idle nodes did not reproduce it either.
+Those with unequal threads or zones rebalanced for a few seconds, during which `status` sometimes said `DEGRADED`. All were healthy from the fifth check, after about 10 seconds, to the end of a minute.
