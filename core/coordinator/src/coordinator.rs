@@ -164,6 +164,17 @@ impl Coordinator {
         !too_large && self.in_flight() - self.admission.queued() < tuning.max_requests
     }
 
+    /// The process on `node` seems to have ended, so its shards' next leaders are sought at once.
+    pub fn note_exit(&mut self, node: NodeId, now: Instant) {
+        let World { routes, effects, .. } = &mut self.world;
+        for shard in (0..routes.shards()).map(GroupId) {
+            if routes.leader(shard) == Some(node) {
+                routes.not_leading(shard, node, None, now, effects);
+                self.next_sweep = now;
+            }
+        }
+    }
+
     /// Takes a message from a shard, and the pressure of the workers through which it came.
     pub fn receive(
         &mut self,

@@ -81,6 +81,9 @@ pub enum Input {
     Envelope(Envelope),
     /// The driver could not connect to this peer, so the link to it should be tested.
     Unreachable(NodeId),
+    /// For every worker. The peer's machine has begun to refuse connections, so its process has
+    /// probably ended. This is only a hint, which hastens the replacement of its leaders.
+    PeerExited(NodeId),
     Disk(DiskEvent),
     /// For every worker, whenever it has changed noticeably.
     DiskUsage(Arc<DiskUsage>),

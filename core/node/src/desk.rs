@@ -86,6 +86,10 @@ impl Desk {
         self.coordinator.receive(from, message, pressure.max(post.pressure), &mut post.clock);
     }
 
+    pub fn note_exit(&mut self, node: NodeId, post: &Post) {
+        self.coordinator.note_exit(node, post.now());
+    }
+
     /// Sends one shard's message to another, whose leader only the coordinator keeps track of.
     /// With no leader known it is dropped, and the shard will send it again.
     pub fn tell(

@@ -136,6 +136,10 @@ impl Replica {
         self.raft.set_slow_nodes(nodes);
     }
 
+    pub fn note_exit(&mut self, node: NodeId, turn: usize) {
+        self.raft.note_exit(node, turn);
+    }
+
     pub fn set_memory(&mut self, bytes: usize) {
         self.office.set_memory(bytes);
     }

@@ -268,6 +268,15 @@ impl Roster {
         self.slow_nodes = nodes;
     }
 
+    /// The groups that `node` led take turns at which follower campaigns first. A random choice often
+    /// gives one worker all of them, and that worker then limits the whole cluster.
+    pub fn note_exit(&mut self, node: NodeId) {
+        let led = self.running.iter_mut().filter(|(_, seat)| seat.replica.leader() == Some(node));
+        for (turn, (&group, seat)) in led.enumerate() {
+            seat.touch(group, &mut self.touched).note_exit(node, turn);
+        }
+    }
+
     /// Divides `bytes` of cache evenly among the shards that this worker leads, or is about to.
     pub fn share_memory(&mut self, bytes: usize) {
         let leaders = self.iter().filter(|replica| replica.has_cache()).count();

@@ -281,6 +281,10 @@ impl Worker {
             Input::Admin(ticket, request) => around.agent().admin(ticket, request, now),
             Input::Envelope(envelope) => self.deliver(envelope),
             Input::Unreachable(peer) => around.post.tell_steward(News::Silent(peer)),
+            Input::PeerExited(peer) => {
+                self.roster.note_exit(peer);
+                around.desk.note_exit(peer, &around.post);
+            }
             Input::Disk(event) => self.disk_event(event),
             Input::DiskUsage(usage) => {
                 self.roster.set_disk_usage(usage.clone());

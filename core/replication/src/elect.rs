@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use raft::{StateRole, eraftpb::MessageType};
 use tallyport_model::{
-    Instant, ReplicaId,
+    Instant, NodeId, ReplicaId,
     event::{Event, TransferReason},
     probe,
     replication::Health,
@@ -18,6 +18,8 @@ use crate::{Effect, Group, Tuning, lead::Peer, wire};
 /// Undecided elections that are retried quickly, before settling to the usual pace, which a slow
 /// disk or network may need. A pre-vote disturbs nobody, and so uses up none.
 const QUICK_RETRIES: u8 = 4;
+/// When a leader's process has ended, its followers campaign this many ticks apart.
+const TICKS_BETWEEN_CAMPAIGNS: usize = 3;
 /// The wait between attempts to give the lead to the preferred replica doubles this many times.
 const MAX_DOUBLINGS: u32 = 6;
 /// A node that is fit again gets its leads back in this many turns. Being prime, it shares no
@@ -85,6 +87,26 @@ impl Group {
         self.elector.has_resigned = true;
         self.wants_turn = true;
         self.hand_over_if_due();
+    }
+
+    /// The process on `node` seems to have ended. If it led, this replica does not wait out the
+    /// election timeout. That only moves a timer, so a false alarm costs an election at worst, and
+    /// none unless a majority has the same alarm before the leader's next message.
+    ///
+    /// The other voters campaign one after another. `turn` says which is first, so that the owner
+    /// can share out a node's leaderships evenly.
+    pub fn note_exit(&mut self, node: NodeId, turn: usize) {
+        if self.lead.is_some() || self.leader().is_none_or(|leader| leader.node() != node) {
+            return;
+        }
+        probe::reached("replication: the leader's process has ended");
+        let others = || self.membership.voters.iter().filter(|voter| voter.node() != node);
+        let earlier = others().filter(|&&voter| voter < self.replica).count();
+        let rank = (earlier + turn) % others().count().max(1);
+        // From this many ticks on, raft-rs grants votes although it has a leader.
+        let lapsed = self.tuning.election_ticks.start;
+        self.raft.election_elapsed = self.raft.election_elapsed.max(lapsed);
+        self.elector.timeout = lapsed + 1 + rank * TICKS_BETWEEN_CAMPAIGNS;
     }
 
     pub(crate) fn is_resting(&self) -> bool {

@@ -269,6 +269,15 @@ impl Cluster {
         self.notices.extend(process.calls.into_keys().map(Notice::Ended));
     }
 
+    /// Tells every other node that this machine refuses connections.
+    pub fn report_exit(&mut self, index: usize) {
+        let node = self.machines[index].node;
+        for other in self.running().into_iter().filter(|&other| other != index) {
+            let workers = self.machines[other].process.as_ref().map_or(0, |it| it.workers());
+            (0..workers).for_each(|worker| self.post(other, worker, Input::PeerExited(node)));
+        }
+    }
+
     /// Stops the machine and gives it an empty disk, which makes it a new node.
     pub fn erase(&mut self, index: usize) {
         self.crash(index);

@@ -132,6 +132,10 @@ impl Run {
         let length = self.dice.up_to(longest);
         say!(self.cluster, "== {fault:?} strikes m{victim} for {length:?}");
         let everyone = 0..self.cluster.machines.len();
+        // A firewall that rejects connections makes a live node look as if it had exited.
+        if matches!(fault, Fault::Pause | Fault::Isolate) && length.as_nanos().is_multiple_of(3) {
+            self.cluster.report_exit(victim);
+        }
         match fault {
             Fault::Crash => self.power_off(victim, length),
             Fault::Blackout => everyone.for_each(|machine| {
@@ -232,6 +236,8 @@ impl Run {
         if self.dice.chance(0.5) {
             say!(self.cluster, "== m{machine} loses power, and with it its evidence");
             self.cluster.machines[machine].disk.last_marks.clear();
+        } else {
+            self.cluster.report_exit(machine);
         }
         self.schedule(length, Action::Repair(Repair::Start(machine)));
     }

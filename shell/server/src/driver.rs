@@ -423,6 +423,9 @@ impl Post {
             self.peers.send(Target::Node(envelope.next_hop()), lane, &envelope, now);
         }
         self.peers.flush(now);
+        while let Some(peer) = self.peers.take_exit() {
+            self.node.mailboxes.iter().for_each(|it| it.post(Mail::Input(Input::PeerExited(peer))));
+        }
         while let Some(peer) = self.peers.take_failed_dial() {
             let rank = self.node.roster.rank_of(peer).unwrap_or(0);
             let owner = Lane::PING.owner(rank, self.node.config.threads);

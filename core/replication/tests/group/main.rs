@@ -3,6 +3,7 @@
 mod chaos;
 mod copies;
 mod disk;
+mod exits;
 mod fencing;
 mod flow;
 mod forced;

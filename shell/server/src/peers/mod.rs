@@ -71,6 +71,14 @@ pub enum Fault {
     Idle,
 }
 
+impl Fault {
+    /// Whether a dial found nothing listening. A process that is ending resets those it had queued.
+    fn is_refusal(&self) -> bool {
+        use io::ErrorKind::{ConnectionRefused, ConnectionReset};
+        matches!(self, Fault::Io(error) if matches!(error.kind(), ConnectionRefused | ConnectionReset))
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Target {
     Node(NodeId),
@@ -113,6 +121,8 @@ pub struct Peers {
     resolving: Vec<String>,
     /// Nodes to which a dial has failed or is slow, since [`Peers::take_failed_dial`] was last asked.
     failed_dials: Vec<NodeId>,
+    /// Nodes that have begun to refuse connections, since [`Peers::take_exit`] was last asked.
+    exits: Vec<NodeId>,
     sent_bulk: bool,
     /// What links had sent at the last check, until [`Peers::take_packet_count`] is asked.
     packet_counts: Vec<(NodeId, PacketCount)>,
@@ -138,6 +148,7 @@ impl Peers {
             backoffs: HashMap::default(),
             resolving: Vec::new(),
             failed_dials: Vec::new(),
+            exits: Vec::new(),
             sent_bulk: false,
             packet_counts: Vec::new(),
             to_read: Vec::new(),
@@ -177,6 +188,11 @@ impl Peers {
     /// the core would not notice that some lanes carry nothing.
     pub fn take_failed_dial(&mut self) -> Option<NodeId> {
         self.failed_dials.pop()
+    }
+
+    /// A node whose machine has begun to refuse connections. It is named once, however long that lasts.
+    pub fn take_exit(&mut self) -> Option<NodeId> {
+        self.exits.pop()
     }
 
     /// Whether part of a [bulk](Envelope::is_bulk) message has been written since this was last asked.
@@ -355,6 +371,9 @@ impl Peers {
             self.roster.unreachable_at(peer, &link.address);
         }
         let before = self.backoffs.get(&target).map_or(Duration::ZERO, |backoff| backoff.pause);
+        if before.is_zero() && fault.is_refusal() {
+            self.exits.extend(target.node());
+        }
         let pause = (before * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
         if pause == LONGEST_BACKOFF && before < pause {
             tracing::warn!(peer = link.address, "unreachable: {fault}");

@@ -302,6 +302,7 @@ fn a_node_that_cannot_dial_answers_no_ping_and_says_so() {
     b.now = b.now + LONGEST_BACKOFF;
     b.send(1, 2);
     run_until(&mut a, &mut b, |_, b| b.peers.failed_dials == [NodeId(1)]);
+    assert_eq!(b.peers.exits, [NodeId(1)], "two dials were refused, and only the first is news");
     assert!(a.received.is_empty());
 }
 
