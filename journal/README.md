@@ -15,6 +15,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [read-tail](read-tail.md) | Why the budget ended with half the cores idle, and what moved it. |
 | [dead-coordinator](dead-coordinator.md) | How intents are settled, and readers served, when their coordinator dies. |
 | [failover-storm](failover-storm.md) | What happens when a leader dies with 10,000 transactions in flight. |
+| [refused-connections](refused-connections.md) | Replacing a leader at once when its process has ended. |
 | [hot-keys](hot-keys.md) | Selling 50,000 items a second from 200 counters. |
 | [deadlock-avoidance](deadlock-avoidance.md) | Who gives way when transactions want several hot keys. |
 | [overload](overload.md) | The first attempt to go on committing when offered too much. |
