@@ -103,7 +103,7 @@ and it could not abort, since the client may have been told `OK`. Sending the wh
 
 So the default keeps Redis's order and the speed of bulk loads. A connection that many callers share needs neither, and should send `CLIENT UNORDERED ON`, as the TypeScript package does.
 
-### Three bugs that reviewers and the simulator found
+### Four bugs that reviewers and the simulator found
 
 - **A lifetime counted from when its command was queued.** To let `SET ... EX` overlap others, we told it the time early, reasoning that asking the time has no effect. Behind 6,000 transactions on its key,
   `SET k lease EX 1` was acknowledged and had already expired. The simulator missed it, because its model took whatever time the session had been told.
@@ -112,6 +112,8 @@ So the default keeps Redis's order and the speed of bulk loads. A connection tha
 - **A `MULTI` could be refused as a large request,** and the commands of its block then ran one by one. While a client left its replies untaken, the parser stood in the middle of a small command, and all the input behind it was counted as that command's.
   A command is now large only when the parser has used up its input.
 - **Late commands were refused one in each turn,** so the last of a long queue was answered after 3.001 s in one seed. The session now refuses, all together, those that have waited 2.5 s.
+- **Reads in a pipeline got `UNAVAILABLE` with no fault,** 36 times in one run with surges. A read that starts with a few milliseconds left can run out behind any writer, and the shard took that for a lost anchor.
+  It now answers so only if the writer is stuck, as it already did for writes, and otherwise the client hears `OVERLOADED`.
 
 ## Numbers on quiet cores
 
@@ -129,7 +131,8 @@ Three nodes with three workers each, and the client, had 12 cores to themselves.
 
 The aim of 0.6 is met, except where the rules require order: callers who all read one counter need `CLIENT UNORDERED ON`.
 `redis-cli --pipe` loaded a million new keys at 157,511, 164,355 and 151,247 a second, against an aim of 100,000.
-After the three fixes above and the new admission control, the same ratios were 0.94, 0.93, 1.21, 0.93, 0.04 and 1.06, and the loads ran at 188,918, 165,155 and 131,522.
+After the first three fixes above, the same ratios were 0.94, 0.93, 1.21, 0.93, 0.04 and 1.06, and the loads ran at 188,918, 165,155 and 131,522.
+With the admission control that is driven by delay, they were 0.92, 1.06, 1.35, 0.96, 0.04 and 1.01, and the loads ran at 170,780, 169,648 and 173,235.
 
 Replies in order have a price: a read waits for the commits before it. With `tallyport workload run peak --rate 20000` on tmpfs, the median read took 3.5 to 3.7 ms with `--multiplex` and 1.5 ms with `--async`,
 and trades took about 3.5 ms either way. On a disk that other clusters were using heavily, one run with `--multiplex` had a p99 of 160 ms for both. So a shared connection cannot be expected to keep the budget of 5 ms for reads.

@@ -242,10 +242,12 @@ impl Leader {
         let hopeless = self.readers.iter().filter(|(_, reader)| is_hopeless(reader));
         for call in hopeless.map(|(call, _)| *call).collect::<Vec<_>>() {
             let reader = self.readers.remove(&call).expect("it was just found");
+            // A read that came with little time left may run out behind a writer that is healthy.
+            let is_stuck = reader.blocked_by > 0 && self.has_stuck_writer(&reader.locks);
+            let refusal = if is_stuck { Refusal::Blocked } else { Refusal::Busy };
             for id in &reader.locks {
                 self.locks.remove_reader(id, reader.position.unwrap_or_default(), call);
             }
-            let refusal = if reader.blocked_by > 0 { Refusal::Blocked } else { Refusal::Busy };
             self.turn_away(reader, refusal);
         }
     }

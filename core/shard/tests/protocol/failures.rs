@@ -1,6 +1,11 @@
 //! Leaders and coordinators die, and shards lose their majorities.
 
-use crate::rig::{Kind::*, Rig, TRANSFER, WAITING};
+use tallyport_model::request::Request;
+
+use crate::{
+    rig::{Kind::*, Rig, TRANSFER, WAITING},
+    script,
+};
 
 #[test]
 fn nobody_hears_of_a_commit_before_the_anchors_log_has_it() {
@@ -171,4 +176,16 @@ fn an_outcome_whose_fence_may_have_been_logged_does_not_claim_to_have_had_no_eff
     rig.pass(20);
     rig.shard('d').stalls.log = true;
     assert_eq!(rig.wait(outcome), "Unknown");
+}
+
+#[test]
+fn a_read_that_runs_out_of_time_behind_a_healthy_writer_blames_no_shard() {
+    let mut rig = Rig::new();
+    let begun = rig.now;
+    rig.pass(1950);
+    let transfer = rig.prepare(TRANSFER);
+    rig.delay(Status);
+    let request = Box::new(script::request("GET b", Default::default()));
+    let read = rig.submit(Request::Sequel { begun, request });
+    assert_eq!([rig.wait(read), rig.decide(&transfer)], ["Overloaded", "ok"]);
 }

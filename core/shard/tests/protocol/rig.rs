@@ -107,7 +107,7 @@ impl Directory for OneNode {
 }
 
 pub struct Rig {
-    now: Instant,
+    pub now: Instant,
     tuning: Tuning,
     shards: Vec<Shard>,
     /// The last one takes new requests. A dead one is `None`.
