@@ -239,6 +239,7 @@ fn is_mere_addition(
     seating.state(group).is_some_and(|state| {
         let Membership { voters, outgoing, .. } = &state.leading.membership;
         outgoing.is_empty()
+            && assignment.target.len() > 1
             && !voters.contains(&doomed)
             && voters.iter().all(|voter| assignment.target.contains(voter))
     })
