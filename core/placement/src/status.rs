@@ -257,10 +257,13 @@ fn count_replicas(said: &Option<(Report, Bytes)>, participation: Participation) 
 /// Names the disks that only an operator, or a missing node, can bring back into use.
 fn note_disks(roll: &Roll, status: &mut Status) {
     // The map may still have the address from which a node has moved.
-    let mut waiting = roll.values().filter_map(|said| {
-        let count = count_replicas(said, Participation::Waiting);
-        Some((&said.as_ref()?.0.profile.client, count)).filter(|_| count > 0)
-    });
+    let nodes_with = |participation| {
+        roll.values().filter_map(move |said| {
+            let count = count_replicas(said, participation);
+            Some((said.as_ref()?.0.profile.client.as_str(), count)).filter(|_| count > 0)
+        })
+    };
+    let mut waiting = nodes_with(Participation::Waiting);
     if let Some((addr, waiting_replicas)) = waiting.next() {
         let others = match waiting.count() {
             0 => String::new(),
@@ -277,8 +280,7 @@ fn note_disks(roll: &Roll, status: &mut Status) {
              can lose acknowledged writes if that disk is an old copy, or if a copy of it ever runs"
         );
     }
-    let diverged = status.nodes.iter().filter(|node| node.diverged_replicas > 0);
-    let diverged: Vec<_> = diverged.map(|node| node.addr.as_str()).collect();
+    let diverged: Vec<_> = nodes_with(Participation::Diverged).map(|(addr, _)| addr).collect();
     if !diverged.is_empty() {
         let rest = status.verdict.split_once(": ").map_or("", |(_, rest)| rest);
         status.healthy = false;
