@@ -1,5 +1,8 @@
 # Winning back CPU after admission control and the new lock table
 
+**Conclusion.** Touching fewer cache lines won back 4 to 5% of the CPU that the first admission control and the lock table had cost, which was not all of it.
+The decision below to leave huge pages off is superseded: [they are now used](twice-the-trades.md).
+
 ## The problem
 
 [Admission control](overload.md), the [lock table](lock-table.md) and `SLOWLOG` made a trade dearer. On three nodes of one worker each, with 2,048 `ASYNC` callers in a closed loop and 30,000 players,

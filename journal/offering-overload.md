@@ -1,5 +1,8 @@
 # Offering overload
 
+**Conclusion.** The generator can now offer a surge, with clients that resend and give up as real ones do, and can draw its traffic from a seed.
+The earlier generator kept the excess in its own queue, and so hid a collapse.
+
 **The problem.** The cluster collapsed under overload, and no test had shown it. The generator was open loop in its arrivals but not in what it sent.
 It kept the excess in a queue of its own, sent at most one request on a plain connection and 4,096 on an `ASYNC` one, and resent only after a connection had been silent for 4 seconds.
 It also had one rate for a whole run, so it could not show whether a cluster recovers.

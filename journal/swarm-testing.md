@@ -1,6 +1,6 @@
 # Testing features together
 
-Each simulator seed now draws which features it uses and how small its thresholds are, its clients pipeline Redis commands, and every reply is judged.
+**Conclusion.** Each simulator seed now draws which features it uses and how small its thresholds are, its clients pipeline Redis commands, and every reply is judged.
 With their fixes taken out, four bugs that the earlier simulator had missed are each found within 125 seeds.
 
     cargo run --profile simulation -p tallyport-simulator -- run --seeds 10000
