@@ -53,5 +53,8 @@ Each fix was taken out, and seeds 0 to 999 were run with their ordinary mix of f
 - A new leader counted its notices of who leads against its limit on waiting reads, so with that limit shrunk it refused a read on an idle shard.
 - A replica that outlived its leader before it had caught up never said that it was waiting. See [old-disks](old-disks.md#what-went-wrong).
 
+At `e06603c`, 10,000 fresh seeds (from 8,000,000) covered 87 simulated hours, and two failed. In 8008497 the final check took so long on a busy machine that it was taken for a turn that never ends,
+so that check now reports its progress. In 8009979 a resend joined an earlier copy that was still under way, and got the true outcome although another node had already said that the ID had expired.
+
 It missed the split brains that [a hostile reading](old-disks.md#what-a-hostile-reading-found) found in the same code. Its operator trusted a disk only when another was lost, and it copies disks only in clusters
 that can take a failure. It now also trusts a disk that has moved. Copies of a sole voter, and old disks that are wrongly trusted, are covered by stories and process tests alone.

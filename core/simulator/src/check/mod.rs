@@ -40,6 +40,8 @@ pub fn check(history: &History) -> Verdict {
     for commit in history.commits() {
         let call = &history.calls[commit.call];
         let before = (!call.exchanges.is_empty()).then(|| replay.latest_model(call));
+        // A long history takes seconds to judge, which must not be taken for a turn that never ends.
+        crate::campaign::heartbeat();
         replay.commit(commit)?;
         if let Some(before) = before {
             replay.replay_statements(commit.call, before)?;
@@ -47,6 +49,7 @@ pub fn check(history: &History) -> Verdict {
     }
     (0..history.exchanges.len()).try_for_each(|number| replay.judge_reply(number))?;
     for (number, call) in history.calls.iter().enumerate().skip(history.judged) {
+        crate::campaign::heartbeat();
         replay.judge(number, call)?;
         if let Some((answered, Answer::Snapshot { at, .. })) = call.heard
             && let Request::Read(steps) = &call.request
