@@ -251,7 +251,7 @@ impl Leader {
                 && self.locks.get(lock).is_some_and(Lock::is_crowded)
             {
                 let message =
-                    ToCoordinator::Hot { key: key.name.clone(), heat: 0, rank: Default::default() };
+                    ToCoordinator::Hot { key: key.name.clone(), heat: 0, rank: key.heat.rank() };
                 self.outbox.send(Effect::Reply { to: job.from, message });
             }
             if !counts || Some(lock.key) == job.plan.receipt {
