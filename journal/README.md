@@ -22,6 +22,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [admission-control](admission-control.md) | A window for each destination, and why that alone did not stop the collapse. |
 | [lock-table](lock-table.md) | Locks whose cost does not grow with the queue, and the order in which to take them. |
 | [counter-delegation](counter-delegation.md) | Numbering two hot items in one transaction without taking turns. |
+| [numbered-bundles](numbered-bundles.md) | Why delegated counters slowed as the cluster grew, and how their turns were shortened. |
 | [guard-checks](guard-checks.md) | Refusing the losers of a race without making them queue. |
 | [anchor-confirmation](anchor-confirmation.md) | Keeping a lost majority from blocking keys on healthy shards. |
 | [retention](retention.md) | Forgetting old outcomes without ever running an ID twice. |

@@ -15,4 +15,6 @@ That cannot be avoided for a transaction that was about to be decided. But a coo
 The first two were argued and not built. Any answer that needed the anchor's majority counts as a confirmation for 5 ms, so a busy coordinator sends nothing extra.
 An idle one sends a ping beside the requests to prepare. It needs no disk, so it is normally back before they are.
 
+An attempt that waits for a lock must ask again afterwards, or, for a delegated counter, [when it is next in line](numbered-bundles.md#what-was-built).
+
 The cost is one message and one heartbeat round for each trade on a quiet shard.

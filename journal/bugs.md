@@ -688,3 +688,37 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** Inferred from the code, since that run's status was not kept. A group that is going from two voters to three needs a majority of both sets, and `status` counted only the new one.
 - **Fix.** It counts whichever set has less to spare.
 - **Tests.** `a_group_that_is_growing_to_three_voters_is_as_weak_as_the_two_that_it_had`, and the test that found it.
+
+## Keys that expired under a bulk deletion made the leader panic
+
+- **Symptom.** A `DEL` of nine strings of 1 MiB that had just expired, and of a hash that was not in memory, stopped the leader.
+- **Cause.** A deletion of so much leaves its hashes unloaded, to delete them whole. The request then expired the strings, and was no longer so large when it ran.
+- **Fix.** Loading and expiring are one function, for reads and writes alike, and it loads again after any expiry.
+- **Test.** `a_deletion_that_is_no_longer_bulky_once_its_keys_have_expired_loads_what_it_now_needs`.
+
+## A large write was planned again for each holder that it waited for
+
+- **Symptom.** One `MSET` of 60,000 keys that trades were using kept a worker in one turn until the watchdog ended the node.
+- **Cause.** A waiter sleeps on the first lock that it cannot have. Each time that one was freed it went through all of its keys again, and slept on the next.
+- **Fix.** A large job moves its sleep on to the next such lock, and is tried again only after the last.
+- **Test.** `a_large_write_is_not_tried_again_for_each_holder_that_it_waits_for`.
+
+## Small reads stopped a shard for seconds
+
+- **Symptom.** Reads of one field of a hash, beside a client that rewrote 100,000 of its fields, caused elections, and bystanders got `UNKNOWN`.
+- **Cause.** Each read undid the whole of that commit, and nothing bounded how many did so in one turn.
+- **Fix.** A [budget for the turn](large-requests.md#a-budget-for-the-turn), which is charged for the work that is really done.
+- **Test.** `reads_that_each_undo_a_large_commit_are_spread_over_several_turns`.
+
+## A failed watch was reported as `EXECABORT`
+
+- **Symptom.** Another client changed a watched key, and with it a key on another shard, so that a command of the block failed. Redis answers nil, which makes a client retry.
+- **Cause.** The failure was reported without the watch having been judged.
+- **Fix.** The read that checks whether a failure is out of date now checks the watches too.
+- **Test.** `a_watch_that_has_failed_on_one_shard_explains_a_failure_on_another`.
+
+## The watchdog could not end a node whose log was blocked
+
+- **Symptom.** With its standard error on a full pipe, a node was alive and mute after 45 s.
+- **Cause.** The watchdog logged its reason before it ended the process, and so blocked too.
+- **Fix.** It first starts a thread that ends the process after 5 s, and so does a panic. No test guards this.

@@ -1,7 +1,7 @@
 # Delegating a counter
 
 **Conclusion.** A hot counter is granted to all the waiting attempts that share an anchor, and that anchor orders them.
-This raised numbered bundles from about 8,000 to about 30,000 a second on one machine, which is short of the aim of 50,000. The choice of anchor has [changed since](lock-table.md).
+This raised numbered bundles from about 8,000 to about 30,000 a second on one machine, which was short of the aim of 50,000. [Shorter turns](numbered-bundles.md) later reached it.
 
 **The problem.** A bundle gives the buyer two numbered items: it adds to two hot counters and reads both. Only one counter can be on the anchor. The other had to be held alone for two rounds of consensus,
 so `drop --bundle --numbered` committed about 8,000 purchases a second, against an aim of 50,000. No lock table can mend that, because the limit is one holder for each round.

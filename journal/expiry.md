@@ -53,6 +53,22 @@ a delete that must not be early by every clock. Overdue keys must go untouched. 
 The simulator missed the last, even with a play written for it, so it has a story of its own,
 `the_fields_of_an_expiring_hash_take_turns`.
 
+## Hot keys that have an expiry
+
+Locking the whole of an expiring hash took a hot one from 26,760 commits a second to 1,032. Only a removal can end the expiry, so since `17e3557` only a removal locks it whole.
+A new leader cannot tell whether an inherited intent is a removal on such a hash until it has loaded it, so the other writes lock it whole while there is one. Strings and counters never took a wider lock.
+
+These are single closed-loop runs of 3 s, on three nodes that shared 12 cores of a busy machine, where repeats differ by a fifth. `EXPIRING='sums:*' scripts/bench mix --hot-fields 4 ...` repeats one.
+
+| commits a second (bystanders' p99, ms) | with no expiry | with one |
+|---|---|---|
+| adds to one counter | 89,787 (27) | 96,411 (44) |
+| adds to four fields of one hash | 97,124 (16) | 83,687 (55) |
+| numbering and overwriting those fields | 85,732 (49) | 98,268 (28) |
+| `drop --numbered`, on 200 counters | 110,432@A@ | 80,572@B@ |
+| `HSET` and `HDEL` of one hash, from 96 clients of one Python script | 21,536 | 14,720 |
+| the same, with half of those clients adding to its fields instead | 14,368 | 11,424 |
+
 ## Cost when unused
 
 Instructions in the leader and the coordinator, counted by callgrind on the protocol tests' rig, before and after sets, expiry and scans

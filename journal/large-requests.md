@@ -56,6 +56,19 @@ These were argued, not built.
 Twenty-seven of the shapes ran with each node in a memory cgroup 10% larger than `--memory`, and with data on a real disk. No node was killed, and with `--memory 256MiB` the highest resident size was 198 MiB.
 Our first try killed all three nodes at once. Their data was in `/dev/shm`, whose pages count against the cgroup and cannot be evicted.
 
+## A budget for the turn
+
+The limits above price a request by its steps and bytes before it runs. Hostile tests then found small requests whose cost lies in the data. A read of one field undid all 100,000 changes of a newer commit to reach its snapshot, and a few thousand such reads stopped a shard for 4 to 13 s.
+
+| option | why not, or why |
+|---|---|
+| Mend each case, for example by undoing only the fields that a read names. | Copying a long field, drawing from a set and deleting a hash are dear in the same way, and there will be more. |
+| Let the server stop taking messages when a turn has run long. | One Resolve can wake thousands of readers, within one message. The simulator would not see it, either. |
+| Charge each request for what it really did, and defer the rest once the turn's budget is spent. | **Chosen:** [`turn_budget.rs`](../core/shard/src/turn_budget.rs). A deferred request waits as it would for a load, so it needs no new state. |
+
+The first two were argued and not built. On a heavily loaded machine, the bystanders' longest wait beside those reads fell from 13.0 s to 1.0 s. The simulator shrinks the budget, and 578 of 2,000 seeds deferred a request.
+Deferred requests are served in order, so a cheap one on the same shard can wait behind dear ones until its deadline. The budget belongs to a shard, so a worker's turn may spend several.
+
 ## What is left
 
 - **The margin is thin.** In the cgroup runs the disk was shared and a compiler ran on the same cores. The bystander then waited 1.9 s behind the `COPY`s, 1.3 s behind the `SADD`s, 1.2 s behind twelve one-shard `MSET`s of 60,000,

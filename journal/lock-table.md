@@ -1,7 +1,7 @@
 # The lock table
 
 **Conclusion.** The lock table costs the same for each request however long the queue is, and it grants locks in fair phases. Wounding is done by the lock itself, so no way past a waiter can hide a deadlock.
-Contended keys are locked in order of shard, with one later change: a much hotter key is locked last, so that its shard is the anchor.
+Contended keys are locked in order of shard, with one later change: a much hotter key is locked last, so that its shard is the anchor. See [numbered bundles](numbered-bundles.md).
 
 **The problem.** 4,096 clients that added to two fields of one hash committed 65,000 to 81,000 transactions a second. If 2% of them also read a sum, that fell to between 27 and 14,000.
 Every message retried all the waiters on a key, and each retry scanned those before it. A turn then took so long that the worker's other shards lost their leaders.
