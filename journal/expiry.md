@@ -65,7 +65,7 @@ These are single closed-loop runs of 3 s, on three nodes that shared 12 cores of
 | adds to one counter | 89,787 (27) | 96,411 (44) |
 | adds to four fields of one hash | 97,124 (16) | 83,687 (55) |
 | numbering and overwriting those fields | 85,732 (49) | 98,268 (28) |
-| `drop --numbered`, on 200 counters | 110,432@A@ | 80,572@B@ |
+| `drop --numbered`, on 200 counters | 110,432, and later 150,872 | 80,572, and later 164,708 |
 | `HSET` and `HDEL` of one hash, from 96 clients of one Python script | 21,536 | 14,720 |
 | the same, with half of those clients adding to its fields instead | 14,368 | 11,424 |
 

@@ -81,6 +81,9 @@ and numbered + fee with 35 to 76 ms in most seconds, after a first second at 400
 The other two nodes' clients saw at most 0.9 s without an answer on that key. All 836,386 acknowledged purchases were found, each serial number once, with stock and coins exact.
 In another run a slip killed the key's next leader as well, so the majority was gone for 5 s; its 999,494 purchases were exact too.
 
+**The hottest shard is not what limits the drop.** With polling workers and today's admission control, 2,048 closed-loop connections committed 171,449 and 147,601 a second on 12 cores, and 156,361 and 157,843 with `--even`, which has no hottest key.
+Offered 160,000 with the data in memory, four seconds had p99s of 16 to 34 ms, but a stall at the end made the run's 416 ms. On the disk, which compilers shared, it fell behind. So the aim of 160,000 within 25 ms is at the edge of the nodes' CPU, and has not been shown.
+
 ## Not done
 
 - Heat is learnt by colliding, so a drop's first moments are its slowest.

@@ -34,18 +34,17 @@ One more option removes the turns altogether: give every bundle the same anchor,
 ## What was built
 
 These figures are from the simulator's `Bundle` pattern, run open-loop with the overload check's own judgements left out: 20 nodes of 5 workers, 200 shards, a round trip of 3 ms and 20,000 purchases offered a second.
-Each is one second of one seed, 2.5 s after a cold start. The first five rows have the earlier admission control.
+Each is one second of one seed, 2.5 s after a cold start. The first four rows have the earlier admission control.
 
 | | commits a second | p50; p99, ms |
 |---|---|---|
 | in order of shard | 8,974 | 280; about 2,000 |
 | in order of rank (`f42403c`) | 17,584 to 18,979, as the lowest rank ends at 128 or 32 requests a second | 308 to 331; over 1,000 |
 | that, with no confirmation at all, which is unsafe for availability and only a bound | 20,060 | 157; 953 |
-| by rank, with the next anchor confirmed during the turn before (`22c888e`) | 19,923 | 100; 581 |
-| the same, offered 26,000 and draining a backlog | 27,067 | 166; 891 |
-| the same, offered 20,000, with [today's admission control](admission-control.md), for two seconds | 19,834 | 102; 579 |
+| by rank, with the next anchor confirmed during the turn before (`22c888e`; the lowest rank ends at 64) | 19,923 | 100; 581 |
+| the same, with [today's admission control](admission-control.md), for two seconds | 19,834 | 102; 579 |
 
-All of the rows have two smaller changes. A write that will hold nothing passes every waiter but an expiry (`7789d97`), and a quiet anchor is asked before it is given up (`df8fb09`).
+Offered 26,000, the fourth design kept up too, with a p99 of 891 ms. All of the rows have two smaller changes. A write that will hold nothing passes every waiter but an expiry (`7789d97`), and a quiet anchor is asked before it is given up (`df8fb09`).
 
 **Ranks.** Ranking by heat [had been tried and dropped](lock-table.md#the-order-of-locks), because each coordinator judged for itself and they disagreed. Now the key's shard decides, from a smoothed rate, and a rank changes only when the rate has clearly left its range.
 Equal ranks go in order of shard. A shard tells a coordinator the rank before it lets an attempt hold the key or wait for it, and an attempt that finds that it has locked out of order gives way at once.
@@ -65,7 +64,9 @@ Three nodes shared 12 cores, while compilers used the rest of the machine and it
 | in order of shard | 32,891, with a tenth given up | 2,023 |
 | in order of rank | 42,921 | 1,753 |
 | with "next in line", today's admission control, and workers that poll; two runs | 67,519, and about 75,000 | 561, 520 |
-@OPEN@
+
+Offered 50,000 a second, they keep up. Most seconds after the start had a p99 of 45 to 180 ms, and 18 to 35 ms with the data in memory instead of on the shared disk.
+But each of three runs had a stall or a backlog, from which it recovered, so the p99 of a whole run was 0.4 to 2 s. The cause of the stalls was not established. The same machine stalled the plain drop too.
 
 ## What failed, and what is left
 
@@ -73,6 +74,8 @@ At a round trip of 5 ms the simulator commits 18,000 of 20,000, and at 7 ms 14,3
 
 - **A wrong guess: that stalls cooled the keys and shuffled their ranks.** Letting ranks fall only after a fall of eight times changed nothing (14,714 against 14,343). Reporting the rank again at the grant, and not counting retries, gave 15,299 at 7 ms and 16,582 at 5 ms.
 - **A longer grace before wounds.** At 7 ms most wounds hit turns that are merely slow. But 150 ms gave 5,874 a second and 400 ms gave 2,641, against 8,394, four seconds after a cold start on 200 shards. Real deadlocks remain while ranks are settling, and a whole chain stands behind each.
-@SP@- **A cold start is slow.** Ranks take a second to settle, and admission's windows grow once in each round trip, which here includes the wait for a turn. At 50,000 a second the first two seconds committed 18,000 and 43,000, and the backlog took three more.
+- **Not wounding an attempt that believes itself to be in order** gave 7,722 at 5 ms, for the same reason. Probably a rank changes between the reports that two attempts hear, so that each believes it.
+  Fixing a counter's rank for the length of each delegation would make that check exact, and is the next thing to try. At 7 ms, more attempts give way than commit.
+- **A cold start is slow.** Ranks take a second to settle, and admission's windows grow once in each round trip, which here includes the wait for a turn. At 50,000 a second, the first two seconds of the worst run committed 18,000 and 43,000, and the backlog took three more.
 
 A sale that needs more should give its counters one hash tag, or a few, as [the guide](../docs/hot-keys.md) says. That leaves few anchors, or no delegation at all.
