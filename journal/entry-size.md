@@ -9,7 +9,7 @@ Either entry was over the 64 MiB that a link would carry, and every later leader
 
 We had limits, but each guarded one path: a transaction's writes, one shard's outputs, and new work on a full batch. Nothing added them up.
 So we listed everything that writes to a batch, and gave the sum a bound that is checked at compile time
-([`batch_limit.rs`](../core/shard/src/batch_limit.rs)) and asserted when the entry is handed over.
+([`entry_size.rs`](../core/shard/src/limits/entry_size.rs)) and asserted when the entry is handed over.
 
 | what | before | now |
 |---|---|---|

@@ -31,7 +31,7 @@ Each figure is one run, and the same run can differ by a factor of two. Some run
    Only the worker sees what all the coordinators send. A shard that is busy now also refuses a write before it plans the steps, and not after.
 3. **A write may name 65,536 keys.** A key costs a lock and a cache entry in one turn. Alone, an `MSET` of 60,000 delayed the bystander by 0.16 s and one of 124,000 by 0.81 s. At 249,000 the Prepares were slower
    than the coordinator's patience, so it did all the work again and again until its deadline.
-4. **A shard has at most 1 MiB of large strings under edit** ([`large_edits.rs`](../core/shard/src/large_edits.rs)), from before they are loaded until they commit. Thirty clients that appended to warm strings of 200 KB took 3.1 s without
+4. **A shard has at most 1 MiB of large strings under edit** ([`large_edits.rs`](../core/shard/src/limits/large_edits.rs)), from before they are loaded until they commit. Thirty clients that appended to warm strings of 200 KB took 3.1 s without
    the limit and 3.2 s with it.
 5. **A draw with repeats is priced by its count,** and not by the size of the set. Coordinators also pause between queued requests from a weight of 8 MiB instead of 16, since a count of -300,000 fell just under the old mark.
    That took its bystander from 1.1 s to 0.4 s.
@@ -64,7 +64,7 @@ The limits above price a request by its steps and bytes before it runs. Hostile 
 |---|---|
 | Mend each case, for example by undoing only the fields that a read names. | Copying a long field, drawing from a set and deleting a hash are dear in the same way, and there will be more. |
 | Let the server stop taking messages when a turn has run long. | One Resolve can wake thousands of readers, within one message. The simulator would not see it, either. |
-| Charge each request for what it really did, and defer the rest once the turn's budget is spent. | **Chosen:** [`turn_budget.rs`](../core/shard/src/turn_budget.rs). A deferred request waits as it would for a load, so it needs no new state. |
+| Charge each request for what it really did, and defer the rest once the turn's budget is spent. | **Chosen:** [`turn_budget.rs`](../core/shard/src/limits/turn_budget.rs). A deferred request waits as it would for a load, so it needs no new state. |
 
 The first two were argued and not built. On a heavily loaded machine, the bystanders' longest wait beside those reads fell from 13.0 s to 1.0 s. The simulator shrinks the budget, and 578 of 2,000 seeds deferred a request.
 Deferred requests are served in order, so a cheap one on the same shard can wait behind dear ones until its deadline. The budget belongs to a shard, so a worker's turn may spend several.

@@ -20,10 +20,10 @@ orders of magnitude. A *bystander* trades across shards through every node, and 
 ## What changed
 
 1. **A head says how many bytes its key holds,** and a string of over 4 KiB has a row of its own. Heads are therefore small, and are enough to price a request
-   ([`need.rs`](../core/shard/src/plan/need.rs)). The threshold is above the 2 KB strings of the benchmarks, whose reads still take one lookup.
+   ([`need.rs`](../core/shard/src/eval/plan/need.rs)). The threshold is above the 2 KB strings of the benchmarks, whose reads still take one lookup.
 2. **Fields are stored in the order of a hash of their names.** A scan's cursor is a position in that order, and a random draw starts at a random one
-   ([`sample.rs`](../core/shard/src/sample.rs)). The cache knows which ranges it holds in full.
-3. **Loads come in waves** of at most 1,024 rows or 16 MiB, and large ones wait their turn for memory ([`load.rs`](../core/shard/src/plan/load.rs)).
+   ([`sample.rs`](../core/shard/src/eval/sample.rs)). The cache knows which ranges it holds in full.
+3. **Loads come in waves** of at most 1,024 rows or 16 MiB, and large ones wait their turn for memory ([`load.rs`](../core/shard/src/eval/plan/load.rs)).
 4. **A string is edited in place,** once for all of a request's steps.
 
 The first two change the rows, so the data directory's format went from 3 to 4. Backups keep their format, and `restore` weighs an old backup's hashes as they pass.
@@ -49,7 +49,7 @@ so during that moment old strings are loaded after all.
 ## What went wrong on the way
 
 - **Hashing made large commands slow.** One `SADD` of 240,000 members took 2.5 s and caused elections, with half of the worker's time in tree and skip-list searches: each
-  member was now a cache miss. A command's fields are now run in the order of their rows ([`order.rs`](../core/shard/src/plan/order.rs)). Even so one turn took 0.86 s in the
+  member was now a cache miss. A command's fields are now run in the order of their rows ([`order.rs`](../core/shard/src/eval/plan/order.rs)). Even so one turn took 0.86 s in the
   shard alone, so a shard now takes at most 125,000 steps of one request.
 - **`SRANDMEMBER` of 900,000 members** held a worker for over 2 s. Draws are limited to 100,000 different members.
 - **Readers of one large set wake together,** and each packed it anew. The packed form is now kept until a field changes.

@@ -8,7 +8,7 @@ Each of these was shown to catch planted faults, and together they found five bu
 
 ## The problem
 
-An outside check removed one line of `core/shard/src/cache.rs`, and snapshots then gave wrong totals. The shard's tests and 500 simulator seeds still
+An outside check removed one line of `core/shard/src/mvcc/cache.rs`, and snapshots then gave wrong totals. The shard's tests and 500 simulator seeds still
 passed. The line matters only for a hash of more than 1,024 fields, in a cache that is short of room, while a snapshot is being pinned. No simulated hash
 had more than four fields. Nor did the simulator restore a backup, or run the code that turns `RENAME` into steps. The fault harness never sent `ASYNC` or `PEEK`.
 

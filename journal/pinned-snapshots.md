@@ -29,7 +29,7 @@ Only the last of these was built. The others were argued.
 No engine snapshot is ever exactly the state at a timestamp. Commits are applied out of timestamp order (a Resolve may come late, and
 shared adds end in any order), and reach the engine in batches. So the view is taken a little *after* the pin, when it surely has every
 commit at or below it, and the undo logs that are still in memory say what the later commits overwrote. Those rows are the patch.
-It is as large as what one shard writes in a few tenths of a second, and never grows. [`pin.rs`](../core/shard/src/pin.rs) has the steps.
+It is as large as what one shard writes in a few tenths of a second, and never grows. [`pin.rs`](../core/shard/src/backup/pin.rs) has the steps.
 
 A pinned read gets an empty cache of its own, filled from the view and the patch, and then runs the same code as any read. Every
 read command therefore works in a snapshot with no code of its own, and an audit evicts nothing from the leader's cache.

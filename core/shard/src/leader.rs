@@ -17,23 +17,27 @@ use tallyport_model::{
 
 use crate::{
     Counters, Effect, Report, Tuning, Understudy,
-    cache::{self, Cache, Sleeper, Sleepers},
-    delegation::DelegatedSums,
-    expiry,
-    large_edits::LargeEdit,
-    layout::{self, LedgerRow},
-    ledger::Ledger,
-    locks::LockTable,
+    backup::{
+        pin::{Caller, Pins},
+        pinned_read::{self, Visit},
+        restore::{self, Restoration},
+    },
+    keyspace::{
+        expiry,
+        scan::{self, Listing},
+    },
+    limits::{large_edits::LargeEdit, turn_budget::TurnBudget},
+    locks::{LockTable, delegation::DelegatedSums},
+    mvcc::cache::{self, Cache, Sleeper, Sleepers},
     outbox::Outbox,
-    pin::{Caller, Pins},
-    read::{Asking, Reader},
-    restore::{self, Restoration},
-    retention::{self, Archivist},
-    settle::Intent,
-    survey::{self, Listing},
-    turn_budget::TurnBudget,
-    view::{self, Visit},
-    write::{Job, Requester},
+    row_keys::{self, LedgerRow},
+    txn::{
+        job::{Job, Requester},
+        read::{Asking, Reader},
+        records::Ledger,
+        resolve::Intent,
+        retention::{self, Archivist},
+    },
 };
 
 pub struct Leader {
@@ -68,7 +72,7 @@ pub struct Leader {
     /// Numbers lookups and delegations. It starts at random, so no other leader's lookup matches ours.
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
-    pub(crate) receipt_allowance: crate::full_disk::ReceiptAllowance,
+    pub(crate) receipt_allowance: crate::limits::full_disk::ReceiptAllowance,
     /// Set during [`Leader::refuse_as_busy`].
     pub(crate) is_shedding: bool,
     pub(crate) counters: Counters,
@@ -82,7 +86,7 @@ pub struct Leader {
 impl Leader {
     /// The rows that [`Leader::new`] needs.
     pub fn ledger_query() -> Query {
-        Query::Prefix(Blob::new(layout::LEDGER))
+        Query::Prefix(Blob::new(row_keys::LEDGER))
     }
 
     /// Takes over a shard. The engine must hold everything that earlier leaders committed.
@@ -158,7 +162,7 @@ impl Leader {
 
     /// A voucher must have been checked, and taken away unless it makes a majority.
     pub fn receive(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
-        if !layout::can_name_keys_of(&message) || self.batch_is_at_limit() {
+        if !row_keys::can_name_keys_of(&message) || self.batch_is_at_limit() {
             return;
         }
         let now = clock.now();
@@ -220,8 +224,8 @@ impl Leader {
             retention::RECEIPTS_LOAD => {
                 self.receipts_loaded(&rows, clock.now()).map(|()| Sleepers::new())
             }
-            survey::FIRST_LOAD.. => self.heads_loaded(load, rows).map(|()| Sleepers::new()),
-            view::FIRST_LOAD.. => self.visit_loaded(load, rows).map(|()| Sleepers::new()),
+            scan::FIRST_LOAD.. => self.heads_loaded(load, rows).map(|()| Sleepers::new()),
+            pinned_read::FIRST_LOAD.. => self.visit_loaded(load, rows).map(|()| Sleepers::new()),
             _ => self.cache.loaded(load, rows),
         };
         sleepers?.into_iter().for_each(|sleeper| self.wake(sleeper, clock));

@@ -18,8 +18,9 @@
 //! one that it looks at. A key with thousands of them therefore costs no more for each request than
 //! a key with ten.
 
+mod contention_rate;
+pub mod delegation;
 pub mod escrow;
-mod heat;
 mod lock;
 mod mode;
 mod small_set;
@@ -31,11 +32,11 @@ use tallyport_model::{Blob, HashMap, Instant, Slot, Timestamp, protocol::Attempt
 
 use self::escrow::Escrow;
 pub use self::{
-    heat::Heat,
+    contention_rate::Heat,
     lock::{Delegation, Lock},
     mode::Mode,
 };
-use crate::{Tuning, cache::KeyId};
+use crate::{Tuning, mvcc::cache::KeyId};
 
 /// The priority of the deletion of an expired key. It is older than any attempt.
 pub const EXPIRY_PRIORITY: Attempt = Attempt { birth: Timestamp(0), incarnation: 0 };

@@ -1,0 +1,7 @@
+//! Evaluating a request's steps: what they need in memory, and what they do.
+//!
+//! Evaluation works on overlays and takes no locks. It changes nothing until it is committed.
+
+mod edit;
+pub mod plan;
+pub mod sample;

@@ -1,0 +1,280 @@
+//! What the steps of Redis's other commands mean: sets, expiry times, and edits in place.
+
+use tallyport_model::{
+    Blob,
+    step::{
+        self, Conditions, Edit, Kind, Lifetime, Look, MAX_COPY_BYTES, MAX_COPY_FIELDS,
+        MAX_VALUE_BYTES, Op, Output, Reason,
+    },
+};
+
+use crate::mvcc::{
+    fields::{self, Entry, FieldKey},
+    header::Value,
+    key::Key,
+    overlay::{Draft, Edited},
+};
+
+/// A slice ends once it holds this much, however many fields were asked for.
+pub const MAX_SLICE_BYTES: usize = 1 << 20;
+/// As in Redis, a scan returns a small hash or set at once, whatever its `COUNT`.
+const WHOLE_SLICE_FIELDS: usize = 512;
+
+type Result<T = Output> = std::result::Result<T, Reason>;
+
+impl Draft {
+    /// How many fields a step would go through, draw or remove, apart from those that it returns.
+    #[inline]
+    pub fn effort(&self, op: &Op) -> u64 {
+        let size = self.value.fields() as u64;
+        let candidates = if self.pool.is_some() && !self.razed { 0 } else { size };
+        match op {
+            Op::Look(Look::Sample { count: repeating @ ..0, .. }) => {
+                candidates.saturating_add(repeating.unsigned_abs())
+            }
+            Op::Look(Look::Sample { .. }) => candidates,
+            Op::Look(Look::Slice { count, .. }) => size.min(slice_length(*count, size) as u64),
+            Op::Edit { edit, .. } if matches!(**edit, Edit::Pop { .. }) => candidates,
+            _ => 0,
+        }
+    }
+
+    pub fn look(&mut self, key: &Key, look: &Look) -> Result {
+        Ok(match *look {
+            Look::Kind => Output::Integer(self.kind() as i64),
+            Look::Expiry if self.value == Value::Missing => Output::Integer(-2),
+            Look::Expiry => Output::Integer(self.traits.expires.map_or(-1, |at| at.get())),
+            Look::Contents => self.contents(key)?,
+            Look::Weight if self.value == Value::Missing => Output::Nil,
+            Look::Weight => {
+                Output::Integer((key.name.len() + self.bytes() + 2 * self.value.fields()) as i64)
+            }
+            Look::Length => {
+                self.expect(Kind::Text)?;
+                Output::Integer(self.bytes() as i64)
+            }
+            Look::Substring { first, last } => {
+                Output::Text(step::substring(self.text(key)?, first, last).into())
+            }
+            Look::IsMember(ref member) => flag(self.has_member(key, member)?),
+            Look::Cardinality => {
+                self.expect(Kind::Set)?;
+                Output::Integer(self.count()? as i64)
+            }
+            Look::Members => {
+                self.expect(Kind::Set)?;
+                Output::Fields(self.pairs(key))
+            }
+            Look::Sample { kind, count, seed } => {
+                self.expect(kind)?;
+                Output::Fields(self.sample(key, count, seed)?)
+            }
+            Look::Slice { kind, from, count } => {
+                self.expect(kind)?;
+                let end = self.slice_end(key, from, count);
+                let entries = self.entries_from(key, from.into());
+                Output::Fields(fields::pack(entries.take_while(|(place, ..)| *place < end)))
+            }
+            Look::SliceEnd { kind, from, count } => {
+                self.expect(kind)?;
+                Output::Integer((self.slice_end(key, from, count) % FieldKey::END) as i64)
+            }
+        })
+    }
+
+    pub fn edit(&mut self, key: &Key, field: Option<&Blob>, edit: &Edit) -> Result {
+        use Edit::{AddFloat, Store};
+        if field.is_some()
+            && !matches!(edit, Store { lifetime: Lifetime::Unchanged, .. } | AddFloat { .. })
+        {
+            return Err(Reason::Error);
+        }
+        Ok(match *edit {
+            Edit::Store { ref value, if_exists, lifetime } => {
+                let exists = self.exists(key, field)?;
+                let allowed = if_exists.is_none_or(|wanted| wanted == exists);
+                if allowed {
+                    let expires = self.traits.expires;
+                    self.replace(key, field, value.clone());
+                    self.traits.expires = expires;
+                    self.live(key, lifetime);
+                }
+                flag(allowed)
+            }
+            Edit::Splice { offset, ref text } => {
+                let length = self.text(key)?.len();
+                let start = offset.map_or(length, |offset| offset as usize);
+                if text.is_empty() && offset.is_some() {
+                    return Ok(Output::Integer(length as i64));
+                }
+                self.overwrite(key, start, text)?;
+                Output::Integer(length.max(start + text.len()) as i64)
+            }
+            Edit::SetBit { offset, bit } => {
+                let (index, mask) = (offset as usize / 8, 0x80 >> (offset % 8));
+                let was = self.text(key)?.get(index).copied();
+                let byte = was.unwrap_or(0) & !mask | if bit { mask } else { 0 };
+                if was != Some(byte) {
+                    self.overwrite(key, index, &[byte])?;
+                }
+                flag(was.unwrap_or(0) & mask != 0)
+            }
+            Edit::AddFloat { amount } => {
+                let value = self.get(key, field)?.map_or(Some(0.0), step::float);
+                let sum = add(value.ok_or(Reason::NotFloat)?, f64::from_bits(amount))?;
+                self.set(key, field, Some(sum.clone()));
+                Output::Text(sum)
+            }
+            Edit::Insert(ref member) => {
+                let is_new = !self.has_member(key, member)?;
+                if is_new {
+                    self.set(key, Some(member), Some(Blob::default()));
+                    self.traits.is_set = true;
+                }
+                flag(is_new)
+            }
+            Edit::Remove(ref member) => {
+                let existed = self.has_member(key, member)?;
+                if existed {
+                    self.set(key, Some(member), None);
+                }
+                flag(existed)
+            }
+            Edit::Pop { count, seed } => {
+                self.expect(Kind::Set)?;
+                Output::Fields(self.pop(key, count, seed)?)
+            }
+            Edit::Expire { lifetime, only } => {
+                let allowed = self.value != Value::Missing && self.allows(lifetime, only);
+                if allowed {
+                    self.live(key, lifetime);
+                }
+                flag(allowed)
+            }
+        })
+    }
+
+    fn kind(&self) -> Kind {
+        match self.value {
+            Value::Missing => Kind::Missing,
+            Value::Text(_) | Value::LongText { .. } => Kind::Text,
+            Value::Hash { .. } if self.traits.is_set => Kind::Set,
+            Value::Hash { .. } => Kind::Hash,
+        }
+    }
+
+    fn expect(&self, kind: Kind) -> Result<()> {
+        [kind, Kind::Missing].contains(&self.kind()).then_some(()).ok_or(Reason::WrongType)
+    }
+
+    fn bytes(&self) -> usize {
+        self.edited().map_or(self.value.bytes(), <[u8]>::len)
+    }
+
+    fn contents(&self, key: &Key) -> Result {
+        match self.value {
+            // At an old snapshot it may have been smaller than it is now, and so not be loaded.
+            Value::Hash { .. }
+                if can_copy(&self.value) && (self.razed || key.fields.is_complete()) =>
+            {
+                Ok(Output::Fields(self.pairs(key)))
+            }
+            Value::Hash { .. } => Err(Reason::TooLarge),
+            _ => Ok(self.string().map_or(Output::Nil, Output::Text)),
+        }
+    }
+
+    /// The place before which a slice ends. Fields that share a place come together, and a slice
+    /// may end early where the fields in memory do.
+    fn slice_end(&self, key: &Key, from: u32, count: u32) -> u64 {
+        let from = u64::from(from);
+        let known = if self.razed { FieldKey::END } else { key.fields.known_until(from).place };
+        let wanted = slice_length(count, self.value.fields() as u64);
+        end_of_slice(self.entries_from(key, from), wanted).map_or(known, |end| end.min(known))
+    }
+
+    fn has_member(&self, key: &Key, member: &Blob) -> Result<bool> {
+        self.expect(Kind::Set)?;
+        self.exists(key, Some(member))
+    }
+
+    /// A missing string counts as an empty one.
+    fn text<'a>(&'a self, key: &'a Key) -> Result<&'a [u8]> {
+        Ok(self.get(key, None)?.unwrap_or_default())
+    }
+
+    /// The string is copied once, however many of a request's steps edit it.
+    fn overwrite(&mut self, key: &Key, start: usize, part: &[u8]) -> Result<()> {
+        let end = start + part.len();
+        if end > MAX_VALUE_BYTES {
+            return Err(Reason::TooLong);
+        }
+        let mut text = match self.edited.take() {
+            Some(text) => text.0,
+            None => self.text(key)?.to_vec(),
+        };
+        text.resize(text.len().max(end), 0);
+        text[start..end].copy_from_slice(part);
+        self.set(key, None, Some(Blob::default()));
+        self.edited = Some(Box::new(Edited(text)));
+        Ok(())
+    }
+
+    fn allows(&self, lifetime: Lifetime, only: Conditions) -> bool {
+        let old = self.traits.expires.map(|at| at.get());
+        let is_ordered = |later| match (lifetime, old) {
+            (Lifetime::Until(new) | Lifetime::Over(new), Some(old)) => {
+                new != old && (new > old) == later
+            }
+            _ => !later,
+        };
+        only.expiring.is_none_or(|wanted| wanted == old.is_some())
+            && only.later.is_none_or(is_ordered)
+    }
+
+    /// Gives an existing key its lifetime.
+    fn live(&mut self, key: &Key, lifetime: Lifetime) {
+        self.written = true;
+        match lifetime {
+            Lifetime::Unchanged => {}
+            Lifetime::Forever => self.traits.expires = None,
+            Lifetime::Until(at) => self.traits.expires = at.max(1).try_into().ok(),
+            Lifetime::Over(_) => self.set(key, None, None),
+        }
+    }
+}
+
+fn flag(set: bool) -> Output {
+    Output::Integer(set.into())
+}
+
+pub fn can_copy(value: &Value) -> bool {
+    value.fields() <= MAX_COPY_FIELDS && value.bytes() <= MAX_COPY_BYTES
+}
+
+/// How many fields a slice of a hash of this size aims to hold.
+pub fn slice_length(count: u32, size: u64) -> usize {
+    if size <= WHOLE_SLICE_FIELDS as u64 { WHOLE_SLICE_FIELDS } else { count.max(1) as usize }
+}
+
+/// The place of the first of these fields that a slice of `wanted` leaves out, if it leaves any.
+pub fn end_of_slice<'a>(entries: impl Iterator<Item = Entry<'a>>, wanted: usize) -> Option<u64> {
+    let (mut bytes, mut last) = (0, None);
+    for (taken, (place, name, value)) in entries.enumerate() {
+        if (taken >= wanted || bytes >= MAX_SLICE_BYTES) && last != Some(place) {
+            return Some(place);
+        }
+        (bytes, last) = (bytes + name.len() + value.len(), Some(place));
+    }
+    None
+}
+
+/// The sum has no more decimals than its terms, so that 0.1 and 0.2 make 0.3 as they do in Redis,
+/// which hides such errors in the extra bits of a `long double`.
+fn add(value: f64, amount: f64) -> Result<Blob> {
+    let decimals = |term: f64| term.to_string().split_once('.').map_or(0, |(_, rest)| rest.len());
+    let decimals = decimals(value).max(decimals(amount)).min(17);
+    let sum: f64 = format!("{:.decimals$}", value + amount).parse().expect("a printed number");
+    // Adding zero turns -0 into 0.
+    sum.is_finite().then(|| (sum + 0.0).to_string().as_str().into()).ok_or(Reason::Overflow)
+}

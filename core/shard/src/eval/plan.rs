@@ -1,0 +1,437 @@
+//! A request's steps, tied to the cached keys that they name.
+//!
+//! A plan pins its keys until it is handed back to [`Plan::finish`].
+
+mod load;
+mod need;
+mod order;
+
+use std::collections::BTreeMap;
+
+use smallvec::{SmallVec, smallvec};
+use tallyport_model::{
+    Blob, HashSet, Threshold, Timestamp,
+    activity::{self, Action, RequestName, Scope},
+    codec,
+    protocol::Attempt,
+    request::Receipt,
+    step::{Fault, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step},
+};
+
+use self::order::{Order, PlanIndex};
+pub use self::{
+    load::Limits,
+    order::{RequestIndex, RequestOutputs},
+};
+use crate::{
+    eval::sample::{Draws, Pool},
+    limits::{entry_size::MAX_CHANGE_BYTES, turn_budget::Cost},
+    locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
+    mvcc::{
+        cache::{Cache, KeyId, Stamp},
+        key::Key,
+        overlay::{Draft, MAX_OUTPUT_BYTES},
+    },
+    outbox::Outbox,
+    row_keys::Space,
+};
+
+/// A request that names more fields of one hash than this locks the whole hash.
+const MAX_FIELD_LOCKS: Threshold = Threshold::new(64, 4);
+/// Once a request's steps have taken this much [effort](Draft::effort), any that would take more
+/// fails, since everything else on the thread waits for them.
+const MAX_EFFORT: u64 = 1 << 20;
+/// A request's steps in one shard run in one turn, so it may have no more than this.
+const MAX_STEPS: usize = 125_000;
+/// So many steps fit in a log entry, whatever their keys and values.
+const FEW_STEPS: Threshold = Threshold::new(16, 2);
+
+type Drafts = SmallVec<[Draft; 4]>;
+
+pub struct Plan {
+    /// In the order in which they run, which may not be that of the request.
+    pub steps: Vec<Step>,
+    /// The steps' keys, sorted and distinct.
+    keys: SmallVec<[KeyId; 4]>,
+    /// For each step, its key's place in `keys`.
+    places: SmallVec<[u32; 8]>,
+    pub receipt: Option<KeyId>,
+    /// A plan is moved often, so what a trade has no use for is kept out of line.
+    extras: Option<Box<Extras>>,
+    progress: Option<Box<load::Progress>>,
+}
+
+struct Extras {
+    /// How the steps differ from the order in which they came.
+    order: Option<Order>,
+    /// For each key that the steps draw from, by its place, what they may draw.
+    draws: BTreeMap<usize, Draws>,
+}
+
+/// What a plan's steps would do.
+pub struct Trial {
+    drafts: Drafts,
+    /// Empty in a replay, which answers nobody.
+    pub outputs: RequestOutputs,
+    pub edited_bytes: u32,
+}
+
+impl Plan {
+    pub fn new(mut steps: Vec<Step>, id: Option<&Blob>, cache: &mut Cache) -> Plan {
+        let order = Order::sort(&mut steps);
+        let mut places: SmallVec<[u32; 8]> = SmallVec::new();
+        let mut keys: SmallVec<[KeyId; 4]> = SmallVec::new();
+        for run in steps.chunk_by(|a, b| a.key == b.key) {
+            let key = cache.find(Space::Data, &run[0].key);
+            keys.push(key);
+            places.extend(run.iter().map(|_| key.0));
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        for place in &mut places {
+            *place = keys.partition_point(|key| key.0 < *place) as u32;
+        }
+        let receipt = id.map(|id| cache.find(Space::Receipts, id));
+        let mut plan = Plan { steps, keys, places, receipt, extras: None, progress: None };
+        if order.is_some() || plan.steps.iter().any(|step| Draws::seed_of(&step.op).is_some()) {
+            plan.extras = Some(Box::new(Extras { order, draws: plan.find_draws() }));
+        }
+        plan.keys().for_each(|key| cache.pin(key));
+        plan
+    }
+
+    /// For each key, the first step that is sure to delete or replace it. Later steps on that key
+    /// need nothing of what it holds now.
+    fn replaced_by(&self) -> SmallVec<[u32; 4]> {
+        let mut first = smallvec![u32::MAX; self.keys.len()];
+        for (number, (step, &place)) in self.steps.iter().zip(&self.places).enumerate().rev() {
+            if matches!(step.op, Op::Set { field: None, .. } | Op::Delete { field: None }) {
+                first[place as usize] = number as u32;
+            }
+        }
+        first
+    }
+
+    fn find_draws(&self) -> BTreeMap<usize, Draws> {
+        let (mut all, replaced_by) = (BTreeMap::new(), self.replaced_by());
+        let steps = || self.steps.iter().zip(self.places.iter().map(|&place| place as usize));
+        for ((step, place), number) in steps().zip(0..) {
+            if let Some(seed) = Draws::seed_of(&step.op).filter(|_| number < replaced_by[place]) {
+                all.entry(place).or_insert_with(|| Draws::new(seed));
+            }
+        }
+        for (step, place) in steps() {
+            all.get_mut(&place).into_iter().for_each(|draws| draws.include(&step.op));
+        }
+        all
+    }
+
+    fn draws(&self) -> impl Iterator<Item = (usize, &Draws)> {
+        self.extras.iter().flat_map(|extras| &extras.draws).map(|(&place, draws)| (place, draws))
+    }
+
+    #[inline]
+    fn order(&self) -> Option<&Order> {
+        self.extras.as_ref()?.order.as_ref()
+    }
+
+    pub fn finish(mut self, cache: &mut Cache) {
+        self.stop_loading(cache);
+        self.keys().for_each(|key| cache.unpin(key));
+    }
+
+    /// Names this plan's request in the log if the thread fails before the scope ends.
+    #[inline]
+    pub fn enter(&self, action: Action, attempt: Attempt, id: Option<&[u8]>) -> Scope {
+        let (steps, keys) = (self.steps.len(), Some(self.keys.len()));
+        activity::enter_request(action, RequestName { attempt: Some(attempt), id, steps, keys })
+    }
+
+    /// The client's ID for the request, if its receipt is on this shard.
+    #[inline]
+    pub fn id<'a>(&self, cache: &'a Cache) -> Option<&'a [u8]> {
+        self.receipt.map(|receipt| &*cache[receipt].name)
+    }
+
+    /// Every key, the receipt included.
+    pub fn keys(&self) -> impl Iterator<Item = KeyId> {
+        self.keys.iter().copied().chain(self.receipt)
+    }
+
+    pub fn steps_with_keys(&self) -> impl Iterator<Item = (&Step, KeyId)> {
+        self.steps.iter().zip(self.places.iter().map(|&place| self.keys[place as usize]))
+    }
+
+    /// Each step that has an output, with its key and the index of that output.
+    pub fn answered_steps(&self) -> impl Iterator<Item = (RequestIndex, &Step, KeyId)> {
+        let answered = self.steps_with_keys().filter(|(step, _)| step.answered);
+        answered.zip(0..).map(|((step, key), number)| {
+            (Order::request_index(self.order(), PlanIndex(number)), step, key)
+        })
+    }
+
+    /// The batch that must commit before anything about these keys is revealed.
+    pub fn certain_after(&self, cache: &Cache) -> u64 {
+        self.keys().map(|key| cache[key].certain_after).max().unwrap_or(0)
+    }
+
+    /// The least that must be locked for the steps to stay true, in order of key with the receipt
+    /// last. A hash whose fields are written is locked whole if `is_indivisible` says so, which is
+    /// also told whether the steps may remove a field.
+    pub fn lock_requests(&self, is_indivisible: impl Fn(KeyId, bool) -> bool) -> Vec<LockRequest> {
+        let mut steps: SmallVec<[_; 8]> = self.steps_with_keys().collect();
+        steps.sort_by(|(a, a_key), (b, b_key)| (a_key, a.op.field()).cmp(&(b_key, b.op.field())));
+        let writes = |steps: &[(&Step, KeyId)]| steps.iter().any(|(step, _)| step.op.writes());
+        let whole = |key, mode| LockRequest::new(LockId::whole(key), mode);
+
+        let mut requests = Vec::with_capacity(self.keys.len() + 2);
+        for on_key in steps.chunk_by(|(_, a), (_, b)| a == b) {
+            let (first, key) = on_key[0];
+            let names_only_fields = first.op.field().is_some();
+            let by_field = on_key.chunk_by(|(a, _), (b, _)| a.op.field() == b.op.field());
+            let most = if names_only_fields { MAX_FIELD_LOCKS.get() } else { 1 };
+            let removes = || on_key.iter().any(|(step, _)| matches!(step.op, Op::Delete { .. }));
+            if by_field.clone().count() > most
+                || names_only_fields && writes(on_key) && is_indivisible(key, removes())
+            {
+                requests.push(whole(key, Mode::unshared(writes(on_key))));
+                continue;
+            }
+            if names_only_fields {
+                requests.push(whole(key, Mode::on_hash(writes(on_key))));
+            }
+            for steps in by_field {
+                let lock = LockId { key, field: steps[0].0.op.field().cloned() };
+                let escrow = Escrow::of(steps.iter().map(|(step, _)| *step));
+                let commutes = steps.iter().all(|(step, _)| step.commutes());
+                let mode = if commutes { Mode::on_counter } else { Mode::unshared };
+                requests
+                    .push(LockRequest { escrow, ..LockRequest::new(lock, mode(writes(steps))) });
+            }
+        }
+        requests.extend(self.receipt.map(|key| whole(key, Mode::Exclusive)));
+        requests
+    }
+
+    /// Whether its steps were worked out from an earlier read. A failure then means something only
+    /// if they are all tried in order, so that a key that has changed since is noticed first.
+    pub fn may_be_outdated(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.op, Op::Unchanged { .. }))
+    }
+
+    /// A guard that fails whatever happens to the intents that this plan is waiting for. Only the
+    /// steps on keys and fields that no intent will write are tried.
+    pub fn certain_failure(&self, cache: &Cache, locks: &LockTable) -> Option<Fault> {
+        if !self.steps.iter().any(Step::is_condition) || self.may_be_outdated() {
+            return None;
+        }
+        // A step on a whole hash depends on the steps on its fields, and they on it.
+        let on_whole_key = self.steps_with_keys().filter(|(step, _)| step.op.field().is_none());
+        let named_whole: HashSet<KeyId> = on_whole_key.map(|(_, key)| key).collect();
+        let is_settled = |step: &Step, key| {
+            let field = step.op.field().filter(|_| !named_whole.contains(&key));
+            locks.pending_write(key, field).is_none()
+        };
+        let fault = self.excess().is_none().then(|| self.run(cache, is_settled).err())??;
+        matches!(fault.reason, Reason::Guard | Reason::Watch).then_some(fault)
+    }
+
+    /// Runs the steps on the newest values, changing nothing.
+    pub fn try_out(&self, cache: &Cache) -> Result<Trial, Fault> {
+        let too_large = Fault { reason: Reason::TooLarge, position: 0 };
+        // An intent logs the steps themselves. A few always fit.
+        let is_long = self.steps.len() > FEW_STEPS.get();
+        if self.excess().is_some() || is_long && codec::encoded_size(&self.steps) > MAX_CHANGE_BYTES
+        {
+            return Err(too_large);
+        }
+        let (mut trial, outputs) = self.run(cache, |_, _| true)?;
+        trial.outputs = Order::restore(self.order(), outputs);
+        let drafts = self.keys.iter().zip(&trial.drafts).filter(|(_, draft)| draft.written);
+        let changed: usize = drafts.map(|(&key, draft)| draft.logged_bytes(&cache[key])).sum();
+        if changed > MAX_CHANGE_BYTES { Err(too_large) } else { Ok(trial) }
+    }
+
+    /// By how much the trial would shrink the keys' values.
+    pub fn freed_bytes(&self, trial: &Trial, cache: &Cache) -> usize {
+        let drafts = self.keys.iter().zip(&trial.drafts).filter(|(_, draft)| draft.written);
+        drafts
+            .map(|(&key, draft)| cache[key].value.bytes().saturating_sub(draft.value.bytes()))
+            .sum()
+    }
+
+    /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail, and
+    /// have kept what it changes as it was, so they log no more than the trial allowed for.
+    pub fn replay(&self, cache: &Cache) -> Trial {
+        self.run(cache, |step, _| step.op.writes()).expect("an intent's writes stay possible").0
+    }
+
+    /// Runs the chosen steps. Their outputs are returned apart, in the order in which they ran.
+    fn run(
+        &self,
+        cache: &Cache,
+        chosen: impl Fn(&Step, KeyId) -> bool,
+    ) -> Result<(Trial, Vec<Output>), Fault> {
+        let mut drafts: Drafts = self.keys.iter().map(|&key| Draft::of(&cache[key])).collect();
+        self.fit_to_keys(&mut drafts, cache);
+        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
+        let steps = self.steps.iter().zip(&self.places);
+        for (step, &place) in steps.filter(|&(step, &it)| chosen(step, self.keys[it as usize])) {
+            let fault = |reason| Fault { reason, position: step.position };
+            let key = &cache[self.keys[place as usize]];
+            let output =
+                spent.run(&mut drafts[place as usize], key, step, &cache.cost).map_err(fault)?;
+            if step.answered {
+                size += output.size();
+                if size > MAX_WRITE_REPLY_BYTES {
+                    return Err(fault(Reason::TooLarge));
+                }
+                outputs.push(output);
+            }
+        }
+        drafts.iter_mut().for_each(Draft::finish);
+        let trial =
+            Trial { drafts, outputs: RequestOutputs::default(), edited_bytes: spent.built as u32 };
+        Ok((trial, outputs))
+    }
+
+    /// Tells each draft what was not loaded of its key.
+    #[inline]
+    fn fit_to_keys(&self, drafts: &mut Drafts, cache: &Cache) {
+        let in_bulk = self.deletes_in_bulk(cache);
+        for (draft, &key) in drafts.iter_mut().zip(&self.keys) {
+            draft.vast = load::is_deleted_whole(key, in_bulk, cache);
+        }
+        if self.extras.is_none() {
+            return;
+        }
+        for (place, draws) in self.draws() {
+            let key = self.keys[place];
+            let size = load::pool_size(key, draws, cache);
+            drafts[place].pool =
+                size.map(|size| Box::new(Pool::of(&cache[key], draws.start, size)));
+        }
+    }
+
+    /// Runs the steps on the snapshot at `at`, unless that is too long ago.
+    pub fn read(&self, at: Timestamp, cache: &Cache) -> Option<RequestOutputs> {
+        let too_large = Output::Failed(Reason::TooLarge);
+        if self.excess().is_some() {
+            return Some(Order::restore(
+                self.order(),
+                vec![too_large; self.answered_steps().count()],
+            ));
+        }
+        let rewound = self.keys.iter().map(|&key| cache.rewind(key, at));
+        let mut drafts: Drafts = rewound.collect::<Option<_>>()?;
+        // A block may try out its writes in a read, so these too must know what was not loaded.
+        self.fit_to_keys(&mut drafts, cache);
+        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
+        for (step, &place) in self.steps.iter().zip(&self.places) {
+            let key = &cache[self.keys[place as usize]];
+            let has_room = size <= MAX_OUTPUT_BYTES;
+            let draft = &mut drafts[place as usize];
+            let output = match has_room.then(|| spent.run(draft, key, step, &cache.cost)) {
+                Some(Err(Reason::Outdated)) if Draws::seed_of(&step.op).is_some() => return None,
+                Some(output) => output.unwrap_or_else(Output::Failed),
+                None => too_large.clone(),
+            };
+            size += output.size();
+            if step.answered {
+                outputs.push(if size <= MAX_OUTPUT_BYTES { output } else { too_large.clone() });
+            }
+        }
+        Some(Order::restore(self.order(), outputs))
+    }
+
+    /// The receipt already stored under this plan's ID.
+    pub fn stored_receipt(&self, cache: &Cache) -> Option<Receipt> {
+        let encoded = cache[self.receipt?].value.text()?;
+        Some(codec::decode(encoded).expect("receipts are checked as they are loaded"))
+    }
+
+    /// Makes a trial real, at timestamp `at`. Its results may be revealed after `certain_after`.
+    pub fn commit(
+        &self,
+        trial: Trial,
+        requests: &[LockRequest],
+        stamp: Stamp,
+        cache: &mut Cache,
+        outbox: &mut Outbox,
+    ) {
+        for (&key, draft) in self.keys.iter().zip(trial.drafts).filter(|(_, draft)| draft.written) {
+            let on_data = &requests[..requests.len() - usize::from(self.receipt.is_some())];
+            let on_key = &on_data[on_data.partition_point(|it| it.lock.key < key)..];
+            let shared = |field: Option<&Blob>| {
+                let mut on_key = on_key.iter().take_while(|it| it.lock.key == key);
+                on_key.any(|it| it.escrow.is_some() && it.lock.field.as_ref() == field)
+            };
+            cache.commit(key, draft, stamp, shared, outbox);
+        }
+    }
+
+    pub fn store_receipt(
+        &self,
+        receipt: &Receipt,
+        stamp: Stamp,
+        cache: &mut Cache,
+        outbox: &mut Outbox,
+    ) {
+        let key = self.receipt.expect("only a plan with an ID stores a receipt");
+        assert!(cache[key].value.text().is_none(), "a receipt never changes");
+        let mut draft = Draft::of(&cache[key]);
+        draft.set(&cache[key], None, Some(Blob::new(&codec::encode(receipt))));
+        cache.commit(key, draft, stamp, |_| false, outbox);
+    }
+}
+
+/// The work that a request's steps have done so far. Everything else on the thread waits for them.
+#[derive(Default)]
+struct Spent {
+    effort: u64,
+    /// The bytes that edits have copied or added to strings.
+    built: usize,
+}
+
+impl Spent {
+    /// Runs a step, and charges the turn for all that it went through or copied.
+    #[inline]
+    fn run(
+        &mut self,
+        draft: &mut Draft,
+        key: &Key,
+        step: &Step,
+        cost: &Cost,
+    ) -> Result<Output, Reason> {
+        let (effort, built) = (self.effort, self.built);
+        let fields = draft.fields_walked(&step.op);
+        let output = self.run_within_limits(draft, key, step);
+        let returned = output.as_ref().map_or(0, Output::size);
+        let units = (self.effort - effort).saturating_add(1 + fields as u64);
+        cost.charge(units as usize, returned + self.built - built);
+        output
+    }
+
+    #[inline]
+    fn run_within_limits(
+        &mut self,
+        draft: &mut Draft,
+        key: &Key,
+        step: &Step,
+    ) -> Result<Output, Reason> {
+        if !matches!(step.op, Op::Look(_) | Op::Edit { .. }) {
+            return draft.run(key, &step.op);
+        }
+        let effort = draft.effort(&step.op);
+        let is_spent = self.built > MAX_CHANGE_BYTES;
+        if is_spent || effort > 0 && self.effort > MAX_EFFORT {
+            return Err(Reason::TooLarge);
+        }
+        self.effort = self.effort.saturating_add(effort);
+        let edited = |draft: &Draft| draft.edited().map_or(0, <[u8]>::len);
+        let before = edited(draft);
+        let output = draft.run(key, &step.op)?;
+        self.built += edited(draft).saturating_sub(before);
+        Ok(output)
+    }
+}

@@ -1,0 +1,509 @@
+//! Bringing what a plan needs into memory, within limits.
+//!
+//! Heads come first. They are small, and say how large the rest is, so a plan that would load or
+//! return too much is refused before it has. The rest is then loaded in *waves*, each bounded in
+//! rows and in bytes, once the cache has set memory aside for it. Other requests run between waves.
+
+use smallvec::{SmallVec, smallvec};
+use tallyport_model::{
+    Threshold,
+    step::{MAX_VALUE_BYTES, MAX_WRITE_REPLY_BYTES, Op, Step},
+};
+
+use super::{
+    MAX_STEPS, Plan,
+    need::{self, COPIES_OF_AN_EDIT, Need},
+};
+use crate::{
+    eval::{
+        edit::{self, MAX_SLICE_BYTES},
+        sample::{Draws, MAX_DRAWN},
+    },
+    mvcc::{
+        cache::{Cache, KeyId, Sleeper},
+        fields::{FieldKey, MAX_PACKED_BYTES, MAX_PACKED_FIELDS},
+        header::Value,
+        key::{Key, Part},
+        overlay::MAX_OUTPUT_BYTES,
+    },
+    outbox::Outbox,
+};
+
+/// A wave ends with this many loads, or when they might return this many bytes.
+const WAVE_LOADS: Threshold = Threshold::new(1024, 4);
+const WAVE_BYTES: usize = 16 << 20;
+/// The fewest and the most rows that one page of a hash asks for.
+const MIN_PAGE_ROWS: usize = 2;
+const MAX_PAGE_ROWS: Threshold = Threshold::new(4096, 3);
+/// A request whose deletions would take more memory than this deletes in bulk.
+const BULK_DELETION_BYTES: Threshold = Threshold::new(8 << 20, 500);
+/// See [`Demand::room`].
+const MEMORY_PER_REPLY_BYTE: usize = 4;
+const ROOM_PER_OUTPUT: usize = 32;
+const LARGE_READ_BYTES: Threshold = Threshold::new(1 << 20, 200);
+
+/// What a plan is loaded for, which sets its limits.
+#[derive(Clone, Copy)]
+pub enum Limits {
+    /// A read whose coordinator has made so much room.
+    Read {
+        room: usize,
+    },
+    Write,
+    /// The writes of an intent that has committed. They passed the limits once, and cannot fail.
+    Replay,
+}
+
+/// How far a plan's loading has come.
+#[derive(Default)]
+pub struct Progress {
+    /// Whether it is waiting for loads, and meanwhile keeps its keys from shedding fields.
+    is_loading: bool,
+    /// Whether it has been put in the cache's queue for memory. Only its turn wakes it from there.
+    has_queued: bool,
+    /// The memory that is set aside for it, once it has been admitted.
+    reserved: Option<usize>,
+    /// How many of its heads, and of its steps, are known to be in memory, and what those take.
+    heads: usize,
+    head_bytes: usize,
+    steps: usize,
+    field_bytes: usize,
+    demand: Demand,
+    /// See [`Plan::replaced_by`].
+    replaced_by: SmallVec<[u32; 4]>,
+    excess: Option<usize>,
+}
+
+/// What a plan will cost, as far as its keys' heads tell.
+#[derive(Default, Clone, Copy)]
+struct Demand {
+    memory: usize,
+    /// What its single fields would take if each were of the average size. Nothing is refused on
+    /// this guess.
+    guessed_memory: usize,
+    reply: usize,
+    /// How many values and fields it returns.
+    outputs: usize,
+    /// The most fields that it may draw, counting each once.
+    drawn_fields: usize,
+    deletes_in_bulk: bool,
+}
+
+impl Demand {
+    /// The room that a coordinator must make for a read. Besides its reply, a large read counts for
+    /// the memory that it takes here, and for the work of handling each thing that it returns.
+    #[inline]
+    fn room(&self) -> usize {
+        let if_large = |bytes| if bytes > LARGE_READ_BYTES.get() { bytes } else { 0 };
+        let handling = if_large(self.outputs * ROOM_PER_OUTPUT);
+        (self.reply + handling).max(if_large(self.memory) / MEMORY_PER_REPLY_BYTE)
+    }
+}
+
+type Wave = SmallVec<[(KeyId, Part); 4]>;
+
+impl Plan {
+    /// Asks for whatever the steps need that is not in memory. Returns how many times `sleeper`
+    /// will be woken; none means that the plan can run, or else has an [excess](Plan::excess).
+    #[inline]
+    pub fn load(
+        &mut self,
+        sleeper: Sleeper,
+        limits: Limits,
+        cache: &mut Cache,
+        outbox: &mut Outbox,
+    ) -> usize {
+        if self.progress.is_none() && self.is_small_and_loaded(cache) {
+            return 0;
+        }
+        let mut progress = self.progress.take().unwrap_or_default();
+        let loads =
+            Loader { plan: self, progress: &mut progress }.load(sleeper, limits, cache, outbox);
+        self.progress = (loads > 0 || progress.excess.is_some()).then_some(progress);
+        loads
+    }
+
+    /// If the last [`Plan::load`] found the plan over its limits, the room that it would need.
+    #[inline]
+    pub fn excess(&self) -> Option<usize> {
+        self.progress.as_ref()?.excess
+    }
+
+    /// About how long the strings that it edits in place are, as far as the heads in memory tell.
+    #[inline]
+    pub fn bytes_to_edit(&self, cache: &Cache) -> usize {
+        let edits = self.steps_with_keys().filter(|(step, _)| matches!(step.op, Op::Edit { .. }));
+        let (mut bytes, mut last) = (0, None);
+        for (step, id) in edits {
+            // Edits of one string in a row count once.
+            if let Need::StringToEdit(end) = Need::of(&step.op)
+                && last.replace(id) != Some(id)
+            {
+                bytes += need::length_after_edit(&cache[id].value, end);
+            }
+        }
+        bytes
+    }
+
+    /// The memory that is set aside for its loads.
+    pub fn reserved(&self) -> usize {
+        self.progress.as_ref().and_then(|progress| progress.reserved).unwrap_or(0)
+    }
+
+    #[inline]
+    pub(super) fn stop_loading(&mut self, cache: &mut Cache) {
+        if let Some(mut progress) = self.progress.take() {
+            Loader { plan: self, progress: &mut progress }.stop(cache);
+        }
+    }
+
+    /// The common case, which needs no limit checked: a trade or a read of small keys in memory.
+    #[inline]
+    fn is_small_and_loaded(&self, cache: &Cache) -> bool {
+        let mut bytes = 0;
+        self.steps.len() <= WAVE_LOADS.get()
+            && self.keys().all(|id| cache[id].has(&Part::Head))
+            && self.steps_with_keys().all(|(step, id)| {
+                let key = &cache[id];
+                match Need::of(&step.op) {
+                    Need::Nothing => true,
+                    Need::Field(name) => key.fields.knows(name),
+                    Need::String | Need::StringInside | Need::AllFields | Need::Deletion => {
+                        bytes += need::memory_for_all(&key.value);
+                        key.has(&Part::LongText) && key.fields.is_complete()
+                    }
+                    _ => false,
+                }
+            })
+            && bytes <= LARGE_READ_BYTES.get()
+    }
+
+    /// Whether the steps delete or replace so much that all but the smallest hashes should go
+    /// [whole](is_deleted_whole). The heads of those keys cannot change while an intent holds them.
+    #[inline]
+    pub(super) fn deletes_in_bulk(&self, cache: &Cache) -> bool {
+        // No few keys that are loaded to be deleted come to so much.
+        if self.steps.len() < 8 {
+            return false;
+        }
+        let deleted = self.steps_with_keys().filter(|(step, id)| {
+            matches!(Need::of(&step.op), Need::Deletion) && !cache.is_vast(*id)
+        });
+        let memory = deleted.map(|(_, id)| need::memory_for_all(&cache[id].value));
+        memory.sum::<usize>() > BULK_DELETION_BYTES.get()
+    }
+}
+
+/// A plan that has something to load, or may be over its limits.
+struct Loader<'a> {
+    plan: &'a Plan,
+    progress: &'a mut Progress,
+}
+
+impl Loader<'_> {
+    fn load(
+        &mut self,
+        sleeper: Sleeper,
+        limits: Limits,
+        cache: &mut Cache,
+        outbox: &mut Outbox,
+    ) -> usize {
+        self.progress.excess = None;
+        let mut wave = self.missing_heads(limits, cache);
+        if wave.is_empty() && self.progress.excess.is_none() {
+            wave = self.missing_contents(limits, cache);
+            if !wave.is_empty() && !self.reserve(sleeper, limits, cache) {
+                return 1;
+            }
+        }
+        if wave.is_empty() {
+            self.stop(cache);
+            return 0;
+        }
+        self.set_loading(true, cache);
+        let asked = wave.into_iter().map(|(key, part)| cache.load(key, part, sleeper, outbox));
+        asked.filter(|&is_missing| is_missing).count()
+    }
+
+    fn stop(&mut self, cache: &mut Cache) {
+        self.set_loading(false, cache);
+        cache.release(self.progress.reserved.unwrap_or(0));
+        *self.progress = Progress { excess: self.progress.excess, ..Progress::default() };
+    }
+
+    /// Otherwise a full cache could shed each of two large hashes to make room for the other.
+    fn set_loading(&mut self, loading: bool, cache: &mut Cache) {
+        if std::mem::replace(&mut self.progress.is_loading, loading) != loading {
+            for &key in &self.plan.keys {
+                cache[key].loads = cache[key].loads.strict_add_signed(if loading { 1 } else { -1 });
+            }
+        }
+    }
+
+    /// Whether the plan has its memory. If not, `sleeper` is woken when its turn comes.
+    fn reserve(&mut self, sleeper: Sleeper, limits: Limits, cache: &mut Cache) -> bool {
+        if self.progress.reserved.is_some() {
+            return true;
+        }
+        let Demand { memory, guessed_memory, .. } = self.progress.demand;
+        let bytes = (memory + guessed_memory).min(cache.max_request_memory);
+        self.set_loading(false, cache);
+        let may_pass = self.progress.has_queued || matches!(limits, Limits::Replay);
+        if !may_pass && !cache.admit(bytes, &self.plan.keys, sleeper) {
+            *self.progress = Progress { has_queued: true, ..Progress::default() };
+            return false;
+        }
+        self.progress.reserved = Some(cache.reserve(bytes, &self.plan.keys));
+        true
+    }
+
+    /// Notes an excess, and returns true, if the plan may not take this much.
+    #[inline]
+    fn exceeds(&mut self, demand: Demand, limits: Limits, cache: &Cache) -> bool {
+        let Demand { memory, reply, .. } = demand;
+        let exceeds = match limits {
+            Limits::Replay => false,
+            _ if self.plan.steps.len() > MAX_STEPS => true,
+            _ if memory > cache.max_request_memory || demand.drawn_fields > MAX_DRAWN => true,
+            Limits::Write => reply > MAX_WRITE_REPLY_BYTES,
+            Limits::Read { room } => reply > MAX_OUTPUT_BYTES || demand.room() > room,
+        };
+        self.progress.excess = exceeds.then(|| demand.room());
+        exceeds
+    }
+
+    /// The receipt is in the first wave, since even a refusal must know of it.
+    fn missing_heads(&mut self, limits: Limits, cache: &Cache) -> Wave {
+        let is_missing = |id: &KeyId| !cache[*id].has(&Part::Head);
+        let mut wave: Wave =
+            self.plan.receipt.filter(is_missing).map(|id| (id, Part::Head)).into_iter().collect();
+        while let Some(&id) = self.plan.keys.get(self.progress.heads).filter(|id| !is_missing(id)) {
+            let is_inline = !cache[id].value.is_long_text(cache[id].space);
+            self.progress.heads += 1;
+            self.progress.head_bytes +=
+                cache[id].value.text().filter(|_| is_inline).map_or(0, |it| it.len());
+        }
+        let rest = &self.plan.keys[self.progress.heads..];
+        if !rest.is_empty() {
+            let missing = rest.iter().copied().filter(is_missing).take(WAVE_LOADS.get());
+            let missing: Wave = missing.map(|id| (id, Part::Head)).collect();
+            let demand = Demand { memory: self.progress.head_bytes, ..Demand::default() };
+            if !wave.is_empty() || !self.exceeds(demand, limits, cache) {
+                wave.extend(missing);
+            }
+        }
+        wave
+    }
+
+    fn missing_contents(&mut self, limits: Limits, cache: &Cache) -> Wave {
+        if self.progress.steps > 0 {
+            let wave = self.next_wave(limits, cache);
+            if !wave.is_empty() || self.progress.excess.is_some() {
+                return wave;
+            }
+            // The keys may have been written since the first steps were looked at.
+            (self.progress.steps, self.progress.field_bytes) = (0, 0);
+        }
+        self.progress.replaced_by = self.plan.replaced_by();
+        let demand = self.demand(cache);
+        self.progress.demand = demand;
+        if self.exceeds(demand, limits, cache) {
+            return Wave::new();
+        }
+        self.next_wave(limits, cache)
+    }
+
+    fn next_wave(&mut self, limits: Limits, cache: &Cache) -> Wave {
+        let (mut wave, mut bytes, demand) = (Wave::new(), 0, self.progress.demand);
+        let (mut passed, mut field_bytes) = (self.progress.steps, self.progress.field_bytes);
+        for (step, place, need) in self.needs_from(passed) {
+            let id = self.plan.keys[place];
+            let is_run = step.op.writes() || !matches!(limits, Limits::Replay);
+            match missing_part(need, id, demand.deletes_in_bulk, cache).filter(|_| is_run) {
+                Some(part) => {
+                    bytes += most_bytes(&part, &cache[id]);
+                    wave.push((id, part));
+                    if wave.len() >= WAVE_LOADS.get() || bytes >= WAVE_BYTES {
+                        break;
+                    }
+                }
+                None if wave.is_empty() => {
+                    passed += 1;
+                    if let (Need::Field(name), true) = (need, cache.is_vast(id)) {
+                        field_bytes += cache[id].get(Some(name)).map_or(0, <[u8]>::len);
+                    }
+                }
+                None => {}
+            }
+        }
+        (self.progress.steps, self.progress.field_bytes) = (passed, field_bytes);
+        if wave.is_empty() {
+            let pools = self.plan.draws().filter_map(|(place, draws)| {
+                let id = self.plan.keys[place];
+                Some((id, missing_from_pool(id, draws, cache)?))
+            });
+            wave.extend(pools.take(WAVE_LOADS.get()));
+        }
+        let demand = Demand { memory: demand.memory + field_bytes, ..demand };
+        if !wave.is_empty() && self.exceeds(demand, limits, cache) {
+            wave.clear();
+        }
+        wave
+    }
+
+    /// The steps from this one on, each with its key's place and what it needs of that key.
+    #[inline]
+    fn needs_from(&self, first: usize) -> impl Iterator<Item = (&Step, usize, Need<'_>)> {
+        (first..self.plan.steps.len()).map(|number| {
+            let (step, place) = (&self.plan.steps[number], self.plan.places[number] as usize);
+            let is_replaced = number > self.progress.replaced_by[place] as usize;
+            (step, place, if is_replaced { Need::Nothing } else { Need::of(&step.op) })
+        })
+    }
+
+    fn demand(&self, cache: &Cache) -> Demand {
+        let mut demand =
+            Demand { deletes_in_bulk: self.plan.deletes_in_bulk(cache), ..Demand::default() };
+        // For each key, the memory to read it and the memory to edit it.
+        let mut by_key: SmallVec<[(usize, usize); 4]> = smallvec![(0, 0); self.plan.keys.len()];
+        for (step, place, need) in self.needs_from(0) {
+            let id = self.plan.keys[place];
+            let (value, (read, edited)) = (&cache[id].value, &mut by_key[place]);
+            if step.answered {
+                demand.outputs += 1 + need.returned_fields(value);
+                demand.reply += need.reply_bytes(value);
+            }
+            match need {
+                Need::Field(_) if cache.is_vast(id) => {
+                    demand.guessed_memory += need::memory_for_fields(value, 1);
+                }
+                Need::StringToEdit(end) => {
+                    *edited = need::length_after_edit(value, end).max(*edited)
+                }
+                need => *read += memory_for(need, id, demand.deletes_in_bulk, cache),
+            }
+        }
+        for (place, draws) in self.plan.draws() {
+            let id = self.plan.keys[place];
+            let fields = pool_size(id, draws, cache).unwrap_or(usize::MAX);
+            demand.drawn_fields += cache[id].value.fields().min(draws.count as usize);
+            by_key[place].0 += need::memory_for_fields(&cache[id].value, fields);
+        }
+        for (&id, (read, edited)) in self.plan.keys.iter().zip(by_key) {
+            demand.memory += read.min(need::memory_for_all(&cache[id].value));
+            demand.memory += COPIES_OF_AN_EDIT * edited;
+        }
+        demand
+    }
+}
+
+/// Whether the key is a hash that is deleted by one change, without its fields being loaded.
+#[inline]
+pub fn is_deleted_whole(id: KeyId, in_bulk: bool, cache: &Cache) -> bool {
+    let Value::Hash { fields, bytes } = cache[id].value else { return false };
+    let is_tiny = fields as usize <= MAX_PACKED_FIELDS.get() && bytes as usize <= MAX_PACKED_BYTES;
+    cache.is_vast(id) || in_bulk && !is_tiny
+}
+
+/// How many fields the key's pool has, unless draws are made from all of its fields.
+pub fn pool_size(id: KeyId, draws: &Draws, cache: &Cache) -> Option<usize> {
+    draws.pool_size(&cache[id].value).filter(|_| cache.is_vast(id))
+}
+
+#[inline]
+fn part_to_delete(id: KeyId, in_bulk: bool, cache: &Cache) -> Part {
+    match cache.part_to_delete(id) {
+        Part::LongText if in_bulk => Part::Head,
+        _ if is_deleted_whole(id, in_bulk, cache) => Part::Head,
+        part => part,
+    }
+}
+
+/// About the memory that a step needs, apart from its pool and from any string that it makes.
+#[inline]
+fn memory_for(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> usize {
+    let value = &cache[id].value;
+    let is_whole = match need {
+        Need::Nothing | Need::Draw(_) | Need::StringToEdit(_) => false,
+        Need::String | Need::StringInside => value.fields() == 0,
+        Need::AllFields => value.fields() > 0,
+        Need::Contents => edit::can_copy(value),
+        Need::Deletion => part_to_delete(id, in_bulk, cache) != Part::Head,
+        // Any one field of a hash that is not large may be nearly all of it.
+        Need::Field(_) => return if value.fields() > 0 { value.bytes() } else { 0 },
+        Need::Slice { count, .. } if cache.is_vast(id) => {
+            let fields = edit::slice_length(count, value.fields() as u64);
+            return need::memory_for_fields(value, fields).min(4 * MAX_SLICE_BYTES);
+        }
+        Need::Slice { .. } => value.fields() > 0,
+    };
+    if is_whole { need::memory_for_all(value) } else { 0 }
+}
+
+/// The next thing to load for a step, if anything is missing. Pools are loaded apart.
+#[inline]
+fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> Option<Part> {
+    let key = &cache[id];
+    let part = match need {
+        Need::Nothing | Need::Draw(_) => return None,
+        Need::String | Need::StringInside | Need::StringToEdit(_) => Part::LongText,
+        Need::Field(name) => return (!key.fields.knows(name)).then(|| Part::Field(name.clone())),
+        Need::Contents if key.value.fields() == 0 => Part::LongText,
+        Need::Contents if !edit::can_copy(&key.value) => return None,
+        Need::Slice { from, count, .. } if cache.is_vast(id) => {
+            return missing_from_slice(key, from.into(), count);
+        }
+        Need::AllFields | Need::Contents | Need::Slice { .. } => rest_of_hash(id, cache),
+        Need::Deletion => part_to_delete(id, in_bulk, cache),
+    };
+    (!key.has(&part)).then_some(part)
+}
+
+#[inline]
+fn rest_of_hash(id: KeyId, cache: &Cache) -> Part {
+    match cache.is_vast(id) {
+        true => page(cache[id].fields.known_until(0), MAX_PAGE_ROWS.get()),
+        false => Part::AllFields,
+    }
+}
+
+fn missing_from_slice(key: &Key, from: u64, count: u32) -> Option<Part> {
+    let (known, wanted) =
+        (key.fields.known_until(from), edit::slice_length(count, key.value.fields() as u64));
+    if known.place == FieldKey::END
+        || edit::end_of_slice(key.fields.entries_from(from), wanted).is_some()
+    {
+        return None;
+    }
+    // One field more shows where the slice ends.
+    Some(page(known, (wanted + 1).saturating_sub(key.fields.entries_from(from).count())))
+}
+
+fn missing_from_pool(id: KeyId, draws: &Draws, cache: &Cache) -> Option<Part> {
+    let fields = &cache[id].fields;
+    let Some(mut wanted) = pool_size(id, draws, cache) else {
+        return (!fields.is_complete()).then(|| rest_of_hash(id, cache));
+    };
+    for from in [draws.start, 0] {
+        wanted -= fields.entries_from(from).take(wanted).count();
+        let known = fields.known_until(from);
+        if wanted > 0 && known.place < FieldKey::END {
+            return Some(page(known, wanted));
+        }
+    }
+    None
+}
+
+fn page(from: FieldKey, rows: usize) -> Part {
+    Part::Page { from, rows: rows.clamp(MIN_PAGE_ROWS, MAX_PAGE_ROWS.get()) }
+}
+
+/// The most that the engine may return for a part.
+fn most_bytes(part: &Part, key: &Key) -> usize {
+    match part {
+        Part::Head => 0,
+        Part::Field(name) if key.traits.is_set => name.len(),
+        Part::Field(_) | Part::Page { .. } => key.value.bytes().min(MAX_VALUE_BYTES),
+        Part::LongText | Part::AllFields => key.value.bytes() + key.value.fields() * key.name.len(),
+    }
+}

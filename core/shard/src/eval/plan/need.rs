@@ -1,0 +1,152 @@
+//! What each step needs in memory, and about what that will cost. A key's head is enough to tell.
+
+use tallyport_model::{
+    Blob,
+    step::{Edit, Lifetime, Look, MAX_VALUE_BYTES, Op, Test},
+};
+
+use crate::{
+    eval::{
+        edit::{self, MAX_SLICE_BYTES},
+        sample::MAX_DRAWS,
+    },
+    mvcc::{fields::FIELD_OVERHEAD, header::Value},
+};
+
+/// What a step needs of its key, besides the head.
+#[derive(Clone, Copy)]
+pub enum Need<'a> {
+    Nothing,
+    /// The string, to return it.
+    String,
+    /// The string, to test it or to return a part of it.
+    StringInside,
+    /// The string, to make a new one that is at least this long.
+    StringToEdit(usize),
+    Field(&'a Blob),
+    AllFields,
+    /// The string or all of the fields, whichever the key has.
+    Contents,
+    /// Fields from the request's [pool](crate::eval::sample). As in Redis, the step returns this many
+    /// different ones at most, or if the count is negative, exactly that many with repeats.
+    Draw(i64),
+    Slice {
+        from: u32,
+        count: u32,
+        is_returned: bool,
+    },
+    /// What deleting or replacing the key needs.
+    Deletion,
+}
+
+impl Need<'_> {
+    #[inline]
+    pub fn of(op: &Op) -> Need<'_> {
+        if let Some(field) = op.field() {
+            return Need::Field(field);
+        }
+        match op {
+            Op::Get { .. } | Op::GetIfText => Need::String,
+            Op::Guard { test: Test::Exists | Test::Absent, .. } => Need::Nothing,
+            Op::Guard { .. } | Op::Add { .. } => Need::StringInside,
+            Op::Watch { .. } | Op::Unchanged { .. } | Op::Exists { .. } | Op::Count => {
+                Need::Nothing
+            }
+            Op::Set { .. } | Op::Delete { .. } => Need::Deletion,
+            Op::Fields => Need::AllFields,
+            Op::Look(look) => Need::of_look(look),
+            Op::Edit { edit, .. } => Need::of_edit(edit),
+        }
+    }
+
+    fn of_look(look: &Look) -> Need<'_> {
+        match *look {
+            Look::Kind | Look::Expiry | Look::Cardinality | Look::Weight | Look::Length => {
+                Need::Nothing
+            }
+            Look::Substring { .. } => Need::StringInside,
+            Look::IsMember(ref member) => Need::Field(member),
+            Look::Members => Need::AllFields,
+            Look::Contents => Need::Contents,
+            Look::Sample { count, .. } => Need::Draw(count),
+            Look::Slice { from, count, .. } => Need::Slice { from, count, is_returned: true },
+            Look::SliceEnd { from, count, .. } => Need::Slice { from, count, is_returned: false },
+        }
+    }
+
+    fn of_edit(edit: &Edit) -> Need<'_> {
+        match *edit {
+            Edit::Store { .. } | Edit::Expire { lifetime: Lifetime::Over(_), .. } => Need::Deletion,
+            Edit::Expire { .. } => Need::Nothing,
+            Edit::Splice { offset, ref text } => {
+                Need::StringToEdit(offset.unwrap_or(0) as usize + text.len())
+            }
+            Edit::SetBit { offset, .. } => Need::StringToEdit(offset as usize / 8),
+            Edit::AddFloat { .. } => Need::StringInside,
+            Edit::Insert(ref member) | Edit::Remove(ref member) => Need::Field(member),
+            Edit::Pop { count, .. } => Need::Draw(count.try_into().unwrap_or(i64::MAX)),
+        }
+    }
+
+    /// How many fields the step returns, if it can return very many.
+    #[inline]
+    pub fn returned_fields(self, value: &Value) -> usize {
+        match self {
+            _ if value.fields() == 0 => 0,
+            Need::AllFields => value.fields(),
+            Need::Draw(count @ 0..) => value.fields().min(count as usize),
+            Need::Draw(repeats) if repeats.unsigned_abs() <= MAX_DRAWS => -repeats as usize,
+            _ => 0,
+        }
+    }
+
+    /// About how many bytes the step returns. What one field holds is not known, and counts as 0.
+    #[inline]
+    pub fn reply_bytes(self, value: &Value) -> usize {
+        let packed = |fields: usize| share(value, fields) + 2 * fields.min(value.fields());
+        match (self, value) {
+            (Need::String | Need::Contents, Value::Text(_) | Value::LongText { .. }) => {
+                value.bytes()
+            }
+            (Need::AllFields, Value::Hash { .. }) => value.bytes() + 2 * value.fields(),
+            (Need::Contents, _) if edit::can_copy(value) => packed(usize::MAX),
+            (Need::Draw(count @ 0..), _) => packed(count as usize),
+            (Need::Draw(_), _) => packed(1) * self.returned_fields(value),
+            (Need::Slice { count, is_returned: true, .. }, _) => {
+                packed(edit::slice_length(count, value.fields() as u64)).min(MAX_SLICE_BYTES)
+            }
+            _ => 0,
+        }
+    }
+}
+
+/// An edited string is copied into the cache, the log entry, the messages to followers, and several
+/// buffers of the log and the engine.
+pub const COPIES_OF_AN_EDIT: usize = 8;
+
+/// About what so many of a hash's fields hold.
+fn share(value: &Value, fields: usize) -> usize {
+    match value.fields() {
+        0 => 0,
+        all if fields >= all => value.bytes(),
+        all => value.bytes().div_ceil(all) * fields,
+    }
+}
+
+/// About the memory that so many of a hash's fields take in the cache.
+#[inline]
+pub fn memory_for_fields(value: &Value, fields: usize) -> usize {
+    share(value, fields) + FIELD_OVERHEAD * fields.min(value.fields())
+}
+
+/// The memory that all of a value takes in the cache.
+#[inline]
+pub fn memory_for_all(value: &Value) -> usize {
+    value.bytes() + FIELD_OVERHEAD * value.fields()
+}
+
+/// The length of a string after an edit that reaches `end`. One that reaches too far just fails.
+pub fn length_after_edit(value: &Value, end: usize) -> usize {
+    let length = if value.fields() == 0 { value.bytes() } else { 0 };
+    if end > MAX_VALUE_BYTES { length } else { length.max(end) }
+}

@@ -1,0 +1,169 @@
+//! Random draws from a hash or a set: `SPOP`, `SRANDMEMBER` and `HRANDFIELD`.
+//!
+//! A small collection is loaded whole, and every field is equally likely. A large one gives a *pool*:
+//! the fields that follow a random place, a few more than the request's steps could draw or remove.
+//! Rows are ordered by a hash of their names, so those neighbours are unrelated.
+//!
+//! The pool depends only on the request and on the key's contents, never on what happens to be in
+//! memory. So an intent's replay pops the members that its trial returned, on any leader.
+
+use fastrand::Rng;
+use tallyport_model::{
+    Blob,
+    step::{Edit, Look, Op, Pairs, Reason},
+};
+
+use crate::mvcc::{
+    fields::FieldKey,
+    header::Value,
+    key::Key,
+    overlay::{Draft, MAX_OUTPUT_BYTES},
+};
+
+/// A pool has this many fields to spare, or fewer if they would take more than these bytes. With
+/// none to spare, a field would be as likely as the gap before its place is wide.
+const SPARE_FIELDS: usize = 64;
+const SPARE_BYTES: usize = 64 << 10;
+/// One request may draw no more different fields than this from all of a shard's keys.
+pub const MAX_DRAWN: usize = 100_000;
+/// What each drawn field counts for in a reply, besides its bytes.
+const BYTES_PER_DRAW: usize = 32;
+/// No reply has room for more draws than this, so a step that asks for more fails at once.
+pub const MAX_DRAWS: u64 = (MAX_OUTPUT_BYTES / BYTES_PER_DRAW) as u64;
+
+/// What all of a request's steps may draw from one key.
+#[derive(Debug, Clone, Copy)]
+pub struct Draws {
+    /// The place at which the pool begins.
+    pub start: u64,
+    /// The most fields that the steps could draw or remove.
+    pub count: u64,
+}
+
+impl Draws {
+    /// The seed of a step that draws.
+    #[inline]
+    pub fn seed_of(op: &Op) -> Option<u64> {
+        match op {
+            Op::Look(Look::Sample { seed, .. }) => Some(*seed),
+            Op::Edit { edit, .. } if let Edit::Pop { seed, .. } = **edit => Some(seed),
+            _ => None,
+        }
+    }
+
+    pub fn new(seed: u64) -> Draws {
+        Draws { start: Rng::with_seed(!seed).u32(..).into(), count: 0 }
+    }
+
+    pub fn include(&mut self, op: &Op) {
+        self.count = self.count.saturating_add(match op {
+            Op::Look(Look::Sample { count, .. }) => count.unsigned_abs(),
+            Op::Edit { edit, .. } => match **edit {
+                Edit::Pop { count, .. } => count,
+                Edit::Remove(_) => 1,
+                _ => 0,
+            },
+            Op::Delete { .. } => 1,
+            _ => 0,
+        });
+    }
+
+    /// How many fields the pool of a large collection has, unless it would have them all.
+    pub fn pool_size(&self, value: &Value) -> Option<usize> {
+        let average = value.bytes().checked_div(value.fields())?.max(1);
+        let size = self.count.saturating_add((SPARE_BYTES / average).clamp(1, SPARE_FIELDS) as u64);
+        (size < value.fields() as u64).then_some(size as usize)
+    }
+}
+
+/// The names that draws choose among. Some may have been removed since it was made.
+pub struct Pool(Vec<Blob>);
+
+impl Pool {
+    /// The `size` fields from `start` on, going round from the last place to the first.
+    pub fn of(key: &Key, start: u64, size: usize) -> Pool {
+        let wrapped = key.fields.entries_from(0).take_while(|(place, ..)| *place < start);
+        let entries = key.fields.entries_from(start).chain(wrapped).take(size);
+        Pool(entries.map(|(_, name, _)| name.into()).collect())
+    }
+}
+
+impl Draft {
+    /// `count` different fields, or with a negative count that many that may repeat.
+    pub fn sample(&mut self, key: &Key, count: i64, seed: u64) -> Result<Pairs, Reason> {
+        let (mut pool, mut swaps) = (self.take_pool(key), Vec::new());
+        let drawn = self.draw(key, &mut pool.0, &mut swaps, count, seed);
+        // A replay leaves out the steps that only read, so they must leave the pool as it was.
+        swaps.into_iter().rev().for_each(|(a, b)| pool.0.swap(a, b));
+        self.put_back(pool);
+        drawn
+    }
+
+    pub fn pop(&mut self, key: &Key, count: u64, seed: u64) -> Result<Pairs, Reason> {
+        let count = count.min(self.value.fields() as u64);
+        let (mut pool, mut swaps) = (self.take_pool(key), Vec::new());
+        let popped = self.draw(key, &mut pool.0, &mut swaps, count as i64, seed);
+        pool.0.truncate(pool.0.len() - swaps.len());
+        self.put_back(pool);
+        let popped = popped?;
+        let mut members: Vec<_> =
+            popped.iter().map(|(name, _)| FieldKey::of(name.into())).collect();
+        members.sort_unstable();
+        members.iter().for_each(|member| self.set(key, Some(&member.name), None));
+        Ok(popped)
+    }
+
+    /// The key's pool if it has one, and otherwise all of its fields.
+    fn take_pool(&mut self, key: &Key) -> Pool {
+        match &mut self.pool {
+            Some(pool) if !self.razed => Pool(std::mem::take(&mut pool.0)),
+            _ => Pool(self.all_entries(key).map(|(_, name, _)| name.into()).collect()),
+        }
+    }
+
+    fn put_back(&mut self, pool: Pool) {
+        if let Some(own) = &mut self.pool {
+            **own = pool;
+        }
+    }
+
+    /// A Fisher-Yates shuffle, stopped early. It moves the names that it tries to the end of `names`,
+    /// and notes each swap. It fails with `Outdated` if too few of them exist, which can happen only
+    /// at an old snapshot.
+    fn draw(
+        &self,
+        key: &Key,
+        names: &mut [Blob],
+        swaps: &mut Vec<(usize, usize)>,
+        count: i64,
+        seed: u64,
+    ) -> Result<Pairs, Reason> {
+        let (mut random, size) = (Rng::with_seed(seed), self.value.fields() as u64);
+        let wanted =
+            if count < 0 && size > 0 { count.unsigned_abs() } else { size.min(count as u64) };
+        if wanted > MAX_DRAWS {
+            return Err(Reason::TooLarge);
+        }
+        let (mut distinct, mut chosen, mut bytes) = (Vec::<(Blob, &[u8])>::new(), Vec::new(), 0);
+        while (chosen.len() as u64) < wanted {
+            // A draw repeats an earlier one as often as it would in the whole collection.
+            let repeat = if count < 0 { random.u64(..size) as usize } else { usize::MAX };
+            let number = repeat.min(distinct.len());
+            while number == distinct.len() {
+                let last = (names.len() - swaps.len()).checked_sub(1).ok_or(Reason::Outdated)?;
+                let other = random.u64(..=last as u64) as usize;
+                names.swap(other, last);
+                swaps.push((other, last));
+                let value = self.get(key, Some(&names[last]))?;
+                distinct.extend(value.map(|value| (names[last].clone(), value)));
+            }
+            let (name, value) = &distinct[number];
+            bytes += name.len() + value.len() + BYTES_PER_DRAW;
+            if bytes > MAX_OUTPUT_BYTES {
+                return Err(Reason::TooLarge);
+            }
+            chosen.push(number);
+        }
+        Ok(chosen.into_iter().map(|number| (&*distinct[number].0, distinct[number].1)).collect())
+    }
+}

@@ -1,0 +1,181 @@
+//! Keys that expire.
+//!
+//! Wall time only says when to start. A key is gone once its deletion is logged and not before, so
+//! no jump of a clock and no change of leader brings it back. That deletion is a job like any
+//! other write, though older than all of them: it waits for the intents on its key, and nothing
+//! overtakes it.
+//!
+//! A request that meets an overdue key starts the job. For keys that nobody touches, each has a row
+//! in an index by time, which the leader reads whenever the earliest is due.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Blob, Clock, Slot, Threshold, Timestamp,
+    codec::Malformed,
+    probe,
+    protocol::{Attempt, Done},
+    rows::{Query, Range, Row},
+    step::{Op, Output, Step, UnixMillis},
+};
+
+use crate::{
+    Effect, Leader,
+    eval::plan::{Limits, Plan, Trial},
+    locks::{LockId, LockRequest},
+    mvcc::{cache::Sleeper, expiry_index::Calendar, header},
+    row_keys::{self, Space},
+    txn::records::{REAPER, Record},
+};
+
+/// The number of the one load that reads the index.
+pub const INDEX_LOAD: u64 = u64::MAX;
+/// How many keys one look at the index may expire.
+const PAGE: Threshold = Threshold::new(256, 2);
+/// How many overdue keys a request loads at a time, in order that they be deleted.
+const MAX_OVERDUE_LOADS: Threshold = Threshold::new(32, 1);
+/// How often a shard that has expiring keys looks at the wall clock.
+const PERIOD: Duration = Duration::from_millis(100);
+
+impl Leader {
+    /// Loads a plan's keys, and expires those whose time has passed, at once unless an intent holds
+    /// them. Returns how many times `sleeper` will be woken; none means that the plan can run.
+    #[inline]
+    pub(crate) fn load_and_expire(
+        &mut self,
+        plan: &mut Plan,
+        sleeper: Sleeper,
+        limits: Limits,
+        clock: &mut Clock,
+    ) -> usize {
+        let loads = plan.load(sleeper, limits, &mut self.cache, &mut self.outbox);
+        let Calendar { earliest, loading, .. } = self.cache.calendar;
+        let may_expire = earliest.is_some() || loading;
+        let is_overdue = |id| self.cache[id].traits.is_overdue(clock);
+        if loads > 0 || !may_expire || !plan.keys().any(is_overdue) {
+            return loads;
+        }
+        match self.expire_overdue(plan, sleeper, clock) {
+            // What a plan needs of one key can depend on the size of others, which may now be gone.
+            0 => plan.load(sleeper, limits, &mut self.cache, &mut self.outbox),
+            loads => loads,
+        }
+    }
+
+    fn expire_overdue(&mut self, plan: &Plan, sleeper: Sleeper, clock: &mut Clock) -> usize {
+        let mut loads = 0;
+        for id in plan.keys() {
+            if !self.cache[id].traits.is_overdue(clock) {
+                continue;
+            }
+            probe::reached("a request meets an overdue key");
+            if self.cache.load(id, self.cache.part_to_delete(id), sleeper, &mut self.outbox) {
+                loads += 1;
+                if loads == MAX_OVERDUE_LOADS.get() {
+                    break;
+                }
+            } else {
+                self.start_expiry(self.cache[id].name.clone(), clock);
+            }
+        }
+        loads
+    }
+
+    fn start_expiry(&mut self, key: Blob, clock: &mut Clock) {
+        let step = Step { key, op: Op::Delete { field: None }, position: 0, answered: false };
+        let plan = Plan::new(vec![step], None, &mut self.cache);
+        let oldest_waiter =
+            plan.keys().find_map(|id| self.locks.get(&LockId::whole(id))?.oldest_waiter());
+        if oldest_waiter.is_some_and(|waiter| waiter.attempt.incarnation == REAPER) {
+            return plan.finish(&mut self.cache);
+        }
+        self.expire(Attempt { birth: clock.issue(), incarnation: REAPER }, plan, clock);
+    }
+
+    /// The job has its key, whose expiry may have changed since the job began.
+    pub(crate) fn finish_expiry(
+        &mut self,
+        attempt: Attempt,
+        plan: Plan,
+        trial: Trial,
+        requests: &[LockRequest],
+        clock: &mut Clock,
+    ) {
+        if plan.keys().all(|id| self.cache[id].traits.is_overdue(clock)) {
+            probe::reached("a key expires");
+            let stamp = self.stamp(clock);
+            self.ledger.note_commit(stamp.at);
+            plan.commit(trial, requests, stamp, &mut self.cache, &mut self.outbox);
+            // Like every commit it leaves a record, so the log says what was deleted, and when.
+            let outputs = vec![Output::Text(plan.steps[0].key.clone())];
+            let (result, unresolved) = (Ok(Done { at: stamp.at, outputs }), Default::default());
+            let record = Record { result, anchor: Slot(0), unresolved, receipt: None };
+            self.ledger.decide(attempt, record, &mut self.outbox);
+        }
+        plan.finish(&mut self.cache);
+    }
+
+    pub(crate) fn look_at_calendar(&mut self, clock: &Clock) {
+        let calendar = &mut self.cache.calendar;
+        if calendar.deadline().is_none_or(|due| due > clock.now()) {
+            return;
+        }
+        calendar.next_look = clock.now() + PERIOD;
+        let busy = self.jobs.len() >= self.tuning.max_parked / 2
+            || self.outbox.size() > self.tuning.max_batch_bytes / 2;
+        let Some(earliest) = calendar.earliest.filter(|&at| at < clock.wall() && !busy) else {
+            return;
+        };
+        // Starting at the earliest row spares the engine the tombstones of all before it.
+        let from = calendar.resume.take().unwrap_or_else(|| {
+            calendar.earliest = calendar.unstored.iter().map(|(_, at)| *at).min();
+            Blob::new(&row_keys::expiry(earliest, &[]))
+        });
+        calendar.loading = true;
+        let query = Query::Range(Box::new(page(from)));
+        self.outbox.send(Effect::Load { load: INDEX_LOAD, query });
+    }
+
+    pub(crate) fn calendar_loaded(
+        &mut self,
+        rows: Vec<Row>,
+        clock: &mut Clock,
+    ) -> Result<(), Malformed> {
+        self.cache.calendar.loading = false;
+        for row in &rows {
+            let (at, key) = row_keys::parse_expiry(&row.name)?;
+            // The row is expected again until the engine has lost it, in case this job fails.
+            self.cache.calendar.expect(at);
+            if at >= clock.wall() {
+                return Ok(());
+            }
+            self.start_expiry(key.into(), clock);
+        }
+        if let Some(last) = rows.last().filter(|_| Range::is_full(PAGE.get(), &rows)) {
+            self.cache.calendar.resume = Some(Blob::new(&row_keys::after(&last.name)));
+            self.cache.calendar.next_look = clock.now() + self.tuning.sweep;
+        }
+        Ok(())
+    }
+}
+
+fn page(from: Blob) -> Range {
+    Range { from, prefix: Blob::new(row_keys::EXPIRIES), limit: PAGE.get(), heads: true }
+}
+
+/// The keys whose expiry a logged row records, for tools that follow a shard's log.
+pub fn expiries_in(row: &[u8], value: &[u8]) -> Vec<(Blob, Timestamp)> {
+    let expiry = |(attempt, mut done): (Attempt, Done)| match done.outputs.pop() {
+        Some(Output::Text(key)) if attempt.incarnation == REAPER => Some((key, done.at)),
+        _ => None,
+    };
+    crate::txn::records::decisions_in(row, value).filter_map(expiry).collect()
+}
+
+/// The time in a key's head or in a row of the index, for tools that look at a shard's rows.
+pub fn expiry_of(row: &[u8], value: &[u8]) -> Option<UnixMillis> {
+    if row.starts_with(&[Space::Data as u8]) && row_keys::parse_head(row).is_ok() {
+        return Some(header::decode(value).ok()?.2.expires?.get());
+    }
+    row_keys::parse_expiry(row).ok().map(|(at, _)| at)
+}

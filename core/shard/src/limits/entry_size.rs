@@ -1,0 +1,104 @@
+//! Why no log entry is larger than [`MAX_ENTRY_BYTES`], whatever arrives in one turn.
+//!
+//! An entry that cannot be sent would stop its shard for good, since every later leader would try to
+//! send it again. Two kinds of thing go into an entry:
+//!
+//! - **Large changes**: an intent, a commit or a page of a restore. Each is measured before it is
+//!   made and refused above [`MAX_CHANGE_BYTES`], and is made only while the batch is not
+//!   [full](Leader::batch_is_full). So at most one takes the batch past that mark.
+//! - **Small notes**: refusals, aborts and marks, of a few dozen bytes each. They go on when the
+//!   batch is full, because other shards wait for them. Should they take it to its
+//!   [limit](Leader::batch_is_at_limit), messages are dropped as the network might drop them.
+
+use tallyport_model::{
+    probe,
+    protocol::{Done, Refusal},
+    request::MAX_RECEIPT_BYTES,
+    rows::MAX_ENTRY_BYTES,
+};
+
+use crate::{
+    Leader,
+    eval::plan::{Plan, Trial},
+};
+
+/// The most that one request may log in one shard, apart from its record and its receipt.
+pub const MAX_CHANGE_BYTES: usize = 32 << 20;
+/// The most that [`Tuning::max_batch_bytes`](crate::Tuning::max_batch_bytes) can allow.
+const MAX_FULL_BYTES: usize = 4 << 20;
+/// A record and a receipt, each with an integer for every one of 250,000 steps.
+const MAX_OUTCOME_BYTES: usize = 6 << 20;
+/// Room for the notes of the requests that are already parked when messages begin to be dropped.
+const RESERVE_BYTES: usize = 8 << 20;
+const LIMIT_BYTES: usize = MAX_ENTRY_BYTES - RESERVE_BYTES;
+const _: () = assert!(MAX_FULL_BYTES + MAX_CHANGE_BYTES + MAX_OUTCOME_BYTES < LIMIT_BYTES);
+/// Replies up to this size are bounded well enough by their number.
+const SMALL_REPLY_BYTES: usize = 1 << 10;
+/// However small the cache, the replies in status records may take this much.
+const LEAST_FOR_RECORDS: usize = 4 << 20;
+
+impl Leader {
+    /// Whether large changes must wait for the next batch.
+    pub(crate) fn batch_is_full(&self) -> bool {
+        self.unlogged_bytes() > self.tuning.max_batch_bytes.min(MAX_FULL_BYTES)
+    }
+
+    /// A coordinator lets only a few large writes through at a time, but cannot know that a tiny
+    /// `APPEND` will be one, or that a reply will be large. So those leave half of each batch to others.
+    #[inline]
+    pub(crate) fn has_room_for(&self, trial: &Trial) -> bool {
+        let bytes = trial.edited_bytes as usize + trial.outputs.size();
+        bytes <= self.tuning.bulky || !self.batch_is_half_full()
+    }
+
+    /// Large replies count as if they were logged, so that the pace of the log bounds their memory.
+    fn batch_is_half_full(&self) -> bool {
+        self.unlogged_bytes() + self.outbox.reply_bytes > self.tuning.max_batch_bytes / 2
+    }
+
+    /// Whether not even a small note may be added.
+    pub(crate) fn batch_is_at_limit(&self) -> bool {
+        self.unlogged_bytes() > LIMIT_BYTES
+    }
+
+    /// The answer to a request whose ID already has a receipt, if it has one.
+    #[inline]
+    pub(crate) fn repeat_receipt(&mut self, plan: &Plan) -> Option<Refusal> {
+        let bytes = self.cache[plan.receipt?].value.text()?.len();
+        if bytes > SMALL_REPLY_BYTES {
+            if self.batch_is_half_full() {
+                probe::reached("a resent request wakes to a full batch");
+                return Some(Refusal::Busy);
+            }
+            self.count_reply(bytes);
+        }
+        plan.stored_receipt(&self.cache).map(|receipt| Refusal::Settled(Box::new(receipt)))
+    }
+
+    /// Records stay in memory for a few seconds, so those with sizeable replies may together take no
+    /// more than the cache does.
+    #[inline]
+    pub(crate) fn has_room_for_record(&self, reply_bytes: usize) -> bool {
+        !(SMALL_REPLY_BYTES..=MAX_RECEIPT_BYTES).contains(&reply_bytes)
+            || self.ledger.output_bytes <= self.cache.budget.max(LEAST_FOR_RECORDS)
+    }
+
+    /// What a status record keeps of a commit's answer, in case the `Decide` is sent again. Only a
+    /// transaction without an ID can have more outputs than that.
+    #[inline]
+    pub(crate) fn keep_for_record(&mut self, done: &Done, reply_bytes: usize) -> Done {
+        if reply_bytes <= MAX_RECEIPT_BYTES {
+            return done.clone();
+        }
+        self.count_reply(reply_bytes);
+        Done { at: done.at, outputs: Vec::new() }
+    }
+
+    /// Counts a reply against the open batch, which must then be taken even if it holds nothing.
+    pub(crate) fn count_reply(&mut self, bytes: usize) {
+        self.outbox.reply_bytes += bytes;
+        if self.batch_is_half_full() {
+            self.outbox.hurry(self.outbox.open_batch());
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Delegating a counter to an anchor, so that many transactions can add to it *and read it* at once.
+//!
+//! A transaction that returns a counter's value, such as a serial number, needs to know which others
+//! come before it. On its anchor that is easy, but on a participant it would hold the counter alone
+//! for two rounds of consensus. So attempts that wait for one counter and have the same anchor are
+//! granted it together, as a *delegation*. While that lasts nobody else can change the counter, and
+//! the anchor alone orders its members. The participant tells each what it would read if it came
+//! first, and the anchor adds the amounts of the members that it has already committed. Guards and
+//! overflow are kept true in any order by escrow.
+//!
+//! A member depends only on its own anchor, so this adds no way for it to be blocked. Nothing more is
+//! logged, either. A participant's new leader treats each inherited member as an exclusive holder.
+//! An anchor's new leader does not know the sums, so it refuses the members of any delegation in
+//! which its predecessors could have committed one, and they try again.
+
+use std::collections::VecDeque;
+
+use tallyport_model::{
+    Clock, HashMap, Instant, Slot, Timestamp,
+    consistency::Consistency,
+    integer, probe,
+    step::{DelegatedValue, DelegationId, Output},
+    verify,
+};
+
+use crate::{
+    Leader, Tuning,
+    eval::plan::{Plan, RequestIndex, RequestOutputs},
+    locks::{Delegation, LockId, LockRequest, Mode},
+};
+
+/// On an anchor: what the committed members of each recent delegation have added.
+pub struct DelegatedSums {
+    sums: HashMap<DelegationId, i64>,
+    /// When each was first added to, oldest first.
+    begun: VecDeque<(Instant, DelegationId)>,
+    /// A delegation that is not in `sums` and began below this may have had commits.
+    known_from: Timestamp,
+}
+
+impl DelegatedSums {
+    /// A member commits above the start of its delegation. So no earlier leader committed any
+    /// member of one that began at or above `highest_commit`.
+    pub fn new(highest_commit: Timestamp) -> DelegatedSums {
+        DelegatedSums {
+            sums: HashMap::default(),
+            begun: VecDeque::new(),
+            known_from: highest_commit,
+        }
+    }
+
+    /// Replaces delegated values by true ones, supposing that their attempt commits next. Returns
+    /// what to [add](DelegatedSums::add) if it does, or nothing if a sum has been forgotten.
+    pub fn evaluate(&self, outputs: &mut [Output]) -> Option<Vec<(DelegationId, i64)>> {
+        let mut amounts = Vec::new();
+        for output in outputs {
+            let Output::Delegated(delegated) = output else { continue };
+            let DelegatedValue { delegation, value, is_text, amount } = **delegated;
+            let is_first = || (delegation.began >= self.known_from).then_some(0);
+            let value = value.wrapping_add(self.sums.get(&delegation).copied().or_else(is_first)?);
+            *output = if is_text { Output::Text(value.into()) } else { Output::Integer(value) };
+            amounts.push((delegation, amount));
+        }
+        Some(amounts)
+    }
+
+    pub fn add(&mut self, amounts: Vec<(DelegationId, i64)>, now: Instant) {
+        for (delegation, amount) in amounts {
+            let sum = self.sums.entry(delegation).or_insert_with(|| {
+                self.begun.push_back((now, delegation));
+                0
+            });
+            *sum = sum.wrapping_add(amount);
+        }
+    }
+
+    /// Forgets the delegations whose members' coordinators have long since given up.
+    pub fn sweep(&mut self, now: Instant, tuning: &Tuning) {
+        let is_old = |(begun, _): &mut (Instant, _)| *begun + tuning.floor_lag <= now;
+        while let Some((_, delegation)) = self.begun.pop_front_if(is_old) {
+            self.sums.remove(&delegation);
+            self.known_from = self.known_from.max(Timestamp(delegation.began.0.saturating_add(1)));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sums.is_empty()
+    }
+
+    /// Checks that each sum will be forgotten exactly once.
+    pub fn verify(&self) -> Consistency {
+        let are_kept = self.begun.iter().all(|(_, it)| self.sums.contains_key(it));
+        verify!(
+            are_kept && self.begun.len() == self.sums.len(),
+            "the delegated sums are mislisted"
+        );
+        Ok(())
+    }
+}
+
+// The participant's side.
+impl Leader {
+    /// Asks for delegation in place of an exclusive lock, on each counter that others want too.
+    pub(crate) fn prefer_delegation(&self, requests: &mut [LockRequest]) {
+        for request in requests.iter_mut().filter(|request| request.can_be_delegated()) {
+            if self.locks.get(&request.lock).is_some() && self.counter(&request.lock).is_some() {
+                request.mode = Mode::Delegated;
+            }
+        }
+    }
+
+    /// For an intent that has just been granted its locks: makes it a member of each delegation,
+    /// beginning one if need be, and makes its outputs relative to them.
+    pub(crate) fn join_delegations(
+        &mut self,
+        anchor: Slot,
+        delegated: Vec<DelegatedCounter>,
+        outputs: &mut RequestOutputs,
+        clock: &mut Clock,
+    ) {
+        for DelegatedCounter { lock, mut amount, outputs: indexes } in delegated {
+            let now = self.counter(&lock).expect("only an integer is delegated");
+            let delegation = self.delegation_of(&lock, anchor, now, clock);
+            assert_eq!(now, delegation.value(), "only its members change a delegated counter");
+            assert!(!indexes.is_empty(), "a member's amount travels with one of its outputs");
+            // Some members may have been resolved already, and the anchor counts those too.
+            let resolved = delegation.resolved;
+            for index in indexes {
+                let (value, is_text) = match &outputs[index] {
+                    Output::Integer(value) => (*value, false),
+                    Output::Text(text) => (integer(text).expect("it is a counter"), true),
+                    other => unreachable!("a counter gave {other:?}"),
+                };
+                let (value, amount) = (value.wrapping_sub(resolved), std::mem::take(&mut amount));
+                let delegated =
+                    DelegatedValue { delegation: delegation.id, value, is_text, amount };
+                outputs[index] = Output::Delegated(Box::new(delegated));
+            }
+        }
+    }
+
+    /// Checks that the members of each delegation have its anchor, and that only they have changed
+    /// its counter.
+    pub(crate) fn verify_delegations(&self) -> Consistency {
+        for (attempt, intent) in &self.intents {
+            for LockRequest { lock, mode, .. } in &intent.requests {
+                let delegation = self.locks.get(lock).and_then(|it| it.delegation());
+                verify!(
+                    delegation.map(|it| it.anchor)
+                        == (*mode == Mode::Delegated).then_some(intent.anchor),
+                    "{attempt:?} holds {lock:?} in {mode:?}, under {delegation:?}"
+                );
+                // A field of a large hash may have left the cache.
+                if let Some((delegation, value)) = delegation.zip(self.counter(lock)) {
+                    verify!(
+                        value == delegation.value(),
+                        "{lock:?} is {value} under {delegation:?}"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn delegation_of(
+        &mut self,
+        id: &LockId,
+        anchor: Slot,
+        base: i64,
+        clock: &mut Clock,
+    ) -> Delegation {
+        if let Some(delegation) = self.locks.get(id).and_then(|lock| lock.delegation()) {
+            probe::reached("an attempt joins a delegation");
+            return *delegation;
+        }
+        self.serial += 1;
+        let name = DelegationId { began: clock.reading(), serial: self.serial };
+        let delegation = Delegation { id: name, anchor, base, resolved: 0 };
+        self.locks.delegate(id, delegation);
+        delegation
+    }
+}
+
+/// A counter that a plan is to hold by delegation.
+pub struct DelegatedCounter {
+    lock: LockId,
+    /// All that the plan adds to it.
+    amount: i64,
+    /// The outputs that return its value.
+    outputs: Vec<RequestIndex>,
+}
+
+pub fn delegated_counters(plan: &Plan, requests: &[LockRequest]) -> Vec<DelegatedCounter> {
+    let mut counters = Vec::new();
+    for request in requests {
+        if let Some(amount) = request.delegated_amount() {
+            counters.push(DelegatedCounter {
+                lock: request.lock.clone(),
+                amount,
+                outputs: Vec::new(),
+            });
+        }
+    }
+    if !counters.is_empty() {
+        for (index, step, key) in plan.answered_steps() {
+            // Requests are in order of key and field.
+            let wanted = (key, step.op.field());
+            let found =
+                counters.binary_search_by(|it| (it.lock.key, it.lock.field.as_ref()).cmp(&wanted));
+            if let Ok(found) = found {
+                counters[found].outputs.push(index);
+            }
+        }
+    }
+    counters
+}

@@ -1,0 +1,433 @@
+//! Reading a replica's disk to find the transactions that a loss-of-quorum recovery affects.
+//!
+//! A [`LogScan`] needs no leader. It starts from the ledger's rows in the engine, and is then given
+//! the entries of the log, which also show intents and transaction records that are long gone from
+//! the ledger. A rebuilt shard can break a transaction in three ways:
+//!
+//! | the rebuilt shard was | its survivor lacks | result |
+//! |---|---|---|
+//! | the anchor | the record of the commit | open intents abort; applied ones stay applied |
+//! | a participant | the intent | its part is lost, since no other shard has those steps |
+//! | a participant | only the intent's resolution | repaired from the record in the anchor's log |
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{
+    Blob, GroupId, HashMap, HashSet, Slot, Timestamp,
+    codec::{self, Malformed},
+    protocol::Attempt,
+    recovery::{AttemptState, Audit, AuditRequest, Fate, Finding, PartState, TxnSummary},
+    rows::{Change, Changes, Row},
+    step::{Op, Step},
+};
+
+use crate::{
+    row_keys::{self, LedgerRow, Space},
+    txn::records::{Marks, Record},
+};
+
+/// Beyond this many findings on one shard, the rest are only counted.
+const MAX_FINDINGS: usize = 5000;
+/// A finding describes this many writes, and shows this much of each key and value.
+const MAX_WRITES: usize = 16;
+const MAX_SHOWN_BYTES: usize = 128;
+
+/// One pass over a replica's ledger and log.
+pub struct LogScan {
+    shard: GroupId,
+    shards: u16,
+    /// The ledger's rows, as of the last entry that was read.
+    ledger: BTreeMap<Blob, Blob>,
+    /// The marks before the first entry that may not be committed, if there is such an entry,
+    /// and the pages and intents that have been deleted since.
+    committed_marks: Option<Marks>,
+    deleted_rows: Vec<(Blob, Blob)>,
+    /// The intents that an entry has created and none has yet deleted.
+    logged_intents: BTreeMap<Attempt, Intent>,
+    findings: BTreeMap<Attempt, Finding>,
+    audit: Audit,
+    /// The log shows the whole of every transaction that committed after this. It is missing until
+    /// the log next says what the highest commit is.
+    covers_from: Option<Timestamp>,
+    /// The records that have been examined, of those that the ledger still holds.
+    examined_pages: HashSet<u64>,
+}
+
+struct Intent {
+    first_start: Timestamp,
+    anchor: GroupId,
+    steps: Vec<Step>,
+    id: Option<Blob>,
+}
+
+/// A key or a receipt that an entry wrote, and its new version unless it was deleted.
+struct Written<'a> {
+    space: Space,
+    key: &'a [u8],
+    version: Option<Timestamp>,
+    /// It has the timestamp of a commit that this shard anchored.
+    is_anchored: bool,
+}
+
+impl LogScan {
+    /// `ledger` answers [`Leader::ledger_query`](crate::Leader::ledger_query).
+    pub fn new(shard: GroupId, shards: u16, ledger: Vec<Row>) -> LogScan {
+        LogScan {
+            shard,
+            shards,
+            ledger: ledger.into_iter().map(|row| (row.name, row.value)).collect(),
+            committed_marks: None,
+            deleted_rows: Vec::new(),
+            logged_intents: BTreeMap::new(),
+            findings: BTreeMap::new(),
+            audit: Audit::default(),
+            covers_from: None,
+            examined_pages: HashSet::default(),
+        }
+    }
+
+    /// Brings the ledger forward by an entry that the engine did not have.
+    pub fn apply(&mut self, entry: &[u8], is_committed: bool) -> Result<(), Malformed> {
+        if !is_committed && self.committed_marks.is_none() {
+            self.committed_marks = Some(self.marks()?);
+        }
+        for change in Changes::decode(entry) {
+            match change? {
+                Change::Put { row, value } | Change::Create { row, value }
+                    if row.starts_with(row_keys::LEDGER) =>
+                {
+                    self.ledger.insert(row.into(), value.into());
+                }
+                Change::Delete { row } => {
+                    let removed = self.ledger.remove_entry(row);
+                    self.deleted_rows.extend(removed.filter(|_| !is_committed));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// What the ledger says, once every entry has been applied.
+    ///
+    /// A deposed leader may have raised the threshold in entries that the group never committed, and
+    /// the group may then have gone on to accept older attempts. So only a committed threshold counts.
+    pub fn summarize(&self) -> Result<TxnSummary, Malformed> {
+        let last_commit = self.marks()?.highest_commit;
+        let Marks { floor, highest_commit, .. } = self.committed_marks.unwrap_or(self.marks()?);
+        let mut attempts = BTreeMap::new();
+        let deleted = self.deleted_rows.iter().map(|(name, value)| (name, value));
+        for (name, value) in self.ledger.iter().chain(deleted) {
+            match LedgerRow::parse(name)? {
+                LedgerRow::Intent(attempt) if !self.ledger.contains_key(name) => {
+                    attempts.insert(attempt, AttemptState::Ended);
+                }
+                LedgerRow::Intent(attempt) => {
+                    let anchor = self.decode_intent(value)?.anchor;
+                    attempts.insert(attempt, AttemptState::Prepared { anchor });
+                }
+                LedgerRow::Page(_) => {
+                    for (attempt, record) in decode_page(value)? {
+                        let state = match record {
+                            Some(Record { result: Ok(_), .. }) => AttemptState::Committed,
+                            _ => AttemptState::Ended,
+                        };
+                        attempts.entry(attempt).or_insert(state);
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(TxnSummary {
+            gc_threshold: floor,
+            last_commit,
+            last_sure_commit: highest_commit,
+            attempts,
+        })
+    }
+
+    /// Looks in the next entry of the log for transactions that involve a rebuilt shard.
+    pub fn examine(&mut self, entry: &[u8], request: &AuditRequest) -> Result<(), Malformed> {
+        let mut written = Vec::new();
+        // Each resolved intent, and how many rows had been written by then.
+        let mut resolved = Vec::new();
+        for change in Changes::decode(entry) {
+            let (row, value) = match change? {
+                Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),
+                Change::Delete { row } => (row, None),
+                Change::DeleteAll { .. } => continue,
+            };
+            if !row.starts_with(row_keys::LEDGER) {
+                written.extend(Written::parse(row, value));
+                continue;
+            }
+            match (LedgerRow::parse(row)?, value) {
+                (LedgerRow::Marks, Some(value)) if self.covers_from.is_none() => {
+                    self.covers_from = Some(codec::decode::<Marks>(value)?.highest_commit);
+                }
+                (LedgerRow::Intent(attempt), Some(value)) => {
+                    self.logged_intents.insert(attempt, self.decode_intent(value)?);
+                }
+                (LedgerRow::Intent(attempt), None) => {
+                    if !self.logged_intents.contains_key(&attempt) {
+                        // It was logged before the log now begins, so nothing is known of it.
+                        self.covers_from = None;
+                    }
+                    resolved.push((attempt, written.len()));
+                }
+                (LedgerRow::Page(number), Some(value)) => {
+                    self.examined_pages.insert(number);
+                    self.examine_records(value, &mut written, request)?;
+                }
+                (LedgerRow::Page(number), None) => drop(self.examined_pages.remove(&number)),
+                _ => {}
+            }
+        }
+        // An intent's writes are logged just before its deletion, and so after the previous one.
+        let mut start = 0;
+        for (attempt, end) in resolved {
+            self.examine_resolved(attempt, &written[start..end], request);
+            start = end;
+        }
+        Ok(())
+    }
+
+    /// Ends an audit, once every entry has been examined and applied.
+    pub fn finish(
+        mut self,
+        is_whole_log: bool,
+        request: &AuditRequest,
+    ) -> Result<Audit, Malformed> {
+        let marks = self.marks()?;
+        if !is_whole_log {
+            self.audit.covers_from = self.covers_from.unwrap_or(marks.highest_commit);
+        }
+        for (name, value) in std::mem::take(&mut self.ledger) {
+            match LedgerRow::parse(&name)? {
+                LedgerRow::Intent(attempt) => {
+                    self.examine_open(attempt, &self.decode_intent(&value)?, request);
+                }
+                LedgerRow::Page(number) if !self.examined_pages.contains(&number) => {
+                    self.examine_records(&value, &mut [], request)?;
+                }
+                _ => {}
+            }
+        }
+        self.find_forgotten(marks.floor, request);
+        self.audit.findings = self.findings.into_values().collect();
+        Ok(self.audit)
+    }
+
+    /// An intent that this shard still holds will follow whatever its anchor says afterwards.
+    fn examine_open(&mut self, attempt: Attempt, intent: &Intent, request: &AuditRequest) {
+        let fate = match request.rebuilt.get(&intent.anchor) {
+            // The anchor's own audit says what becomes of an intent on a rebuilt shard.
+            None if request.rebuilt.contains_key(&self.shard) => None,
+            None => return,
+            Some(anchor) => match anchor.as_ref().and_then(|it| it.attempts.get(&attempt)) {
+                Some(AttemptState::Committed) => Some(Fate::Completed),
+                Some(_) => return,
+                None => Some(Fate::InDoubt),
+            },
+        };
+        let involved = [intent.anchor, self.shard].into_iter();
+        let rebuilt = involved.filter(|shard| request.rebuilt.contains_key(shard)).collect();
+        let finding = intent.describe(attempt, rebuilt, PartState::Pending);
+        self.report(Finding { fate, is_committed: fate == Some(Fate::Completed), ..finding });
+    }
+
+    /// An intent that this shard has resolved must agree with what its rebuilt anchor will know.
+    fn examine_resolved(&mut self, attempt: Attempt, written: &[Written], request: &AuditRequest) {
+        let Some(intent) = self.logged_intents.remove(&attempt) else { return };
+        let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else { return };
+        let rows = || written.iter().filter(|row| intent.writes(row));
+        // A commit that this shard anchored may have written a counter or a hash that they shared.
+        let applied = rows().any(|row| !row.is_anchored || !intent.shares(row));
+        let is_broken = match anchor.attempts.get(&attempt) {
+            None => applied && attempt.birth >= anchor.gc_threshold,
+            // The survivor has an entry that was never committed, and a later leader disagreed.
+            Some(AttemptState::Committed) => rows().next().is_none() && intent.always_writes(),
+            Some(_) => applied,
+        };
+        if is_broken {
+            let state = if applied { PartState::Applied } else { PartState::Aborted };
+            let finding = intent.describe(attempt, vec![intent.anchor], state);
+            self.report(Finding { fate: Some(Fate::HalfApplied), ..finding });
+        }
+    }
+
+    /// A commit that this shard recorded needs an intent, or its resolution, on each participant.
+    fn examine_records(
+        &mut self,
+        page: &[u8],
+        written: &mut [Written],
+        request: &AuditRequest,
+    ) -> Result<(), Malformed> {
+        // An add that resolves late repeats its counter's version, so only the first row counts.
+        let mut by_version: HashMap<_, Vec<usize>> = HashMap::default();
+        let mut seen = HashSet::default();
+        for (place, it) in written.iter().enumerate() {
+            if seen.insert((it.space == Space::Data, it.key, it.version)) {
+                by_version.entry(it.version).or_default().push(place);
+            }
+        }
+        for (attempt, record) in decode_page(page)? {
+            let Some(record @ Record { result: Ok(done), .. }) = &record else { continue };
+            let own_rows = by_version.remove(&Some(done.at)).unwrap_or_default();
+            own_rows.iter().for_each(|&place| written[place].is_anchored = true);
+            let (mut fate, mut rebuilt) = (None, Vec::new());
+            for &participant in &record.unresolved {
+                let shard = participant.shard(self.shards);
+                let Some(summary) = request.rebuilt.get(&shard) else { continue };
+                let here = match summary.as_ref().map(|it| (it.attempts.get(&attempt), it)) {
+                    Some((Some(AttemptState::Prepared { .. }), _)) => {
+                        let commit = record.commit_for(participant).expect("it committed");
+                        self.audit.commits.push((shard, attempt, commit));
+                        Fate::Completed
+                    }
+                    Some((None, it)) if attempt.birth >= it.gc_threshold => Fate::HalfApplied,
+                    // The survivor has applied it, or else the whole shard is reported as lost.
+                    _ => continue,
+                };
+                fate = fate.max(Some(here));
+                rebuilt.push(shard);
+            }
+            if fate.is_some() {
+                let own = |space| {
+                    let own = own_rows.iter().map(|&place| &written[place]);
+                    own.filter(move |it| it.space == space).map(|it| show(it.key))
+                };
+                let id = own(Space::Receipts).next();
+                let writes = abridge(own(Space::Data).map(|key| format!("WRITE {key}")));
+                let finding = bare_finding(attempt, rebuilt, PartState::Applied);
+                self.report(Finding { is_committed: true, fate, id, writes, ..finding });
+            }
+        }
+        Ok(())
+    }
+
+    /// A survivor's intent that is older than both this anchor's ledger and its log has no outcome
+    /// that anyone can tell.
+    fn find_forgotten(&mut self, gc_threshold: Timestamp, request: &AuditRequest) {
+        let forgotten_before = gc_threshold.min(self.audit.covers_from);
+        let ours = AttemptState::Prepared { anchor: self.shard };
+        for (&shard, summary) in &request.rebuilt {
+            for (&attempt, state) in summary.iter().flat_map(|summary| &summary.attempts) {
+                if *state == ours && attempt.birth < forgotten_before {
+                    let finding = bare_finding(attempt, vec![shard], PartState::Pending);
+                    self.report(Finding { fate: Some(Fate::InDoubt), ..finding });
+                }
+            }
+        }
+    }
+
+    /// Keeps the first finding about each attempt.
+    fn report(&mut self, finding: Finding) {
+        if self.findings.len() < MAX_FINDINGS {
+            self.findings.entry(finding.attempt).or_insert(finding);
+        } else {
+            self.audit.omitted += 1;
+        }
+    }
+
+    fn marks(&self) -> Result<Marks, Malformed> {
+        self.ledger.get(row_keys::MARKS).map_or(Ok(Marks::default()), |row| codec::decode(row))
+    }
+
+    fn decode_intent(&self, row: &[u8]) -> Result<Intent, Malformed> {
+        let (first_start, anchor, _, steps, id): (_, Slot, Slot, _, _) = codec::decode(row)?;
+        Ok(Intent { first_start, anchor: anchor.shard(self.shards), steps, id })
+    }
+}
+
+impl Intent {
+    fn writes(&self, written: &Written) -> bool {
+        match written.space {
+            Space::Data => self.steps.iter().any(|it| it.op.writes() && *it.key == *written.key),
+            Space::Receipts => self.id.as_deref() == Some(written.key),
+        }
+    }
+
+    /// Whether another transaction could write this key while the intent was held.
+    fn shares(&self, written: &Written) -> bool {
+        let mut steps = self.steps.iter().filter(|step| *step.key == *written.key);
+        written.space == Space::Data && steps.all(|it| it.commutes() || it.op.field().is_some())
+    }
+
+    /// Whether committing it is sure to leave a row in the log, as deleting a missing key does not.
+    fn always_writes(&self) -> bool {
+        let is_sure = |step: &Step| matches!(step.op, Op::Set { .. } | Op::Add { .. });
+        self.id.is_some() || self.steps.iter().any(is_sure)
+    }
+
+    fn describe(&self, attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Finding {
+        Finding {
+            first_start: Some(self.first_start),
+            id: self.id.as_deref().map(show),
+            writes: abridge(self.steps.iter().filter(|step| step.op.writes()).map(as_clause)),
+            ..bare_finding(attempt, rebuilt, state)
+        }
+    }
+}
+
+fn bare_finding(attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Finding {
+    Finding {
+        attempt,
+        first_start: None,
+        is_committed: false,
+        fate: None,
+        rebuilt,
+        id: None,
+        writes: Vec::new(),
+        state,
+    }
+}
+
+impl<'a> Written<'a> {
+    /// Every write of a key or a receipt ends with its header row, so other rows are passed over.
+    fn parse(row: &'a [u8], value: Option<&[u8]>) -> Option<Written<'a>> {
+        let (_, key) =
+            row_keys::parse_head(row).ok().filter(|_| !row.starts_with(row_keys::EXPIRIES))?;
+        let version = value.and_then(|mut value| codec::take(&mut value).ok());
+        Some(Written { space: Space::of(row), key, version, is_anchored: false })
+    }
+}
+
+fn decode_page(mut page: &[u8]) -> Result<Vec<(Attempt, Option<Record>)>, Malformed> {
+    let mut lines = Vec::new();
+    while !page.is_empty() {
+        lines.push(codec::take(&mut page)?);
+    }
+    Ok(lines)
+}
+
+/// A write as a `TXN` clause, or as `WRITE key` if `TXN` has no clause for it.
+fn as_clause(step: &Step) -> String {
+    let (verb, operand) = match &step.op {
+        Op::Set { value, .. } => ("SET", format!(" {}", show(value))),
+        Op::Add { amount, .. } => ("ADD", format!(" {amount}")),
+        Op::Delete { .. } => ("DEL", String::new()),
+        _ => return format!("WRITE {}", show(&step.key)),
+    };
+    match step.op.field() {
+        Some(field) => format!("H{verb} {} {}{operand}", show(&step.key), show(field)),
+        None => format!("{verb} {}{operand}", show(&step.key)),
+    }
+}
+
+/// Bytes as one printable word, quoted if that is needed.
+fn show(bytes: &[u8]) -> String {
+    let shown = bytes[..bytes.len().min(MAX_SHOWN_BYTES)].escape_ascii();
+    match bytes {
+        _ if bytes.len() > MAX_SHOWN_BYTES => format!("\"{shown}\"..."),
+        _ if bytes.is_empty() || !bytes.iter().all(u8::is_ascii_graphic) => format!("\"{shown}\""),
+        _ => shown.to_string(),
+    }
+}
+
+fn abridge(mut writes: impl Iterator<Item = String>) -> Vec<String> {
+    let mut shown: Vec<_> = writes.by_ref().take(MAX_WRITES).collect();
+    let others = writes.count();
+    shown.extend((others > 0).then(|| format!("and {others} more")));
+    shown
+}

@@ -1,0 +1,464 @@
+//! The keys that are in memory: loading them from the engine, and letting them go.
+//!
+//! A key stays until the engine has its last write, so a load never returns anything stale.
+
+mod index;
+mod reservations;
+mod warm_up;
+
+use std::{collections::VecDeque, ops, time::Duration};
+
+use slab::Slab;
+use smallvec::{SmallVec, smallvec};
+use tallyport_model::{
+    Blob, HashMap, Instant, Timestamp,
+    codec::{self, Malformed},
+    probe,
+    protocol::Attempt,
+    request::Receipt,
+    rows::{Query, Range, Row},
+};
+
+use self::{
+    index::{Index, NameHash},
+    reservations::Reservations,
+};
+use crate::{
+    Effect, Tuning,
+    limits::turn_budget::Cost,
+    mvcc::{
+        expiry_index::Calendar,
+        fields::{FieldKey, LARGE_BYTES},
+        header::{self, Traits, Value},
+        key::{Key, Part},
+        overlay::Draft,
+        undo_log::History,
+    },
+    outbox::Outbox,
+    row_keys::{self, KeyRow, Space},
+};
+
+/// The most keys that a sweep, and that a load, looks at for something to evict. When all of them
+/// are pinned, each look is wasted.
+pub const SWEEP_STEPS: usize = 8192;
+pub const LOAD_STEPS: usize = 32;
+/// However small the cache, old versions may take this much, or reads could never finish.
+const LEAST_FOR_HISTORY: usize = 4 << 20;
+/// Each field's row repeats the key's name. A hash whose rows would repeat more than this is large.
+const MAX_REPEATED_NAME_BYTES: usize = 8 << 20;
+
+/// Good for as long as the key is pinned.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KeyId(pub u32);
+
+/// Something that waits for a load.
+#[derive(Debug, Clone, Copy)]
+pub enum Sleeper {
+    Job(Attempt),
+    Reader(Attempt),
+    Intent(Attempt),
+    /// The key is loaded in case it will be wanted.
+    Nobody,
+}
+
+pub type Sleepers = SmallVec<[Sleeper; 1]>;
+
+/// When a write happened.
+#[derive(Debug, Clone, Copy)]
+pub struct Stamp {
+    pub at: Timestamp,
+    pub now: Instant,
+    /// The batch that makes it certain: none for a Resolve, whose anchor has already logged it.
+    pub certain_after: u64,
+}
+
+pub struct Cache {
+    keys: Slab<Key>,
+    data: Index,
+    receipts: Index,
+    loads: Slab<(KeyId, Part)>,
+    sleepers: HashMap<(KeyId, Part), Sleepers>,
+    /// Recent commits, oldest first, each with the entries that it added to the history and the
+    /// bytes that it wrote.
+    commits: VecDeque<(Instant, KeyId, usize, usize)>,
+    /// Those bytes together. A key stays in memory for as long as its commit is remembered.
+    committed_bytes: usize,
+    history: History,
+    /// No key that is missing from both memory and the engine was deleted later than this.
+    pub vanished: Timestamp,
+    /// Where the search for something to evict goes on.
+    hand: usize,
+    /// How many keys exist, and those that were created in a batch that is not yet stored.
+    pub population: u64,
+    births: VecDeque<(u64, KeyId)>,
+    pub calendar: Calendar,
+    /// While a pin is being made: nothing written from this moment and batch on is forgotten.
+    pub held_since: Option<(Instant, u64)>,
+    stored: u64,
+    key_bytes: usize,
+    pub budget: usize,
+    /// See [`Tuning::vast`](crate::Tuning::vast).
+    pub vast: u64,
+    /// See [`Tuning::max_request_memory`](crate::Tuning::max_request_memory).
+    pub max_request_memory: usize,
+    reservations: Reservations,
+    /// The work that requests have done on these keys in this turn.
+    pub cost: Cost,
+}
+
+impl Cache {
+    fn new(highest_commit: Timestamp, population: u64) -> Cache {
+        Cache {
+            keys: Slab::new(),
+            data: Index::default(),
+            receipts: Index::default(),
+            loads: Slab::new(),
+            sleepers: HashMap::default(),
+            commits: VecDeque::new(),
+            committed_bytes: 0,
+            history: History::default(),
+            vanished: highest_commit,
+            hand: 0,
+            population,
+            births: VecDeque::new(),
+            calendar: Calendar::unknown(),
+            held_since: None,
+            stored: 0,
+            key_bytes: 0,
+            budget: 16 << 20,
+            vast: u64::MAX,
+            max_request_memory: usize::MAX,
+            reservations: Reservations::default(),
+            cost: Cost::default(),
+        }
+    }
+
+    /// An empty cache with this tuning's limits.
+    pub fn tuned(tuning: &Tuning) -> Cache {
+        let Tuning { vast, max_request_memory, .. } = *tuning;
+        Cache { vast, max_request_memory, ..Cache::new(Timestamp(0), 0) }
+    }
+
+    /// The key of this name, which may not be loaded yet. Pin it before anything is evicted.
+    pub fn find(&mut self, space: Space, name: &Blob) -> KeyId {
+        let index = if space == Space::Data { &mut self.data } else { &mut self.receipts };
+        let hash = NameHash::of(name);
+        if let Some(id) = index.find(hash, |id| self.keys[id.0 as usize].name == *name) {
+            self.keys[id.0 as usize].recently_used = true;
+            return id;
+        }
+        let key = Key::new(space, name.clone());
+        self.key_bytes += key.bytes();
+        let id = KeyId(self.keys.insert(key) as u32);
+        index.insert(hash, id);
+        id
+    }
+
+    /// For an ID that may have outlived its pin.
+    pub fn get(&self, id: KeyId) -> Option<&Key> {
+        self.keys.get(id.0 as usize)
+    }
+
+    /// Whether the key is a hash that is loaded by pages, and deleted without loading or naming its
+    /// fields. That depends on its head alone, so every leader judges alike.
+    #[inline]
+    pub fn is_vast(&self, id: KeyId) -> bool {
+        let key = &self[id];
+        let Value::Hash { fields, bytes } = key.value else { return false };
+        fields > self.vast
+            || bytes > LARGE_BYTES.get() as u64
+            || fields as usize * key.name.len() > MAX_REPEATED_NAME_BYTES
+    }
+
+    /// What must be in memory, besides its head, before the key is deleted or replaced. A read that
+    /// misses an old string just starts again, so that is loaded only for a pin that is being made.
+    pub fn part_to_delete(&self, id: KeyId) -> Part {
+        match self[id].value {
+            Value::Hash { .. } if !self.is_vast(id) => Part::AllFields,
+            Value::LongText { .. } if self.held_since.is_some() => Part::LongText,
+            _ => Part::Head,
+        }
+    }
+
+    pub fn pin(&mut self, id: KeyId) {
+        self[id].pins += 1;
+    }
+
+    pub fn unpin(&mut self, id: KeyId) {
+        self[id].pins -= 1;
+        // A receipt is hardly ever wanted twice.
+        if self[id].space == Space::Receipts && self.may_evict(&self[id]) {
+            self.evict(id);
+        }
+    }
+
+    /// True if `part` is not in memory, in which case `sleeper` is woken once it is.
+    pub fn load(&mut self, id: KeyId, part: Part, sleeper: Sleeper, outbox: &mut Outbox) -> bool {
+        if self[id].has(&part) {
+            return false;
+        }
+        if let Some(sleepers) = self.sleepers.get_mut(&(id, part.clone())) {
+            sleepers.push(sleeper);
+            return true;
+        }
+        let head = self[id].row();
+        let query = match &part {
+            Part::Head => Query::Row(Blob::new(&head)),
+            Part::LongText => Query::Row(Blob::new(&row_keys::contents(&head))),
+            Part::Field(name) => {
+                Query::Row(Blob::new(&row_keys::field(&head, &FieldKey::of(name.clone()))))
+            }
+            Part::AllFields => Query::Prefix(Blob::new(&row_keys::contents(&head))),
+            Part::Page { from, rows } => {
+                let (from, prefix) = (row_keys::field(&head, from), row_keys::contents(&head));
+                let (from, prefix) = (Blob::new(&from), Blob::new(&prefix));
+                Query::Range(Box::new(Range { from, prefix, limit: *rows, heads: false }))
+            }
+        };
+        self[id].loads += 1;
+        self.sleepers.insert((id, part.clone()), smallvec![sleeper]);
+        outbox.send(Effect::Load { load: self.loads.insert((id, part)) as u64, query });
+        true
+    }
+
+    pub fn loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<Sleepers, Malformed> {
+        self.loaded_with(load, rows, |rows, _| rows)
+    }
+
+    /// As [`Cache::loaded`], but `correct` may change the engine's rows. It is also given the name of
+    /// the last row of a page, unless no more follow.
+    pub fn loaded_with(
+        &mut self,
+        load: u64,
+        rows: Vec<Row>,
+        correct: impl FnOnce(Vec<Row>, Option<&Blob>) -> Vec<Row>,
+    ) -> Result<Sleepers, Malformed> {
+        let (id, part) = self.loads.remove(load as usize);
+        let is_cut_short =
+            matches!(part, Part::Page { rows: most, .. } if Range::is_full(most, &rows));
+        let last = rows.last().filter(|_| is_cut_short).map(|row| row.name.clone());
+        let mut rows = correct(rows, last.as_ref());
+        let vanished = self.vanished;
+        self.change(id, |key| {
+            key.loads -= 1;
+            match &part {
+                Part::Head if key.has(&Part::Head) => {
+                    probe::reached("the log overtakes an understudy's load");
+                }
+                Part::Head => {
+                    let head = rows.pop().map(|row| header::decode(&row.value)).transpose()?;
+                    let (version, value, traits) =
+                        head.unwrap_or((vanished, Value::Missing, Traits::default()));
+                    if let (Space::Receipts, Some(receipt)) = (key.space, value.text()) {
+                        codec::decode::<Receipt>(receipt)?;
+                    }
+                    key.set_head(version, value, traits);
+                }
+                Part::Field(name) => key.load_field(name.clone(), rows.pop().map(|row| row.value)),
+                Part::LongText if key.has(&Part::LongText) => {}
+                Part::LongText => key.value = Value::Text(rows.pop().ok_or(Malformed)?.value),
+                Part::AllFields => {
+                    load_fields(key, rows)?;
+                    key.fields.mark_complete();
+                }
+                Part::Page { from, .. } => {
+                    load_fields(key, rows)?;
+                    let last = last.as_deref().map(field_name).transpose()?.flatten();
+                    let end = last.map_or(FieldKey::at(FieldKey::END), FieldKey::after);
+                    key.fields.mark_known(from.clone(), end);
+                }
+            }
+            Ok(())
+        })?;
+        Ok(self.sleepers.remove(&(id, part)).expect("every load has a sleeper"))
+    }
+
+    /// See [`Key::commit`].
+    pub fn commit(
+        &mut self,
+        id: KeyId,
+        draft: Draft,
+        stamp: Stamp,
+        shared: impl Fn(Option<&Blob>) -> bool,
+        outbox: &mut Outbox,
+    ) {
+        self.keep_count(id, &draft, outbox.open_batch());
+        let (key, remembered) = (&mut self.keys[id.0 as usize], self.history.len());
+        key.pins += 1;
+        key.certain_after = key.certain_after.max(stamp.certain_after);
+        self.key_bytes -= key.bytes();
+        let logged = outbox.size();
+        key.commit(draft, stamp.at, shared, &mut self.history, outbox);
+        self.key_bytes += key.bytes();
+        let written = outbox.size() - logged;
+        self.committed_bytes += written;
+        self.commits.push_back((stamp.now, id, self.history.len() - remembered, written));
+    }
+
+    /// The key as it was at `at`, unless that is too long ago.
+    pub fn rewind(&self, id: KeyId, at: Timestamp) -> Option<Draft> {
+        self[id].rewind(at, &self.history, &self.cost)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.key_bytes + self.history.bytes
+    }
+
+    fn keep_count(&mut self, id: KeyId, draft: &Draft, batch: u64) {
+        let key = &self.keys[id.0 as usize];
+        if let Some(at) = draft.traits.expires.filter(|_| draft.traits != key.traits) {
+            self.calendar.add(at.get(), batch);
+        }
+        match (key.space, &key.value, &draft.value) {
+            (Space::Receipts, ..) | (_, Value::Missing, Value::Missing) => {}
+            (_, Value::Missing, _) => {
+                self.population += 1;
+                self.births.push_back((batch, id));
+            }
+            (_, _, Value::Missing) => self.population = self.population.saturating_sub(1),
+            _ => {}
+        }
+    }
+
+    /// The keys that the engine may not have heard of.
+    pub fn newborn(&self) -> impl Iterator<Item = KeyId> {
+        self.births.iter().map(|(_, id)| *id)
+    }
+
+    pub fn note_stored(&mut self, batch: u64) {
+        self.stored = batch;
+        self.calendar.stored(batch);
+        while self.births.pop_front_if(|(born_in, _)| *born_in <= batch).is_some() {}
+    }
+
+    pub fn stored(&self) -> u64 {
+        self.stored
+    }
+
+    /// Each key that has a history, perhaps many times.
+    pub fn recently_written(&self) -> impl Iterator<Item = KeyId> {
+        self.commits.iter().map(|(_, id, ..)| *id)
+    }
+
+    /// Whether any receipt is in memory, as all are that the engine may lack.
+    pub fn has_receipts(&self) -> bool {
+        self.receipts.keys().any(|id| self[id].value != Value::Missing)
+    }
+
+    /// Forgets every key, unless one is in use, because the engine now holds `population` others.
+    pub fn restart(&mut self, population: u64) -> bool {
+        let is_idle = self.keys.iter().all(|(_, key)| self.may_evict(key));
+        if is_idle {
+            let vanished =
+                self.keys.iter().map(|(_, key)| key.version).fold(self.vanished, Ord::max);
+            *self = Cache {
+                stored: self.stored,
+                budget: self.budget,
+                vast: self.vast,
+                max_request_memory: self.max_request_memory,
+                ..Cache::new(vanished, population)
+            };
+        }
+        is_idle
+    }
+
+    pub fn has_history(&self) -> bool {
+        !self.commits.is_empty()
+    }
+
+    /// Forgets the versions that were overwritten more than `history` ago, and younger ones too
+    /// while they and the values that replaced them fill half the cache.
+    /// A read that wanted them starts again.
+    pub fn forget(&mut self, now: Instant, history: Duration) {
+        let held = self.held_since.map(|(since, _)| since);
+        let room = (self.budget / 2).max(LEAST_FOR_HISTORY);
+        while let Some((_, id, entries, written)) = self.commits.pop_front_if(|&mut (at, ..)| {
+            (at + history <= now || self.history.bytes + self.committed_bytes > room)
+                && held.is_none_or(|since| at < since)
+        }) {
+            self.committed_bytes -= written;
+            self.keys[id.0 as usize].forget(entries, &mut self.history);
+            self.unpin(id);
+        }
+    }
+
+    /// Evicts keys until the budget is met, sparing those used since the hand last passed.
+    pub fn trim(&mut self, steps: usize) {
+        for _ in 0..steps.min(2 * self.keys.capacity()) {
+            if self.bytes() <= self.budget {
+                return;
+            }
+            self.hand = (self.hand + 1) % self.keys.capacity();
+            let Some(key) = self.keys.get_mut(self.hand) else { continue };
+            let spared = std::mem::take(&mut key.recently_used);
+            let id = KeyId(self.hand as u32);
+            if !spared && self.may_evict(&self[id]) {
+                self.evict(id);
+            } else {
+                self.shed_fields(id);
+            }
+        }
+    }
+
+    fn shed_fields(&mut self, id: KeyId) {
+        let stored = self.stored;
+        let stored = self.held_since.map_or(stored, |(_, batch)| stored.min(batch - 1));
+        self.change(id, |key| key.shed_fields(stored));
+    }
+
+    fn may_evict(&self, key: &Key) -> bool {
+        key.pins == 0 && key.loads == 0 && key.written_in.max(key.certain_after) <= self.stored
+    }
+
+    fn evict(&mut self, id: KeyId) {
+        let key = self.keys.remove(id.0 as usize);
+        self.key_bytes -= key.bytes();
+        if key.space == Space::Receipts {
+            self.receipts.remove(NameHash::of(&key.name), id);
+            return;
+        }
+        self.data.remove(NameHash::of(&key.name), id);
+        if key.value == Value::Missing {
+            self.vanished = self.vanished.max(key.version);
+        }
+    }
+
+    /// Changes a key in a way that may change its size.
+    fn change<T>(&mut self, id: KeyId, change: impl FnOnce(&mut Key) -> T) -> T {
+        let key = &mut self.keys[id.0 as usize];
+        self.key_bytes -= key.bytes();
+        let result = change(key);
+        self.key_bytes += key.bytes();
+        result
+    }
+}
+
+/// `None` for the row of a long string that has taken the hash's place since the load began.
+fn field_name(row: &[u8]) -> Result<Option<&[u8]>, Malformed> {
+    Ok(if let (_, KeyRow::Field(name)) = row_keys::parse_row(row)? { Some(name) } else { None })
+}
+
+fn load_fields(key: &mut Key, rows: Vec<Row>) -> Result<(), Malformed> {
+    for row in rows {
+        if let Some(name) = field_name(&row.name)? {
+            key.load_field(name.into(), Some(row.value));
+        }
+    }
+    Ok(())
+}
+
+impl ops::Index<KeyId> for Cache {
+    type Output = Key;
+
+    #[inline]
+    fn index(&self, id: KeyId) -> &Key {
+        &self.keys[id.0 as usize]
+    }
+}
+
+impl ops::IndexMut<KeyId> for Cache {
+    #[inline]
+    fn index_mut(&mut self, id: KeyId) -> &mut Key {
+        &mut self.keys[id.0 as usize]
+    }
+}

@@ -1,0 +1,112 @@
+//! Passing a cache on: the leader lists its keys, and the [understudy](crate::standby) loads
+//! them and keeps them up with the log.
+
+use tallyport_model::{
+    Blob, Instant, Threshold,
+    codec::Malformed,
+    rows::Change,
+    succession::{Briefing, Cached},
+};
+
+use super::{Cache, KeyId, Sleeper};
+use crate::{
+    mvcc::{
+        fields::FieldKey,
+        header::{self, Traits, Value},
+        key::{Key, Part},
+    },
+    outbox::Outbox,
+    row_keys::{self, KeyRow, Space},
+    txn::records::Marks,
+};
+
+/// How many of the cache's places one briefing covers.
+const BRIEFING_PLACES: Threshold = Threshold::new(512, 6);
+
+impl Cache {
+    /// Keys take the first free place, so those that are wanted most tend to come first.
+    pub fn brief(&self, from: u32) -> Briefing {
+        let end = self.keys.capacity().min(from as usize + BRIEFING_PLACES.get());
+        let keys = (from..end as u32).map(KeyId).filter_map(|id| {
+            let key = self.get(id)?;
+            let is_hash = matches!(key.value, Value::Hash { .. });
+            let whole = is_hash && key.has(&Part::AllFields) && !self.is_vast(id);
+            let is_useful = key.space == Space::Data && key.value != Value::Missing;
+            is_useful.then(|| Cached { name: key.name.clone(), whole })
+        });
+        let next = (end < self.keys.capacity()).then_some(end as u32);
+        Briefing { from, keys: keys.collect(), next, total: self.keys.len() as u32 }
+    }
+
+    /// A table that outgrows its room is copied whole, and all the worker's requests wait for that.
+    pub fn make_room(&mut self, keys: usize) {
+        let keys = (2 * keys).min(self.budget / size_of::<Key>());
+        self.keys.reserve(keys.saturating_sub(self.keys.len()));
+        self.data.grow_to(keys / 2);
+    }
+
+    pub fn warm(&mut self, key: &Cached, outbox: &mut Outbox) {
+        if row_keys::can_name(&key.name) {
+            let id = self.find(Space::Data, &key.name);
+            self.load(id, Part::Head, Sleeper::Nobody, outbox);
+            if key.whole {
+                self.load(id, Part::AllFields, Sleeper::Nobody, outbox);
+            }
+        }
+    }
+
+    /// Makes a change that another leader committed in `batch`. Returns the key that it deleted.
+    pub fn follow(
+        &mut self,
+        change: Change,
+        batch: u64,
+        now: Instant,
+    ) -> Result<Option<KeyId>, Malformed> {
+        let (row, value) = match change {
+            Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),
+            Change::Delete { row } | Change::DeleteAll { prefix: row } => (row, None),
+        };
+        if row.starts_with(row_keys::EXPIRIES) {
+            self.calendar.add(row_keys::parse_expiry(row)?.0, batch);
+            return Ok(None);
+        }
+        let (name, which) = row_keys::parse_row(row)?;
+        let id = self.find(Space::of(row), &Blob::new(name));
+        self[id].written_in = batch;
+        if !matches!(which, KeyRow::Head) {
+            self.change(id, |key| match (which, change, value) {
+                (_, Change::DeleteAll { .. }, _) => key.raze(),
+                (KeyRow::Field(name), _, value) => {
+                    key.fields.set(FieldKey::of(name.into()), value.map(Blob::new), batch);
+                }
+                (_, _, Some(text)) => key.value = Value::Text(text.into()),
+                (_, _, None) => {}
+            });
+            return Ok(None);
+        }
+        if self[id].space == Space::Data && self[id].value == Value::Missing {
+            self.births.push_back((batch, id));
+        }
+        let missing = (self.vanished, Value::Missing, Traits::default());
+        let (version, mut head, traits) = value.map_or(Ok(missing), header::decode)?;
+        // A long string follows its head if it has changed. If not, the engine may still lack it.
+        if matches!((&head, &self[id].value), (Value::LongText { .. }, Value::Text(_))) {
+            head = self[id].value.clone();
+        }
+        self.change(id, |key| key.set_head(version, head, traits));
+        // It is let go as a leader's own writes are, which keeps receipts from piling up.
+        self.pin(id);
+        self.commits.push_back((now, id, 0, 0));
+        Ok(value.is_none().then_some(id))
+    }
+
+    /// Ends a batch. Its marks are all that tells when its keys were deleted.
+    pub fn follow_marks(&mut self, marks: Marks, deleted: &[KeyId]) {
+        self.population = marks.population;
+        for &id in deleted {
+            if self[id].value == Value::Missing {
+                self[id].set_head(marks.highest_commit, Value::Missing, Traits::default());
+            }
+        }
+    }
+}

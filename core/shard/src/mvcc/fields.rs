@@ -1,0 +1,340 @@
+//! The fields of one hash that are in memory.
+//!
+//! A small hash is one buffer, already in the form in which it is sent: reading all of it costs
+//! nothing, and it takes a third of the room. A large one, or one that is only partly loaded, is a
+//! tree, so that changing a field costs the same however many there are. The tree is in the order of
+//! the engine's rows, and knows which ranges of them it holds in full, so a scan or a random draw
+//! loads only the range that it needs.
+
+use std::{cell::OnceCell, collections::BTreeMap};
+
+use tallyport_model::{
+    Blob, Threshold,
+    step::{self, MAX_SORTED_FIELDS, Pairs},
+};
+
+use crate::mvcc::overlay::MAX_OUTPUT_BYTES;
+
+/// Beyond either of these, searching and rewriting a buffer costs more than a tree does.
+pub const MAX_PACKED_FIELDS: Threshold = Threshold::new(128, 2);
+pub const MAX_PACKED_BYTES: usize = 8 << 10;
+/// Roughly what a field of a tree costs besides its bytes, half-empty nodes included.
+pub const FIELD_OVERHEAD: usize = 144;
+/// A hash with more bytes than this is large, however few its fields.
+pub const LARGE_BYTES: Threshold = Threshold::new(256 << 10, 100);
+/// A tree with no more fields than this, and no more bytes than that, is not worth thinning.
+const WORTH_SHEDDING: Threshold = Threshold::new(1024, 3);
+
+/// A field's name, ordered as its row is: by a hash of the name first. That lets a number stand for
+/// a position in a scan, and a random number for a random member.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FieldKey {
+    pub place: u64,
+    pub name: Blob,
+}
+
+impl FieldKey {
+    /// Every field's place is below this.
+    pub const END: u64 = 1 << 32;
+
+    #[inline]
+    pub fn of(name: Blob) -> FieldKey {
+        FieldKey { place: step::place(&name).into(), name }
+    }
+
+    /// What comes before every field at this place.
+    pub fn at(place: u64) -> FieldKey {
+        FieldKey { place, name: Blob::default() }
+    }
+
+    /// What comes just after the field of this name.
+    pub fn after(name: &[u8]) -> FieldKey {
+        FieldKey { place: step::place(name).into(), name: Blob::new(&[name, &[0]].concat()) }
+    }
+}
+
+/// A field that exists: its place, its name and its value.
+pub type Entry<'a> = (u64, &'a [u8], &'a [u8]);
+
+#[derive(Default)]
+pub enum Fields {
+    #[default]
+    Unknown,
+    /// All of them.
+    Packed(Pairs),
+    Tree(Box<Tree>),
+}
+
+#[derive(Default)]
+pub struct Tree {
+    fields: BTreeMap<FieldKey, Field>,
+    /// Whether a field that is not in `fields` is known not to exist.
+    complete: bool,
+    /// Until then, the ranges within which that is so, each from its start to before its end. No
+    /// two touch.
+    ranges: BTreeMap<FieldKey, FieldKey>,
+    /// A complete tree keeps no entry for a field that it deletes, unless it is about to be shed.
+    keeps_deletions: bool,
+    /// No deletion that has no entry is in a later batch than this.
+    forgot_in: u64,
+    /// In the names and values alone.
+    bytes: usize,
+    /// All the fields as they were last returned, until one changes. Readers of a very large hash
+    /// tend to wait for it together, and would otherwise each go through it in the same turn.
+    packed: OnceCell<Pairs>,
+}
+
+struct Field {
+    value: Option<Blob>,
+    written_in: u64,
+}
+
+impl Fields {
+    pub fn none() -> Fields {
+        Fields::Packed(Pairs::default())
+    }
+
+    pub fn is_complete(&self) -> bool {
+        match self {
+            Fields::Unknown => false,
+            Fields::Packed(_) => true,
+            Fields::Tree(tree) => tree.complete,
+        }
+    }
+
+    /// Whether the field's value, or its absence, is in memory.
+    #[inline]
+    pub fn knows(&self, name: &Blob) -> bool {
+        self.is_complete()
+            || matches!(self, Fields::Tree(tree) if tree.knows(&FieldKey::of(name.clone())))
+    }
+
+    pub fn get(&self, name: &Blob) -> Option<&[u8]> {
+        match self {
+            Fields::Unknown => None,
+            Fields::Packed(pairs) => pairs.get(name),
+            Fields::Tree(tree) => tree.fields.get(&FieldKey::of(name.clone()))?.value.as_deref(),
+        }
+    }
+
+    pub fn all(&self) -> Pairs {
+        match self {
+            Fields::Packed(pairs) => pairs.clone(),
+            Fields::Tree(tree) if tree.keeps_packed() => {
+                tree.packed.get_or_init(|| pack(self.entries_from(0))).clone()
+            }
+            Fields::Tree(tree) if tree.complete => pack(self.entries_from(0)),
+            _ => panic!("a hash is loaded before all of it is read"),
+        }
+    }
+
+    /// Every field from this place up to the returned key is in memory.
+    pub fn known_until(&self, place: u64) -> FieldKey {
+        let from = FieldKey::at(place);
+        match self {
+            _ if self.is_complete() => FieldKey::at(FieldKey::END),
+            Fields::Tree(tree) => tree.end_of_range(&from).cloned().unwrap_or(from),
+            _ => from,
+        }
+    }
+
+    /// The fields from this place on, in the order of their rows, for as far as all are in memory.
+    pub fn entries_from(&self, place: u64) -> Box<dyn Iterator<Item = Entry<'_>> + '_> {
+        match self {
+            Fields::Unknown => Box::new(std::iter::empty()),
+            Fields::Packed(pairs) => {
+                let all = pairs.iter().map(|(name, value)| (step::place(name).into(), name, value));
+                let mut entries: Vec<Entry> = all.filter(|entry| entry.0 >= place).collect();
+                entries.sort_unstable();
+                Box::new(entries.into_iter())
+            }
+            Fields::Tree(tree) => {
+                let known = tree.fields.range(FieldKey::at(place)..self.known_until(place));
+                Box::new(known.filter_map(|(key, field)| {
+                    Some((key.place, &*key.name, field.value.as_deref()?))
+                }))
+            }
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Fields::Unknown => 0,
+            Fields::Packed(pairs) => pairs.size(),
+            Fields::Tree(tree) => {
+                let copies = if tree.keeps_packed() { 2 } else { 1 };
+                copies * tree.bytes + FIELD_OVERHEAD * (tree.fields.len() + tree.ranges.len())
+            }
+        }
+    }
+
+    /// `written_in` is the batch that holds the change, or 0 if the engine has it.
+    pub fn set(&mut self, key: FieldKey, value: Option<Blob>, written_in: u64) {
+        match self {
+            Fields::Unknown => *self = Fields::Tree(Box::default()),
+            Fields::Packed(pairs) => {
+                let growth = value.as_ref().map(|value| key.name.len() + value.len());
+                if growth.is_none_or(|bytes| is_small(pairs.len() + 1, pairs.size() + bytes)) {
+                    return *pairs = pairs.with(&key.name, value.as_deref());
+                }
+                // Any of them may be as new as this one, and so may a deletion.
+                let mut tree = Tree { complete: true, forgot_in: written_in, ..Tree::default() };
+                for (name, value) in pairs.iter() {
+                    tree.set(FieldKey::of(name.into()), Some(value.into()), written_in);
+                }
+                *self = Fields::Tree(Box::new(tree));
+            }
+            Fields::Tree(_) => {}
+        }
+        if let Fields::Tree(tree) = self {
+            tree.set(key, value, written_in);
+        }
+    }
+
+    /// Every field from `from` to before `end` is now in memory.
+    pub fn mark_known(&mut self, from: FieldKey, end: FieldKey) {
+        if let Fields::Unknown = self {
+            *self = Fields::Tree(Box::default());
+        }
+        if let Fields::Tree(tree) = self
+            && !tree.complete
+        {
+            tree.add_range(from, end);
+            if self.known_until(0).place == FieldKey::END {
+                self.mark_complete();
+            }
+        }
+    }
+
+    /// Every field that exists is now in memory.
+    pub fn mark_complete(&mut self) {
+        match self {
+            Fields::Unknown => *self = Fields::none(),
+            Fields::Packed(_) => {}
+            Fields::Tree(tree) => {
+                (tree.complete, tree.keeps_deletions) = (true, false);
+                tree.ranges.clear();
+                let newest = tree.remove(|field| field.value.is_none());
+                tree.forgot_in = tree.forgot_in.max(newest);
+                if is_small(tree.fields.len(), tree.bytes) {
+                    *self = Fields::Packed(self.all());
+                }
+            }
+        }
+    }
+
+    /// Lets go of those of a large hash's fields that the engine has.
+    pub fn shed(&mut self, stored: u64) {
+        let Fields::Tree(tree) = self else { return };
+        if tree.fields.len() + tree.ranges.len() <= WORTH_SHEDDING.get()
+            && tree.bytes <= LARGE_BYTES.get()
+        {
+            return;
+        }
+        // The engine may still have fields whose deletion was forgotten. If no more are forgotten,
+        // it will have caught up by a later call.
+        tree.keeps_deletions = true;
+        if tree.forgot_in <= stored {
+            (tree.complete, tree.packed) = (false, OnceCell::new());
+            tree.ranges.clear();
+            tree.remove(|field| field.written_in <= stored);
+        }
+    }
+}
+
+impl Tree {
+    fn keeps_packed(&self) -> bool {
+        self.complete && self.fields.len() > MAX_SORTED_FIELDS && self.bytes <= MAX_OUTPUT_BYTES
+    }
+
+    fn knows(&self, key: &FieldKey) -> bool {
+        self.fields.contains_key(key) || self.end_of_range(key).is_some()
+    }
+
+    /// The end of the known range that holds this key, if one does.
+    fn end_of_range(&self, key: &FieldKey) -> Option<&FieldKey> {
+        let (_, end) = self.ranges.range(..=key).next_back()?;
+        (key < end).then_some(end)
+    }
+
+    fn add_range(&mut self, mut from: FieldKey, mut end: FieldKey) {
+        while let Some((start, other_end)) = self.ranges.range(..=&end).next_back()
+            && *other_end >= from
+        {
+            let start = start.clone();
+            end = end.max(self.ranges.remove(&start).expect("it was just found"));
+            from = from.min(start);
+        }
+        self.ranges.insert(from, end);
+    }
+
+    fn set(&mut self, key: FieldKey, value: Option<Blob>, written_in: u64) {
+        let name_bytes = key.name.len();
+        self.packed.take();
+        let old = if value.is_none() && self.complete && !self.keeps_deletions {
+            self.forgot_in = written_in;
+            self.fields.remove(&key)
+        } else {
+            self.bytes += weigh(name_bytes, value.as_ref());
+            self.fields.insert(key, Field { value, written_in })
+        };
+        self.bytes -= old.map_or(0, |old| weigh(name_bytes, old.value.as_ref()));
+    }
+
+    /// Returns the newest batch that wrote any of the removed entries.
+    fn remove(&mut self, unwanted: impl Fn(&Field) -> bool) -> u64 {
+        let mut newest = 0;
+        for (key, field) in self.fields.extract_if(.., |_, field| unwanted(field)) {
+            self.bytes -= weigh(key.name.len(), field.value.as_ref());
+            newest = newest.max(field.written_in);
+        }
+        newest
+    }
+}
+
+/// Packs fields for a reply: in byte order, unless there are so many that sorting would take long.
+pub fn pack<'a>(entries: impl Iterator<Item = Entry<'a>>) -> Pairs {
+    let mut pairs = entries.map(|(_, name, value)| (name, value));
+    let mut first: Vec<_> = pairs.by_ref().take(MAX_SORTED_FIELDS + 1).collect();
+    if first.len() <= MAX_SORTED_FIELDS {
+        first.sort_unstable();
+    }
+    first.into_iter().chain(pairs).collect()
+}
+
+fn is_small(fields: usize, bytes: usize) -> bool {
+    fields <= MAX_PACKED_FIELDS.get() && bytes <= MAX_PACKED_BYTES
+}
+
+fn weigh(name_bytes: usize, value: Option<&Blob>) -> usize {
+    name_bytes + value.map_or(0, |value| value.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hash_holds_the_same_whether_packed_or_not() {
+        for (seed, names, longest) in [(1, 20, 300), (2, 400, 8), (3, 60, 1000)] {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let (mut fields, mut model) = (Fields::none(), BTreeMap::new());
+            for _ in 0..3000 {
+                let name = Blob::from(random.i64(0..names));
+                let value = random.bool().then(|| Blob::new(&vec![7; random.usize(..longest)]));
+                fields.set(FieldKey::of(name.clone()), value.clone(), 1);
+                assert_eq!(fields.get(&name), value.as_deref());
+                match value {
+                    Some(value) => model.insert(name, value),
+                    None => model.remove(&name),
+                };
+                if random.u8(..50) == 0 {
+                    fields.mark_complete();
+                }
+                let expected = model.iter().map(|(name, value)| (&**name, &**value)).collect();
+                assert_eq!(fields.all(), expected);
+            }
+            assert_eq!(matches!(fields, Fields::Packed(_)), seed == 1);
+        }
+    }
+}

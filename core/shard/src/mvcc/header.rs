@@ -1,0 +1,125 @@
+//! What a key's own row holds: its version, its string or its size, and its traits.
+
+use std::{borrow::Cow, num::NonZeroI64};
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    Blob, Clock, Threshold, Timestamp,
+    codec::{self, Malformed},
+};
+
+use crate::row_keys::Space;
+
+/// A longer string has a row of its own, so that heads are cheap to load whatever their keys hold.
+const MAX_INLINE_BYTES: Threshold = Threshold::new(4 << 10, 50);
+/// The most that a head holds besides its string: a version, a size and traits.
+pub const MAX_HEAD_BYTES: usize = 44;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Value {
+    #[default]
+    Missing,
+    Text(Blob),
+    Hash {
+        fields: u64,
+        /// In the names and values of all its fields, so that a request's cost is known before
+        /// any of them is loaded.
+        bytes: u64,
+    },
+    /// A string that is in a row of its own. It becomes `Text` when that row is loaded.
+    LongText {
+        length: u32,
+    },
+}
+
+impl Value {
+    /// The string, if it is one and is in memory.
+    pub fn text(&self) -> Option<&Blob> {
+        if let Value::Text(text) = self { Some(text) } else { None }
+    }
+
+    /// The length of a string, or the size of a hash's names and values.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        match *self {
+            Value::Missing => 0,
+            Value::Text(ref text) => text.len(),
+            Value::Hash { bytes, .. } => bytes as usize,
+            Value::LongText { length } => length as usize,
+        }
+    }
+
+    #[inline]
+    pub fn fields(&self) -> usize {
+        if let Value::Hash { fields, .. } = *self { fields as usize } else { 0 }
+    }
+
+    /// Whether it is a string that is stored in a row of its own. Receipts never are.
+    #[inline]
+    pub fn is_long_text(&self, space: Space) -> bool {
+        space == Space::Data
+            && !matches!(self, Value::Hash { .. })
+            && self.bytes() > MAX_INLINE_BYTES.get()
+    }
+
+    /// The value as its head holds it.
+    #[inline]
+    pub fn in_head(&self, space: Space) -> Cow<'_, Value> {
+        match self.is_long_text(space) {
+            true => Cow::Owned(Value::LongText { length: self.bytes() as u32 }),
+            false => Cow::Borrowed(self),
+        }
+    }
+
+    /// This hash, or this absence of one, after a change to one field.
+    pub fn grown(&self, growth: Growth) -> Value {
+        let bytes = if let Value::Hash { bytes, .. } = *self { bytes } else { 0 };
+        match (self.fields() as u64).strict_add_signed(growth.fields.into()) {
+            0 => Value::Missing,
+            fields => {
+                Value::Hash { fields, bytes: bytes.saturating_add_signed(growth.bytes.into()) }
+            }
+        }
+    }
+}
+
+/// What a change to one field adds to its hash.
+#[derive(Debug, Clone, Copy)]
+pub struct Growth {
+    fields: i8,
+    bytes: i32,
+}
+
+impl Growth {
+    #[inline]
+    pub fn of(name: &[u8], was: Option<&[u8]>, now: Option<&[u8]>) -> Growth {
+        let bytes = |value: Option<&[u8]>| value.map_or(0, |it| (name.len() + it.len()) as i32);
+        let fields = i8::from(now.is_some()) - i8::from(was.is_some());
+        Growth { fields, bytes: bytes(now) - bytes(was) }
+    }
+
+    pub fn reversed(self) -> Growth {
+        Growth { fields: -self.fields, bytes: -self.bytes }
+    }
+}
+
+/// What most keys lack, and a missing one always does. Their heads are stored without it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traits {
+    /// Its fields are the members of a set.
+    pub is_set: bool,
+    /// In wall time, as milliseconds since 1970.
+    pub expires: Option<NonZeroI64>,
+}
+
+impl Traits {
+    #[inline]
+    pub fn is_overdue(&self, clock: &Clock) -> bool {
+        self.expires.is_some_and(|at| at.get() < clock.wall())
+    }
+}
+
+pub fn decode(mut row: &[u8]) -> Result<(Timestamp, Value, Traits), Malformed> {
+    let (version, value) = codec::take(&mut row)?;
+    Ok((version, value, if row.is_empty() { Traits::default() } else { codec::decode(row)? }))
+}

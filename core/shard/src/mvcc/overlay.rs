@@ -1,0 +1,293 @@
+//! What each step means. A draft is a key with changes laid over it: a transaction's own writes,
+//! or the undoing of commits that are newer than a snapshot.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{
+    Blob, integer,
+    step::{Op, Output, Pairs, Reason, Test},
+    work::Work,
+};
+
+use crate::{
+    eval::sample::Pool,
+    mvcc::{
+        fields::{self, Entry, FieldKey, MAX_PACKED_FIELDS},
+        header::{Growth, MAX_HEAD_BYTES, Traits, Value},
+        key::Key,
+        undo_log::Undo,
+    },
+    row_keys,
+};
+
+/// The most that one shard returns for one request, so that the reply fits in a message.
+pub const MAX_OUTPUT_BYTES: usize = 32 << 20;
+const UNLOADED_STRING: &str = "a string is loaded before it is read";
+
+/// A string that steps are editing in place.
+pub struct Edited(pub Vec<u8>);
+
+pub struct Draft {
+    pub value: Value,
+    pub traits: Traits,
+    pub fields: BTreeMap<FieldKey, Option<Blob>>,
+    pub written: bool,
+    /// Whether the key is a hash too large to delete field by field, and whether it has been
+    /// deleted: then none of its fields shows through.
+    pub vast: bool,
+    pub razed: bool,
+    /// The string while it is being edited in place. It stands for `value` until [`Draft::finish`].
+    pub edited: Option<Box<Edited>>,
+    /// Where random draws come from, if the hash or set is too large to load for them.
+    pub pool: Option<Box<Pool>>,
+}
+
+impl Draft {
+    pub fn of(key: &Key) -> Draft {
+        Draft {
+            value: key.value.clone(),
+            traits: key.traits,
+            fields: BTreeMap::new(),
+            written: false,
+            vast: false,
+            razed: false,
+            edited: None,
+            pool: None,
+        }
+    }
+
+    pub fn run(&mut self, key: &Key, op: &Op) -> Result<Output, Reason> {
+        Work::Step.count();
+        let field = op.field();
+        if self.traits.is_set && (field.is_some() || matches!(op, Op::Count | Op::Fields)) {
+            return Err(Reason::WrongType);
+        }
+        let flag = |set: bool| Output::Integer(set.into());
+        let text = |value: Option<Blob>| value.map_or(Output::Nil, Output::Text);
+        Ok(match op {
+            Op::Guard { test, .. } if self.passes(key, field, test)? => Output::Nil,
+            Op::Guard { .. } => return Err(Reason::Guard),
+            Op::Watch { since } | Op::Unchanged { since } if key.version <= *since => Output::Nil,
+            Op::Unchanged { .. } => return Err(Reason::Outdated),
+            Op::Watch { .. } => return Err(Reason::Watch),
+            Op::Get { field: Some(_) } => text(self.get(key, field)?.map(Blob::new)),
+            Op::Get { .. } => text(self.get(key, None)?.and_then(|_| self.string())),
+            Op::GetIfText => text(self.string()),
+            Op::Exists { .. } => flag(self.exists(key, field)?),
+            Op::Count => Output::Integer(self.count()? as i64),
+            Op::Fields => {
+                self.count()?;
+                Output::Fields(self.pairs(key))
+            }
+            Op::Set { value, .. } => {
+                let existed = self.exists(key, field)?;
+                self.replace(key, field, value.clone());
+                flag(!existed)
+            }
+            Op::Delete { .. } => {
+                let existed = self.exists(key, field)?;
+                // Even so, none of a large hash's fields may be looked for afterwards.
+                if existed || self.vast && field.is_none() {
+                    self.set(key, field, None);
+                }
+                flag(existed)
+            }
+            Op::Add { amount, .. } => {
+                let sum = self.integer(key, field)?.checked_add(*amount).ok_or(Reason::Overflow)?;
+                self.set(key, field, Some(sum.into()));
+                Output::Integer(sum)
+            }
+            Op::Look(look) => self.look(key, look)?,
+            Op::Edit { edit, .. } => self.edit(key, field, edit)?,
+        })
+    }
+
+    /// How many fields a step would list, or delete one by one. See also [`Draft::effort`].
+    #[inline]
+    pub fn fields_walked(&self, op: &Op) -> usize {
+        match op {
+            Op::Fields
+                if self.fields.is_empty() && self.value.fields() <= MAX_PACKED_FIELDS.get() =>
+            {
+                0
+            }
+            Op::Fields => self.value.fields(),
+            Op::Set { field: None, .. } | Op::Delete { field: None } if !self.vast => {
+                self.value.fields()
+            }
+            _ => 0,
+        }
+    }
+
+    /// Ends the steps, after which `value` is the whole truth.
+    #[inline]
+    pub fn finish(&mut self) {
+        if let Some(text) = self.edited.take() {
+            self.value = Value::Text(Blob::new(&text.0));
+        }
+    }
+
+    #[inline]
+    pub fn edited(&self) -> Option<&[u8]> {
+        self.edited.as_ref().map(|text| &*text.0)
+    }
+
+    /// The key's string, if that is what it holds.
+    #[inline]
+    pub fn string(&self) -> Option<Blob> {
+        assert!(!matches!(self.value, Value::LongText { .. }), "{UNLOADED_STRING}");
+        self.edited().map(Blob::new).or_else(|| self.value.text().cloned())
+    }
+
+    /// At least what committing this would log. Each row repeats the key's name.
+    pub fn logged_bytes(&self, key: &Key) -> usize {
+        let row = |value: Option<&Blob>| {
+            row_keys::row_overhead(&key.name) + value.map_or(0, |value| value.len())
+        };
+        let fields =
+            self.fields.iter().map(|(field, value)| field.name.len() + row(value.as_ref()));
+        let is_long = self.value.is_long_text(key.space) || key.value.is_long_text(key.space);
+        let expiries = [key.traits, self.traits].map(|traits| traits.expires.is_some());
+        let others = [is_long, self.razed].into_iter().chain(expiries).filter(|&it| it).count();
+        // A long string that the steps left alone is not logged again.
+        let is_kept =
+            |text: &Blob| key.value.text().is_some_and(|old| std::ptr::eq(&**old, &**text));
+        let text = self.value.text().filter(|text| !(is_long && is_kept(text)));
+        row(text) + MAX_HEAD_BYTES + others * row(None) + fields.sum::<usize>()
+    }
+
+    pub fn undo(&mut self, key: &Key, undo: &Undo) {
+        match undo {
+            Undo::Text { was } => self.value = was.clone().map_or(Value::Missing, Value::Text),
+            Undo::Field { name, was, growth } => {
+                self.value = self.value.grown(growth.reversed());
+                self.fields.insert(FieldKey::of(name.clone()), was.clone());
+            }
+            Undo::Traits { was } => self.traits = *was,
+            Undo::Added { field, amount } => {
+                // A field that is not loaded is one that this reader did not ask for.
+                if let Ok(Some(sum)) = self.get(key, field.as_ref()) {
+                    let sum = integer(sum).expect("only integers share adds");
+                    self.set(key, field.as_ref(), Some(sum.wrapping_sub(*amount).into()));
+                }
+            }
+        }
+    }
+
+    fn passes(&self, key: &Key, field: Option<&Blob>, test: &Test) -> Result<bool, Reason> {
+        Ok(match test {
+            Test::Exists => self.exists(key, field)?,
+            Test::Absent => !self.exists(key, field)?,
+            Test::Equal(bytes) => self.get(key, field)? == Some(&**bytes),
+            Test::NotEqual(bytes) => self.get(key, field)? != Some(&**bytes),
+            Test::Less(bound) => self.integer(key, field)? < *bound,
+            Test::AtMost(bound) => self.integer(key, field)? <= *bound,
+            Test::Greater(bound) => self.integer(key, field)? > *bound,
+            Test::AtLeast(bound) => self.integer(key, field)? >= *bound,
+        })
+    }
+
+    pub fn get<'a>(
+        &'a self,
+        key: &'a Key,
+        field: Option<&Blob>,
+    ) -> Result<Option<&'a [u8]>, Reason> {
+        match (&self.value, field) {
+            (Value::Missing, _) => Ok(None),
+            (Value::Text(text), None) => Ok(Some(self.edited().unwrap_or(text))),
+            (Value::LongText { .. }, None) => panic!("{UNLOADED_STRING}"),
+            (Value::Hash { .. }, Some(name)) => {
+                let beneath = || key.get(field).filter(|_| !self.razed);
+                if self.fields.is_empty() {
+                    return Ok(beneath());
+                }
+                let changed = self.fields.get(&FieldKey::of(name.clone()));
+                Ok(changed.map_or_else(beneath, Option::as_deref))
+            }
+            _ => Err(Reason::WrongType),
+        }
+    }
+
+    pub fn exists(&self, key: &Key, field: Option<&Blob>) -> Result<bool, Reason> {
+        match field {
+            None => Ok(self.value != Value::Missing),
+            Some(_) => Ok(self.get(key, field)?.is_some()),
+        }
+    }
+
+    fn integer(&self, key: &Key, field: Option<&Blob>) -> Result<i64, Reason> {
+        self.get(key, field)?.map_or(Ok(0), |text| integer(text).ok_or(Reason::NotInteger))
+    }
+
+    pub fn count(&self) -> Result<u64, Reason> {
+        match self.value {
+            Value::Missing => Ok(0),
+            Value::Hash { fields, .. } => Ok(fields),
+            Value::Text(_) | Value::LongText { .. } => Err(Reason::WrongType),
+        }
+    }
+
+    pub fn pairs(&self, key: &Key) -> Pairs {
+        if self.fields.is_empty() && !self.razed {
+            return key.fields.all();
+        }
+        fields::pack(self.all_entries(key))
+    }
+
+    pub fn all_entries<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = Entry<'a>> {
+        assert!(self.razed || key.fields.is_complete(), "a hash is loaded before it is read");
+        self.entries_from(key, 0)
+    }
+
+    /// The fields from this place on, in the order of their rows. Past the point to which the key's
+    /// are [known](fields::Fields::known_until), some may be missing.
+    pub fn entries_from<'a>(&'a self, key: &'a Key, place: u64) -> impl Iterator<Item = Entry<'a>> {
+        let beneath = (!self.razed).then(|| key.fields.entries_from(place));
+        let mut beneath = beneath.into_iter().flatten().peekable();
+        let mut changes = self.fields.range(FieldKey::at(place)..).peekable();
+        std::iter::from_fn(move || {
+            loop {
+                let next = beneath.peek().map(|&(place, name, _)| (place, name));
+                let Some((field, value)) = changes.next_if(|(field, _)| {
+                    next.is_none_or(|next| (field.place, &*field.name) <= next)
+                }) else {
+                    return beneath.next();
+                };
+                beneath.next_if(|(_, name, _)| **name == *field.name);
+                if let Some(value) = value {
+                    return Some((field.place, &*field.name, &**value));
+                }
+            }
+        })
+    }
+
+    /// As [`Draft::set`], but a key starts afresh: it is no set, and does not expire.
+    pub fn replace(&mut self, key: &Key, field: Option<&Blob>, value: Blob) {
+        self.set(key, field, Some(value));
+        if field.is_none() {
+            self.traits = Traits::default();
+        }
+    }
+
+    pub fn set(&mut self, key: &Key, field: Option<&Blob>, value: Option<Blob>) {
+        self.written = true;
+        if let Some(name) = field {
+            let growth = Growth::of(name, self.get(key, field).ok().flatten(), value.as_deref());
+            self.value = self.value.grown(growth);
+            self.fields.insert(FieldKey::of(name.clone()), value);
+        } else {
+            if self.vast {
+                (self.razed, self.fields) = (true, BTreeMap::new());
+            } else if let Value::Hash { .. } = self.value {
+                assert!(key.fields.is_complete(), "a hash is loaded before its fields are deleted");
+                let deletion = |(place, name, _)| (FieldKey { place, name: Blob::new(name) }, None);
+                self.fields = key.fields.entries_from(0).map(deletion).collect();
+            }
+            self.edited = None;
+            self.value = value.map_or(Value::Missing, Value::Text);
+        }
+        if let Value::Missing = self.value {
+            self.traits = Traits::default();
+        }
+    }
+}

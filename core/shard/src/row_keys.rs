@@ -1,0 +1,244 @@
+//! The names of a shard's rows.
+//!
+//! ```text
+//! 0 0                          floor, ceiling, highest commit and the number of keys
+//! 0 1 attempt                  an intent
+//! 0 1 attempt 0                when a hash was last emptied under that intent, if one was
+//! 0 2 number                   a page of the ledger
+//! 0 3                          the retention of outcomes, and its horizon
+//! 0 4                          how far a restore has come
+//! 1 cursor length key          a key's head: its version, its string or its size, and its
+//!                              traits if it has any
+//! 1 cursor length key 0        a string that is too long for its head
+//! 1 cursor length key 0 place field
+//!                              a field of a hash, or a member of a set
+//! 2 0 cursor length id         a receipt
+//! 2 1 time cursor length id    a receipt whose ID ends in a UUIDv7, which was made then
+//! 3 time head                  the key with that head expires then
+//! ```
+//!
+//! Everything under 0 is read once, on election. The rest is read when it is wanted.
+//!
+//! Receipts go by the time in their IDs so that new ones lie together. The engine then hardly ever
+//! rewrites old ones, or reads them to learn that an ID is new. The time comes from the ID alone, so
+//! an ID has one row whatever any clock says.
+
+use smallvec::SmallVec;
+use tallyport_model::{
+    Blob, Slot, Timestamp,
+    codec::Malformed,
+    order::{Order, Stage},
+    protocol::{Attempt, ToShard},
+    step::UnixMillis,
+    survey::Cursor,
+};
+
+use crate::{mvcc::fields::FieldKey, txn::retention::made_at};
+
+pub type RowName = SmallVec<[u8; 96]>;
+
+pub const LEDGER: &[u8] = &[0];
+pub const MARKS: &[u8] = &[0, 0];
+pub const RETENTION: &[u8] = &[0, 3];
+pub const RESTORATION: &[u8] = &[0, 4];
+pub const EXPIRIES: &[u8] = &[3];
+/// What the names of all receipts that have a time start with.
+pub const TIMED_RECEIPTS: &[u8] = &[Space::Receipts as u8, 1];
+const UNTIMED_RECEIPTS: &[u8] = &[Space::Receipts as u8, 0];
+/// A UUIDv7 has 48 bits of time.
+const TIME_BYTES: usize = 6;
+const INTENT: u8 = 1;
+const PAGE: u8 = 2;
+
+/// Receipts are kept apart from data, where no command can name them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Space {
+    Data = 1,
+    Receipts = 2,
+}
+
+impl Space {
+    /// The space of a head or a field.
+    pub fn of(row: &[u8]) -> Space {
+        if row.starts_with(&[Space::Receipts as u8]) { Space::Receipts } else { Space::Data }
+    }
+
+    pub fn prefix(self) -> Blob {
+        Blob::new(&[self as u8])
+    }
+}
+
+pub enum LedgerRow {
+    Marks,
+    Retention,
+    Restoration,
+    Intent(Attempt),
+    Emptied(Attempt),
+    Page(u64),
+}
+
+impl LedgerRow {
+    pub fn parse(name: &[u8]) -> Result<LedgerRow, Malformed> {
+        let number = |bytes: &[u8]| bytes.try_into().map(u64::from_be_bytes).map_err(|_| Malformed);
+        let attempt = |bytes: &[u8]| {
+            let (birth, incarnation) = bytes.split_at_checked(8).ok_or(Malformed)?;
+            Ok(Attempt { birth: Timestamp(number(birth)?), incarnation: number(incarnation)? })
+        };
+        match name {
+            MARKS => Ok(LedgerRow::Marks),
+            RETENTION => Ok(LedgerRow::Retention),
+            RESTORATION => Ok(LedgerRow::Restoration),
+            [0, PAGE, rest @ ..] => Ok(LedgerRow::Page(number(rest)?)),
+            [0, INTENT, rest @ .., 0] if rest.len() == 16 => attempt(rest).map(LedgerRow::Emptied),
+            [0, INTENT, rest @ ..] => attempt(rest).map(LedgerRow::Intent),
+            _ => Err(Malformed),
+        }
+    }
+}
+
+pub fn intent(attempt: Attempt) -> RowName {
+    join(&[&[0, INTENT], &attempt.birth.0.to_be_bytes(), &attempt.incarnation.to_be_bytes()])
+}
+
+pub fn emptied(attempt: Attempt) -> RowName {
+    join(&[&intent(attempt), &[0]])
+}
+
+pub fn page(number: u64) -> RowName {
+    join(&[&[0, PAGE], &number.to_be_bytes()])
+}
+
+/// No client may send a key too long for its length here, whose rows could pass for another's.
+pub fn can_name(key: &Blob) -> bool {
+    key.len() <= usize::from(u16::MAX)
+}
+
+pub fn can_name_keys_of(message: &ToShard) -> bool {
+    let (steps, id) = match message {
+        ToShard::Prepare { steps, id, .. } => (&steps[..], id.as_ref()),
+        ToShard::Decide(decide) => (&decide.steps[..], decide.label.as_ref().map(|it| &it.id)),
+        ToShard::Read { steps, .. } => (&steps[..], None),
+        ToShard::Seal { id, .. } => (&[][..], Some(id)),
+        ToShard::Order { order, .. } => match &**order {
+            Order::Read(_, steps) | Order::ReadIfSmall(_, steps) => (&steps[..], None),
+            Order::Restore(_, Stage::Fill(entries)) => {
+                return entries.iter().all(|it| can_name(&it.name));
+            }
+            _ => return true,
+        },
+        _ => return true,
+    };
+    steps.iter().map(|step| &step.key).chain(id).all(can_name)
+}
+
+pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {
+    let [a, b, c, d] = Cursor::of(slot, key).0.to_be_bytes();
+    let [high, low] = (key.len() as u16).to_be_bytes();
+    let place = [a, b, c, d, high, low];
+    match space {
+        Space::Data => join(&[&[space as u8], &place, key]),
+        Space::Receipts => match made_at(key).map(UnixMillis::to_be_bytes) {
+            Some(time) => join(&[TIMED_RECEIPTS, &time[time.len() - TIME_BYTES..], &place, key]),
+            None => join(&[UNTIMED_RECEIPTS, &place, key]),
+        },
+    }
+}
+
+/// Splits the name of any of a key's rows into its cursor, the key, and what follows that.
+fn split_name(name: &[u8]) -> Option<(Cursor, &[u8], &[u8])> {
+    let before_cursor = match name {
+        _ if name.starts_with(TIMED_RECEIPTS) => TIMED_RECEIPTS.len() + TIME_BYTES,
+        _ if name.starts_with(UNTIMED_RECEIPTS) => UNTIMED_RECEIPTS.len(),
+        _ => 1,
+    };
+    let (&[a, b, c, d, high, low], rest) = name.get(before_cursor..)?.split_first_chunk()?;
+    let (key, rest) = rest.split_at_checked(u16::from_be_bytes([high, low]).into())?;
+    Some((Cursor(u32::from_be_bytes([a, b, c, d])), key, rest))
+}
+
+pub fn parse_head(name: &[u8]) -> Result<(Cursor, &[u8]), Malformed> {
+    let (cursor, key, rest) = split_name(name).ok_or(Malformed)?;
+    rest.is_empty().then_some((cursor, key)).ok_or(Malformed)
+}
+
+/// Which of a key's rows a name stands for.
+pub enum KeyRow<'a> {
+    Head,
+    LongText,
+    Field(&'a [u8]),
+}
+
+/// The key that a row belongs to, and which of its rows that is.
+pub fn parse_row(name: &[u8]) -> Result<(&[u8], KeyRow<'_>), Malformed> {
+    let (_, key, rest) = split_name(name).ok_or(Malformed)?;
+    match rest {
+        [] => Ok((key, KeyRow::Head)),
+        [0] => Ok((key, KeyRow::LongText)),
+        [0, _, _, _, _, field @ ..] => Ok((key, KeyRow::Field(field))),
+        _ => Err(Malformed),
+    }
+}
+
+/// The very next name.
+pub fn successor(name: &[u8]) -> RowName {
+    join(&[name, &[0]])
+}
+
+/// What comes just before the heads of the keys at this cursor.
+pub fn heads_from(cursor: Cursor) -> RowName {
+    join(&[&[Space::Data as u8], &cursor.0.to_be_bytes()])
+}
+
+/// What comes just after a head and all of its fields.
+pub fn after(head: &[u8]) -> RowName {
+    join(&[head, &[1]])
+}
+
+/// `at` is never negative, so these sort by time.
+pub fn expiry(at: UnixMillis, head: &[u8]) -> RowName {
+    join(&[EXPIRIES, &at.to_be_bytes(), head])
+}
+
+pub fn parse_expiry(name: &[u8]) -> Result<(UnixMillis, &[u8]), Malformed> {
+    let rest = name.strip_prefix(EXPIRIES).and_then(|rest| rest.split_first_chunk());
+    let (at, head) = rest.ok_or(Malformed)?;
+    Ok((UnixMillis::from_be_bytes(*at), parse_head(head)?.1))
+}
+
+/// The row of a long string, and also what the rows of all of a hash's fields start with.
+pub fn contents(head: &[u8]) -> RowName {
+    join(&[head, &[0]])
+}
+
+pub fn field(head: &[u8], field: &FieldKey) -> RowName {
+    join(&[head, &[0], &(field.place as u32).to_be_bytes(), &field.name])
+}
+
+/// At least what a change to one of this key's rows takes in the log, besides field and value.
+pub fn row_overhead(key: &[u8]) -> usize {
+    key.len() + 20
+}
+
+fn join(parts: &[&[u8]]) -> RowName {
+    let mut name = RowName::new();
+    parts.iter().for_each(|part| name.extend_from_slice(part));
+    name
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn receipts_are_in_the_order_of_their_ids_times_after_those_that_have_none() {
+        let ids: [&[u8]; 4] = [
+            b"order-17",
+            b"{zed}00000000-0000-7cc3-98c4-dc0c0c07398f",
+            b"{bob}017f22e2-79b0-7cc3-98c4-dc0c0c07398f",
+            b"{ann}017f22e2-79b1-7000-8000-000000000000",
+        ];
+        let rows = ids.map(|id| head(Space::Receipts, Slot::of(id), id));
+        assert!(rows.is_sorted());
+        assert_eq!(rows.each_ref().map(|row| parse_head(row).unwrap().1), ids);
+    }
+}

@@ -1,0 +1,134 @@
+//! A leader in waiting: a ledger and a cache that follow the committed log.
+//!
+//! It treats each logged change as a leader treats its own: the key stays in memory until the
+//! engine has it, and no load replaces it. So it can load the keys that the present leader finds
+//! useful, and when it is elected it need read nothing and wait for nothing.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{
+    Blob, Instant,
+    codec::Malformed,
+    rows::{Change, Changes, Row},
+    succession::Cached,
+};
+
+use crate::{
+    Effect, Tuning,
+    backup::restore::Restoration,
+    mvcc::cache::{self, Cache},
+    outbox::Outbox,
+    row_keys::{self, LedgerRow},
+    txn::records::{Ledger, Marks},
+};
+
+/// Reading a busy shard's pages takes milliseconds, so it is spread over the entries that follow.
+const PAGES_PER_ENTRY: usize = 8;
+
+pub struct Understudy {
+    pub(crate) tuning: Tuning,
+    pub(crate) ledger: Ledger,
+    pub(crate) cache: Cache,
+    pub(crate) restoration: Restoration,
+    /// The rest of the ledger's rows, which are few: above all, the open intents.
+    pub(crate) rows: BTreeMap<Blob, Blob>,
+    /// The newest pages, which `ledger` has yet to be given.
+    unread: BTreeMap<u64, Blob>,
+    /// The number of the last entry followed.
+    pub(crate) followed: u64,
+}
+
+impl Understudy {
+    /// Starts from the answer to [`Leader::ledger_query`](crate::Leader::ledger_query). The engine
+    /// must hold every entry that came before those rows, and no later one may go unfollowed.
+    pub fn new(rows: Vec<Row>, tuning: Tuning) -> Result<Understudy, Malformed> {
+        let cache = Cache::tuned(&tuning);
+        let (ledger, restoration, others, unread, followed) = Default::default();
+        let mut understudy =
+            Understudy { tuning, ledger, cache, restoration, rows: others, unread, followed };
+        for row in rows {
+            understudy.put(&row.name, row.value)?;
+        }
+        let Marks { highest_commit, population, .. } = understudy.ledger.marks();
+        (understudy.cache.vanished, understudy.cache.population) = (highest_commit, population);
+        Ok(understudy)
+    }
+
+    /// Takes the next committed entry. Their numbers must rise.
+    pub fn follow(&mut self, number: u64, entry: &[u8], now: Instant) -> Result<(), Malformed> {
+        self.followed = number;
+        let mut deleted = Vec::new();
+        for change in Changes::decode(entry) {
+            match change? {
+                Change::Put { row, value } | Change::Create { row, value }
+                    if row.starts_with(row_keys::LEDGER) =>
+                {
+                    self.put(row, value.into())?;
+                }
+                Change::Delete { row } if row.starts_with(row_keys::LEDGER) => {
+                    match LedgerRow::parse(row)? {
+                        LedgerRow::Page(number) if self.unread.remove(&number).is_some() => {}
+                        LedgerRow::Page(number) => self.ledger.drop_page(number),
+                        _ => drop(self.rows.remove(row)),
+                    }
+                }
+                change => deleted.extend(self.cache.follow(change, number, now)?),
+            }
+        }
+        self.cache.follow_marks(self.ledger.marks(), &deleted);
+        self.cache.forget(now, self.tuning.history);
+        self.cache.trim(cache::LOAD_STEPS);
+        self.read_pages(PAGES_PER_ENTRY, now)
+    }
+
+    pub(crate) fn read_pages(&mut self, most: usize, now: Instant) -> Result<(), Malformed> {
+        let mut oldest = std::iter::from_fn(|| self.unread.pop_first()).take(most);
+        oldest.try_for_each(|(number, page)| self.ledger.recover_page(number, &page, now))
+    }
+
+    fn put(&mut self, row: &[u8], value: Blob) -> Result<(), Malformed> {
+        match LedgerRow::parse(row)? {
+            LedgerRow::Marks => self.ledger.recover_marks(&value)?,
+            LedgerRow::Restoration => self.restoration.recover(&value)?,
+            LedgerRow::Page(number) => drop(self.unread.insert(number, value)),
+            LedgerRow::Retention | LedgerRow::Intent(_) | LedgerRow::Emptied(_) => {
+                self.rows.insert(row.into(), value);
+            }
+        }
+        Ok(())
+    }
+
+    /// Every entry up to this one can be read from the engine.
+    pub fn stored(&mut self, number: u64) {
+        self.cache.note_stored(number.min(self.followed));
+    }
+
+    /// Whether it is of any use to load more. A restore's rows come in no order, so that a hash
+    /// without a head may yet have fields.
+    pub fn has_room(&self) -> bool {
+        self.cache.bytes() < self.cache.budget && !self.restoration.is_under_way()
+    }
+
+    /// Says how many keys the present leader has in memory.
+    pub fn expect(&mut self, keys: u32) {
+        self.cache.make_room(keys as usize);
+    }
+
+    /// Returns an [`Effect::Load`] for whatever of these keys is not in memory. One that is answered
+    /// after the election goes to the leader.
+    pub fn warm(&mut self, keys: impl Iterator<Item = Cached>) -> Vec<Effect> {
+        let mut outbox = Outbox::default();
+        if self.has_room() {
+            keys.for_each(|key| self.cache.warm(&key, &mut outbox));
+        }
+        outbox.ready
+    }
+
+    pub fn loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<(), Malformed> {
+        self.cache.loaded(load, rows).map(drop)
+    }
+
+    pub fn set_memory(&mut self, bytes: usize) {
+        self.cache.budget = bytes;
+    }
+}

@@ -1,0 +1,11 @@
+//! The shard's side of two-phase commit, and snapshot reads.
+//!
+//! A participant prepares by logging an *intent*, which holds its locks. One shard of each
+//! transaction, the *anchor*, decides by logging a *transaction record*, so no coordinator keeps
+//! anything durable. Whoever is kept waiting by an intent asks its anchor for the outcome.
+
+pub mod job;
+pub mod read;
+pub mod records;
+pub mod resolve;
+pub mod retention;

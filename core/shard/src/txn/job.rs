@@ -1,0 +1,514 @@
+//! Prepare, Decide, Seal and expiry. Each is a *job* that needs all of its keys at once.
+//!
+//! A job loads its keys, [waits](wound_wait) its turn, and runs or is refused.
+
+mod wound_wait;
+
+use tallyport_model::{
+    Address, Blob, Clock, Instant, NodeId, Place, Slot,
+    activity::{Action, Scope},
+    probe,
+    protocol::{Attempt, Contender, Decide, Done, Refusal, ToCoordinator},
+    request::{Outcome, Receipt, max_reply_bytes},
+    step::{Fault, Output, Reason, Step},
+    work::Work,
+};
+
+use crate::{
+    Effect, Leader,
+    eval::plan::{Limits, Plan, Trial},
+    locks::{EXPIRY_PRIORITY, Lock, LockRequest, LockWaiter, Mode, Owner, delegation},
+    mvcc::cache::{Cache, Sleeper, Stamp},
+    txn::records::{OwedReceipt, Record},
+};
+
+/// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
+const HOT_REMINDER: u16 = 8;
+
+/// Who has asked for a job, and when that coordinator stops waiting for it to run.
+#[derive(Clone, Copy)]
+pub struct Requester {
+    pub from: Address,
+    pub deadline: Instant,
+}
+
+pub struct Job {
+    from: Address,
+    deadline: Instant,
+    attempt: Attempt,
+    priority: Attempt,
+    task: Task,
+    plan: Plan,
+    /// The locks that it needs, once its keys are loaded.
+    requests: Vec<LockRequest>,
+    arrived: Instant,
+    loads: usize,
+    /// Whether it is in the queues of all of its locks.
+    is_queued: bool,
+    /// The one of `requests` whose lock will wake it.
+    sleeps_on: Option<usize>,
+}
+
+enum Task {
+    Prepare(Contender, Slot),
+    Decide(Box<Decide>),
+    Seal(Option<Receipt>),
+    Expire,
+}
+
+impl Job {
+    fn new(
+        Requester { from, deadline }: Requester,
+        attempt: Attempt,
+        priority: Attempt,
+        task: Task,
+        plan: Plan,
+        arrived: Instant,
+    ) -> Job {
+        Job {
+            from,
+            deadline,
+            attempt,
+            priority,
+            task,
+            plan,
+            requests: Vec::new(),
+            arrived,
+            loads: 0,
+            is_queued: false,
+            sleeps_on: None,
+        }
+    }
+
+    /// Whether it keeps its keys after it has run.
+    fn holds(&self) -> bool {
+        matches!(self.task, Task::Prepare(..))
+    }
+
+    /// A receipt counts here only if it merely fences an ID. For others, see [`crate::limits::full_disk`].
+    fn may_add_data(&self) -> bool {
+        matches!(self.task, Task::Seal(None))
+            || self.plan.steps.iter().any(|step| step.op.may_add_data())
+    }
+
+    /// The requests with which it is queued, each with whether it sleeps on that one.
+    pub fn queued_requests(&self) -> impl Iterator<Item = (LockWaiter, &LockRequest, bool)> {
+        let queued = self.requests.iter().enumerate().filter(|_| self.is_queued);
+        queued.map(|(place, request)| (self.waiter(), request, self.sleeps_on == Some(place)))
+    }
+
+    /// Whether a lock or a load will wake it.
+    pub fn will_be_woken(&self) -> bool {
+        self.sleeps_on.is_some() || self.loads > 0
+    }
+
+    fn enter(&self, cache: &Cache) -> Scope {
+        let (action, id) = match &self.task {
+            Task::Prepare(..) => (Action::Prepare, self.plan.id(cache)),
+            Task::Decide(decide) => (Action::Decide, decide.label.as_ref().map(|it| &*it.id)),
+            Task::Seal(_) => (Action::Seal, self.plan.id(cache)),
+            Task::Expire => (Action::Expire, None),
+        };
+        self.plan.enter(action, self.attempt, id)
+    }
+
+    fn waiter(&self) -> LockWaiter {
+        let owner = Owner { priority: self.priority, attempt: self.attempt };
+        let anchor = match &self.task {
+            Task::Prepare(contender, _) => Some(contender.anchor),
+            _ => None,
+        };
+        LockWaiter {
+            owner,
+            holds: self.holds(),
+            anchor,
+            arrived: self.arrived,
+            is_queued: self.is_queued,
+        }
+    }
+}
+
+impl Leader {
+    pub(crate) fn prepare(
+        &mut self,
+        requester: Requester,
+        contender: Contender,
+        participant: Slot,
+        steps: Vec<Step>,
+        id: Option<Blob>,
+        clock: &mut Clock,
+    ) {
+        let attempt = contender.attempt;
+        // A coordinator sends a Prepare once, so a second copy needs no answer.
+        if self.intents.contains_key(&attempt) || self.ledger.has_resolved(attempt) {
+            return probe::reached("a Prepare comes again, or after its Resolve");
+        }
+        let plan = self.plan_unless_busy(steps, id.as_ref());
+        self.begin(
+            requester,
+            attempt,
+            contender.priority(),
+            Task::Prepare(contender, participant),
+            plan,
+            clock,
+        );
+    }
+
+    pub(crate) fn decide(
+        &mut self,
+        requester: Requester,
+        mut decide: Box<Decide>,
+        clock: &mut Clock,
+    ) {
+        let (attempt, priority) = (decide.contender.attempt, decide.contender.priority());
+        if let Some((record, batch)) = self.ledger.record(attempt) {
+            probe::reached("a Decide finds a record");
+            let message = ToCoordinator::Decided { attempt, result: record.result.clone() };
+            return self.outbox.send_after(batch, Effect::Reply { to: requester.from, message });
+        }
+        // A large Decide is slow, and so is sent again. It must not be planned again.
+        if self.jobs.contains_key(&attempt) {
+            return;
+        }
+        let steps = std::mem::take(&mut decide.steps);
+        let label = decide.label.as_ref().filter(|_| decide.receipt_at.is_none());
+        let plan = self.plan_unless_busy(steps, label.map(|label| &label.id));
+        self.begin(requester, attempt, priority, Task::Decide(decide), plan, clock);
+    }
+
+    pub(crate) fn seal(
+        &mut self,
+        requester: Requester,
+        call: Attempt,
+        id: &Blob,
+        receipt: Option<Receipt>,
+        clock: &mut Clock,
+    ) {
+        let plan = Plan::new(Vec::new(), Some(id), &mut self.cache);
+        self.begin(requester, call, call, Task::Seal(receipt), plan, clock);
+    }
+
+    /// Nobody asked for this job, and nobody is told how it ends.
+    pub(crate) fn expire(&mut self, attempt: Attempt, plan: Plan, clock: &mut Clock) {
+        let from = Address { node: NodeId(0), place: Place::Agent };
+        let nobody = Requester { from, deadline: clock.now() + self.tuning.suspicion };
+        let job = Job::new(nobody, attempt, EXPIRY_PRIORITY, Task::Expire, plan, clock.now());
+        self.advance(job, clock);
+    }
+
+    fn begin(
+        &mut self,
+        requester: Requester,
+        attempt: Attempt,
+        priority: Attempt,
+        task: Task,
+        plan: Plan,
+        clock: &mut Clock,
+    ) {
+        if self.jobs.contains_key(&attempt) || self.ledger.record(attempt).is_some() {
+            return plan.finish(&mut self.cache);
+        }
+        clock.observe(attempt.birth);
+        let job = Job::new(requester, attempt, priority, task, plan, clock.now());
+        if self.is_busy() {
+            probe::reached("a shard is too busy to write");
+            return self.refuse(job, Refusal::Busy, clock);
+        }
+        self.advance(job, clock);
+    }
+
+    /// Planning many steps takes long, so those of a write that [`Leader::begin`] is about to refuse
+    /// are left out.
+    #[inline]
+    fn plan_unless_busy(&mut self, steps: Vec<Step>, id: Option<&Blob>) -> Plan {
+        let steps = if self.is_busy() { Vec::new() } else { steps };
+        Plan::new(steps, id, &mut self.cache)
+    }
+
+    fn is_busy(&self) -> bool {
+        self.is_shedding || self.jobs.len() >= self.tuning.max_parked || !self.has_room_to_log()
+    }
+
+    /// Commits that are waiting for room come before new work.
+    fn has_room_to_log(&self) -> bool {
+        !self.batch_is_full() && self.postponed.is_empty()
+    }
+
+    /// Counts each job once, when it first waits or runs. One that fails on arrival does not count,
+    /// so a key that has sold out cools, and is then refused as a participant, with nothing logged.
+    fn report_heat(&mut self, job: &Job, must_wait: bool) {
+        if job.is_queued || matches!(job.task, Task::Seal(_) | Task::Expire) {
+            return;
+        }
+        for LockRequest { lock, mode, .. } in &job.requests {
+            let key = &mut self.cache[lock.key];
+            let counts = matches!(mode, Mode::Exclusive | Mode::Delegated)
+                || *mode == Mode::Read && key.has_history();
+            // A counter that everybody adds to needs no anchor, but its flood must be told from others.
+            if *mode == Mode::Add
+                && self.counters.prepares.is_multiple_of(u64::from(HOT_REMINDER).pow(2))
+                && self.locks.get(lock).is_some_and(Lock::is_crowded)
+            {
+                let message =
+                    ToCoordinator::Hot { key: key.name.clone(), heat: 0, rank: key.heat.rank() };
+                self.outbox.send(Effect::Reply { to: job.from, message });
+            }
+            if !counts || Some(lock.key) == job.plan.receipt {
+                continue;
+            }
+            let (number, heat) = key.heat.count(job.arrived);
+            // Any other coordinator may be about to hold or wait for locks in the wrong order.
+            let is_known = matches!(job.task, Task::Decide(_)) && !must_wait;
+            // However few want it exclusively, they hold up all the rest if they are not anchored.
+            let is_hot =
+                heat >= self.tuning.hot || self.locks.get(lock).is_some_and(Lock::is_crowded);
+            if is_hot && (!is_known || number.is_multiple_of(HOT_REMINDER)) {
+                let message =
+                    ToCoordinator::Hot { key: key.name.clone(), heat, rank: key.heat.rank() };
+                self.outbox.send(Effect::Reply { to: job.from, message });
+            }
+        }
+    }
+
+    /// Takes a job as far as it can go: to its end, or back among the parked.
+    fn advance(&mut self, mut job: Job, clock: &mut Clock) {
+        let _activity = job.enter(&self.cache);
+        Work::ShardAttempt.count();
+        self.stop_sleeping(&mut job);
+        if self.is_too_old(&job) {
+            return self.refuse(job, Refusal::TooOld, clock);
+        }
+        if self.restoration.is_under_way() {
+            return self.refuse(job, Refusal::Blocked, clock);
+        }
+        if self.is_expired(&job.plan) {
+            return self.refuse(job, Refusal::Expired, clock);
+        }
+        if !self.admit_edits(job.attempt, &job.plan) {
+            return self.refuse(job, Refusal::Busy, clock);
+        }
+        let (sleeper, limits) = (Sleeper::Job(job.attempt), Limits::Write);
+        job.loads = match job.task {
+            Task::Expire => job.plan.load(sleeper, limits, &mut self.cache, &mut self.outbox),
+            _ => self.load_and_expire(&mut job.plan, sleeper, limits, clock),
+        };
+        // An expiry is never deferred, since the request that began it expects its key to be gone.
+        if job.loads == 0 && !matches!(job.task, Task::Expire) {
+            job.loads = self.defer_if_over_budget(sleeper, clock.now()).into();
+        }
+        if job.loads > 0 {
+            self.jobs.insert(job.attempt, job);
+            return;
+        }
+        self.choose_locks(&mut job, clock.now());
+        if let Some(refusal) = self.repeat_receipt(&job.plan) {
+            return self.refuse(job, refusal, clock);
+        }
+        if self.disk_is_full && job.may_add_data() {
+            return self.refuse(job, Refusal::DiskFull, clock);
+        }
+        match self.check_locks(&job) {
+            Ok(None) => {}
+            Ok(Some(conflict)) => return self.wait(job, conflict, clock),
+            Err(refusal) => return self.refuse(job, refusal, clock),
+        }
+        // Any number of parked jobs may wake at once.
+        if self.batch_is_full() {
+            probe::reached("a job wakes to a full batch");
+            return self.refuse(job, Refusal::Busy, clock);
+        }
+        let trial = job.plan.try_out(&self.cache);
+        if !self.may_store_receipt(&job.plan, trial.as_ref().ok(), clock.now()) {
+            return self.refuse(job, Refusal::DiskFull, clock);
+        }
+        match trial {
+            Ok(trial) if !self.has_room_for(&trial) => self.refuse(job, Refusal::Busy, clock),
+            Ok(trial) => self.run(job, trial, clock),
+            Err(fault) => self.refuse(job, Refusal::Failed(fault), clock),
+        }
+    }
+
+    /// Asked again on every waking, since the floor may have risen meanwhile.
+    fn is_too_old(&self, job: &Job) -> bool {
+        !matches!(job.task, Task::Seal(_) | Task::Expire) && self.ledger.is_forgotten(job.attempt)
+    }
+
+    fn run(&mut self, mut job: Job, mut trial: Trial, clock: &mut Clock) {
+        self.report_heat(&job, false);
+        self.leave_queues(&mut job);
+        self.note_edits_logged(job.attempt);
+        let Job { from, attempt, task, plan, requests, arrived, .. } = job;
+        let message = match task {
+            Task::Prepare(contender, participant) => {
+                self.counters.prepares += 1;
+                let delegated = delegation::delegated_counters(&plan, &requests);
+                self.log_intent(from, contender, participant, plan, requests, clock);
+                if arrived < clock.now() {
+                    self.suspect_from(attempt, arrived);
+                }
+                self.join_delegations(contender.anchor, delegated, &mut trial.outputs, clock);
+                self.count_reply(trial.outputs.size());
+                let done = Done { at: clock.reading(), outputs: trial.outputs.into_reply() };
+                ToCoordinator::Prepared {
+                    attempt,
+                    result: Ok(done),
+                    edited_bytes: trial.edited_bytes,
+                }
+            }
+            Task::Decide(decide) => {
+                let result = self.commit(*decide, trial, &plan, &requests, clock);
+                plan.finish(&mut self.cache);
+                ToCoordinator::Decided { attempt, result }
+            }
+            Task::Expire => return self.finish_expiry(attempt, plan, trial, &requests, clock),
+            Task::Seal(Some(receipt)) => {
+                let stamp = self.stamp(clock);
+                plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
+                plan.finish(&mut self.cache);
+                ToCoordinator::Sealed { call: attempt, result: Ok(Some(receipt)) }
+            }
+            Task::Seal(None) => {
+                // "None yet" is a read: a successor may have stored one.
+                let batch = plan.certain_after(&self.cache);
+                plan.finish(&mut self.cache);
+                let message = ToCoordinator::Sealed { call: attempt, result: Ok(None) };
+                return self.outbox.send_confirmed(batch, Effect::Reply { to: from, message });
+            }
+        };
+        self.outbox.send_after(self.outbox.open_batch(), Effect::Reply { to: from, message });
+    }
+
+    /// Writes the anchor's own keys and the status record in one batch.
+    fn commit(
+        &mut self,
+        mut decide: Decide,
+        mut trial: Trial,
+        plan: &Plan,
+        requests: &[LockRequest],
+        clock: &mut Clock,
+    ) -> Result<Done, Refusal> {
+        let mut own = std::mem::take(&mut trial.outputs).into_reply().into_iter();
+        let gaps = std::mem::take(&mut decide.outputs).into_iter();
+        let mut outputs: Vec<_> = gaps.filter_map(|known| known.or_else(|| own.next())).collect();
+        let Some(delegated) = self.delegated_sums.evaluate(&mut outputs) else {
+            probe::reached("an anchor does not know a delegation's sum");
+            return Err(self.record_refusal(&decide, plan, Refusal::Wounded, clock));
+        };
+        let reply_bytes: usize = outputs.iter().map(Output::size).sum();
+        if reply_bytes > max_reply_bytes(decide.label.as_ref()) {
+            let refusal = Refusal::Failed(Fault { reason: Reason::TooLarge, position: 0 });
+            return Err(self.record_refusal(&decide, plan, refusal, clock));
+        }
+        if !self.has_room_for_record(reply_bytes) {
+            return Err(self.record_refusal(&decide, plan, Refusal::Busy, clock));
+        }
+
+        clock.observe(decide.above);
+        let stamp = self.stamp(clock);
+        self.ledger.note_commit(stamp.at);
+        self.counters.commits += 1;
+        self.delegated_sums.add(delegated, clock.now());
+        plan.commit(trial, requests, stamp, &mut self.cache, &mut self.outbox);
+        self.note_emptied(plan);
+        let receipt = match (decide.label, decide.receipt_at) {
+            (Some(label), Some(to)) => {
+                Some(OwedReceipt { to, fingerprint: label.fingerprint, memo: label.memo })
+            }
+            (Some(label), None) => {
+                let outcome = Outcome::Committed { outputs: outputs.clone(), memo: label.memo };
+                let receipt = Receipt { fingerprint: label.fingerprint, outcome };
+                plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
+                None
+            }
+            (None, _) => None,
+        };
+        let done = Done { at: stamp.at, outputs };
+        let unresolved = decide.participants.into_iter().collect();
+        let record = Record {
+            result: Ok(self.keep_for_record(&done, reply_bytes)),
+            anchor: decide.contender.anchor,
+            unresolved,
+            receipt,
+        };
+        self.ledger.decide(decide.contender.attempt, record, &mut self.outbox);
+        Ok(done)
+    }
+
+    pub(crate) fn stamp(&self, clock: &mut Clock) -> Stamp {
+        Stamp { at: clock.issue(), now: clock.now(), certain_after: self.outbox.open_batch() }
+    }
+
+    fn refuse(&mut self, mut job: Job, refusal: Refusal, clock: &mut Clock) {
+        self.leave_queues(&mut job);
+        let refusal = if self.is_too_old(&job) { Refusal::TooOld } else { refusal };
+        self.counters.count_refusal(&refusal);
+        let (attempt, batch) = (job.attempt, job.plan.certain_after(&self.cache));
+        let reply = |message| Effect::Reply { to: job.from, message };
+        match (&job.task, refusal) {
+            (Task::Prepare(..), refusal) => {
+                // A failed guard is a read, so it must come from a leader that still leads.
+                let message =
+                    ToCoordinator::Prepared { attempt, result: Err(refusal), edited_bytes: 0 };
+                self.outbox.send_confirmed(batch, reply(message));
+            }
+            (Task::Decide(decide), refusal) => {
+                let refusal = self.record_refusal(decide, &job.plan, refusal, clock);
+                let message = ToCoordinator::Decided { attempt, result: Err(refusal) };
+                self.outbox.send_after(self.outbox.open_batch(), reply(message));
+            }
+            (Task::Expire, _) => {}
+            (Task::Seal(_), Refusal::Settled(receipt)) => {
+                // A receipt never changes, but a successor may have called its ID expired.
+                let told = ToCoordinator::Sealed { call: attempt, result: Ok(Some(*receipt)) };
+                self.outbox.send_confirmed(batch, reply(told));
+            }
+            (Task::Seal(_), refusal) => {
+                let message = ToCoordinator::Sealed { call: attempt, result: Err(refusal) };
+                self.outbox.send_after(batch, reply(message));
+            }
+        }
+        job.plan.finish(&mut self.cache);
+    }
+
+    /// A refused Decide leaves a record, or a second copy of it could still commit.
+    fn record_refusal(
+        &mut self,
+        decide: &Decide,
+        plan: &Plan,
+        mut refusal: Refusal,
+        clock: &mut Clock,
+    ) -> Refusal {
+        if refusal == Refusal::TooOld {
+            probe::reached("a Decide is born below the floor");
+            // The coordinator cannot release its intents, and a retry that waited until they were
+            // pushed would be too old in its turn.
+            for &participant in &decide.participants {
+                self.tell_standing(decide.contender.attempt, participant);
+            }
+            return refusal;
+        }
+        // With the receipt here and unclaimed, a failure can be made final in the same batch.
+        let unclaimed = plan.receipt.is_some_and(|id| !self.locks.is_held(id));
+        if let (Refusal::Failed(fault), Some(label), true) = (&refusal, &decide.label, unclaimed)
+            && fault.reason != Reason::Outdated
+        {
+            let receipt =
+                Receipt { fingerprint: label.fingerprint, outcome: Outcome::Aborted(*fault) };
+            let stamp = self.stamp(clock);
+            plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
+            refusal = Refusal::Settled(Box::new(receipt));
+        }
+        let record = Record::refused(&refusal);
+        self.ledger.decide(decide.contender.attempt, record, &mut self.outbox);
+        refusal
+    }
+
+    pub(crate) fn job_loaded(&mut self, attempt: Attempt, clock: &mut Clock) {
+        let Some(mut job) = self.jobs.remove(&attempt) else { return };
+        job.loads = job.loads.saturating_sub(1);
+        if job.loads == 0 {
+            return self.advance(job, clock);
+        }
+        self.jobs.insert(attempt, job);
+    }
+}

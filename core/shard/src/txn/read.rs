@@ -1,0 +1,260 @@
+//! Snapshot reads.
+//!
+//! A read raises the clock to its timestamp, so whatever prepares here afterwards commits later.
+//! It waits for each intent that is already here until that is resolved, or is looked up and found
+//! undecided. The reply also names the newest commit on the keys, so that a coordinator whose
+//! clock is behind reads again and misses nothing that was acknowledged.
+//!
+//! Only that needs a leader that still leads, and news of every intent. The second pass wants just
+//! the values at its timestamp, which the logged ceiling lets even a deposed leader vouch for.
+
+use tallyport_model::{
+    Address, Clock, Instant, Timestamp,
+    activity::Action,
+    probe,
+    protocol::{Attempt, Pass, Reading, Refusal, ToCoordinator, Voucher},
+    step::{Output, Step},
+    work::Work,
+};
+
+use crate::{
+    Effect, Leader,
+    eval::plan::{Limits, Plan, RequestOutputs},
+    locks::{LockId, Mode},
+    mvcc::cache::Sleeper,
+};
+
+pub struct Asking {
+    pub from: Address,
+    pub call: Attempt,
+    pub at: Timestamp,
+    pub pass: Pass,
+    pub bulky: bool,
+    pub voucher: Option<Voucher>,
+    pub deadline: Instant,
+}
+
+pub struct Reader {
+    asking: Asking,
+    plan: Plan,
+    /// The round that confirms this leader, or 0 if none is needed.
+    round: u64,
+    loads: usize,
+    /// Set once it has met the intents. It waits for those that could commit at or below this. In a
+    /// first pass that is the clock when it met them, which is above all that is known of any.
+    position: Option<Timestamp>,
+    /// The locks that it met, and how many of them still hold it up.
+    locks: Vec<LockId>,
+    blocked_by: usize,
+}
+
+impl Leader {
+    pub(crate) fn read(&mut self, asking: Asking, steps: Vec<Step>, clock: &mut Clock) {
+        if self.readers.contains_key(&asking.call) {
+            return;
+        }
+        let plan = Plan::new(steps, None, &mut self.cache);
+        let (position, locks) = (None, Vec::new());
+        let mut reader =
+            Reader { asking, plan, round: 0, loads: 0, position, locks, blocked_by: 0 };
+        if self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked {
+            probe::reached("a shard is too busy to read");
+            return self.turn_away(reader, Refusal::Busy);
+        }
+        if self.restoration.is_under_way() {
+            return self.turn_away(reader, Refusal::Blocked);
+        }
+        self.counters.reads += 1;
+        // Asked for now, so that it is over by the time that any intents have been explained.
+        if reader.asking.voucher.is_none() && reader.asking.pass != Pass::Second {
+            reader.round = self.outbox.ask_for_round();
+        }
+        self.serve(reader, clock);
+    }
+
+    /// Takes a read as far as it can go: to its reply, or back among the parked.
+    fn serve(&mut self, mut reader: Reader, clock: &mut Clock) {
+        let _activity = reader.plan.enter(Action::Read, reader.asking.call, None);
+        Work::ShardAttempt.count();
+        let room = if reader.asking.bulky { usize::MAX } else { self.tuning.bulky };
+        let sleeper = Sleeper::Reader(reader.asking.call);
+        reader.loads =
+            self.load_and_expire(&mut reader.plan, sleeper, Limits::Read { room }, clock);
+        if reader.loads == 0 {
+            reader.loads = self.defer_if_over_budget(sleeper, clock.now()).into();
+        }
+        if reader.loads == 0 && reader.position.is_none() {
+            clock.observe(reader.asking.at);
+            if matches!(reader.asking.pass, Pass::Alone | Pass::GuardCheck) {
+                reader.asking.at = clock.reading();
+            }
+            let position = match reader.asking.pass {
+                Pass::Second => reader.asking.at,
+                Pass::GuardCheck => Timestamp(0),
+                Pass::Alone | Pass::First => clock.issue(),
+            };
+            self.outbox.note_read(position);
+            let blocking = self.locks_blocking(&reader.plan, position);
+            if self.has_stuck_writer(&blocking) {
+                probe::reached("a read meets a stuck intent");
+                return self.turn_away(reader, Refusal::Blocked);
+            }
+            self.wait_for_writers(&mut reader, position, blocking, clock.now());
+        }
+        if reader.loads + reader.blocked_by > 0 {
+            self.readers.insert(reader.asking.call, reader);
+            return;
+        }
+
+        let versions = reader.plan.keys().map(|id| self.cache[id].version);
+        let mut newest = versions.max().unwrap_or_default();
+        match reader.asking.pass {
+            Pass::Alone if newest > reader.asking.at => {
+                probe::reached("a lone shard makes a read's second pass itself");
+                (reader.asking.pass, reader.asking.at, reader.position) =
+                    (Pass::Second, newest, None);
+                return self.serve(reader, clock);
+            }
+            Pass::Second => newest = newest.min(reader.asking.at),
+            Pass::Alone | Pass::First | Pass::GuardCheck => {}
+        }
+
+        if let Some(expected) = reader.plan.excess().filter(|&it| it > room) {
+            return self.ask_for_room(reader, expected);
+        }
+        let mut outputs = reader.plan.read(reader.asking.at, &self.cache);
+        if let (Pass::GuardCheck, Some(outputs)) = (reader.asking.pass, &mut outputs) {
+            self.hide_unsettled(&reader.plan, outputs);
+        }
+        let bytes = outputs.as_ref().map_or(0, RequestOutputs::size);
+        if bytes > room {
+            return self.ask_for_room(reader, bytes);
+        }
+        let Reader { asking: Asking { from, call, at, .. }, plan, round, .. } = reader;
+        let reading = Reading { at, newest, outputs: outputs.map(RequestOutputs::into_reply) };
+        let ceiling = self.ledger.cover(at, &self.tuning, &mut self.outbox);
+        let batch = ceiling.max(plan.certain_after(&self.cache));
+        let message = ToCoordinator::Read { call, result: Ok(reading) };
+        self.outbox.send_after_round(round, batch, Effect::Reply { to: from, message });
+        plan.finish(&mut self.cache);
+    }
+
+    fn ask_for_room(&mut self, reader: Reader, bytes: usize) {
+        probe::reached("a reply needs room");
+        self.turn_away(reader, Refusal::Bulky { bytes: bytes.try_into().unwrap_or(u32::MAX) });
+    }
+
+    /// Hides what a guard check found on the keys that an intent may have changed already.
+    fn hide_unsettled(&self, plan: &Plan, outputs: &mut RequestOutputs) {
+        for (index, step, key) in plan.answered_steps() {
+            if self.locks.pending_write(key, step.op.field()).is_some() {
+                outputs[index] = Output::Nil;
+            }
+        }
+    }
+
+    /// The locks on what the plan reads whose holders could commit at or below `position`. An
+    /// intent whose `Prepared` is still in the outbox is not among them, because the outbox will see
+    /// to it that the attempt commits after this read.
+    fn locks_blocking(&self, plan: &Plan, position: Timestamp) -> Vec<LockId> {
+        let steps = plan.steps_with_keys();
+        let written =
+            steps.filter_map(|(step, key)| self.locks.pending_write(key, step.op.field()));
+        let blocks = |id: &LockId| self.locks.get(id).is_some_and(|it| it.blocks_reader(position));
+        let mut blocking: Vec<_> = written.filter(blocks).collect();
+        // A request may name one counter many thousands of times.
+        blocking.sort_unstable();
+        blocking.dedup();
+        blocking
+    }
+
+    fn has_stuck_writer(&self, locks: &[LockId]) -> bool {
+        locks.iter().filter_map(|id| self.locks.get(id)).any(|it| it.has_stuck_holder(Mode::Read))
+    }
+
+    fn wait_for_writers(
+        &mut self,
+        reader: &mut Reader,
+        position: Timestamp,
+        locks: Vec<LockId>,
+        now: Instant,
+    ) {
+        let call = reader.asking.call;
+        for id in &locks {
+            self.locks.get_mut(id).expect("it is held").add_reader(position, call);
+        }
+        if !locks.is_empty() {
+            self.lookups_due.push_back((now + self.tuning.lookup_delay, call));
+        }
+        reader.position = Some(position);
+        reader.blocked_by = locks.len();
+        reader.locks = locks;
+    }
+
+    /// No Resolve has come in time for this reader, so the anchors are asked.
+    pub(crate) fn look_up_for_reader(&mut self, call: Attempt, clock: &Clock) {
+        let Some(reader) = self.readers.get(&call).filter(|it| it.blocked_by > 0) else { return };
+        let position = reader.position.expect("a reader that is blocked has a position");
+        let contended = reader.locks.iter().find_map(|id| self.contention(id, clock.now()));
+        let message = ToCoordinator::Waiting { call, contended };
+        self.outbox.send(Effect::Reply { to: reader.asking.from, message });
+
+        let mut writers = Vec::new();
+        for id in &reader.locks {
+            let lock = self.locks.get_mut(id).filter(|lock| lock.blocks_reader(position));
+            writers.extend(lock.into_iter().flat_map(|it| it.take_writers_to_look_up(position)));
+        }
+        for attempt in writers {
+            self.look_up(attempt, clock);
+        }
+    }
+
+    /// One of the locks that a reader met is no longer in its way.
+    pub(crate) fn unblock_reader(&mut self, call: Attempt, position: Timestamp, clock: &mut Clock) {
+        let reader = self.readers.get_mut(&call).expect("a reader leaves its locks' queues");
+        assert_eq!(reader.position, Some(position));
+        reader.blocked_by -= 1;
+        self.resume(call, clock);
+    }
+
+    pub(crate) fn reader_loaded(&mut self, call: Attempt, clock: &mut Clock) {
+        if let Some(reader) = self.readers.get_mut(&call) {
+            reader.loads = reader.loads.saturating_sub(1);
+            self.resume(call, clock);
+        }
+    }
+
+    fn resume(&mut self, call: Attempt, clock: &mut Clock) {
+        if self.readers.get(&call).is_some_and(|reader| reader.loads + reader.blocked_by == 0) {
+            let reader = self.readers.remove(&call).expect("it was just found");
+            self.serve(reader, clock);
+        }
+    }
+
+    pub(crate) fn sweep_readers(&mut self, now: Instant) {
+        if self.readers.is_empty() {
+            return;
+        }
+        let is_hopeless = |reader: &Reader| {
+            reader.asking.deadline <= now
+                || reader.blocked_by > 0 && self.has_stuck_writer(&reader.locks)
+        };
+        let hopeless = self.readers.iter().filter(|(_, reader)| is_hopeless(reader));
+        for call in hopeless.map(|(call, _)| *call).collect::<Vec<_>>() {
+            let reader = self.readers.remove(&call).expect("it was just found");
+            // A read that came with little time left may run out behind a writer that is healthy.
+            let is_stuck = reader.blocked_by > 0 && self.has_stuck_writer(&reader.locks);
+            let refusal = if is_stuck { Refusal::Blocked } else { Refusal::Busy };
+            for id in &reader.locks {
+                self.locks.remove_reader(id, reader.position.unwrap_or_default(), call);
+            }
+            self.turn_away(reader, refusal);
+        }
+    }
+
+    fn turn_away(&mut self, reader: Reader, refusal: Refusal) {
+        let message = ToCoordinator::Read { call: reader.asking.call, result: Err(refusal) };
+        self.outbox.send(Effect::Reply { to: reader.asking.from, message });
+        reader.plan.finish(&mut self.cache);
+    }
+}

@@ -1,0 +1,430 @@
+//! What a shard remembers of finished attempts, and the three marks that let it forget.
+//!
+//! - An attempt takes effect at most once: the shard remembers every attempt that it decided or
+//!   resolved at or above its **floor**, and refuses any born below.
+//! - A commit record stays until every participant has durably resolved, so a participant that
+//!   holds an intent and finds no record knows that the attempt did not commit.
+//! - A successor starts its clock above the **ceiling**, which is logged ahead of every read, and
+//!   above the **highest commit**.
+//!
+//! All that one batch adds is one row, a *page*, and is collected as one.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tallyport_model::{
+    Blob, HashMap, HashSet, Instant, Slot, Timestamp,
+    codec::{self, Malformed},
+    consistency::Consistency,
+    probe,
+    protocol::{Attempt, Commit, Done, Refusal, ToShard},
+    request::{Outcome, Receipt},
+    rows::Change,
+    step::Output,
+    verify,
+};
+
+use crate::{
+    Effect, Tuning,
+    outbox::Outbox,
+    row_keys::{self, LedgerRow},
+};
+
+/// In place of a coordinator's incarnation, in the attempt that deletes an expired key.
+pub const REAPER: u64 = 0;
+
+/// The pages that a new leader inherits all ripen at once, and to collect them together would hold
+/// up its requests. So a sweep takes this many, and this fraction of those that are waiting.
+const LEAST_RIPENED: usize = 16;
+const RIPENED_DIVISOR: usize = 64;
+
+/// The one place that says how an attempt ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub result: Result<Done, Refusal>,
+    /// This shard, as the attempt names it.
+    pub anchor: Slot,
+    /// The participants of a commit that are not known to have resolved it.
+    pub unresolved: SmallVec<[Slot; 8]>,
+    pub receipt: Option<OwedReceipt>,
+}
+
+/// What the participant that claimed the receipt needs, besides the outputs, to write it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OwedReceipt {
+    pub to: Slot,
+    pub fingerprint: u64,
+    pub memo: Blob,
+}
+
+impl Record {
+    /// The record is a few bytes long whatever the refusal. In place of a twin's reply it says
+    /// "try again", and the next attempt finds that reply in the receipt.
+    pub fn refused(refusal: &Refusal) -> Record {
+        let refusal = match refusal {
+            Refusal::Settled(receipt) if matches!(receipt.outcome, Outcome::Committed { .. }) => {
+                Refusal::Wounded
+            }
+            small => small.clone(),
+        };
+        Record { result: Err(refusal), anchor: Slot(0), unresolved: SmallVec::new(), receipt: None }
+    }
+
+    fn output_bytes(&self) -> usize {
+        self.result.as_ref().map_or(0, |done| done.outputs.iter().map(Output::size).sum())
+    }
+
+    /// What to tell `participant`, if the attempt committed.
+    pub fn commit_for(&self, participant: Slot) -> Option<Commit> {
+        let done = self.result.as_ref().ok()?;
+        let receipt = self.receipt.as_ref().filter(|owed| owed.to == participant).map(|owed| {
+            let outcome =
+                Outcome::Committed { outputs: done.outputs.clone(), memo: owed.memo.clone() };
+            Box::new(Receipt { fingerprint: owed.fingerprint, outcome })
+        });
+        Some(Commit { at: done.at, receipt })
+    }
+
+    fn resolves(&self, attempt: Attempt, routine: bool) -> impl Iterator<Item = Effect> {
+        self.unresolved.iter().filter_map(move |&participant| {
+            let commit = self.commit_for(participant)?;
+            let message = ToShard::Resolve { attempt, anchor: self.anchor, participant, commit };
+            Some(Effect::Tell { to: participant, message, routine })
+        })
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    pub floor: Timestamp,
+    ceiling: Timestamp,
+    pub highest_commit: Timestamp,
+    /// How many keys the shard has.
+    pub population: u64,
+    /// The commits on all pages before this one have been resolved by all their participants.
+    first_owing: u64,
+}
+
+/// The commits that a logged row records, for tools that follow a shard's log.
+pub fn commits_in(row: &[u8], value: &[u8]) -> Vec<(Attempt, Timestamp)> {
+    let requested = decisions_in(row, value).filter(|(attempt, _)| attempt.incarnation != REAPER);
+    requested.map(|(attempt, done)| (attempt, done.at)).collect()
+}
+
+pub fn decisions_in(row: &[u8], mut value: &[u8]) -> impl Iterator<Item = (Attempt, Done)> {
+    let is_page = matches!(LedgerRow::parse(row), Ok(LedgerRow::Page(_)));
+    let lines = std::iter::from_fn(move || is_page.then(|| codec::take(&mut value).ok())?);
+    let commit = |(attempt, record): (_, Option<Record>)| Some((attempt, record?.result.ok()?));
+    lines.filter_map(commit)
+}
+
+struct Filed {
+    attempt: Attempt,
+    record: Record,
+    batch: u64,
+}
+
+/// Where a record is: its page, and its place in that page's `decided`.
+#[derive(Clone, Copy)]
+struct Position {
+    page: u64,
+    place: usize,
+}
+
+#[derive(Default)]
+struct Page {
+    decided: Vec<Filed>,
+    resolved: Vec<Attempt>,
+    /// How many of `decided` still have unresolved participants.
+    owing: usize,
+    /// Whether it is old enough to be collected.
+    ripe: bool,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    marks: Marks,
+    logged_marks: Marks,
+    /// The ceiling before the last raise, the batch that holds it, and the batch with the raise.
+    old_ceiling: (Timestamp, u64),
+    ceiling_batch: u64,
+    /// The records themselves are in their pages, where those of one batch share cache lines.
+    records: HashMap<Attempt, Position>,
+    /// The size of the outputs in all the records.
+    pub output_bytes: usize,
+    resolved: HashSet<Attempt>,
+    pages: HashMap<u64, Page>,
+    open_page: u64,
+    /// The open page's row: each attempt, with its record if it was decided here.
+    lines: Vec<u8>,
+    ripening: VecDeque<(Instant, u64)>,
+    reminders: VecDeque<(Instant, u64)>,
+}
+
+impl Ledger {
+    pub fn recover_marks(&mut self, row: &[u8]) -> Result<(), Malformed> {
+        self.marks = codec::decode(row)?;
+        self.logged_marks = self.marks;
+        Ok(())
+    }
+
+    /// Pages must come in order.
+    pub fn recover_page(
+        &mut self,
+        number: u64,
+        mut row: &[u8],
+        now: Instant,
+    ) -> Result<(), Malformed> {
+        self.open_page = number;
+        if self.pages.contains_key(&number) {
+            return Err(Malformed);
+        }
+        self.pages.insert(number, Page::default());
+        while !row.is_empty() {
+            let (attempt, record): (_, Option<Record>) = codec::take(&mut row)?;
+            if record.is_some() && self.records.contains_key(&attempt) {
+                return Err(Malformed);
+            }
+            self.file(attempt, record, 0);
+        }
+        self.ripening.push_back((now, number));
+        // The newest are the likeliest to be still blocking somebody.
+        self.reminders.push_front((now, number));
+        self.open_page = number.checked_add(1).ok_or(Malformed)?;
+        Ok(())
+    }
+
+    /// Follows another leader's collection of a page.
+    pub fn drop_page(&mut self, number: u64) {
+        self.unfile(number);
+        let is_it = |(_, page): &(Instant, u64)| *page == number;
+        self.ripening.iter().position(is_it).map(|place| self.ripening.remove(place));
+        self.reminders.iter().rposition(is_it).map(|place| self.reminders.remove(place));
+    }
+
+    /// Ends recovery. Acknowledgements were not logged one by one, so from the first page that was
+    /// owed any, every Resolve is sent again.
+    pub fn take_office(&mut self) {
+        let first_owing = self.marks.first_owing;
+        for (_, page) in self.pages.iter_mut().filter(|(number, _)| **number < first_owing) {
+            page.owing = 0;
+        }
+        self.open_page = self.open_page.max(first_owing);
+    }
+
+    /// Where a new leader's clock starts. It is above the floor too, and above all that the floor
+    /// will be raised to, or the leader would find attempts too old that were born by its own clock.
+    pub fn start(&self) -> Timestamp {
+        let Marks { floor, ceiling, highest_commit, .. } = self.marks;
+        let births = self.records.keys().chain(&self.resolved).map(|attempt| attempt.birth);
+        births.fold(floor, Timestamp::max).max(ceiling.max(highest_commit))
+    }
+
+    pub fn marks(&self) -> Marks {
+        self.marks
+    }
+
+    pub fn len(&self) -> usize {
+        self.records.len() + self.resolved.len()
+    }
+
+    pub fn is_forgotten(&self, attempt: Attempt) -> bool {
+        attempt.birth < self.marks.floor
+    }
+
+    pub fn has_resolved(&self, attempt: Attempt) -> bool {
+        self.resolved.contains(&attempt)
+    }
+
+    /// The attempt's record, and the batch that must commit before it is revealed.
+    pub fn record(&self, attempt: Attempt) -> Option<(&Record, u64)> {
+        let Position { page, place } = *self.records.get(&attempt)?;
+        let filed = &self.pages[&page].decided[place];
+        Some((&filed.record, filed.batch))
+    }
+
+    /// The commit point, once the open batch commits. The participants hear only then.
+    pub fn decide(&mut self, attempt: Attempt, record: Record, outbox: &mut Outbox) {
+        let batch = outbox.open_batch();
+        record.resolves(attempt, true).for_each(|resolve| outbox.send_after(batch, resolve));
+        codec::encode_into(&(attempt, Some(&record)), &mut self.lines);
+        self.file(attempt, Some(record), batch);
+    }
+
+    pub fn resolve(&mut self, attempt: Attempt) {
+        if !self.is_forgotten(attempt) && !self.has_resolved(attempt) {
+            codec::encode_into(&(attempt, None::<&Record>), &mut self.lines);
+            self.file(attempt, None, 0);
+        }
+    }
+
+    fn file(&mut self, attempt: Attempt, record: Option<Record>, batch: u64) {
+        let page = self.pages.entry(self.open_page).or_default();
+        let Some(record) = record else {
+            page.resolved.push(attempt);
+            self.resolved.insert(attempt);
+            return;
+        };
+        self.output_bytes += record.output_bytes();
+        page.owing += usize::from(!record.unresolved.is_empty());
+        let position = Position { page: self.open_page, place: page.decided.len() };
+        page.decided.push(Filed { attempt, record, batch });
+        let earlier = self.records.insert(attempt, position);
+        assert!(earlier.is_none(), "{attempt:?} was decided twice");
+    }
+
+    pub fn acknowledge(&mut self, attempt: Attempt, participant: Slot, outbox: &mut Outbox) {
+        let Some(&Position { page: number, place }) = self.records.get(&attempt) else { return };
+        let page = self.pages.get_mut(&number).expect("a record goes with its page");
+        let record = &mut page.decided[place].record;
+        let Some(place) = record.unresolved.iter().position(|&it| it == participant) else {
+            return;
+        };
+        record.unresolved.swap_remove(place);
+        // An earlier leader has already counted those before the mark.
+        if record.unresolved.is_empty() && number >= self.marks.first_owing {
+            page.owing -= 1;
+            self.collect(number, outbox);
+        }
+    }
+
+    pub fn note_commit(&mut self, at: Timestamp) {
+        self.marks.highest_commit = self.marks.highest_commit.max(at);
+    }
+
+    pub fn note_population(&mut self, keys: u64) {
+        self.marks.population = keys;
+    }
+
+    /// Keeps the ceiling above a read at `at`. Returns the batch that the read must wait for.
+    pub fn cover(&mut self, at: Timestamp, tuning: &Tuning, outbox: &mut Outbox) -> u64 {
+        // Raising it early keeps a steady stream of reads from ever waiting for the log.
+        if at + tuning.ceiling_lead / 2 > self.marks.ceiling {
+            self.old_ceiling = (self.marks.ceiling, self.ceiling_batch);
+            self.marks.ceiling = at + tuning.ceiling_lead;
+            self.ceiling_batch = outbox.open_batch();
+        }
+        let (old_ceiling, old_batch) = self.old_ceiling;
+        if at <= old_ceiling { old_batch } else { self.ceiling_batch }
+    }
+
+    pub fn unlogged_bytes(&self) -> usize {
+        self.lines.len() + usize::from(self.marks != self.logged_marks)
+    }
+
+    /// Adds the open page and the marks to the batch that is about to be taken.
+    pub fn close_page(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
+        if !self.lines.is_empty() {
+            outbox.log(Change::Create { row: &row_keys::page(self.open_page), value: &self.lines });
+            self.ripening.push_back((now, self.open_page));
+            self.reminders.push_back((now + tuning.resend, self.open_page));
+            let owes = |number: &u64| self.pages.get(number).is_some_and(|page| page.owing > 0);
+            let last = self.open_page;
+            self.marks.first_owing = (self.marks.first_owing..last).find(owes).unwrap_or(last);
+            self.open_page += 1;
+            self.lines.clear();
+            self.lines.shrink_to(64 << 10);
+        }
+        if self.marks != self.logged_marks {
+            outbox.put(row_keys::MARKS, &self.marks);
+            self.logged_marks = self.marks;
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    /// Sends unacknowledged Resolves again, within the budget, and collects what is finished.
+    pub fn sweep(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
+        let mut sent = 0;
+        while let Some((_, number)) =
+            self.reminders.pop_front_if(|(due, _)| *due <= now && sent < tuning.cleanup_budget)
+        {
+            let Some(page) = self.pages.get(&number).filter(|page| page.owing > 0) else {
+                continue;
+            };
+            for filed in &page.decided {
+                for resolve in filed.record.resolves(filed.attempt, false) {
+                    probe::reached("a Resolve is sent again");
+                    outbox.send_after(filed.batch, resolve);
+                    sent += 1;
+                }
+            }
+            self.reminders.push_back((now + tuning.resend, number));
+        }
+        let is_ripe = |(closed, _): &mut (Instant, u64)| *closed + tuning.floor_lag <= now;
+        for _ in 0..LEAST_RIPENED + self.ripening.len() / RIPENED_DIVISOR {
+            let Some((_, number)) = self.ripening.pop_front_if(is_ripe) else { break };
+            self.pages.get_mut(&number).expect("only a ripe page is collected").ripe = true;
+            self.collect(number, outbox);
+        }
+    }
+
+    /// Drops a page if it is finished, and in the same batch raises the floor above all of it.
+    fn collect(&mut self, number: u64, outbox: &mut Outbox) {
+        if !self.pages.get(&number).is_some_and(|page| page.ripe && page.owing == 0) {
+            return;
+        }
+        let page = self.unfile(number);
+        for attempt in page.decided.iter().map(|filed| &filed.attempt).chain(&page.resolved) {
+            self.marks.floor = self.marks.floor.max(Timestamp(attempt.birth.0.saturating_add(1)));
+        }
+        outbox.log(Change::Delete { row: &row_keys::page(number) });
+    }
+
+    fn unfile(&mut self, number: u64) -> Page {
+        let page = self.pages.remove(&number).unwrap_or_default();
+        for filed in &page.decided {
+            self.records.remove(&filed.attempt);
+            self.output_bytes -= filed.record.output_bytes();
+        }
+        page.resolved.iter().for_each(|attempt| _ = self.resolved.remove(attempt));
+        page
+    }
+}
+
+// Consistency.
+impl Ledger {
+    /// Checks the indexes and the counts against the pages.
+    pub fn verify(&self) -> Consistency {
+        let (mut records, mut resolved, mut output_bytes, mut unripe) = (0, 0, 0, 0);
+        for (&number, page) in &self.pages {
+            self.verify_page(number, page).map_err(|fault| format!("page {number}: {fault}"))?;
+            records += page.decided.len();
+            resolved += page.resolved.len();
+            output_bytes += page.decided.iter().map(|it| it.record.output_bytes()).sum::<usize>();
+            unripe += usize::from(!page.ripe && number != self.open_page);
+        }
+        verify!(records == self.records.len(), "a record is on no page");
+        verify!(resolved == self.resolved.len(), "a resolved attempt is on no page");
+        verify!(output_bytes == self.output_bytes, "the records' outputs are miscounted");
+        verify!(unripe == self.ripening.len(), "a page will never be collected");
+        let is_logged = self.lines.is_empty();
+        verify!(is_logged != self.pages.contains_key(&self.open_page), "the open page has no row");
+        verify!(self.marks.floor >= self.logged_marks.floor, "the floor has fallen");
+        Ok(())
+    }
+
+    fn verify_page(&self, number: u64, page: &Page) -> Consistency {
+        for (place, Filed { attempt, record, .. }) in page.decided.iter().enumerate() {
+            let position = self.records.get(attempt).map(|it| (it.page, it.place));
+            verify!(position == Some((number, place)), "{attempt:?} cannot be found");
+            let Ok(done) = &record.result else { continue };
+            verify!(
+                done.at <= self.marks.highest_commit,
+                "{attempt:?} is above the highest commit"
+            );
+            let is_relative = |output: &Output| matches!(output, Output::Delegated(_));
+            verify!(!done.outputs.iter().any(is_relative), "{attempt:?} has an unfinished output");
+        }
+        verify!(page.resolved.iter().all(|it| self.has_resolved(*it)), "an attempt is forgotten");
+        // An earlier leader had every acknowledgement for the pages before the mark.
+        let unresolved = page.decided.iter().filter(|it| !it.record.unresolved.is_empty()).count();
+        let owing = if number < self.marks.first_owing { 0 } else { unresolved };
+        verify!(page.owing == owing, "it counts {} unresolved commits of {owing}", page.owing);
+        verify!(!page.ripe || owing > 0, "it is finished and was not collected");
+        Ok(())
+    }
+}

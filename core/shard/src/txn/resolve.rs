@@ -1,0 +1,469 @@
+//! How an intent ends, with or without its coordinator.
+//!
+//! Usually the anchor's Resolve arrives within a round trip. Otherwise this shard asks the anchor:
+//! with a *lookup*, which changes nothing, for a reader; with a *push*, which aborts the attempt
+//! unless it has decided, when the coordinator seems dead.
+
+use std::borrow::Cow;
+
+use serde::{Serialize, Serializer};
+use tallyport_model::{
+    Address, Blob, Clock, Instant, Slot, Timestamp,
+    activity::Action,
+    codec::{self, Malformed},
+    probe,
+    protocol::{Attempt, Commit, Contender, Lookup, Refusal, Status, ToShard},
+    rows::Change,
+    step::{Op, Step, Test},
+};
+
+use crate::{
+    Effect, Leader,
+    eval::plan::{Limits, Plan},
+    locks::{HolderStatus, LockHolder, LockId, LockRequest, Owner},
+    mvcc::{
+        cache::{Sleeper, Stamp},
+        header::Value,
+    },
+    row_keys,
+    txn::records::Record,
+};
+
+/// An attempt's durable claim on its keys in this shard.
+pub struct Intent {
+    pub anchor: Slot,
+    /// This shard, as the anchor knows it.
+    participant: Slot,
+    plan: Plan,
+    pub requests: Vec<LockRequest>,
+    pub holder: LockHolder,
+    /// Whom to tell if it is wounded. An inherited intent has nobody.
+    pub coordinator: Option<Address>,
+    pub arrived: Instant,
+    /// The batch that its `Prepared` waits for, or 0 if it was inherited.
+    pub logged_in: u64,
+    /// The latest commit that took the last field from a hash while this held another of its fields.
+    pub emptied: Option<Timestamp>,
+    /// When its coordinator is presumed dead.
+    suspect_at: Instant,
+    /// When it was first and last pushed.
+    pushed: Option<(Instant, Instant)>,
+    lookup: Option<Asked>,
+    /// Its outcome, while it waits for its keys to be loaded or for room in the log.
+    commit: Option<Commit>,
+    loads: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Asked {
+    serial: u64,
+    at: Timestamp,
+    sent: Instant,
+}
+
+/// An intent's steps as they are logged. A guard that has passed is needed only for its claim, so
+/// the value that it compared is left out.
+struct Steps<'a>(&'a [Step]);
+
+impl Serialize for Steps<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(|step| match &step.op {
+            Op::Guard { field, test: Test::Equal(_) | Test::NotEqual(_) } => {
+                let op = Op::Guard { field: field.clone(), test: Test::Exists };
+                Cow::Owned(Step { key: step.key.clone(), op, ..*step })
+            }
+            _ => Cow::Borrowed(step),
+        }))
+    }
+}
+
+// The participant's side.
+impl Leader {
+    pub(crate) fn log_intent(
+        &mut self,
+        coordinator: Address,
+        contender: Contender,
+        participant: Slot,
+        plan: Plan,
+        requests: Vec<LockRequest>,
+        clock: &Clock,
+    ) {
+        let id = plan.receipt.map(|id| &self.cache[id].name);
+        let row = (contender.first_birth, contender.anchor, participant, Steps(&plan.steps), id);
+        self.outbox.create(&row_keys::intent(contender.attempt), &row);
+        let batch = self.outbox.open_batch();
+        let intent = self.hold(contender, participant, plan, requests, clock.now(), batch);
+        intent.coordinator = Some(coordinator);
+        self.unlogged_intents.push_back((batch, contender.attempt, clock.reading()));
+    }
+
+    /// Counts an intent's time from when its Prepare arrived. If it ran from the grant, each Prepare
+    /// that a dead coordinator had left in a lock's queue would hold the lock for that long in turn.
+    pub(crate) fn suspect_from(&mut self, attempt: Attempt, arrived: Instant) {
+        if let Some(intent) = self.intents.get_mut(&attempt) {
+            intent.suspect_at = arrived + self.tuning.suspicion;
+        }
+    }
+
+    /// Once an intent's `Prepared` has left, its attempt may commit at any moment, so from then on
+    /// readers must wait for it. It will commit above the clock that the `Prepared` reported.
+    pub(crate) fn publish_logged_intents(&mut self) {
+        let is_logged = |(batch, ..): &mut (u64, _, _)| self.outbox.has_committed(*batch);
+        while let Some((_, attempt, clock)) = self.unlogged_intents.pop_front_if(is_logged) {
+            if let Some(intent) = self.intents.get_mut(&attempt) {
+                let reported = Some(clock.max(self.outbox.highest_read()));
+                let publish = |holder: &mut LockHolder| holder.commits_above = reported;
+                self.locks.update(&mut intent.holder, &intent.requests, publish);
+            }
+        }
+    }
+
+    pub(crate) fn recover_intent(
+        &mut self,
+        attempt: Attempt,
+        row: &[u8],
+        now: Instant,
+    ) -> Result<(), Malformed> {
+        probe::reached("a new leader inherits an intent");
+        let (first_birth, anchor, participant, steps, id): (_, _, _, Vec<Step>, Option<Blob>) =
+            codec::decode(row)?;
+        let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
+        let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
+        let requests = plan.lock_requests(|_, _| false);
+        self.hold(Contender { attempt, first_birth, anchor }, participant, plan, requests, now, 0);
+        Ok(())
+    }
+
+    fn hold(
+        &mut self,
+        contender: Contender,
+        participant: Slot,
+        plan: Plan,
+        requests: Vec<LockRequest>,
+        arrived: Instant,
+        logged_in: u64,
+    ) -> &mut Intent {
+        let (attempt, priority) = (contender.attempt, contender.priority());
+        let is_inherited = logged_in == 0;
+        let commits_above = is_inherited.then_some(Timestamp(0));
+        let owner = Owner { priority, attempt };
+        let holder =
+            LockHolder { owner, status: HolderStatus::Running, is_inherited, commits_above };
+        self.locks.grant(&holder, &requests, arrived);
+        // An inherited intent has already stood through an election.
+        let suspect_at = arrived + self.tuning.suspicion / if is_inherited { 4 } else { 1 };
+        let intent = Intent {
+            anchor: contender.anchor,
+            participant,
+            plan,
+            requests,
+            holder,
+            coordinator: None,
+            arrived,
+            logged_in,
+            emptied: None,
+            suspect_at,
+            pushed: None,
+            lookup: None,
+            commit: None,
+            loads: 0,
+        };
+        self.intents.entry(attempt).insert_entry(intent).into_mut()
+    }
+
+    pub(crate) fn resolve(
+        &mut self,
+        attempt: Attempt,
+        anchor: Slot,
+        participant: Slot,
+        commit: Commit,
+        clock: &mut Clock,
+    ) {
+        if self.intents.contains_key(&attempt) {
+            return self.finish_commit(attempt, commit, clock);
+        }
+        // A deposed leader may never have seen the intent, so only a committed batch proves that
+        // it is gone.
+        probe::reached("a Resolve finds no intent");
+        self.acknowledge(attempt, anchor, participant, false);
+    }
+
+    fn acknowledge(&mut self, attempt: Attempt, anchor: Slot, participant: Slot, routine: bool) {
+        let message = ToShard::Resolved { attempt, participant };
+        self.outbox.send_eventually(
+            self.outbox.open_batch(),
+            Effect::Tell { to: anchor, message, routine },
+        );
+    }
+
+    /// The anchor has logged the commit, so its writes can be read at once.
+    fn finish_commit(&mut self, attempt: Attempt, commit: Commit, clock: &mut Clock) {
+        let Some(mut intent) = self.intents.remove(&attempt) else { return };
+        if intent.commit.is_some() {
+            self.intents.insert(attempt, intent);
+            return;
+        }
+        let _activity = intent.plan.enter(Action::Resolve, attempt, intent.plan.id(&self.cache));
+        intent.loads = intent.plan.load(
+            Sleeper::Intent(attempt),
+            Limits::Replay,
+            &mut self.cache,
+            &mut self.outbox,
+        );
+        let postponed = intent.loads == 0 && self.batch_is_full();
+        if postponed {
+            probe::reached("a commit waits for room in the log");
+            self.postponed.push_back(attempt);
+            self.outbox.hurry(self.outbox.open_batch());
+        }
+        if intent.loads > 0 || postponed {
+            intent.commit = Some(commit);
+            self.intents.insert(attempt, intent);
+            return;
+        }
+        clock.observe(commit.at);
+        self.ledger.note_commit(commit.at);
+        if intent.logged_in == 0 {
+            self.date_missing_keys(&intent, commit.at);
+        }
+        let (plan, stamp) =
+            (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: 0 });
+        let trial = plan.replay(&self.cache);
+        plan.commit(trial, &intent.requests, stamp, &mut self.cache, &mut self.outbox);
+        self.locks.note_resolved(&intent.requests);
+        self.note_emptied(plan);
+        if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {
+            plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);
+        }
+        self.acknowledge(attempt, intent.anchor, intent.participant, true);
+        self.release_intent(attempt, intent);
+    }
+
+    /// A new leader supposes that a missing key was deleted as late as it could have been. But an
+    /// inherited intent has held its keys since before `at`, so it knows better. Otherwise a key
+    /// that it creates would seem to have changed since, and fail a watch.
+    fn date_missing_keys(&mut self, intent: &Intent, at: Timestamp) {
+        for id in intent.plan.keys() {
+            let key = &mut self.cache[id];
+            if key.value == Value::Missing {
+                key.version = key.version.min(at.max(intent.emptied.unwrap_or_default()));
+            }
+        }
+    }
+
+    /// A hash can vanish under an intent on one of its fields, and leaves no row to say when.
+    pub(crate) fn note_emptied(&mut self, plan: &Plan) {
+        // A commit that creates a field and deletes it again is a write, though it leaves no history.
+        let batch = self.outbox.open_batch();
+        let keys = plan.keys().map(|id| (id, &self.cache[id]));
+        for (id, key) in
+            keys.filter(|(_, key)| key.value == Value::Missing && key.written_in == batch)
+        {
+            for attempt in self.locks.get(&LockId::whole(id)).iter().flat_map(|it| it.holders()) {
+                if let Some(intent) = self.intents.get_mut(&attempt)
+                    && intent.emptied < Some(key.version)
+                {
+                    probe::reached("a hash is emptied under an intent");
+                    intent.emptied = Some(key.version);
+                    self.outbox.put(&row_keys::emptied(attempt), &key.version);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn intent_loaded(&mut self, attempt: Attempt, clock: &mut Clock) {
+        let Some(intent) = self.intents.get_mut(&attempt) else { return };
+        intent.loads -= 1;
+        self.resume_commit(attempt, clock);
+    }
+
+    /// Any number of Resolves may arrive at once, and a log entry must fit in a message.
+    pub(crate) fn finish_postponed(&mut self, clock: &mut Clock) {
+        while !self.batch_is_full()
+            && let Some(attempt) = self.postponed.pop_front()
+        {
+            self.resume_commit(attempt, clock);
+        }
+        if !self.postponed.is_empty() {
+            self.outbox.hurry(self.outbox.open_batch());
+        }
+        self.wake_waiters(clock);
+    }
+
+    fn resume_commit(&mut self, attempt: Attempt, clock: &mut Clock) {
+        let intent = self.intents.get_mut(&attempt).filter(|intent| intent.loads == 0);
+        if let Some(commit) = intent.and_then(|intent| intent.commit.take()) {
+            self.finish_commit(attempt, commit, clock);
+        }
+    }
+
+    /// The attempt will never commit. Its Prepare may be parked, or yet to arrive.
+    pub(crate) fn abort(&mut self, attempt: Attempt, clock: &mut Clock) {
+        clock.observe(attempt.birth);
+        self.cancel(attempt, clock);
+        // "Too old" can follow a commit that this leader has heard of and not yet applied.
+        if self.intents.get(&attempt).is_some_and(|intent| intent.commit.is_some()) {
+            return;
+        }
+        match self.intents.remove(&attempt) {
+            Some(intent) => self.release_intent(attempt, intent),
+            None => self.ledger.resolve(attempt),
+        }
+    }
+
+    fn release_intent(&mut self, attempt: Attempt, intent: Intent) {
+        self.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
+        if intent.emptied.is_some() {
+            self.outbox.log(Change::Delete { row: &row_keys::emptied(attempt) });
+        }
+        self.ledger.resolve(attempt);
+        self.locks.release(&intent.holder, &intent.requests);
+        intent.plan.finish(&mut self.cache);
+    }
+
+    pub(crate) fn learn(&mut self, attempt: Attempt, status: Status, clock: &mut Clock) {
+        let Some(intent) = self.intents.get_mut(&attempt) else { return };
+        match status {
+            Status::Committed(commit) => self.finish_commit(attempt, commit, clock),
+            Status::Aborted => self.abort(attempt, clock),
+            Status::TooOld => {
+                // If this leader is deposed, its successor may have resolved a commit instead.
+                // Only the log can show that the intent still stood.
+                probe::reached("an intent outlives its anchor's memory");
+                for id in intent.plan.keys() {
+                    self.cache[id].certain_after = self.outbox.open_batch();
+                }
+                self.abort(attempt, clock);
+            }
+            Status::Undecided { serial } => {
+                // This is no answer for a reader that came after the lookup was sent, which may have
+                // started after the commit was acknowledged. Its position is above the lookup's.
+                if let Some(lookup) = intent.lookup.take_if(|lookup| lookup.serial == serial) {
+                    probe::reached("a reader passes an undecided intent");
+                    let raise = |holder: &mut LockHolder| holder.commits_above = Some(lookup.at);
+                    self.locks.update(&mut intent.holder, &intent.requests, raise);
+                    self.look_up(attempt, clock);
+                }
+            }
+        }
+    }
+
+    /// Asks the anchor about an intent that holds up readers. One lookup at a time serves all of
+    /// the readers that were waiting when it was first sent.
+    pub(crate) fn look_up(&mut self, attempt: Attempt, clock: &Clock) {
+        let Some(intent) = self.intents.get_mut(&attempt) else { return };
+        let now = clock.now();
+        let in_flight = intent.lookup.is_some_and(|lookup| lookup.sent + self.tuning.resend > now);
+        let commits_above = intent.holder.commits_above.unwrap_or_default();
+        let written = intent.requests.iter().filter(|request| request.mode.writes());
+        let mut locks = written.filter_map(|request| self.locks.get(&request.lock));
+        if in_flight || !locks.any(|lock| lock.wants_lookup(commits_above)) {
+            return;
+        }
+        self.serial += 1;
+        let fresh = Asked { serial: self.serial, at: clock.reading(), sent: now };
+        let lookup = intent.lookup.get_or_insert(fresh);
+        lookup.sent = now;
+        let Asked { serial, at, .. } = *lookup;
+        let message = ToShard::Lookup(Lookup {
+            attempt,
+            asker: intent.participant,
+            at,
+            serial,
+            voucher: None,
+        });
+        self.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
+        self.counters.lookups += 1;
+    }
+
+    pub(crate) fn push(&mut self, attempt: Attempt, now: Instant) {
+        let Some(intent) = self.intents.get_mut(&attempt) else { return };
+        if intent.pushed.is_some_and(|(_, last)| last + self.tuning.resend > now) {
+            return;
+        }
+        intent.pushed = Some((intent.pushed.map_or(now, |(first, _)| first), now));
+        let message = ToShard::Push { attempt, asker: intent.participant };
+        self.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
+        self.counters.pushes += 1;
+    }
+
+    /// Pushes the attempts that have stood too long, whether or not anyone wants their keys.
+    pub(crate) fn sweep_intents(&mut self, clock: &Clock) {
+        let now = clock.now();
+        let (mut overdue, mut awaited) = (Vec::new(), Vec::new());
+        for (&attempt, intent) in &mut self.intents {
+            let is_stuck = intent.pushed.is_some_and(|(first, _)| first + self.tuning.stuck <= now);
+            if is_stuck && intent.holder.status != HolderStatus::Stuck {
+                let mark = |holder: &mut LockHolder| holder.status = HolderStatus::Stuck;
+                self.locks.update(&mut intent.holder, &intent.requests, mark);
+            }
+            let last_push = intent.pushed.map(|(_, last)| last);
+            if last_push.map_or(intent.suspect_at, |last| last + self.tuning.resend) <= now {
+                let mut locks = intent.requests.iter().filter_map(|it| self.locks.get(&it.lock));
+                let harmless = locks.all(|lock| lock.queue_length() == 0);
+                overdue.push((last_push, harmless, attempt));
+            }
+            if intent.lookup.is_some() {
+                awaited.push(attempt);
+            }
+        }
+        // Those never pushed go first, and among them those that are in somebody's way.
+        overdue.sort_unstable();
+        for (.., attempt) in overdue.into_iter().take(self.tuning.cleanup_budget) {
+            probe::reached("an overdue intent is pushed");
+            self.push(attempt, now);
+        }
+        for attempt in awaited {
+            self.look_up(attempt, clock);
+        }
+    }
+}
+
+// The anchor's side.
+impl Leader {
+    pub(crate) fn answer_push(&mut self, attempt: Attempt, asker: Slot, clock: &mut Clock) {
+        clock.observe(attempt.birth);
+        self.cancel(attempt, clock);
+        if self.ledger.record(attempt).is_none() && !self.ledger.is_forgotten(attempt) {
+            probe::reached("a push aborts an attempt");
+            self.ledger.decide(attempt, Record::refused(&Refusal::Wounded), &mut self.outbox);
+        }
+        self.tell_standing(attempt, asker);
+    }
+
+    /// For an attempt that has a record, or is below the floor.
+    pub(crate) fn tell_standing(&mut self, attempt: Attempt, to: Slot) {
+        let (status, batch) = self.standing(attempt, to).expect("the attempt has ended");
+        let message = ToShard::Status { attempt, status };
+        self.outbox.send_after(batch, Effect::Tell { to, message, routine: false });
+    }
+
+    pub(crate) fn answer_lookup(&mut self, lookup: Lookup, clock: &mut Clock) {
+        let Lookup { attempt, asker, at, serial, voucher } = lookup;
+        let tell = |status| Effect::Tell {
+            to: asker,
+            message: ToShard::Status { attempt, status },
+            routine: false,
+        };
+        if let Some((status, batch)) = self.standing(attempt, asker) {
+            return self.outbox.send_after(batch, tell(status));
+        }
+        // "Undecided" is a read at `at`: neither this leader nor the next may commit below it.
+        clock.observe(at);
+        let batch = self.ledger.cover(at, &self.tuning, &mut self.outbox);
+        self.outbox.send_vouched(voucher, batch, tell(Status::Undecided { serial }));
+    }
+
+    /// How the attempt ended, if it has, and the batch that makes that so. A record beats the floor.
+    fn standing(&self, attempt: Attempt, asker: Slot) -> Option<(Status, u64)> {
+        match self.ledger.record(attempt) {
+            Some((record, batch)) => {
+                Some((record.commit_for(asker).map_or(Status::Aborted, Status::Committed), batch))
+            }
+            None => self
+                .ledger
+                .is_forgotten(attempt)
+                .then(|| (Status::TooOld, self.outbox.open_batch())),
+        }
+    }
+}
