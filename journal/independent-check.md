@@ -1,16 +1,114 @@
 # An independent check of the promises
 
-**Conclusion.** The latest check, [the fourth](#the-fourth-check-after-the-work-on-overload-and-slow-nodes), found no lost commit and no wrong answer, but **none of its nine runs passed.** Promise 4 failed in eight of them, mostly behind contended keys and long pipelines.
-The code has changed since, so the earlier passes below say nothing about it.
-None of these checks found the [writes that a moved or restored disk could lose](old-disks.md#the-first-design-and-how-we-knew-that-it-was-wrong), which other experiments did.
+**Conclusion.** In the latest check, the fifth, **the five promises held in every run, no commit was lost, and no read was partial or stale. The check as a whole still failed,** on three smaller promises:
 
-Tests written beside the code share its blind spots. So someone who had not written or read the code listed what the README and the
+- A snapshot was twice not *strictly* serializable, with no fault and one wall clock.
+- A few pipelined writes get `UNAVAILABLE` in an overload, although every shard has a majority.
+- A node that had just restarted took up to 3.8 seconds to reply. The last two runs of that scenario did not show this, but nothing had been changed for it.
+
+The fourth check's two failures did not recur: no pipeline fell behind after an overload, and there was no `UNKNOWN` without a fault.
+The last code checked was "Answer OVERLOADED to a read that runs out of time behind a healthy writer", and these results say nothing about later commits.
+
+Tests written beside the code share its blind spots. So each check is made by someone who has not read the code, from what the documents promise.
+Their programs are not in this repository; [the fault harness](../docs/guarantees.md#checking-for-yourself) is the one that you can run.
+None of the first four found the [writes that a moved or restored disk could lose](old-disks.md#the-first-design-and-how-we-knew-that-it-was-wrong), which other experiments did.
+
+## The fifth check
+
+### What was done
+
+A new recorder, written in Go, drives release builds on three and on five nodes, with 16 shards, on one machine. Each value holds a balance and a count of its writes,
+so a reply says where it stands in its key's history. The load has trades with and without IDs, a shared fee account, stock that sells out, eight hot numbered counters,
+`MULTI` and `WATCH`, expiries, resends, races under one ID, `OUTCOME` and `PEEK`. It goes over plain, pipelined, `CLIENT UNORDERED ON` and `ASYNC` connections.
+
+Clients send 2,000 requests a second without waiting for replies. Five surges in each run offer 30,000 to 90,000 more **on the same connections,** so that any backlog stays in the way.
+Every surge was beyond capacity. Nodes are killed, paused, stopped with SIGTERM, cut off and wiped, and links are cut. In the hardest case two replicas commit what the third lacks;
+then one of the two dies, and the other returns with an old or empty disk. At the end all nodes are killed under load and restarted as if rebooted, every ID is asked for, and every key is read.
+
+Three rules are stricter than in the fourth check, or new:
+
+- From 5 seconds into a fault, every request for shards with a majority must get a final reply. Two excuses apply, and only while other shards are lost:
+  keys that a transaction in doubt may hold, and `OVERLOADED` on an ordered pipeline, where a command may have waited behind such a key.
+- The 3 seconds run from the node's reading a request, which the kernel reports, or from the head of its pipeline if that is earlier. Counted from sending, the limit is 3 seconds too,
+  and 8 seconds during a surge and for 5 seconds after a surge or the node's own stop. The recorder measures its own stalls, and a late reply that they could explain still fails.
+- Outside faults, both `UNKNOWN` and `UNAVAILABLE` are failures, and a surge is not a fault. From 5 seconds after a surge, so is `OVERLOADED`.
+
+### Every run
+
+A is "Let a delete that frees more than its receipt pass full disks without a token". B is "Add a guide to modelling an economy", which has the new admission control.
+C is "Answer OVERLOADED to a read that runs out of time behind a healthy writer". A quiet run had six cores for its nodes and its recorder together; a busy one shared cores with compilers.
+The columns on the right count failures.
+
+| code | nodes | cores | requests | `UNAVAILABLE` with no fault | replies over 3 s | strict order | `OVERLOADED` in a calm |
+|---|--:|---|--:|--:|--:|--:|--:|
+| A* | 3 | quiet | 2,188,001 | 9 | 1 | | 9 |
+| A* | 5 | busy | 2,086,963 | 255 | | | 208 |
+| B* | 3 | quiet | 2,276,475 | 36 | 1 | | 51 |
+| B* | 3 | busy | not kept | 48 | 113 | | 49 |
+| B | 3 | busy | 1,942,769 | 57 | 21 | | |
+| B | 5 | quiet | 2,441,876 | 180 | | 1 | |
+| C | 3 | quiet | 2,344,703 | | | | |
+| C | 5 | quiet | 2,446,358 | 6 | | | |
+| C | 3 | busy | 2,063,294 | 2 | | | |
+| C | 5 | busy | 2,365,626 | 3 | | 1 | |
+
+The runs with a star had [a fault in the check itself](#a-fault-in-the-check). These are the assertions of the two quiet runs on C, and of the short run in which faults are planted:
+
+| promise | assertions | |
+|---|--:|---|
+| 1. Acknowledged commits survive | 5,501,259 | kept |
+| 2. Reads are whole | 1,579,129 | kept |
+| 2. Reads are fresh | 5,637,781 | kept |
+| 3. One outcome for each ID | 5,459,477 | kept |
+| 4. Shards without a majority refuse | 72,141 | kept |
+| 4. All other shards serve | 60,145 | kept; 278 more failures had one of the two excuses |
+| 5. Settled within 5 seconds | 780 | kept; with nobody asking, in 1.8 and 2.0 s |
+| Serializable, `WATCH` included | 10,959,203 | kept |
+| What is refused or aborted has no effect | 3,431,391 | kept |
+| Guards are exact, and reasons are true | 2,010,005 | kept |
+| Order on a shared connection | 641,622 | kept |
+| Expiry | 37,559 | kept |
+| An old or empty disk is silent, and a restarted process is not | 40,911 | kept |
+| A reply within 3 seconds | 2,842,875 | kept: 2.74 s at worst, and the recorder never stalled |
+| No pipeline falls behind | 2,842,875 | kept: 4.96 s from sending at worst, and 0.11 s in a calm |
+| No `UNKNOWN` or `UNAVAILABLE` without a fault | 1,867,220 | no `UNKNOWN`, but **6 `UNAVAILABLE`** |
+
+### What it found
+
+- **A snapshot was not strictly serializable, in two of four runs on five nodes.** One `INCRBY` was acknowledged, and a few milliseconds later another was sent, for another key.
+  An `MGET` that overlapped both saw the second and not the first. That breaks neither serializability nor promise 2. [The guarantees](../docs/guarantees.md#not-promised) allow it only while nodes' clocks differ,
+  as they may just after an election. Here nothing had failed, but the cluster had moved several leaders for balance during a surge, the last of them 1.9 and 1.6 seconds earlier.
+  Our guess is that new leaders' leaps add up and leave the clocks apart for longer than the documents suggest. The record cannot show that.
+- **A pipelined command that has nearly used up its time can get `UNAVAILABLE` from a healthy cluster,** about 2 seconds after it was sent. It has no effect, but the right error is `OVERLOADED`.
+  Most were reads, which C fixed. Eleven writes remained in the four runs on C. In the two cases that were traced, the reply came just as a shard changed its leader.
+- **A node that has just restarted can reply late.** Every late reply that was examined was to a request sent just after its node had started. In one case the node accepted connections for 2 seconds before it answered any,
+  and some requests then waited nearly as long again. The worst took 3.03 seconds on quiet cores, and 3.83 on busy ones.
+
+### The check can fail
+
+Each full check plants 35 faults in copies of a real record, at least one for each of its 20 verdicts, and each must be caught under its own promise. All were, in the three runs on B and C that planted them.
+In a trial before those, one was missed: it had revived a key that was never set. It is now planted on a later key.
+
+### A fault in the check
+
+In the first four runs, hot counters stayed slow for many seconds after a node had been replaced, and we reported that as a bug. It was the check's own doing. Traffic between nodes goes through a proxy, which
+searched the machine's whole table of sockets for each short connection. Run side by side, that proxy used 1.7 cores at that point and a corrected one used 0.1, and only the first run failed in a calm.
+No limit, timing, workload or judgment was changed. Nobody else has read the correction yet.
+
+### Not covered
+
+Separate machines, the loss of unsynced writes (the data was in memory), full, stalled or damaged disks, clock jumps, TLS, RESP3, sets, large values, `SNAPSHOT`, `SCAN`, backups, `recover`, `trust-disk`,
+moved disks, adding and removing nodes, retention, bounds on memory, and any figure of speed. Admission control and the order of lock waiters are judged only by what clients see.
+
+## The first check
+
+Someone who had not written or read the code listed what the README and the
 documents promise, wrote a load and a checker from that list alone, and ran them while nodes failed. A second such person repeated it all
 on the round's last code, 457dbc7. That checker is not in this repository; [the fault harness](../docs/guarantees.md#checking-for-yourself) is the one that you can run.
 
 In that first check the five promises held, and no answer was wrong. One small promise about `--never-grown` did not hold, and was reworded.
 
-## How
+### How
 
 Clients only write down what they sent, what came back, and when. They send transactions with and without IDs, resends, racing bodies under
 one ID, `OUTCOME`, `PEEK`, `WATCH`, pipelines, snapshots, expiring keys, and purchases of goods that sell out. Afterwards the record and the
@@ -33,7 +131,7 @@ final state are judged against each promise. Five nodes hold twelve shards. A ba
 
 The table leaves out shorter runs, and those made while the checker was being written. Each run on 457dbc7 was made once.
 
-## What held on 457dbc7
+### What held on 457dbc7
 
 The figures count assertions, of which one operation may yield many.
 
@@ -61,7 +159,7 @@ The slowest reply of a running node took 2.46 s. A node that left a `PING` unans
 The other probes passed. Some were added for what the documents had come to promise meanwhile: 23,268 replies with no error while the
 other nodes were restarted with SIGTERM, a decommissioned node that exits, and replicas rebuilt after `--dead-after`.
 
-## What was found
+### What was found
 
 - **Reads were not strictly serializable, even with one clock.** A shortcut let a read step below a commit that was being logged. It showed in
   4 of 4 full runs, after 100,000 seeds of the simulator had missed it. c9bf174 removed it; [fast-reads](fast-reads.md) tells the story.
@@ -72,13 +170,13 @@ other nodes were restarted with SIGTERM, a decommissioned node that exits, and r
 - **`status` on another node may briefly list a decommissioned one,** for at most 0.33 s in five idle trials. Nothing promises that `status` is fresh,
   so the check was wrong, and was replaced (below).
 
-## The checks can fail
+### The checks can fail
 
 - Each of 26 faults planted in a real record was caught under its own promise, again on a record from 457dbc7.
 - Rolling back every node's disk at once is caught. That is repeated with each full check.
 - With `fsync` made to do nothing, one power cut of both machines broke promise 1 7,693 times (401a995).
 
-## Changed fault tests, read by someone else
+### Changed fault tests, read by someone else
 
 These follow the two readings in [invariants](invariants.md#changes-to-fault-tests-checked-afterwards).
 
@@ -95,7 +193,7 @@ These follow the two readings in [invariants](invariants.md#changes-to-fault-tes
 The last two were tightened in a copy of 457dbc7, on each of those four points. Seeds 0 to 6,000 passed, with 146,319 answers of `Expired`, so the gaps
 hid nothing there. Someone else then read the tighter checks, and they went in with 7972f17.
 
-## Not checked
+### Not checked
 
 - Any speed figure, and anything in [scaling](../docs/scaling.md) beyond six nodes. The load was a few thousand operations a second, on about 40 MiB of data.
 - Overload, and the bound of `--memory`: no node had more than 103 MiB resident, so it was never pressed.
