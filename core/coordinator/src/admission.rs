@@ -23,7 +23,11 @@ use tallyport_model::{
 };
 
 pub use self::queue::QueuedRequest;
-use self::{queue::AdmissionQueue, recovery::Recovery, window::Window};
+use self::{
+    queue::{AdmissionQueue, Overload},
+    recovery::Recovery,
+    window::Window,
+};
 use crate::Tuning;
 
 /// A hot key feels its workers' pressure this much more strongly than a shard does, which makes its
@@ -37,6 +41,9 @@ const NOTEWORTHY_QUEUE: usize = 32;
 const SHORT_QUEUE: usize = 8;
 /// A queue is long if it holds more than this fraction of its window.
 const QUEUE_DIVISOR: usize = 4;
+/// This already gives the least share. A longer wait for a lock or a reply comes from a stall, which
+/// is no reason to shrink faster.
+const MAX_OWN_PRESSURE: f32 = 2.0;
 const TIE_BREAKER_STEP: u32 = 0x85eb_ca6b;
 
 /// Stands for a key. Two keys with one hash would only share a limit.
@@ -86,8 +93,6 @@ struct Limiter {
     queue: AdmissionQueue,
     /// When a shard last reported its key.
     reported: Instant,
-    /// When the last of its permits in `Admission::pausing` comes back.
-    paused_until: Instant,
     /// Whether many requests have waited for its key at once.
     was_crowded: bool,
     /// Whether it is in `Admission::with_queues`.
@@ -110,6 +115,8 @@ pub struct Admission {
     queued: usize,
     /// The latest time for which some queue has been, or may yet be, overloaded.
     overload: Range<Instant>,
+    /// That of all the shards together. With many shards, each queue alone is slow to find an overload.
+    general: Overload,
     recovery: Recovery,
     /// Whether its neighbours find this node slow.
     pub is_slow: bool,
@@ -132,6 +139,7 @@ impl Admission {
             pausing: Vec::new(),
             queued: 0,
             overload: Instant(0)..Instant(0),
+            general: Overload::default(),
             recovery: Recovery::default(),
             is_slow: false,
             racing_until: Instant(0),
@@ -149,16 +157,9 @@ impl Admission {
     }
 
     fn insert(&mut self, resource: Resource, window: Window) -> LimiterId {
-        let (queue, reported, paused_until) = Default::default();
-        let limiter = Limiter {
-            resource,
-            window,
-            queue,
-            reported,
-            paused_until,
-            was_crowded: false,
-            is_listed: false,
-        };
+        let (queue, reported) = Default::default();
+        let limiter =
+            Limiter { resource, window, queue, reported, was_crowded: false, is_listed: false };
         LimiterId(self.limiters.insert(limiter) as u32)
     }
 
@@ -176,6 +177,11 @@ impl Admission {
                 self.keys[usize::from(is_read)].get(&resource).copied()
             }
         }
+    }
+
+    /// Whether its window is less than one request.
+    pub fn is_paced(&self, id: LimiterId) -> bool {
+        self.limiters[id.0 as usize].window.limit() < 1.0
     }
 
     pub fn resource(&self, id: LimiterId) -> Resource {
@@ -267,15 +273,21 @@ impl Admission {
 
     /// Whether a request would most likely be refused after its wait in this queue. If so, it is taken
     /// to have been.
-    pub fn refuses_unheard(&mut self, id: LimiterId, tuning: &Tuning, now: Instant) -> bool {
+    pub fn refuses_unheard(
+        &mut self,
+        id: LimiterId,
+        has_time: bool,
+        tuning: &Tuning,
+        now: Instant,
+    ) -> bool {
         let may_fail_guard =
-            matches!(self.resource(id), Resource::Key { .. }) && self.is_racing(now);
-        let is_refused = self.limiters[id.0 as usize].queue.is_overloaded(now)
+            has_time && matches!(self.resource(id), Resource::Key { .. }) && self.is_racing(now);
+        let is_refused = self.limiters[id.0 as usize].queue.overload.lasts(now)
             && self.is_long(id)
             && !may_fail_guard;
         if is_refused {
             self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
-            self.overload.end = self.limiters[id.0 as usize].queue.set_overloaded(1, tuning, now);
+            self.note_refusals(id, 1, tuning, now);
         }
         is_refused
     }
@@ -290,7 +302,7 @@ impl Admission {
     pub fn note_race(&mut self, workers: Pressure, tuning: &Tuning, now: Instant) -> bool {
         let has_time = workers.ratio() * HOT_KEY_BIAS < 1.0;
         if has_time {
-            self.racing_until = now + tuning.admission_interval;
+            self.racing_until = now + 2 * tuning.quiet;
         }
         has_time
     }
@@ -304,7 +316,7 @@ impl Admission {
     pub fn note_fault(&mut self, is_outage: bool, tuning: &Tuning, now: Instant) {
         if !self.is_overloaded(now) || now - self.overload.start < tuning.resend {
             self.recovery.note_fault(tuning, now);
-            self.overload.end = now;
+            (self.overload.end, self.general) = (now, Overload::default());
         }
         if is_outage {
             self.recovery.last_outage = now;
@@ -315,7 +327,7 @@ impl Admission {
         self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
         let Limiter { window, queue, .. } = &mut self.limiters[limiter.0 as usize];
         if queue.requests.is_empty() && window.has_room(cost + 1) {
-            queue.note_room();
+            queue.overload.note_room();
         }
         window.acquire(cost);
         Permit { limiter, cost }
@@ -334,34 +346,30 @@ impl Admission {
         let Limiter { resource, window, was_crowded, .. } = &mut self.limiters[id.0 as usize];
         let bias = match resource {
             // Everybody who wants the key would wait for this node's slow round trips.
-            Resource::Key { is_read: false, .. } if self.is_slow && *was_crowded => {
-                return window.adjust(f32::from(u16::MAX), tuning, now);
+            Resource::Key { is_read: false, .. }
+                if self.is_slow && *was_crowded && own > Pressure(0) =>
+            {
+                return window.shrink_to_minimum();
             }
             Resource::Shard(_) => 1.0,
+            Resource::Key { .. } if self.general.lasts(now) => 1.0,
             Resource::Key { .. } => HOT_KEY_BIAS,
             Resource::LargeReads | Resource::LargeWrites => return,
         };
-        window.adjust(own.ratio().max(bias * workers.ratio()), tuning, now);
+        window.adjust(own.ratio().min(MAX_OWN_PRESSURE).max(bias * workers.ratio()), tuning, now);
     }
 
     /// Gives back a permit whose work was done, in this time.
     pub fn complete(&mut self, permit: Permit, latency: Duration, tuning: &Tuning, now: Instant) {
-        let Limiter { resource, window, queue, paused_until, .. } =
-            &mut self.limiters[permit.limiter.0 as usize];
+        let Limiter { resource, window, queue, .. } = &mut self.limiters[permit.limiter.0 as usize];
         queue.note_served(now);
-        let longest_pause = match resource {
-            Resource::Shard(_) | Resource::Key { .. } => tuning.deadline,
-            // A trade takes several turns, and must not wait for a huge request in each of them.
-            _ if !queue.requests.is_empty() => tuning.resend,
-            _ => return self.release(permit),
-        };
+        // A trade takes several turns, and must not wait for a huge request in each of them. But a
+        // client that sends huge requests one at a time is not kept waiting.
+        let is_paced = matches!(resource, Resource::Shard(_) | Resource::Key { .. })
+            || !queue.requests.is_empty();
         // A stall must not be multiplied into a still longer pause.
-        match window.pause_after(permit.cost, latency.min(tuning.quiet)) {
-            Some(pause) => {
-                // Pauses follow one another, so that a request that overdrew the window pays for it.
-                *paused_until = (now + longest_pause).min(now.max(*paused_until) + pause);
-                self.pausing.push((*paused_until, permit));
-            }
+        match window.pause_after(permit.cost, latency.min(tuning.quiet)).filter(|_| is_paced) {
+            Some(pause) => self.pausing.push((now + pause.min(tuning.resend), permit)),
             None => self.release(permit),
         }
     }
@@ -411,16 +419,34 @@ impl Admission {
     }
 
     /// The next call for which a limiter has room. The caller must withdraw it at once.
-    pub fn next_admitted(&mut self, now: Instant) -> Option<usize> {
+    pub fn next_admitted(&mut self, tuning: &Tuning, now: Instant) -> Option<usize> {
         while let Some(&id) = self.freed.last() {
             let Limiter { window, queue, .. } = &self.limiters[id.0 as usize];
-            let is_behind = queue.is_overloaded(now) || self.recovery.is_under_way(now);
-            if let Some(first) = queue.next(is_behind).filter(|it| window.has_room(it.cost)) {
-                return Some(first.call);
+            // When not all can be served in time the newest goes first, since it still can be.
+            let is_newest_first = match self.shedding_from(queue, tuning, now) {
+                Some(from) => queue.requests.first().is_some_and(|it| it.arrived >= from),
+                None => self.recovery.is_under_way(now),
+            };
+            let next = if is_newest_first { queue.requests.last() } else { queue.requests.first() };
+            if let Some(next) = next.filter(|it| window.has_room(it.cost)) {
+                return Some(next.call);
             }
             self.freed.pop();
         }
         None
+    }
+
+    /// If a queue is overloaded, the time from which those who arrive get only a short wait. Those
+    /// who had waited longer before the overload was found are served, since a refusal should be prompt.
+    fn shedding_from(
+        &self,
+        queue: &AdmissionQueue,
+        tuning: &Tuning,
+        now: Instant,
+    ) -> Option<Instant> {
+        let began = queue.overload.began(now).into_iter().chain(self.general.began(now)).min()?;
+        let grace = tuning.admission_interval;
+        Some(Instant(began.0.saturating_sub(grace.as_nanos() as u64)))
     }
 
     /// Lets time pass, and returns the calls that have waited too long, which the caller must
@@ -462,25 +488,48 @@ impl Admission {
         let is_excused = outage.is_some() || self.recovery.is_under_way(now);
         if is_excused {
             queue.excuse();
+        } else if queue.is_growing(tuning, now) {
+            self.note_refusals(id, 0, tuning, now);
         }
-        let is_growing = !is_excused && queue.is_growing(tuning, now);
+        let queue = &self.limiters[id.0 as usize].queue;
         // A client that has heard nothing for a second sends a copy, which would double a long queue.
         let is_stale = queue.requests.len() > SHORT_QUEUE
             && now - queue.last_served < tuning.resend
             && now - self.recovery.last_outage >= tuning.queue_timeout;
         let timeout = match outage {
             Some(outage) if outage >= tuning.outage_timeout() => tuning.ping_timeout(),
-            None if is_growing || queue.is_overloaded(now) => tuning.admission_interval,
             None if is_stale => tuning.queue_timeout,
             _ => tuning.deadline,
         };
         let before = expired.len();
-        let overdue = queue.requests.iter().take_while(|it| now - it.arrived >= timeout);
+        let overdue = queue.waiting_since(Instant(0)).take_while(|it| now - it.arrived >= timeout);
         expired.extend(overdue.map(|request| (id, request.call)));
-        if is_growing || !is_excused && expired.len() > before {
-            let start = if now < self.overload.end { self.overload.start } else { now };
-            self.overload = start..queue.set_overloaded(expired.len() - before, tuning, now);
+        if let Some(from) = self.shedding_from(queue, tuning, now).filter(|_| !is_excused) {
+            let rest = queue.waiting_since(from).skip_while(|it| now - it.arrived >= timeout);
+            // The losers of a race are answered as soon as its winner commits, if they are still here.
+            let is_race = self.is_racing(now) && matches!(self.resource(id), Resource::Key { .. });
+            let limit = tuning.overload_timeout * if is_race { 2 } else { 1 };
+            let excess = rest.take_while(|it| now - it.arrived >= limit);
+            expired.extend(excess.map(|request| (id, request.call)));
         }
+        if !is_excused && expired.len() > before {
+            self.note_refusals(id, expired.len() - before, tuning, now);
+        }
+    }
+
+    fn note_refusals(&mut self, id: LimiterId, count: usize, tuning: &Tuning, now: Instant) {
+        let Limiter { resource, queue, .. } = &mut self.limiters[id.0 as usize];
+        queue.overload.note_refusals(count, tuning, now);
+        if let Resource::Shard(_) = resource {
+            self.general.note_refusals(count, tuning, now);
+        }
+        let start = if now < self.overload.end { self.overload.start } else { now };
+        self.overload = start..now + tuning.deadline;
+    }
+
+    /// A new request has found room in all of its limiters.
+    pub fn note_room(&mut self) {
+        self.general.note_room();
     }
 
     fn forget_cold_keys(&mut self, tuning: &Tuning, now: Instant) {

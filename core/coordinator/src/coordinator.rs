@@ -328,8 +328,10 @@ impl Coordinator {
     /// Hands a call its reply, if there is one, and lets it do all that it can.
     fn drive(&mut self, place: usize, reply: Option<(GroupId, ToCoordinator)>, clock: &mut Clock) {
         let (task, world) = (&mut self.calls[place].task, &mut self.world);
-        let _activity = task.enter();
-        let progress = reply.and_then(|(shard, reply)| task.receive(shard, reply, world, clock));
+        let progress = reply.and_then(|(shard, reply)| {
+            let _activity = task.enter();
+            task.receive(shard, reply, world, clock)
+        });
         self.check_contenders(place, progress.as_ref(), clock);
         self.proceed(place, progress, clock);
     }
@@ -368,6 +370,7 @@ impl Coordinator {
             return Progress::Waiting;
         }
         let (call, world) = (&mut self.calls[place], &mut self.world);
+        let _activity = call.task.enter();
         let deadline = Deadline::after(call.submitted, &world.tuning);
         let has_permit = call.admission.has_large_permit();
         let progress = call.task.poll(deadline, has_permit, world, clock);

@@ -107,8 +107,10 @@ pub struct Tuning {
     /// How many requests may be in flight to one shard at first, and at most. A hot key starts at half.
     pub initial_window: usize,
     pub max_window: usize,
-    /// How often a queue's growth is judged, and how long a request waits in one that is overloaded.
+    /// How often a queue's growth is judged.
     pub admission_interval: Duration,
+    /// How long a request waits in a queue that is overloaded.
+    pub overload_timeout: Duration,
     /// How long a request waits in a long queue that is not overloaded.
     pub queue_timeout: Duration,
     /// This many requests may be under way, and this many more may queue. Others are `Overloaded`.
@@ -143,6 +145,7 @@ impl Default for Tuning {
             initial_window: 16,
             max_window: 4096,
             admission_interval: ms(50),
+            overload_timeout: ms(30),
             queue_timeout: ms(800),
             max_requests: 16_384,
             max_request_bytes: 64 << 20,

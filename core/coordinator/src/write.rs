@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Clock, GroupId, Instant, Slot, TimeLeft, Timestamp, probe,
+    Clock, GroupId, Instant, Slot, Threshold, TimeLeft, Timestamp, probe,
     protocol::{Attempt, Contender, Decide, Done, Pass, Reading, Refusal, ToCoordinator, ToShard},
     request::{Answer, Label, Outcome, max_reply_bytes},
     stages::Stage,
@@ -31,6 +31,8 @@ use crate::{
 
 /// What keeping the receipt on the anchor saves, as if it were this many bytes of steps.
 const RECEIPT_WEIGHT: usize = 256;
+/// In a cluster of this many shards, a counter that is read back is taken to be hot without a report.
+const MANY_SHARDS: Threshold = Threshold::new(64, 2);
 
 pub struct Write {
     pub parts: Parts,
@@ -296,6 +298,11 @@ impl Write {
         let last = ordered.max_by_key(|&place| parts[place].lock_order());
         let is_hot = |part: &Part| world.heat.of(&part.steps, now, world.tuning.heat).is_some();
         let contended = last.or_else(|| parts.iter().position(is_hot));
+        // In a large cluster, no one coordinator meets a key often enough to know that it is hot.
+        let may_be_hot = |part: &Part| {
+            reads_back_counter(&part.steps) && world.routes.shards() as usize >= MANY_SHARDS.get()
+        };
+        let contended = contended.or_else(|| parts.iter().position(may_be_hot));
         contended.or_else(|| places.max_by_key(cost)).expect("a write has a part")
     }
 

@@ -61,7 +61,7 @@ impl Default for Tuning {
             replication: Default::default(),
             placement: Default::default(),
             links: Default::default(),
-            delay_target: Duration::from_millis(10),
+            delay_target: Duration::from_millis(4),
             max_held: 1024,
             report_every: Duration::from_millis(250),
             drain_limit: Duration::from_secs(2),

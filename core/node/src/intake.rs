@@ -11,16 +11,19 @@ use std::time::Duration;
 const LEAST: Duration = Duration::from_micros(250);
 /// Otherwise it may spend this fraction of the time that other work has lately taken.
 const OTHER_WORK_DIVISOR: u32 = 2;
+const BEHIND_AFTER: Duration = Duration::from_millis(20);
 
 /// The time that this turn may still spend on new requests.
 pub struct IntakeBudget {
     allowance: Duration,
     spent: Duration,
+    /// For how long every turn has spent all of its allowance.
+    exhausted_for: Duration,
 }
 
 impl Default for IntakeBudget {
     fn default() -> IntakeBudget {
-        IntakeBudget { allowance: LEAST, spent: Duration::ZERO }
+        IntakeBudget { allowance: LEAST, spent: Duration::ZERO, exhausted_for: Duration::ZERO }
     }
 }
 
@@ -33,9 +36,16 @@ impl IntakeBudget {
         self.spent >= self.allowance
     }
 
+    /// Whether requests are piling up unread.
+    pub fn is_behind(&self) -> bool {
+        self.exhausted_for >= BEHIND_AFTER
+    }
+
     /// Sets the next turn's allowance, given how long this one took in all, and how much of that went
     /// on writing refusals. Those come out of the same share.
     pub fn end_turn(&mut self, length: Duration, refusing: Duration) {
+        self.exhausted_for =
+            if self.is_spent() { self.exhausted_for + length } else { Duration::ZERO };
         let other_work = length.saturating_sub(std::mem::take(&mut self.spent) + refusing);
         let share = (other_work / OTHER_WORK_DIVISOR).saturating_sub(refusing);
         // Turns vary, and what a long one did not use should not be lost to the short ones after it.

@@ -192,8 +192,8 @@ impl Worker {
 
     /// Whether the driver should answer `OVERLOADED` to a request for these keys, and spare itself
     /// the cost of making it. Calling it is optional.
-    pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
-        self.around.desk.coordinator_mut().refuses(keys, is_read, now)
+    pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, has_time: bool, now: Instant) -> bool {
+        self.around.desk.coordinator_mut().refuses(keys, is_read, has_time, now)
     }
 
     /// The driver has just written part of a [bulk](Envelope::is_bulk) message. Its neighbours will

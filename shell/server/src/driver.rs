@@ -276,7 +276,9 @@ impl Driver {
         let mut given = false;
         for _ in 0..CALLS_PER_CHECK {
             let is_shedding = self.worker.is_shedding(now);
-            let mut refuses = |keys: &[&[u8]], is_read| self.worker.refuses(keys, is_read, now);
+            let mut refuses = |keys: &[&[u8]], is_read| {
+                self.worker.refuses(keys, is_read, !self.intake.is_behind(), now)
+            };
             let shedder = is_shedding.then_some(&mut refuses as &mut LoadShedder);
             let Some((ticket, call)) = self.clients.next_call(&mut self.scratch, shedder, now)
             else {

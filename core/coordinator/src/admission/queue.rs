@@ -3,7 +3,7 @@
 //! A burst, the backlog of an election and a fixed number of callers all make a queue that is long
 //! but does not grow. It is waited out, since a refused request only comes back. A queue that keeps
 //! growing although it is being served is *overloaded*. It then serves the newest request first,
-//! and refuses any that has waited for a moment.
+//! and refuses any that has waited for `overload_timeout`.
 
 use std::collections::BTreeSet;
 
@@ -33,9 +33,41 @@ pub struct AdmissionQueue {
     trend: Option<Trend>,
     /// When the resource last completed a request.
     pub last_served: Instant,
-    overloaded_until: Instant,
-    /// How many more requests must start without waiting for the overload to be over.
+    pub overload: Overload,
+}
+
+/// Whether requests are being offered faster than they are served.
+#[derive(Default)]
+pub struct Overload {
+    began: Instant,
+    until: Instant,
+    /// How many more requests must find room at once for it to be over.
     excess: usize,
+}
+
+impl Overload {
+    pub fn lasts(&self, now: Instant) -> bool {
+        self.excess > 0 && now < self.until
+    }
+
+    pub fn began(&self, now: Instant) -> Option<Instant> {
+        self.lasts(now).then_some(self.began)
+    }
+
+    /// It lasts until nobody has been refused for as long as a client waits before it resends.
+    pub fn note_refusals(&mut self, count: usize, tuning: &Tuning, now: Instant) {
+        if !self.lasts(now) {
+            (self.began, self.excess) = (now, MAX_EXCESS / 8);
+        }
+        self.excess = MAX_EXCESS.min(self.excess + 2 * count);
+        self.until = now + tuning.queue_timeout;
+    }
+
+    /// A request has found room at once. If that is much commoner than a refusal, the refusals come
+    /// only from the short wait that an overload allows, and they would go on for ever.
+    pub fn note_room(&mut self) {
+        self.excess = self.excess.saturating_sub(1);
+    }
 }
 
 struct Trend {
@@ -54,30 +86,9 @@ impl AdmissionQueue {
         }
     }
 
-    /// When not all can be served in time the newest goes first, since the oldest are about to expire.
-    pub fn next(&self, is_newest_first: bool) -> Option<&QueuedRequest> {
-        if is_newest_first { self.requests.last() } else { self.requests.first() }
-    }
-
-    pub fn is_overloaded(&self, now: Instant) -> bool {
-        self.excess > 0 && now < self.overloaded_until
-    }
-
-    /// An overload is taken to last until nobody has been refused for as long as a request may wait.
-    pub fn set_overloaded(&mut self, refused: usize, tuning: &Tuning, now: Instant) -> Instant {
-        self.excess = if self.is_overloaded(now) {
-            MAX_EXCESS.min(self.excess + 2 * refused)
-        } else {
-            MAX_EXCESS
-        };
-        self.overloaded_until = now + tuning.deadline;
-        self.overloaded_until
-    }
-
-    /// A request has found room at once. If that is much commoner than a refusal, the refusals come
-    /// only from the queue's being kept short, and they would go on for ever.
-    pub fn note_room(&mut self) {
-        self.excess = self.excess.saturating_sub(1);
+    /// The requests that arrived at this time or later, oldest first.
+    pub fn waiting_since(&self, arrived: Instant) -> impl Iterator<Item = &QueuedRequest> {
+        self.requests.range(QueuedRequest { arrived, serial: 0, call: 0, cost: 0 }..)
     }
 
     /// What is known of its growth says nothing more, because it has emptied.
@@ -87,7 +98,7 @@ impl AdmissionQueue {
 
     /// Its backlog comes from a fault, and is to be waited out.
     pub fn excuse(&mut self) {
-        (self.trend, self.overloaded_until) = (None, Instant(0));
+        (self.trend, self.overload) = (None, Overload::default());
     }
 
     /// Whether the queue has just been found to be outgrowing its service. Ask in each sweep.

@@ -75,8 +75,11 @@ impl Window {
         let excess = pressure * self.limit.sqrt().sqrt().sqrt();
         let limit = if excess > 1.0 {
             self.limit / (1.0 + (excess.sqrt() - 1.0) / self.usage)
+        } else if self.limit < 1.0 {
+            // Replies are rare now, so each must count for more.
+            (self.limit / (excess * excess).max(MIN_LIMIT)).min(2.0)
         } else {
-            self.limit * (1.0 + (0.5 / excess - 0.5).min(1.0) / self.usage)
+            self.limit * (1.0 + (0.5 / excess - 0.5).min(1.0) / self.usage.min(self.limit))
         };
         let needed = (HEADROOM * self.usage).max(self.initial);
         // What is not needed fades, or a surge would begin with the windows of the last one.
@@ -84,6 +87,10 @@ impl Window {
         let kept = 1.0 - (elapsed.as_secs_f32() / tuning.resend.as_secs_f32()).min(1.0);
         let ceiling = needed + (self.limit - needed).max(0.0) * kept;
         self.limit = limit.min(ceiling).min(tuning.max_window as f32).max(MIN_LIMIT);
+    }
+
+    pub fn shrink_to_minimum(&mut self) {
+        self.limit = MIN_LIMIT;
     }
 
     /// If one request costs more than the limit, and it took `latency`, then this long with none in

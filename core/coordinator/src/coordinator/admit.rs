@@ -72,12 +72,14 @@ impl Coordinator {
     /// Whether a request for these keys is to be answered `OVERLOADED` by the caller, without being
     /// submitted. It is judged and counted as if it had been. This is for callers that do not wait
     /// for one reply before they send the next request. Making the others wait is what slows them down.
-    pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
+    ///
+    /// If the worker `has_time` to read them all, the likely losers of a race are heard out.
+    pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, has_time: bool, now: Instant) -> bool {
         let count = self.world.routes.shards();
         let shards = keys.iter().map(|key| Slot::of(key).shard(count));
         let limiters = self.admission.limiters_for(shards, keys.iter().copied(), is_read);
         let is_refused = self.admission.bottleneck(&limiters, 1, 0).is_some_and(|id| {
-            self.admission.refuses_unheard(id, &self.world.tuning, now)
+            self.admission.refuses_unheard(id, has_time, &self.world.tuning, now)
                 && self.refusal(id, now) == Answer::Overloaded
         });
         self.world.counters.overloaded += u64::from(is_refused);
@@ -96,6 +98,9 @@ impl Coordinator {
         match self.admission.bottleneck(&limiters, cost, call.queues_passed) {
             None => {
                 call.granted = now;
+                if call.queues_passed == 0 {
+                    self.admission.note_room();
+                }
                 call.permits.extend(limiters.iter().map(|&id| self.admission.acquire(id, cost)));
                 None
             }
@@ -145,7 +150,7 @@ impl Coordinator {
 
     /// Starts the queued calls for which there is now room.
     pub(super) fn start_admitted(&mut self, clock: &mut Clock) {
-        while let Some(place) = self.admission.next_admitted(clock.now()) {
+        while let Some(place) = self.admission.next_admitted(&self.world.tuning, clock.now()) {
             self.leave_queue(place);
             let passed = &mut self.calls[place].admission.queues_passed;
             *passed = passed.saturating_add(1);
@@ -265,12 +270,15 @@ impl Coordinator {
                 self.admission.release(permit);
                 continue;
             }
-            // One that failed may never have reached the key's lock.
+            // One that failed may never have reached the key's lock. But a coordinator that
+            // loses every race because its window is tiny must not keep that window.
             let has_run = matches!(
                 answer,
                 Answer::Snapshot { .. } | Answer::Final(Outcome::Committed { .. })
             );
-            if has_run && call.contended != Some(permit.limiter) {
+            if (has_run || self.admission.is_paced(permit.limiter))
+                && call.contended != Some(permit.limiter)
+            {
                 self.admission.adjust(permit.limiter, Pressure(0), call.workers, tuning, now);
             }
             self.admission.complete(permit, now - call.granted, tuning, now);

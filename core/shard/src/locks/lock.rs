@@ -347,6 +347,16 @@ impl Lock {
         self.waiters.len() + self.readers.len()
     }
 
+    /// The different anchors of the sleepers that could be part of a delegation.
+    pub fn waiting_anchors(&self) -> impl Iterator<Item = Slot> {
+        let after = |&anchor: &Slot| {
+            let mut later =
+                self.sleepers_by_anchor.range((Excluded((anchor, LAST_OWNER)), Unbounded));
+            later.next().map(|&(anchor, _)| anchor)
+        };
+        std::iter::successors(self.sleepers_by_anchor.first().map(|&(anchor, _)| anchor), after)
+    }
+
     /// How many of the waiters would go on to hold it alone.
     pub fn exclusive_waiters(&self) -> usize {
         self.exclusive_waiters

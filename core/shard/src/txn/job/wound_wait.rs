@@ -25,7 +25,8 @@ const CONTENDED_QUEUE: Threshold = Threshold::new(4, 1);
 const FEW_LOCKS: Threshold = Threshold::new(16, 1);
 /// Exclusive holders go one at a time, so this many waiters keep a lock as busy as it can be.
 const EXCLUSIVE_QUEUE_TARGET: Threshold = Threshold::new(8, 2);
-const DELEGATION_DELAY_FACTOR: u32 = 4;
+/// A lock's delay target is for four anchors, and grows with further ones up to this many.
+const MAX_ANCHORS_ALLOWED_FOR: usize = 20;
 
 /// Why a job must wait, in terms of the places of its lock requests.
 pub(super) struct Conflict {
@@ -194,13 +195,14 @@ impl Leader {
         let oldest = lock.oldest_waiter().and_then(|owner| self.jobs.get(&owner.attempt));
         let delay = oldest.map(|job| now - job.arrived).unwrap_or_default();
         let by_turns = Pressure::of_count(lock.exclusive_waiters(), EXCLUSIVE_QUEUE_TARGET.get());
-        // A delegated counter serves one anchor at a time, however many wait. So its delay hardly
-        // depends on its load, and a shorter queue would only make each group smaller.
-        let factor = if lock.delegation().is_some() { DELEGATION_DELAY_FACTOR } else { 1 };
+        // A delegated counter serves one anchor at a time, however many wait for it. So each anchor
+        // adds a delay that a shorter queue would not remove, and that would only make groups smaller.
+        let factor = lock.waiting_anchors().take(MAX_ANCHORS_ALLOWED_FOR).count().max(4);
         Some(Contention {
             key: self.cache[id.key].name.clone(),
             waiting: lock.queue_length() as u32,
-            pressure: Pressure::of(delay, self.tuning.lock_delay_target * factor).max(by_turns),
+            pressure: Pressure::of(delay, self.tuning.lock_delay_target * factor as u32 / 4)
+                .max(by_turns),
         })
     }
 
