@@ -30,8 +30,10 @@ use self::{
 };
 use crate::Tuning;
 
-/// A hot key feels its workers' pressure this much more strongly than a shard does, which makes its
-/// share 25 times smaller. So a flood for a few keys is held back before it delays any others.
+/// Where this much of a shard's demand names hot keys, those keys are taken to cause its pressure.
+const FLOOD_SHARE: f32 = 0.4;
+/// They then feel it this much more strongly than the shard does, which makes their windows 25 times
+/// smaller. So a flood for a few keys is held back before it delays any others.
 const HOT_KEY_BIAS: f32 = 1.5;
 /// When this many keys have limiters, a report of another is ignored until some have cooled.
 const MAX_KEYS: usize = 4096;
@@ -93,6 +95,8 @@ struct Limiter {
     queue: AdmissionQueue,
     /// When a shard last reported its key.
     reported: Instant,
+    /// For a shard, the share of the last few dozen requests that named a hot key.
+    hot_share: f32,
     /// Whether many requests have waited for its key at once.
     was_crowded: bool,
     /// Whether it is in `Admission::with_queues`.
@@ -158,8 +162,15 @@ impl Admission {
 
     fn insert(&mut self, resource: Resource, window: Window) -> LimiterId {
         let (queue, reported) = Default::default();
-        let limiter =
-            Limiter { resource, window, queue, reported, was_crowded: false, is_listed: false };
+        let limiter = Limiter {
+            resource,
+            window,
+            queue,
+            reported,
+            hot_share: 0.0,
+            was_crowded: false,
+            is_listed: false,
+        };
         LimiterId(self.limiters.insert(limiter) as u32)
     }
 
@@ -215,7 +226,7 @@ impl Admission {
         (waiting >= NOTEWORTHY_QUEUE && !std::mem::replace(was_crowded, true)).then_some(waiting)
     }
 
-    /// The limiters of a request for these shards and keys.
+    /// The limiters of a request for these shards and keys. The keys' come last.
     pub fn limiters_for<'a>(
         &self,
         shards: impl Iterator<Item = GroupId>,
@@ -231,6 +242,21 @@ impl Admission {
             }
         }
         limiters
+    }
+
+    /// Counts a new request that needs these limiters, whatever becomes of it.
+    pub fn note_demand(&mut self, limiters: &[LimiterId]) {
+        let is_key = |id: &LimiterId| matches!(self.resource(*id), Resource::Key { .. });
+        let is_hot = f32::from(limiters.last().is_some_and(is_key));
+        for id in limiters {
+            let share = &mut self.limiters[id.0 as usize].hot_share;
+            // The floor keeps it clear of subnormal numbers, which are slow.
+            *share = (*share + (is_hot - *share) / 32.0).max(f32::EPSILON);
+        }
+    }
+
+    pub fn is_flooded(&self, shard: LimiterId) -> bool {
+        self.limiters[shard.0 as usize].hot_share >= FLOOD_SHARE
     }
 
     /// The limiter for which a request must wait, if any of those that it needs is full.
@@ -334,7 +360,7 @@ impl Admission {
     }
 
     /// A resource has reported its pressure in the course of one request. For a key, `workers` is
-    /// the highest that the request has met.
+    /// the highest that the request has met on flooded shards.
     pub fn adjust(
         &mut self,
         id: LimiterId,
@@ -352,7 +378,6 @@ impl Admission {
                 return window.shrink_to_minimum();
             }
             Resource::Shard(_) => 1.0,
-            Resource::Key { .. } if self.general.lasts(now) => 1.0,
             Resource::Key { .. } => HOT_KEY_BIAS,
             Resource::LargeReads | Resource::LargeWrites => return,
         };

@@ -33,7 +33,7 @@ pub(super) struct CallAdmission {
     queues_passed: u8,
     /// The room that it needs for large messages, in place of its shards' and its keys' permits.
     large: Option<(Resource, usize)>,
-    /// The highest pressure of any worker that has answered it.
+    /// The highest pressure that it has met on a shard that hot keys are flooding.
     pub workers: Pressure,
     /// The key whose lock last reported its own pressure to it.
     contended: Option<LimiterId>,
@@ -82,7 +82,10 @@ impl Coordinator {
             self.admission.refuses_unheard(id, has_time, &self.world.tuning, now)
                 && self.refusal(id, now) == Answer::Overloaded
         });
-        self.world.counters.overloaded += u64::from(is_refused);
+        if is_refused {
+            self.admission.note_demand(&limiters);
+            self.world.counters.overloaded += 1;
+        }
         is_refused
     }
 
@@ -94,6 +97,9 @@ impl Coordinator {
             Some((resource, bytes)) => (self.admission.find(resource).into_iter().collect(), bytes),
             None => (task.limiters(&self.admission), 1),
         };
+        if call.queues_passed == 0 {
+            self.admission.note_demand(&limiters);
+        }
         let tuning = &self.world.tuning;
         match self.admission.bottleneck(&limiters, cost, call.queues_passed) {
             None => {
@@ -191,8 +197,10 @@ impl Coordinator {
         let (&place, tuning) = (self.current.get(&name)?, &self.world.tuning);
         let Call { admission: call, locked_on, task, .. } = &mut self.calls[place];
         locked_on.take_if(|it| *it == shard);
-        call.workers = call.workers.max(pressure);
         let id = Admission::shard(shard);
+        if self.admission.is_flooded(id) {
+            call.workers = call.workers.max(pressure);
+        }
         // Nobody can measure a queue in the network, so a reply that is nearly overdue counts too.
         let at = call.permits.iter().position(|permit| permit.limiter == id);
         let latency = at.and(task.sent_to(shard)).map_or(Duration::ZERO, |sent| now - sent);
