@@ -448,10 +448,9 @@ impl Admission {
         while let Some(&id) = self.freed.last() {
             let Limiter { window, queue, .. } = &self.limiters[id.0 as usize];
             // When not all can be served in time the newest goes first, since it still can be.
-            let is_newest_first = match self.shedding_from(queue, tuning, now) {
-                Some(from) => queue.requests.first().is_some_and(|it| it.arrived >= from),
-                None => self.recovery.is_under_way(now),
-            };
+            let is_newest_first = self
+                .shedding_from(queue, tuning, now)
+                .is_some_and(|from| queue.requests.first().is_some_and(|it| it.arrived >= from));
             let next = if is_newest_first { queue.requests.last() } else { queue.requests.first() };
             if let Some(next) = next.filter(|it| window.has_room(it.cost)) {
                 return Some(next.call);
@@ -510,6 +509,9 @@ impl Admission {
         now: Instant,
     ) {
         let queue = &mut self.limiters[id.0 as usize].queue;
+        if now - queue.last_served >= tuning.resend {
+            queue.last_stalled = now;
+        }
         let is_excused = outage.is_some() || self.recovery.is_under_way(now);
         if is_excused {
             queue.excuse();
@@ -518,9 +520,9 @@ impl Admission {
         }
         let queue = &self.limiters[id.0 as usize].queue;
         // A client that has heard nothing for a second sends a copy, which would double a long queue.
+        // But a queue that has only just begun to move gets its chance to drain.
         let is_stale = queue.requests.len() > SHORT_QUEUE
-            && now - queue.last_served < tuning.resend
-            && now - self.recovery.last_outage >= tuning.queue_timeout;
+            && now - queue.last_stalled.max(self.recovery.last_outage) >= tuning.queue_timeout;
         let timeout = match outage {
             Some(outage) if outage >= tuning.outage_timeout() => tuning.ping_timeout(),
             None if is_stale => tuning.queue_timeout,

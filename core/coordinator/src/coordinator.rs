@@ -390,11 +390,9 @@ impl Coordinator {
 
     /// A shard that has only just been pinged is not to blame, since the call's time went elsewhere.
     fn error_for_giving_up_on(&self, shard: GroupId, now: Instant) -> Answer {
-        if self.world.routes.silence(shard, now) < self.world.tuning.sweep {
-            Answer::Overloaded
-        } else {
-            Answer::Unavailable
-        }
+        let World { routes, tuning, .. } = &self.world;
+        let allowed = if routes.leader(shard).is_some() { tuning.unanswered } else { tuning.sweep };
+        if routes.silence(shard, now) < allowed { Answer::Overloaded } else { Answer::Unavailable }
     }
 
     fn await_leader(&mut self, place: usize, shard: GroupId) {

@@ -31,8 +31,9 @@ pub struct AdmissionQueue {
     pub requests: BTreeSet<QueuedRequest>,
     /// Set while the queue is not empty, from the first sweep that finds it so.
     trend: Option<Trend>,
-    /// When the resource last completed a request.
+    /// When the resource last completed a request, and when it was last found to have stopped.
     pub last_served: Instant,
+    pub last_stalled: Instant,
     pub overload: Overload,
 }
 

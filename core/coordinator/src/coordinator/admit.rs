@@ -147,7 +147,7 @@ impl Coordinator {
 
     /// The answer to a request for which this limiter has no room.
     fn refusal(&self, id: LimiterId, now: Instant) -> Answer {
-        let is_down = |shard| outage(&self.world.routes, shard, self.world.tuning.quiet, now);
+        let is_down = |shard| outage(&self.world.routes, shard, self.world.tuning.unanswered, now);
         match self.admission.resource(id) {
             Resource::Shard(shard) if is_down(shard).is_some() => Answer::Unavailable,
             _ => Answer::Overloaded,
