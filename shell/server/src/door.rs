@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use mio::{
     Events, Interest, Token,
     net::{TcpListener, TcpStream},
@@ -48,6 +48,7 @@ pub struct Door {
     sleeper: Sleeper<Notice>,
     notices: VecDeque<Notice>,
     client_port: TcpListener,
+    takes_clients: bool,
     peer_port: TcpListener,
     /// Through which the pages of `--http` see the node.
     window: Option<Arc<Window>>,
@@ -67,18 +68,19 @@ impl Door {
         hear_signals(sleeper.mailbox())?;
         ports::check(config)?;
 
-        let port = |option, address, token| -> Result<TcpListener> {
-            let listener = ports::listen(option, address)?;
+        let nonblocking = |listener: std::net::TcpListener| -> Result<TcpListener> {
             listener.set_nonblocking(true)?;
-            let mut listener = TcpListener::from_std(listener);
-            sleeper.registry().register(&mut listener, token, Interest::READABLE)?;
-            Ok(listener)
+            Ok(TcpListener::from_std(listener))
         };
         let http =
             config.http.as_ref().map(|address| ports::listen("--http", address)).transpose()?;
+        let client_port = nonblocking(ports::bind("--listen", &config.listen)?)?;
+        let mut peer_port = nonblocking(ports::listen("--peer-listen", &config.peer_listen)?)?;
+        sleeper.registry().register(&mut peer_port, PEER_PORT, Interest::READABLE)?;
         Ok(Door {
-            client_port: port("--listen", &config.listen, CLIENT_PORT)?,
-            peer_port: port("--peer-listen", &config.peer_listen, PEER_PORT)?,
+            client_port,
+            takes_clients: false,
+            peer_port,
             window: http
                 .map(|listener| monitor::serve(listener, config.tls().cloned()))
                 .transpose()?,
@@ -90,6 +92,17 @@ impl Door {
             clients_so_far: 0,
             stalled: false,
         })
+    }
+
+    /// Clients are refused until this is called. One that connected while the node was still reading
+    /// its log would wait for that, on top of its request's deadline, when it could use another node.
+    pub fn take_clients(&mut self) -> Result<()> {
+        if !std::mem::replace(&mut self.takes_clients, true) {
+            ports::start_listening(&self.client_port).context("choose another --listen")?;
+            let registry = self.sleeper.registry();
+            registry.register(&mut self.client_port, CLIENT_PORT, Interest::READABLE)?;
+        }
+        Ok(())
     }
 
     pub fn mailbox(&self) -> Arc<Mailbox<Notice>> {

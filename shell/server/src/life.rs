@@ -109,6 +109,7 @@ pub fn live(
     }
     drop(recovered);
     drivers[0].recall();
+    door.take_clients()?;
 
     let watchdog = &TurnWatchdog::default();
     std::thread::scope(|scope| {

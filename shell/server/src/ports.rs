@@ -37,6 +37,19 @@ fn check_not_taken(config: &Config) -> Result<()> {
 
 /// `option` is the flag that named the address.
 pub fn listen(option: &str, address: &str) -> Result<std::net::TcpListener> {
+    open(option, address, true)
+}
+
+/// Takes a port that refuses connections until [`start_listening`] is called.
+pub fn bind(option: &str, address: &str) -> Result<std::net::TcpListener> {
+    open(option, address, false)
+}
+
+pub fn start_listening(port: &impl std::os::fd::AsFd) -> std::io::Result<()> {
+    socket2::SockRef::from(port).listen(BACKLOG)
+}
+
+fn open(option: &str, address: &str, listens: bool) -> Result<std::net::TcpListener> {
     let context = || format!("choose another {option}: cannot listen on {address}");
     let found = peers::resolve(address).with_context(context)?;
     let bind = || {
@@ -44,7 +57,9 @@ pub fn listen(option: &str, address: &str) -> Result<std::net::TcpListener> {
         socket.set_reuse_address(true)?;
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
         socket.bind(&found.into())?;
-        socket.listen(BACKLOG)?;
+        if listens {
+            socket.listen(BACKLOG)?;
+        }
         Ok(socket.into())
     };
     once_released(bind, |error: &std::io::Error| error.kind() == ErrorKind::AddrInUse)
