@@ -423,10 +423,13 @@ impl Admission {
         self.with_queues.is_empty() && self.pausing.is_empty()
     }
 
-    pub fn enqueue(&mut self, id: LimiterId, request: QueuedRequest) {
+    pub fn enqueue(&mut self, id: LimiterId, request: QueuedRequest, now: Instant) {
         let limiter = &mut self.limiters[id.0 as usize];
         self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
         self.queued += 1;
+        if limiter.queue.requests.is_empty() {
+            limiter.queue.formed = now;
+        }
         limiter.queue.requests.insert(request);
         if !std::mem::replace(&mut limiter.is_listed, true) {
             self.with_queues.push(id);
@@ -509,8 +512,8 @@ impl Admission {
         now: Instant,
     ) {
         let queue = &mut self.limiters[id.0 as usize].queue;
-        if now - queue.last_served >= tuning.resend {
-            queue.last_stalled = now;
+        if now - queue.last_served.max(queue.formed) >= tuning.resend {
+            self.recovery.last_outage = now;
         }
         let is_excused = outage.is_some() || self.recovery.is_under_way(now);
         if is_excused {
@@ -522,7 +525,7 @@ impl Admission {
         // A client that has heard nothing for a second sends a copy, which would double a long queue.
         // But a queue that has only just begun to move gets its chance to drain.
         let is_stale = queue.requests.len() > SHORT_QUEUE
-            && now - queue.last_stalled.max(self.recovery.last_outage) >= tuning.queue_timeout;
+            && now - queue.formed.max(self.recovery.last_outage) >= tuning.queue_timeout;
         let timeout = match outage {
             Some(outage) if outage >= tuning.outage_timeout() => tuning.ping_timeout(),
             None if is_stale => tuning.queue_timeout,

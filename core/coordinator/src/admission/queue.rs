@@ -31,9 +31,9 @@ pub struct AdmissionQueue {
     pub requests: BTreeSet<QueuedRequest>,
     /// Set while the queue is not empty, from the first sweep that finds it so.
     trend: Option<Trend>,
-    /// When the resource last completed a request, and when it was last found to have stopped.
+    /// When the resource last completed a request, and when the queue last ceased to be empty.
     pub last_served: Instant,
-    pub last_stalled: Instant,
+    pub formed: Instant,
     pub overload: Overload,
 }
 

@@ -18,7 +18,8 @@ pub struct Recovery {
     first_sign: Instant,
     last_sign: Instant,
     ends: Instant,
-    /// When a shard was last found to have no leader. No queue can be blamed for the time before.
+    /// When a shard was last found to have no leader, or a queue to have stopped. No queue can be
+    /// blamed for the time before.
     pub last_outage: Instant,
 }
 

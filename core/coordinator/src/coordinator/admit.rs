@@ -114,7 +114,7 @@ impl Coordinator {
                 probe::reached("a request queues for admission");
                 let request =
                     QueuedRequest { arrived: *arrived, serial: *serial, call: place, cost };
-                self.admission.enqueue(id, request);
+                self.admission.enqueue(id, request, now);
                 call.queued = Some((id, request));
                 if let Resource::Key { .. } = self.admission.resource(id) {
                     self.add_contender(place, clock);
