@@ -3,7 +3,7 @@
 **Conclusion.** In the latest check, the fifth, **the five promises held in every run, no commit was lost, and no read was partial or stale. The check as a whole still failed,** on three smaller promises:
 
 - A snapshot was twice not *strictly* serializable, with no fault and one wall clock.
-- A few pipelined writes get `UNAVAILABLE` in an overload, although every shard has a majority.
+- A few pipelined commands get `UNAVAILABLE` in an overload, although every shard has a majority.
 - A node that had just restarted took up to 3.8 seconds to reply. The last two runs of that scenario did not show this, but nothing had been changed for it.
 
 The fourth check's two failures did not recur: no pipeline fell behind after an overload, and there was no `UNKNOWN` without a fault.
@@ -80,7 +80,7 @@ The runs with a star had [a fault in the check itself](#a-fault-in-the-check). T
   as they may just after an election. Here nothing had failed, but the cluster had moved several leaders for balance during a surge, the last of them 1.9 and 1.6 seconds earlier.
   Our guess is that new leaders' leaps add up and leave the clocks apart for longer than the documents suggest. The record cannot show that.
 - **A pipelined command that has nearly used up its time can get `UNAVAILABLE` from a healthy cluster,** about 2 seconds after it was sent. It has no effect, but the right error is `OVERLOADED`.
-  Most were reads, which C fixed. Eleven writes remained in the four runs on C. In the two cases that were traced, the reply came just as a shard changed its leader.
+  Most were reads, which C made much rarer. Nine writes and two reads remained in the four runs on C. In the two cases that were traced, the reply came just as a shard changed its leader.
 - **A node that has just restarted can reply late.** Every late reply that was examined was to a request sent just after its node had started. In one case the node accepted connections for 2 seconds before it answered any,
   and some requests then waited nearly as long again. The worst took 3.03 seconds on quiet cores, and 3.83 on busy ones.
 
