@@ -29,9 +29,28 @@ a clock only ever moves forward.
   `WATCH` never misses a key that came and went, but can fail needlessly on a missing key after an
   eviction or an election. [docs/guarantees.md](../docs/guarantees.md) says so.
 - **The ceiling runs 500 ms ahead** and is raised when half of that is left, so steady reads never
-  wait for it. Clocks jump by up to that much at a failover.
+  wait for it. Clocks jump by up to that much at a failover, but not at a planned transfer.
 
 **What went wrong.** A leader that inherited a floor above every clock refused all writes; the
 simulator found it ([bugs.md](bugs.md)). And for a quarter of an hour reads were allowed to pick a
 timestamp *earlier* than their own clock, which kept every promise and broke strict serializability
 ([fast-reads.md](fast-reads.md)).
+
+## Clocks that drove themselves apart
+
+The independent check recorded a snapshot that was not strictly serializable, on five nodes with one wall clock and no fault. One `INCRBY` was acknowledged, a second was sent 5 ms later,
+and an overlapping `MGET` saw only the second. The cluster had moved about 15 leaders two seconds before, so the first guess was that their leaps add up and leave the clocks apart.
+That guess was wrong, because a clock that has leapt goes on ticking, and the others catch up at its next message. Reading the code showed three other causes.
+
+| cause | cure |
+|---|---|
+| A worker reads the time once for a turn. A message that arrived 10 ms into the turn raised the clock by 10 ms, and the next turn added the same 10 ms again. So busy workers kept overtaking each other, each by up to the length of a turn. | An observed timestamp raises the reading at once, but counts on only from the next reading of the time. No clock can now overtake the one that it follows. |
+| A request that was read late in a turn could commit at the turn's start, before it was sent. | The driver already reads the time around every 16 requests, and now gives it to the clock. |
+| A planned transfer made the new leader leap to the ceiling, as a failover does. | The old leader's last entry lowers the ceiling to its clock. If the transfer fails, the next read raises the ceiling again and waits for the log. |
+
+Two other designs were argued and not built. Sending the old leader's clock with its vote is unsafe, since the third replica can elect the new leader while the old one still serves second passes.
+A further pass cannot notice the fault, because two commits can always fall between a reader's visits to two shards. Only making commits wait would remove the need for agreeing clocks.
+
+The simulator missed this for two reasons. It gave every message the exact time, and `StrictOrder` excused any clocks that differed, whatever had made them differ.
+It now gives messages the time at which the worker woke. `StrictOrder` also counts the leaps of the fastest clock, and allows one for each election in a run with faults and none in a run without.
+The mutants `clock_overtakes` and `transfer_leaps` put two of the causes back.

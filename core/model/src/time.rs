@@ -78,10 +78,16 @@ impl ops::Add<Duration> for Timestamp {
 }
 
 /// The monotonic clock plus an offset that only rises, so nodes that talk keep in step.
+///
+/// A timestamp from elsewhere raises the reading at once, but raises the offset only when the time
+/// is next told. The last time told may be older than the timestamp. Counting from it would put this
+/// clock ahead of the sender's, and busy nodes would keep overtaking each other.
 #[derive(Debug)]
 pub struct Clock {
     now: Instant,
     reading: Timestamp,
+    /// The offset, as a reading and the instant from which it counts on.
+    base: (Timestamp, Instant),
     /// The wall time when it was last told, and when that was.
     wall: (Timestamp, Instant),
 }
@@ -89,7 +95,8 @@ pub struct Clock {
 impl Clock {
     /// `wall` is only a first guess, and may be wrong by any amount.
     pub fn new(now: Instant, wall: Timestamp) -> Clock {
-        Clock { now, reading: wall.min(LATEST_START), wall: (wall, now) }
+        let reading = wall.min(LATEST_START);
+        Clock { now, reading, base: (reading, now), wall: (wall, now) }
     }
 
     /// The wall clock may jump either way. Only expiry heeds it.
@@ -104,8 +111,22 @@ impl Clock {
 
     /// Lets time pass.
     pub fn advance(&mut self, now: Instant) {
-        self.reading = self.reading + (now - self.now);
+        self.catch_up(now);
         self.now = self.now.max(now);
+    }
+
+    /// Lets time pass for timestamps, but not for [`Clock::now`]. If `now` is later than any time
+    /// told before, it must have been read after all that has been observed had arrived.
+    pub fn catch_up(&mut self, now: Instant) {
+        if now > self.base.1 {
+            self.reading = self.reading_at(now);
+            self.base = (self.reading, now);
+        }
+    }
+
+    /// What it will read at `now`, if it observes nothing later first.
+    pub fn reading_at(&self, now: Instant) -> Timestamp {
+        self.reading.max(self.base.0 + (now - self.base.1))
     }
 
     #[inline]
@@ -130,5 +151,30 @@ impl Clock {
     pub fn issue(&mut self) -> Timestamp {
         self.reading = self.reading + Duration::from_nanos(1);
         self.reading
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timestamp_that_arrives_late_in_a_turn_does_not_put_the_clock_ahead_of_its_sender() {
+        let mut clock = Clock::new(Instant(0), Timestamp(1000));
+        clock.observe(Timestamp(1040));
+        clock.advance(Instant(0));
+        assert_eq!(clock.reading(), Timestamp(1040));
+        clock.advance(Instant(50));
+        assert_eq!(clock.reading(), Timestamp(1050));
+    }
+
+    #[test]
+    fn a_clock_that_has_followed_a_faster_one_counts_on_from_there() {
+        let mut clock = Clock::new(Instant(0), Timestamp(1000));
+        clock.observe(Timestamp(5000));
+        clock.catch_up(Instant(10));
+        assert_eq!(clock.now(), Instant(0));
+        clock.advance(Instant(110));
+        assert_eq!(clock.reading(), Timestamp(5100));
     }
 }

@@ -268,12 +268,19 @@ impl Replica {
             return;
         }
         let now = around.post.now();
-        if self.raft.can_propose()
-            && let Some(batch) = self.office.take_batch(around)
-        {
-            around.post.counters.entries += 1;
-            around.post.counters.entry_bytes += batch.len() as u64;
-            self.raft.propose(batch);
+        if self.raft.can_propose() {
+            let is_last = self.is_ready_to_transfer();
+            if let Some(leader) = self.office.leader_mut().filter(|_| is_last) {
+                leader.lower_ceiling(&around.post.clock);
+            }
+            if let Some(batch) = self.office.take_batch(around) {
+                around.post.counters.entries += 1;
+                around.post.counters.entry_bytes += batch.len() as u64;
+                self.raft.propose(batch);
+            }
+            if is_last {
+                self.raft.pass_lead();
+            }
         }
         if self.raft.can_confirm()
             && self.office.leader_mut().is_some_and(|leader| leader.take_round())

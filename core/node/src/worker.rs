@@ -145,6 +145,7 @@ impl Worker {
     /// Tells how long a turn took, with its inputs and its effects, which is how long the next turn's
     /// inputs have had to wait.
     pub fn end_turn(&mut self, began: Instant, ended: Instant) {
+        self.catch_up_clock(ended);
         self.pressure_meter.end_turn(began, ended);
         self.around.step_limiter.end_turn(began, ended);
     }
@@ -216,8 +217,13 @@ impl Worker {
 
     /// What the clock that timestamps come from shows at `now`, if it hears of no later one first.
     pub fn clock(&self, now: Instant) -> Timestamp {
-        let post = &self.around.post;
-        post.clock.reading() + (now - post.now())
+        self.around.post.clock.reading_at(now)
+    }
+
+    /// Brings that clock up to date within a turn. Call it after reading requests, so that none
+    /// commits at a timestamp from before it was sent.
+    pub fn catch_up_clock(&mut self, now: Instant) {
+        self.around.post.clock.catch_up(now);
     }
 
     /// Checks the consistency of the worker's state, just after a turn. It is too slow for a server.

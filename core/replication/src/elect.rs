@@ -190,16 +190,18 @@ impl Group {
         }
         let heir = self.choose_heir(since_offer, beat);
         let patience = match (self.is_resting(), self.elector.has_resigned) {
-            _ if self.disk_full || self.is_slow() => Duration::ZERO,
-            (true, false) => Duration::ZERO,
-            (true, true) => self.tuning.rehearsal / 10,
-            (false, _) => self.tuning.rehearsal,
+            _ if self.disk_full || self.is_slow() => None,
+            (true, false) => None,
+            (true, true) => Some(self.tuning.rehearsal / 10),
+            (false, _) => Some(self.tuning.rehearsal),
         };
         let Some(lead) = &mut self.lead else { return };
         if heir != lead.heir.map(|(chosen, _)| chosen) {
             lead.heir = heir.map(|heir| (heir, self.age));
         }
-        if lead.heir.is_some_and(|(_, since)| self.age - since >= patience) {
+        let is_due = lead.heir.is_some_and(|(_, since)| Some(self.age - since) >= patience);
+        let was_due = std::mem::replace(&mut lead.is_transfer_due, is_due);
+        if is_due && (was_due || patience.is_none()) {
             self.pass_lead();
         }
     }
@@ -235,6 +237,11 @@ impl Group {
     /// The replica that will be given the lead, when the owner says so or has taken too long.
     pub fn heir(&self) -> Option<ReplicaId> {
         Some(self.lead.as_ref()?.heir?.0)
+    }
+
+    /// Whether the owner has only until the next tick to propose a last entry and pass the lead.
+    pub fn is_transfer_due(&self) -> bool {
+        self.lead.as_ref().is_some_and(|lead| lead.heir.is_some() && lead.is_transfer_due)
     }
 
     pub fn pass_lead(&mut self) {

@@ -48,6 +48,7 @@ pub(crate) struct Leadership {
     pub widen_round_at: Option<Instant>,
     /// Who is to be given the lead once it is ready, and since when.
     pub heir: Option<(ReplicaId, Instant)>,
+    pub is_transfer_due: bool,
 }
 
 /// What a leader knows of another member, beyond what raft-rs does.
@@ -128,6 +129,7 @@ impl Group {
                     rounds_confirmed: 0,
                     widen_round_at: None,
                     heir: None,
+                    is_transfer_due: false,
                 });
                 self.track_members();
             }

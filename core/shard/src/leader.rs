@@ -312,6 +312,12 @@ impl Leader {
         (first != never).then_some(first)
     }
 
+    /// Call this just before taking the last batch ahead of a leader transfer, so that the
+    /// successor's clock need not leap. A later read waits for the ceiling to be raised again.
+    pub fn lower_ceiling(&mut self, clock: &Clock) {
+        self.ledger.lower_ceiling(clock.reading(), &mut self.outbox);
+    }
+
     /// The next log entry, if it is time for one. Changes that nobody waits for, such as
     /// Resolves, linger in the hope of riding with others.
     pub fn take_batch(&mut self, now: Instant) -> Option<Bytes> {

@@ -23,6 +23,7 @@ use tallyport_placement::Identity;
 
 use crate::{
     campaign::heartbeat,
+    check::ClockLeaps,
     cost::TurnCost,
     dice::{Dice, Time, millis_of, wall_time},
     disk::{Contents, Disk, Habits},
@@ -79,6 +80,7 @@ pub struct Cluster {
     /// The longest turn, and its machine, since this was last taken.
     pub longest_turn: (Duration, usize),
     worst_wall_error: Duration,
+    leaps: ClockLeaps,
     dice: Dice,
     packets: BTreeMap<(Time, u64), Packet>,
     serial: u64,
@@ -117,6 +119,7 @@ impl Cluster {
             max_packets: MAX_PACKETS,
             longest_turn: Default::default(),
             worst_wall_error: Duration::ZERO,
+            leaps: ClockLeaps::default(),
             packets: BTreeMap::new(),
             serial: 0,
             homes: BTreeMap::new(),
@@ -447,10 +450,13 @@ impl Cluster {
             thread.worker.set_wall(now, wall_time(self.now) + process.wall_error);
             thread.worker.measure_load(now, || thread.cpu_time);
             let mut cost = TurnCost::begin(self.setup.slowdown);
-            thread.hand_over_inputs(now, &mut cost);
+            let woke = Time(self.now.0.saturating_sub(self.setup.wake_up.as_nanos() as u64));
+            let woke = process.clock.read(woke.max(thread.stuck_until).min(self.now));
+            thread.hand_over_inputs(woke, now, &mut cost);
             let Thread { worker, intake, unsent, restless_turns, .. } = thread;
             worker.turn(now, &mut |group, query| disk.try_load(group, query));
             self.history.saw_clock(worker.clock(now));
+            self.leaps.check(worker.clock(now), self.now, &self.setup, &self.history)?;
             let length = cost.end(unsent.insert(worker.effects().collect()));
             intake.end_turn(length, Duration::ZERO);
             worker.end_turn(now, now + length);

@@ -95,10 +95,11 @@ impl Thread {
     }
 
     /// Gives the worker its inputs as the server's driver does: new requests last, and only while
-    /// the turn's budget for them lasts.
-    pub fn hand_over_inputs(&mut self, now: Instant, cost: &mut TurnCost) {
+    /// the turn's budget for them lasts. A driver reads the time once, when it `woke`, so some of
+    /// the messages are newer than the time that comes with them.
+    pub fn hand_over_inputs(&mut self, woke: Instant, now: Instant, cost: &mut TurnCost) {
         for input in self.inbox.drain(..) {
-            cost.charge(input, |input| self.worker.handle(now, input));
+            cost.charge(input, |input| self.worker.handle(woke, input));
         }
         while let Some(request) = self.requests.pop_front_if(|_| !self.intake.is_spent()) {
             self.intake.spend(cost.charge(request, |request| self.worker.handle(now, request)));

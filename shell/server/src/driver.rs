@@ -266,8 +266,11 @@ impl Driver {
         let mut given = false;
         while self.clients.may_have_calls() && !self.intake.is_spent() {
             let began = self.post.node.now();
+            self.worker.catch_up_clock(began);
             given |= self.take_a_few_calls(now);
-            self.intake.spend(self.post.node.now() - began);
+            let ended = self.post.node.now();
+            self.worker.catch_up_clock(ended);
+            self.intake.spend(ended - began);
         }
         given
     }

@@ -6,6 +6,7 @@
 //!   │◄─Ask───────────────────│
 //!   │──Briefing─────────────►│ loads those keys, a few at a time, and asks for more
 //!   │◄─Ready─────────────────│
+//!   │    the leader's last entry lowers the ceiling, so that the heir's clock need not leap
 //!   │    Raft passes the lead; the heir opens as soon as its first entry commits
 //!   └──NotLeading──► everyone who has lately called, and who then finds the heir
 //! ```
@@ -36,6 +37,8 @@ const MAX_CALLERS: usize = 4096;
 /// The leader's side.
 pub(super) struct Farewell {
     heir: NodeId,
+    /// The node that has said that it is ready to lead.
+    ready: Option<NodeId>,
     next_reminder: Instant,
     callers: HashSet<Address>,
 }
@@ -79,7 +82,7 @@ impl Replica {
             }
             succession::Message::Ready if self.raft.heir().is_some_and(|it| it.node() == from) => {
                 probe::reached("an heir is ready to lead");
-                self.raft.pass_lead();
+                self.farewell.iter_mut().for_each(|farewell| farewell.ready = Some(from));
             }
             succession::Message::Ready => {}
         }
@@ -114,13 +117,20 @@ impl Replica {
         if !self.leads_shard() {
             return self.raft.pass_lead();
         }
-        let fresh = || Farewell { heir, next_reminder: now, callers: HashSet::default() };
+        let fresh =
+            || Farewell { heir, ready: None, next_reminder: now, callers: HashSet::default() };
         let farewell = self.farewell.get_or_insert_with(fresh);
         farewell.heir = heir;
         if farewell.next_reminder <= now {
             farewell.next_reminder = now + REMIND_EVERY;
             self.say(heir, succession::Message::Prepare, around);
         }
+    }
+
+    /// Whether the next entry is to be this leader's last.
+    pub(super) fn is_ready_to_transfer(&self) -> bool {
+        let is_ready = |node| self.farewell.as_ref().is_some_and(|it| it.ready == Some(node));
+        self.raft.heir().is_some_and(|heir| is_ready(heir.node()) || self.raft.is_transfer_due())
     }
 
     pub(super) fn note_caller(&mut self, caller: Address) {

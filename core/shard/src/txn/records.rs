@@ -309,6 +309,15 @@ impl Ledger {
         if at <= old_ceiling { old_batch } else { self.ceiling_batch }
     }
 
+    /// Gives up the part of the ceiling that lies above `clock`, which no read has yet passed.
+    pub fn lower_ceiling(&mut self, clock: Timestamp, outbox: &mut Outbox) {
+        if clock < self.marks.ceiling {
+            self.marks.ceiling = clock;
+            self.old_ceiling.0 = self.old_ceiling.0.min(clock);
+            outbox.hurry(outbox.open_batch());
+        }
+    }
+
     pub fn unlogged_bytes(&self) -> usize {
         self.lines.len() + usize::from(self.marks != self.logged_marks)
     }

@@ -49,6 +49,18 @@ fn a_successor_commits_above_what_its_predecessor_read() {
 }
 
 #[test]
+fn a_lowered_ceiling_stays_above_every_read() {
+    let seen = read_around(&mut Rig::new(), |rig| {
+        let shard = rig.shard('b');
+        shard.leader.lower_ceiling(&shard.clock);
+        rig.pass(10);
+        rig.fail_over('b');
+        assert_eq!(rig.run(BOTH), "ok");
+    });
+    assert_eq!(seen, "11 11");
+}
+
+#[test]
 fn an_undecided_attempt_commits_above_the_reader_that_passed_it() {
     let mut rig = Rig::new();
     let both = rig.prepare(BOTH);

@@ -23,6 +23,7 @@ use tallyport_model::{
     survey::{Cursor, Scope, Survey},
 };
 
+pub use self::strict::ClockLeaps;
 use self::{
     sequential::Value,
     strict::{Access, Event},

@@ -6,15 +6,18 @@
 //!
 //! - from each commit or snapshot to the later ones that conflict with it on some key or field, and
 //! - from each to all that were sent after it was answered, [if clocks agreed](Call::follows).
+//!
+//! That excuse must not hide a cluster that drives its own clocks apart, so [`ClockLeaps`] limits it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{Blob, Timestamp, step::Step};
 
 use crate::{
-    dice::Time,
-    history::Call,
-    promise::{Promise, Verdict},
+    dice::{Time, wall_time},
+    history::{Call, History},
+    promise::{Promise, Verdict, ensure},
+    setup::Setup,
 };
 
 /// Accesses of one kind commute with each other, unless they are writes.
@@ -46,6 +49,31 @@ pub fn check(calls: &[Call], mut events: Vec<Event>) -> Verdict {
     });
     let named = named.collect::<Vec<_>>().join(", ");
     Err(Promise::StrictOrder.broken(format!("each must come before the next: {named}, the first")))
+}
+
+/// Counts the times that the fastest clock has gained on true time. Only an election after a fault
+/// may cause that, and a restore, which starts above its backup.
+#[derive(Default)]
+pub struct ClockLeaps {
+    /// The most that any clock has been ahead, in nanoseconds.
+    lead: u64,
+    count: usize,
+}
+
+impl ClockLeaps {
+    /// Each timestamp that is issued adds a nanosecond.
+    const TOLERANCE: u64 = 20_000;
+
+    pub fn check(&mut self, clock: Timestamp, now: Time, setup: &Setup, past: &History) -> Verdict {
+        let lead = clock.0.saturating_sub((wall_time(now) + setup.skew).0);
+        let gain = lead.saturating_sub(self.lead);
+        self.lead += gain;
+        self.count += usize::from(setup.drift == 0 && gain > Self::TOLERANCE);
+        let elections = if setup.features.faults { past.elections.len() } else { 0 };
+        let allowed = elections + if past.judged > 0 { usize::from(setup.shards) } else { 0 };
+        ensure!(self.count <= allowed, StrictOrder, "a clock has leapt by {gain} ns for no reason");
+        Ok(())
+    }
 }
 
 /// The events come first. The other nodes are junctions, which keep the number of edges linear.
