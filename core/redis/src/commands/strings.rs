@@ -10,6 +10,7 @@ use super::{
 use crate::{
     error::{Error, Limit, NOT_FLOAT, Result, SYNTAX},
     limits::MAX_COMPARISONS,
+    outcome::BLOCK_POSITIONS,
     plan::Plan,
     resp::{Arguments, integer, is},
     shape::{Lcs, Shape},
@@ -263,9 +264,17 @@ fn lcs(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     if lcs.length && lcs.ranges {
         return Err("ERR If you want both the length and indexes, please just use IDX.".into());
     }
-    plan.comparisons += 1;
+    // A block's commands are counted as they are queued, and not again when they run.
+    plan.comparisons += usize::from(!plan.is_in_block());
     if plan.comparisons > MAX_COMPARISONS {
         return Err(Limit::Comparisons.into());
+    }
+    // A block must know before it commits that the reply can be worked out.
+    if plan.position > BLOCK_POSITIONS {
+        let reads = arguments.first(2).iter().map(|key| (key, Op::Look(Look::Length)));
+        if let [Output::Integer(one), Output::Integer(other)] = plan.consult(reads.collect())?[..] {
+            Lcs::check_lengths(one as usize, other as usize)?;
+        }
     }
     arguments.first(2).iter().try_for_each(|key| plan.ask(key, Op::Get { field: None }))?;
     Ok(Shape::Lcs(lcs))

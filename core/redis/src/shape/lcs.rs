@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::resp::Replies;
+use crate::{error::Result, resp::Replies};
 
 /// The most that the two lengths may multiply to. A [`Table`] takes one bit for each cell.
 const MAX_CELLS: usize = 1 << 20;
@@ -22,10 +22,17 @@ struct Run {
 }
 
 impl Lcs {
-    pub fn reply(&self, one: &[u8], other: &[u8], replies: &mut Replies) {
-        if one.len() * other.len() > MAX_CELLS {
+    pub fn check_lengths(one: usize, other: usize) -> Result {
+        if one * other > MAX_CELLS {
             let limit = format!("their lengths may multiply to {MAX_CELLS}");
-            return replies.error(format!("ERR strings too long for LCS: {limit}"));
+            return Err(format!("ERR strings too long for LCS: {limit}").into());
+        }
+        Ok(())
+    }
+
+    pub fn reply(&self, one: &[u8], other: &[u8], replies: &mut Replies) {
+        if let Err(error) = Lcs::check_lengths(one.len(), other.len()) {
+            return replies.error(error);
         }
         let mut runs = runs(one, other);
         let total = runs.iter().map(|run| run.length as i64).sum();
