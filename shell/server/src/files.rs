@@ -81,7 +81,7 @@ impl DataFiles {
                 for (_, set) in quarantine::list(&self.dir).with_context(context)? {
                     tracing::warn!(
                         "{} holds damaged or old files that were set aside; it is deleted once \
-                         their cluster is healthy without them",
+                         their cluster is healthy without them, unless it has a file named DIVERGED",
                         set.display()
                     );
                 }

@@ -5,6 +5,7 @@
 //! IDENTITY.draft            the same, while the directory is being made and so holds nothing yet
 //! WITNESS                   how far the log and the engine are known to have synced
 //! UNUSED                    there until the first write: see `unused.rs`
+//! DIVERGED                  there once a replica holds writes that its group has lost
 //! quarantine/               earlier nodes' files: see `quarantine.rs`
 //! LOCK  BALLAST  log/  engine/
 //! ```

@@ -1,7 +1,8 @@
 //! Damaged or old files that were set aside to make room for a new node.
 //!
 //! Each set is a whole data directory under `quarantine/`, named for the cluster that it belonged
-//! to. Only that cluster can say that it is no longer needed.
+//! to. Only that cluster can say that it is no longer needed. A set in which a replica had diverged is
+//! never deleted, because it may hold the only copy of acknowledged writes.
 
 use std::{
     fs, io,
@@ -18,6 +19,14 @@ use crate::{
 const QUARANTINE: &str = "quarantine";
 /// The extension of a set whose files are still being moved in.
 const MOVING: &str = "moving";
+const DIVERGED: &str = "DIVERGED";
+
+/// Marks the node's files as ones that must not be deleted. The mark is a file of its own, since
+/// it matters only when the log can no longer be read.
+pub(crate) fn keep_for_good(dir: &Path) -> io::Result<()> {
+    directory::write_durably(&dir.join(DIVERGED), &[])?;
+    sync_directory(dir)
+}
 
 /// Moves the node's files out of the way, so that the directory next opens as a new node. Returns
 /// where they are now. If a crash interrupts this, the next opening finishes it.
@@ -32,7 +41,7 @@ pub fn set_aside(dir: &Path, cluster: ClusterId) -> Result<PathBuf, OpenError> {
 
 pub(crate) fn finish_moves(dir: &Path) -> io::Result<()> {
     for set in directory::list(&dir.join(QUARANTINE), |name| name.ends_with(MOVING))? {
-        for name in CONTENTS {
+        for name in CONTENTS.into_iter().chain([DIVERGED]) {
             if_found(fs::rename(dir.join(name), set.join(name)))?;
         }
         sync_directory(&set)?;
@@ -55,6 +64,22 @@ pub fn list(dir: &Path) -> io::Result<Vec<(ClusterId, PathBuf)>> {
 
 /// Deletes the sets that belonged to `cluster`, and returns where they were.
 pub fn delete(dir: &Path, cluster: ClusterId) -> io::Result<Vec<PathBuf>> {
-    let sets = list(dir)?.into_iter().filter(|(owner, _)| *owner == cluster);
+    let may_go = |set: &Path| fs::exists(set.join(DIVERGED)).is_ok_and(|is_marked| !is_marked);
+    let sets = list(dir)?.into_iter().filter(|(owner, set)| *owner == cluster && may_go(set));
     sets.map(|(_, set)| fs::remove_dir_all(&set).map(|()| set)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_files_of_a_diverged_node_are_never_deleted_but_its_successors_are() {
+        let (dir, cluster) = (tempfile::tempdir().unwrap(), ClusterId(7));
+        keep_for_good(dir.path()).unwrap();
+        let diverged = set_aside(dir.path(), cluster).unwrap();
+        let ordinary = set_aside(dir.path(), cluster).unwrap();
+        assert_eq!(delete(dir.path(), cluster).unwrap(), [ordinary]);
+        assert!(diverged.exists());
+    }
 }

@@ -63,6 +63,7 @@ fn a_rolled_back_disk_waits_and_if_it_is_trusted_the_lost_writes_are_kept() {
         });
         assert!(!nodes.dir(0).join("quarantine").exists());
         nodes.stop(&[0], Signal::TERM);
+        assert!(nodes.dir(0).join("DIVERGED").exists());
         nodes.start(&[0]);
     }
 

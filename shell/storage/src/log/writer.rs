@@ -42,6 +42,8 @@ pub(crate) struct Writer {
     written_this_stride: u64,
     /// Where each replica's log ended at the end of each recent stride.
     milestones: VecDeque<Vec<(Asker, u64)>>,
+    /// A replica has diverged, and the directory may not yet say so.
+    must_mark_diverged: bool,
 }
 
 impl Writer {
@@ -55,6 +57,7 @@ impl Writer {
             budget,
             written_this_stride: 0,
             milestones: VecDeque::new(),
+            must_mark_diverged: false,
         }
     }
 
@@ -75,6 +78,7 @@ impl Writer {
         if let Some(through) = stale {
             self.batch.add_command(group.0.into(), Command::Compact { index: through + 1 });
         }
+        self.must_mark_diverged |= header.record.standing.is_diverged;
         self.headers.insert(group, header);
     }
 
@@ -126,6 +130,10 @@ impl Writer {
                 break;
             }
         }
+        if self.must_mark_diverged {
+            // If this fails, the next write tries again.
+            self.must_mark_diverged = crate::quarantine::keep_for_good(&shared.config.dir).is_err();
+        }
         self.commit(&shared.log, &shared.notifier)?;
         // Before the answers, so that the evidence never vouches for a copy that lacks this write.
         let Ok(evidence) = &shared.evidence else { return Ok(()) };
@@ -172,6 +180,7 @@ impl Writer {
             if record.replica != header.record.replica {
                 header.trimmed = 0;
             }
+            self.must_mark_diverged |= record.standing.is_diverged;
             header.record = record;
         }
         match append.discard {
