@@ -10,6 +10,10 @@ use crate::{
     rows::Row,
 };
 
+/// A rebuilt group's term is its generation times this. Generations only rise, and no group uses this
+/// many terms, so the term is above all earlier ones even if no survivor knows them.
+pub const TERMS_PER_GENERATION: u64 = 1 << 44;
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Message {
     pub from: ReplicaId,

@@ -206,6 +206,7 @@ impl Roster {
             }
             None => Group::found(identity, &duty.founders, tuning, now),
         };
+        raft.set_start_time(around.post.clock.wall());
         raft.set_disk_full(self.disk_full);
         raft.set_spare_reserve(self.has_spare_reserve);
         raft.set_stored_bytes(self.disk_usage.size_of(duty.group));

@@ -38,6 +38,8 @@ pub struct Group {
 
     /// Time as counted in ticks, so that a pause of this process times nothing out.
     pub(crate) age: Instant,
+    /// In milliseconds. It only orders the terms of disks that are trusted.
+    pub(crate) wall_at_start: u64,
     next_tick: Instant,
     pub(crate) last_beat: u64,
     pub(crate) wants_turn: bool,
@@ -197,6 +199,7 @@ impl Group {
             effects: Vec::new(),
             age: Instant(0),
             next_tick: tick_after(now, &tuning),
+            wall_at_start: 0,
             last_beat: 0,
             wants_turn: true,
             raft: start_raft(replica, log, hard_state, &membership, applied, &tuning),

@@ -20,7 +20,9 @@ use tallyport_model::{
     event::Event,
     placement::Participation,
     probe,
+    replication::TERMS_PER_GENERATION,
     replication::{Body, Health, RecoveryState},
+    step::UnixMillis,
 };
 
 use crate::{Effect, Group, members};
@@ -32,6 +34,11 @@ const REPORT_WAIT_AFTER: u32 = 3;
 /// A trusted disk skips at least this many terms, which is more than it can have forgotten. It is
 /// far less than the leap of a recovery's term.
 const SKIPPED_TERMS: u64 = 1 << 16;
+/// It also skips to a term that grows with wall time, by this many a millisecond. Until the year
+/// 2109 that stays in the lower half of the terms between two recoveries.
+const TERMS_PER_MILLISECOND: u64 = 2;
+/// The random part of that term, which is worth about four seconds.
+const TERM_JITTER: u64 = 1 << 13;
 
 pub(crate) enum Verification {
     Running(Recovery),
@@ -96,6 +103,11 @@ impl Group {
         self.ask_witnesses();
     }
 
+    /// Tells the wall time at which this replica started.
+    pub fn set_start_time(&mut self, wall: UnixMillis) {
+        self.wall_at_start = wall.try_into().unwrap_or(0);
+    }
+
     /// An operator's word that the disk is current: stop waiting for replicas that do not answer.
     /// If the disk is old after all, the group may lose commits.
     pub fn trust_disk(&mut self) {
@@ -107,8 +119,15 @@ impl Group {
     /// A replica that is missing may know of later terms than we do. If we used one of them again,
     /// two different entries would have one position, and its log could undo what we commit now.
     /// The distance is random, so that two disks that are trusted apart do not meet either.
+    ///
+    /// If one old copy is trusted twice, only wall time can tell which was later. The later should
+    /// have the higher term, so that it prevails. A wrong clock loses only that preference.
     fn skip_forgotten_terms(&mut self, highest: u64) {
-        let term = highest + self.rng.u64(SKIPPED_TERMS..2 * SKIPPED_TERMS);
+        let wall = self.wall_at_start + self.age.0 / 1_000_000;
+        let by_time = highest - highest % TERMS_PER_GENERATION
+            + wall.saturating_mul(TERMS_PER_MILLISECOND).min(TERMS_PER_GENERATION / 2)
+            + self.rng.u64(..TERM_JITTER);
+        let term = by_time.max(highest + self.rng.u64(SKIPPED_TERMS..2 * SKIPPED_TERMS));
         self.raft.become_follower(term, raft::INVALID_ID);
         self.observe_raft();
     }

@@ -10,14 +10,12 @@ use tallyport_model::{
     GroupId, NodeId, ReplicaId,
     placement::{Assignment, Delta, Member, Role, ShardMap},
     recovery::{Audit, GroupPlan, Rebuild, RecoveryPlan, Survivor},
+    replication::TERMS_PER_GENERATION,
 };
 
 use super::poll::{GroupState, highest_generation, is_quorum};
 use crate::layout::REPLICAS;
 
-/// A rebuilt group's term is its generation shifted this far. Generations only rise, and no group
-/// holds this many elections, so the term is above all earlier ones even if no survivor knows them.
-const TERM_SHIFT: u32 = 32;
 /// A lost planner may have given out generations that no survivor heard of, so this many are skipped.
 const GENERATION_MARGIN: u16 = 16;
 
@@ -57,7 +55,11 @@ pub(super) fn choose(
             // Every node's copy of the map is as good as the rows of the map's group.
             let survivor = most_up_to_date(&survivors).filter(|_| group != GroupId::MAP);
             let source = survivor.unwrap_or(ReplicaId::new(founder, generation));
-            Rebuild { source, term: u64::from(generation) << TERM_SHIFT, commits: Vec::new() }
+            Rebuild {
+                source,
+                term: u64::from(generation) * TERMS_PER_GENERATION,
+                commits: Vec::new(),
+            }
         });
         if rebuild.is_some() || refounds_map {
             let generations = (assignment.generation, generation);

@@ -239,6 +239,27 @@ fn what_is_committed_after_an_old_disk_was_trusted_is_kept() {
 }
 
 #[test]
+fn a_copy_that_is_trusted_again_later_takes_a_higher_term() {
+    let mut rig = Rig::new();
+    rig.run(20);
+    let copies = [1, 2].map(|node| (node, rig.nodes[node].disk.clone()));
+    rig.kill(0);
+    rig.checks_promises = false;
+    let mut terms = Vec::new();
+    for seconds in (0..60).step_by(10) {
+        rig.lose_messages();
+        for (node, copy) in copies.clone() {
+            rig.restore(node, copy);
+            rig.group(node).set_start_time((1_800_000_000 + seconds) * 1000);
+            rig.group(node).trust_disk();
+        }
+        rig.within(5000, |rig| rig.report(1).elected || rig.report(2).elected);
+        terms.push(rig.report(2).term);
+    }
+    assert!(terms.is_sorted(), "{terms:?}");
+}
+
+#[test]
 fn a_sole_voter_that_has_moved_waits_though_its_learner_answers() {
     let mut rig = Rig::new();
     rig.set_target(&[2], Some(2));
