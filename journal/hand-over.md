@@ -91,7 +91,7 @@ On separate machines, commits used to dip for three seconds as a node's leads re
 
 ## Tests
 
-Stories in [`succession.rs`](../core/shard/tests/protocol/succession.rs) and [`heirs.rs`](../core/replication/tests/group/heirs.rs). An understudy takes office in about two
+Stories in [`succession.rs`](../core/shard/tests/protocol/succession.rs) and [`leader_transfer.rs`](../core/replication/tests/group/leader_transfer.rs). An understudy takes office in about two
 simulator seeds of three. With a rule taken out, of 300 seeds: evicting what the engine lacks fails 1, letting a load replace a head 5, and a wrong
 first owing page 253. Not dating a followed deletion fails none, and only its story. Letting a snapshot look back through a vast hash's deletion fails 27.
 

@@ -12,10 +12,10 @@ clients: they match replies to callers by order, and would hand one caller anoth
 ## The design
 
 [The rules](../docs/commands.md#pipelines-many-callers-on-one-connection) let a command with an ID pass any that shares no key with it. Commands without an ID keep Redis's order.
-A session now compiles commands ahead into a queue ([`pipeline.rs`](../core/redis/src/pipeline.rs)), and holds early replies until their turn.
+A session now compiles commands ahead into a queue ([`pipeline.rs`](../core/redis/src/session/pipeline.rs)), and holds early replies until their turn.
 
 - **Commands with an ID** wait only for the last earlier command on each of their keys and their ID.
-- **Plain commands** go in batches, one at a time ([`batch.rs`](../core/redis/src/pipeline/batch.rs)). A run of writes is one transaction, which nobody can see in part.
+- **Plain commands** go in batches, one at a time ([`batch.rs`](../core/redis/src/session/pipeline/batch.rs)). A run of writes is one transaction, which nobody can see in part.
 - **A failed batch** has had no effect, so its first command goes again alone, under the first try's deadline, and batches then double in size. One rule thus covers a step that fails,
   a shard that is down or full, a missing right and a reply that is too large: only a command that went alone reports an error.
 - **`UNKNOWN` is the exception.** The batch may have committed, so every write in it is told so. A read among them is told `UNAVAILABLE`. Running that read again would be wrong, since it could see a write that was sent after it.
@@ -74,8 +74,8 @@ The first design was fast while all went well. Under faults, one caller's troubl
 
 | what was seen | cause | what changed |
 |---|---|---|
-| Reads of healthy shards waited 14 s behind refusals for a lost one. | Each command got fresh time when it reached the head of the queue. | A command has one deadline, which runs from when the node read it ([`arrivals.rs`](../core/redis/src/arrivals.rs)). |
-| A fee account took a connection from 29,180 trades a second to 858. | Trades that shared any key ran one at a time. | Commands with IDs that only add to a key overlap ([`key_order.rs`](../core/redis/src/pipeline/key_order.rs)). |
+| Reads of healthy shards waited 14 s behind refusals for a lost one. | Each command got fresh time when it reached the head of the queue. | A command has one deadline, which runs from when the node read it ([`arrivals.rs`](../core/redis/src/session/arrivals.rs)). |
+| A fee account took a connection from 29,180 trades a second to 858. | Trades that shared any key ran one at a time. | Commands with IDs that only add to a key overlap ([`key_order.rs`](../core/redis/src/session/pipeline/key_order.rs)). |
 | Callers who buy from one numbered counter ran one at a time. | They read the counter, so their order shows. | `CLIENT UNORDERED ON` lets a client say that it needs no order. |
 | A stopping node neither served its connections nor closed them. | It stopped reading before it handed over its shards. | It serves during the hand-over, answers what it has read, and closes. |
 | A command of 32 KiB in a block or after `ASYNC` could wait in its socket without limit. | It could not be refused: `EXECABORT` would read as final, and an `ASYNC` reply needs its number. | `EXEC` answers `OVERLOADED` for such a block, and the parser keeps the number of a command that it drops. |

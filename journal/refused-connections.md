@@ -19,7 +19,7 @@ where it had led two. That worker limits the cluster, and the planner deliberate
 | campaign when a connection closes | Links also close when idle or silent, and a peer that has closed one is often alive. Not built. |
 | **campaign when the first new connection is refused** | The peer's kernel says that nothing is listening. Built. |
 
-The signal only moves a timer ([`elect.rs`](../core/replication/src/elect.rs)), so no promise depends on its being true. Any message from the leader moves the timer back, and a pre-vote fails unless a majority had the same signal.
+The signal only moves a timer ([`election.rs`](../core/replication/src/election.rs)), so no promise depends on its being true. Any message from the leader moves the timer back, and a pre-vote fails unless a majority had the same signal.
 It is given once for each outage, so a firewall that keeps rejecting connections cannot keep causing elections. A worker's shards take turns at which follower campaigns first, which shares them out evenly.
 
 The simulator gives the signal after half of its crashes, and falsely during a third of its pauses and isolations. [Performance](../docs/performance.md) has the runs at load.

@@ -1,5 +1,8 @@
 //! What commands can see and change of their connection.
 
+pub mod multi;
+pub mod read_modify_write;
+
 use slab::Slab;
 use tallyport_model::{
     Blob, Instant,
@@ -9,14 +12,14 @@ use tallyport_model::{
 
 use crate::{
     Call,
-    access::Access,
-    block::{Block, Exec},
-    errand::Errand,
+    acl::Access,
+    client::multi::{Block, Exec},
+    client::read_modify_write::Errand,
     error::Result,
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
-    outcome,
+    reply::Shape,
+    reply::outcome,
     resp::{Protocol, Replies},
-    shape::Shape,
 };
 
 #[derive(Default)]

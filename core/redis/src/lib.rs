@@ -21,30 +21,22 @@
 //! | `outcome`, `shape` | how a transaction's end, and a step's output, are told |
 //! | `resp` | the wire format |
 
-mod access;
-mod arrivals;
-mod block;
-mod call;
+mod acl;
+mod api;
 mod client;
 mod commands;
-mod errand;
 mod error;
 mod glob;
-mod inquiry;
 pub mod limits;
-mod outcome;
-mod pipeline;
 mod plan;
+mod reply;
 mod resp;
-mod resume;
-mod rules;
 mod session;
-mod shape;
 
-pub use access::Policy;
-pub use call::{Call, CallId, Fact, Location, Moment, Response};
-pub use commands::overlap::LoadShedder;
+pub use acl::Policy;
+pub use acl::rules::{Hasher, Password, Rule, UserEdit};
+pub use api::{Call, CallId, Fact, Location, Moment, Response};
+pub use commands::async_requests::LoadShedder;
 pub use commands::slowlog::{RequestSummary, SlowLogCall, SlowLogResponse, SlowRequest};
-pub use outcome::explain;
-pub use rules::{Hasher, Password, Rule, UserEdit};
+pub use reply::outcome::explain;
 pub use session::Session;

@@ -1,5 +1,7 @@
 //! The makings of a request: its steps, its ID and its fingerprint, each checked against its limit.
 
+pub mod read_phase;
+
 use tallyport_model::{
     Blob,
     step::{Op, Step},
@@ -8,14 +10,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     error::{Limit, Result},
-    inquiry::Inquiry,
     limits::{MAX_ID_BYTES, MAX_KEY_BYTES, MAX_REQUEST_BYTES},
+    plan::read_phase::Inquiry,
+    reply::Shape,
     resp::Arguments,
-    shape::Shape,
 };
 
 /// Adds a command's steps to a plan, and says how their outputs make its reply. It checks its
-/// arguments before it [asks](crate::inquiry) anything, so that `MULTI` can refuse it at once.
+/// arguments before it [asks](crate::plan::read_phase) anything, so that `MULTI` can refuse it at once.
 pub type Compile = fn(Arguments, &mut Plan) -> Result<Shape>;
 
 /// Steps being collected from one or more commands or clauses.

@@ -2,7 +2,11 @@
 //!
 //! Commands are compiled ahead into the [`Pipeline`], which decides which of them may be in flight
 //! at once. A command that the pipeline cannot take runs with nothing else in flight. A client that
-//! wants its replies in any order says so with [`ASYNC`](crate::commands::overlap).
+//! wants its replies in any order says so with [`ASYNC`](crate::commands::async_requests).
+
+mod arrivals;
+pub(crate) mod pipeline;
+mod resume;
 
 use std::{net::SocketAddr, sync::Arc};
 
@@ -13,22 +17,22 @@ use tallyport_model::{
 
 use crate::{
     Call, CallId, LoadShedder, Moment, Policy, RequestSummary, Response,
-    access::{Access, NOT_LOGGED_IN},
-    arrivals::Arrivals,
-    block::Block,
-    call::Caller,
+    acl::{Access, NOT_LOGGED_IN},
+    api::Caller,
+    client::multi::Block,
+    client::read_modify_write::Errand,
     client::{Awaited, Client},
-    commands::{self, Command, Run, connection::FOR_STRANGERS, overlap},
-    errand::Errand,
+    commands::{self, Command, Run, async_requests, connection::FOR_STRANGERS},
     error::{Error, Limit, Result},
-    inquiry::DEFERRED,
     limits::{
         BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_QUEUE_WAIT, MAX_STALLED_INPUT_BYTES,
         MAX_STRANGER_BYTES,
     },
-    pipeline::{Pipeline, Source, has_succeeded},
     plan::Plan,
+    plan::read_phase::DEFERRED,
     resp::{Arguments, Frame, Parser, is},
+    session::arrivals::Arrivals,
+    session::pipeline::{Pipeline, Source, has_succeeded},
 };
 
 /// The commands besides reads, writes and constants that may be compiled while earlier ones are
@@ -246,7 +250,7 @@ impl Session {
             Frame::Oversized { number: Some(number), limit, .. }
                 if is_async && !client.block.open =>
             {
-                overlap::refuse(client, number, limit.into());
+                async_requests::refuse(client, number, limit.into());
             }
             Frame::Oversized { limit: Limit::Memory, .. } if client.block.open => {
                 client.block.lacked_memory = true;
@@ -292,7 +296,7 @@ impl Session {
             Caller::Current => self.finish_current(response),
             Caller::Batch => self.pipeline.finish_batch(client, response),
             Caller::Queued(sequence) => self.pipeline.finish_single(client, sequence, response),
-            Caller::Async(place) => overlap::finish(client, place, response),
+            Caller::Async(place) => async_requests::finish(client, place, response),
         }
         if has_failed {
             self.arrivals.note_failure();
@@ -353,7 +357,7 @@ impl Session {
             && !self.is_output_full()
             && let Some(Frame::Command(words)) = self.parser.peek()
             && is(&words[0], "async")
-            && overlap::refuse_if_overloaded(&mut self.client, words.skip(1), refuses)
+            && async_requests::refuse_if_overloaded(&mut self.client, words.skip(1), refuses)
         {
             self.parser.consume();
             refused += 1;

@@ -14,7 +14,7 @@ use tallyport_model::{
     replication::Health,
 };
 
-use crate::{Group, rehearse::Rehearsal};
+use crate::{Group, warm_up::Rehearsal};
 
 /// Bounds a page of entries that are too small to reach its limit in bytes.
 const MAX_PAGE_ENTRIES: u64 = 4096;

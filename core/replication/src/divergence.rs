@@ -11,7 +11,7 @@ use tallyport_model::{
     replication::Body,
 };
 
-use crate::{Effect, Group, restart::Verification};
+use crate::{Effect, Group, recovery::Verification};
 
 impl Group {
     /// A trial election can tell us of a commit without raising our term. A late message from an

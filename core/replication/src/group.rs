@@ -15,13 +15,13 @@ use tallyport_model::{
 use crate::{
     Effect, Identity, Report, Tuning,
     apply::Applier,
-    elect::Elector,
+    election::Elector,
     incarnation::Incarnations,
-    lead::Leadership,
+    leader::Leadership,
     log::{Log, ORIGIN},
-    members,
-    restart::Verification,
-    slow::SlowNodes,
+    membership,
+    recovery::Verification,
+    slow_nodes::SlowNodes,
     snapshot::Incoming,
     wire::start_raft,
     write::Writer,
@@ -79,7 +79,7 @@ impl Group {
         now: Instant,
     ) -> Group {
         assert!(founders.contains(&identity.replica));
-        let voters = members::sorted(founders.iter().copied());
+        let voters = membership::sorted(founders.iter().copied());
         let mut group = Group::create(identity, ORIGIN, voters, tuning, now);
         group.write(Discard::Everything);
         if founders[0] == identity.replica {
@@ -95,7 +95,7 @@ impl Group {
         tuning: Tuning,
         now: Instant,
     ) -> Group {
-        let voters = members::sorted(founders.iter().copied());
+        let voters = membership::sorted(founders.iter().copied());
         Group::create(identity, ORIGIN, voters, tuning, now).unverified()
     }
 

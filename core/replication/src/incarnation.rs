@@ -21,7 +21,7 @@ use tallyport_model::{
     replication::{Body, KnownIncarnations, Message},
 };
 
-use crate::{Group, members};
+use crate::{Group, membership};
 
 /// With this many numbers known, those of replicas that are no longer members are forgotten.
 const MAX_KNOWN: usize = 32;
@@ -82,7 +82,7 @@ impl Group {
         let incarnations = &mut self.incarnations;
         if incarnations.own > 0 || !incarnations.highest.0.is_empty() {
             incarnations.announcement = self.rng.u64(..);
-            incarnations.uninformed = members::others(&self.membership, self.replica).collect();
+            incarnations.uninformed = membership::others(&self.membership, self.replica).collect();
         }
     }
 
@@ -91,7 +91,8 @@ impl Group {
             return;
         }
         let Incarnations { announcement, uninformed, .. } = &mut self.incarnations;
-        uninformed.retain(|&id| members::others(&self.membership, self.replica).any(|it| it == id));
+        uninformed
+            .retain(|&id| membership::others(&self.membership, self.replica).any(|it| it == id));
         let nonce = *announcement;
         for member in uninformed.clone() {
             self.send(member, Body::Announce { nonce });
@@ -140,7 +141,7 @@ impl Group {
         }
         let Incarnations { highest, granted_to, .. } = &mut self.incarnations;
         if highest.0.len() >= MAX_KNOWN {
-            let others: Vec<_> = members::others(&self.membership, self.replica).collect();
+            let others: Vec<_> = membership::others(&self.membership, self.replica).collect();
             highest.0.retain(|id, _| *id == self.replica || others.contains(id));
             granted_to.retain(|id, _| highest.0.contains_key(id));
         }

@@ -23,25 +23,25 @@
 
 mod api;
 mod apply;
+mod disk_space;
 mod divergence;
-mod elect;
-mod flow;
-mod force;
+mod election;
+mod flow_control;
+mod forced_reconfiguration;
 mod group;
 mod incarnation;
-mod lead;
+mod leader;
 mod log;
-mod members;
+mod membership;
 mod memory;
-mod rehearse;
-mod restart;
-mod slow;
+mod recovery;
+mod slow_nodes;
 mod snapshot;
-mod space;
+mod warm_up;
 mod wire;
 mod write;
 
 pub use api::{Effect, Identity, Report, Tuning};
-pub use force::LogState;
+pub use forced_reconfiguration::LogState;
 pub use group::Group;
-pub use rehearse::Followed;
+pub use warm_up::Followed;

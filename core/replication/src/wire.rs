@@ -17,8 +17,8 @@ use tallyport_model::{
 use crate::{
     Group, Tuning,
     log::{self, Log},
-    members,
-    restart::Verification,
+    membership,
+    recovery::Verification,
 };
 
 /// No real term or index gets this far, and arithmetic below it cannot overflow.
@@ -49,7 +49,7 @@ fn is_well_formed(message: &Message) -> bool {
         Body::Offer { applied, log_start, .. } => {
             is_entry(applied.position)
                 && is_entry(*log_start)
-                && members::is_well_formed(&applied.membership)
+                && membership::is_well_formed(&applied.membership)
         }
         _ => true,
     };
@@ -266,7 +266,7 @@ pub(crate) fn start_raft(
 ) -> Raft<Log> {
     let applied = applied.unwrap_or(log.start()).index;
     hard_state.commit = hard_state.commit.clamp(applied, log.last_index);
-    log.initial = RaftState::new(hard_state, members::to_raft(membership));
+    log.initial = RaftState::new(hard_state, membership::to_raft(membership));
     let config = raft::Config {
         id: replica.0,
         applied,

@@ -13,7 +13,7 @@ use tallyport_model::{
     replication::{Body, Message},
 };
 
-use crate::{Group, log, restart::Verification, wire};
+use crate::{Group, log, recovery::Verification, wire};
 
 /// Messages that may wait for the disk. Beyond this new ones are lost, as a network might lose them.
 const MAX_HELD: usize = 256;

@@ -10,14 +10,14 @@ use super::{
 };
 use crate::{
     Call, Password,
-    access::{Access, NOT_LOGGED_IN},
-    block::Block,
+    acl::{Access, NOT_LOGGED_IN},
+    client::multi::Block,
     client::{Awaited, Client, Greeting, Login},
     error::{Error, Limit, Result, SYNTAX, quote},
     limits::{MAX_CREDENTIAL_BYTES, MAX_FAILED_LOGINS, MAX_KEY_BYTES},
     plan::Plan,
+    reply::Shape,
     resp::{Arguments, Protocol, integer, is},
-    shape::Shape,
 };
 
 pub const COMMANDS: &[Command] = &[

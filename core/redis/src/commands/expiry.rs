@@ -9,8 +9,8 @@ use super::{
 use crate::{
     error::{Error, Result},
     plan::Plan,
+    reply::Shape,
     resp::{Arguments, integer, is},
-    shape::Shape,
 };
 
 const SECONDS: &str = "key seconds [NX | XX] [GT | LT]";

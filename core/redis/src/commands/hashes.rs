@@ -13,8 +13,8 @@ use super::{
 use crate::{
     error::{Error, NOT_FLOAT, Result, SYNTAX},
     plan::Plan,
+    reply::Shape,
     resp::{Arguments, integer, is},
-    shape::Shape,
 };
 
 pub const COMMANDS: &[Command] = &[

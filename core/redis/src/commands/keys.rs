@@ -10,8 +10,8 @@ use super::{
 use crate::{
     error::{Error, Result, SYNTAX},
     plan::Plan,
+    reply::{self, Shape},
     resp::{Arguments, integer, is},
-    shape::{self, Shape},
 };
 
 pub const COMMANDS: &[Command] = &[
@@ -100,11 +100,11 @@ fn duplicate(source: &[u8], destination: &[u8], replace: bool, plan: &mut Plan) 
     reads.extend((!replace).then_some((destination, Op::Exists { field: None })));
     let found = plan.consult(reads)?;
     let (kind, expires, contents) =
-        (shape::integer(&found[0]), shape::integer(&found[1]), &found[2]);
+        (reply::integer(&found[0]), reply::integer(&found[1]), &found[2]);
     if kind == Kind::Missing as i64 || found.get(3) == Some(&Output::Integer(1)) {
         return Ok(false);
     }
-    let fields = shape::pairs(contents).count();
+    let fields = reply::pairs(contents).count();
     plan.afford(fields, fields * destination.len() + contents.size())?;
     plan.apply(
         destination,
@@ -113,7 +113,7 @@ fn duplicate(source: &[u8], destination: &[u8], replace: bool, plan: &mut Plan) 
             _ => Op::Delete { field: None },
         },
     )?;
-    for (name, value) in shape::pairs(contents) {
+    for (name, value) in reply::pairs(contents) {
         let op = if kind == Kind::Set as i64 {
             sets::insert(name.into())
         } else {

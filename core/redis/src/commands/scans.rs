@@ -18,8 +18,8 @@ use crate::{
     glob::Pattern,
     limits::{MAX_LISTED_KEYS, MAX_SCAN_COUNT},
     plan::Plan,
+    reply::{KIND_NAMES, Shape},
     resp::{Arguments, integer, is},
-    shape::{KIND_NAMES, Shape},
 };
 
 pub const SLICE_SYNTAX: &str = "key cursor [MATCH pattern] [COUNT count]";

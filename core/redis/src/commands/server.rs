@@ -16,8 +16,8 @@ use crate::{
     glob::Pattern,
     limits::{MAX_CONFIG_PATTERNS, MAX_KEY_BYTES},
     plan::Plan,
+    reply::Shape,
     resp::{Arguments, Replies, is},
-    shape::Shape,
 };
 
 pub const COMMANDS: &[Command] = &[

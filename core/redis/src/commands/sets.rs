@@ -16,8 +16,8 @@ use crate::{
     error::{Limit, Result, SYNTAX},
     limits::MAX_KEY_BYTES,
     plan::Plan,
+    reply::{self, Algebra, Shape},
     resp::{Arguments, integer, is},
-    shape::{self, Algebra, Shape},
 };
 
 const STORE: &str = "destination key...";
@@ -163,7 +163,7 @@ fn smove(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     // If a block's later commands saw half of a move that fails, one of them could be blamed.
     if moves && plan.is_in_block() {
         let size = plan.consult(vec![(destination, Op::Look(Look::Cardinality))])?;
-        moves = shape::failure(&size).is_none();
+        moves = reply::failure(&size).is_none();
     }
     if moves {
         plan.apply(source, remove(member.clone()))?;
@@ -214,7 +214,7 @@ fn sintercard(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
 fn store(algebra: Algebra, arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     let (destination, sources) = (&arguments[0], arguments.skip(1));
     let sets = plan.consult(sources.iter().map(|key| (key, Op::Look(Look::Members))).collect())?;
-    if shape::failure(&sets).is_some() {
+    if reply::failure(&sets).is_some() {
         // The request will fail. Writes would be seen by a block's later commands, and get them blamed.
         return Ok(Shape::Integer(0));
     }

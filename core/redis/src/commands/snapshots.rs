@@ -11,7 +11,7 @@ use crate::{
     Call, Moment,
     client::{Awaited, Client},
     error::{Error, Result},
-    outcome::settled,
+    reply::outcome::settled,
     resp::{Arguments, integer, is},
 };
 

@@ -10,10 +10,10 @@ use super::{
 use crate::{
     error::{Error, Limit, NOT_FLOAT, Result, SYNTAX},
     limits::MAX_COMPARISONS,
-    outcome::BLOCK_POSITIONS,
     plan::Plan,
+    reply::outcome::BLOCK_POSITIONS,
+    reply::{Lcs, Shape},
     resp::{Arguments, integer, is},
-    shape::{Lcs, Shape},
 };
 
 pub const COMMANDS: &[Command] = &[

@@ -7,16 +7,16 @@ use tallyport_model::request::Request;
 use super::{
     Command, Keys,
     Run::{Alone, Control},
-    keys, overlap, txn,
+    async_requests, keys, txn,
 };
 use crate::{
-    block::Block,
+    client::multi::Block,
+    client::read_modify_write::Errand,
     client::{Awaited, Client},
-    errand::Errand,
     error::{Limit, Result},
     plan::{Plan, transaction_id},
+    reply::Shape,
     resp::Arguments,
-    shape::Shape,
 };
 
 pub const COMMANDS: &[Command] = &[
@@ -26,7 +26,7 @@ pub const COMMANDS: &[Command] = &[
         .doc("id", "Returns an ID's final reply, fencing the ID if it has none."),
     Command::new("peek", 2, Keys::None, Alone(peek))
         .doc("id", "Returns an ID's final reply, or nil if it has none yet. Changes nothing."),
-    Command::new("async", -3, Keys::None, Alone(overlap::begin)).doc(
+    Command::new("async", -3, Keys::None, Alone(async_requests::begin)).doc(
         "n command [argument...]",
         "Runs a command beside the connection's others, and replies [n, reply] when it is done.",
     ),

@@ -7,7 +7,7 @@ use tallyport_model::{
     replication::{Body, Health, Message, RecoveryState},
 };
 
-use crate::rig::{NODES, Rig, replica};
+use crate::harness::{NODES, Rig, replica};
 
 fn for_each_seed(story: impl Fn(Rig)) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());

@@ -9,7 +9,7 @@ use tallyport_model::{
 
 use crate::{
     disk::Disk,
-    rig::{Rig, replica},
+    harness::{Rig, replica},
 };
 
 /// A node's disk with its machine's evidence, as a move leaves them behind.

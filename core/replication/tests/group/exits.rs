@@ -1,6 +1,6 @@
 //! Followers that are told of the end of their leader's process do not wait for the election timeout.
 
-use crate::rig::{Rig, replica};
+use crate::harness::{Rig, replica};
 
 fn settled(seed: u64) -> Rig {
     let mut rig = Rig::seeded(seed);

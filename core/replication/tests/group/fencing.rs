@@ -6,7 +6,7 @@ use tallyport_model::{
     replication::{Body, Health, Message},
 };
 
-use crate::rig::{Rig, replica};
+use crate::harness::{Rig, replica};
 
 /// Gives node 2 a message from node 1, and returns node 2's term afterwards.
 fn term_after(rig: &mut Rig, to: ReplicaId, term: u64, body: Body) -> u64 {

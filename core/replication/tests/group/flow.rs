@@ -1,6 +1,6 @@
 //! Appends that are slow are not sent again, and appends that are lost are.
 
-use crate::rig::Rig;
+use crate::harness::Rig;
 
 const LARGE: usize = 1 << 20;
 

@@ -6,7 +6,7 @@ use tallyport_model::{
 };
 use tallyport_replication::{Effect, Group, Tuning};
 
-use crate::rig::{Rig, replica};
+use crate::harness::{Rig, replica};
 
 const TERM: u64 = 1 << 32;
 

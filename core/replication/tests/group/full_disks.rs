@@ -1,6 +1,6 @@
 //! Who spends a full disk's reserve, and how a replica that was left behind comes back.
 
-use crate::rig::Rig;
+use crate::harness::Rig;
 
 #[test]
 fn a_full_follower_follows_only_while_its_reserve_is_spare() {

@@ -10,7 +10,7 @@ use tallyport_replication::Effect;
 
 use crate::{
     disk::Disk,
-    rig::{Rig, STEP_MS, replica},
+    harness::{Rig, STEP_MS, replica},
 };
 
 fn reached(path: &str) -> bool {

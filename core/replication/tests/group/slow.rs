@@ -2,7 +2,7 @@
 
 use tallyport_model::NodeId;
 
-use crate::rig::{Rig, replica};
+use crate::harness::{Rig, replica};
 
 fn thinks_slow(rig: &mut Rig, observers: &[usize], slow: usize) {
     observers.iter().for_each(|&node| rig.group(node).set_slow_nodes(&[replica(slow).node()]));

@@ -11,7 +11,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    error::Result, limits::MAX_REQUEST_BYTES, plan::Plan, resp::Arguments, shape::Algebra,
+    error::Result, limits::MAX_REQUEST_BYTES, plan::Plan, reply::Algebra, resp::Arguments,
 };
 
 /// Looking one member up costs about as much as reading this many in a row.

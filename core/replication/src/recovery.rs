@@ -25,7 +25,7 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use crate::{Effect, Group, members};
+use crate::{Effect, Group, membership};
 
 /// Replicas outside the membership that we remember having heard from; any more are not asked.
 const MAX_WITNESSES: usize = 64;
@@ -272,7 +272,7 @@ impl Group {
         for witness in recovery.witnesses.keys().copied().collect::<Vec<_>>() {
             self.send(witness, request.clone());
         }
-        let mut known: Vec<_> = members::voters(&self.membership).collect();
+        let mut known: Vec<_> = membership::voters(&self.membership).collect();
         if known == [self.replica] {
             known.clone_from(&self.target);
         }
@@ -326,8 +326,8 @@ impl Group {
             return self.claim_incarnation();
         }
         let last = slot.as_ref().map_or(last, |earlier| earlier.last.min(last));
-        let membership = membership.filter(|membership| members::is_well_formed(membership));
-        let voters: Vec<_> = membership.iter().flat_map(|it| members::voters(it)).collect();
+        let membership = membership.filter(|membership| membership::is_well_formed(membership));
+        let voters: Vec<_> = membership.iter().flat_map(|it| membership::voters(it)).collect();
         let (fit, leads) = (health == Health::Fit, accepted.is_some());
         *slot =
             Some(Response { term, last, electable, fit, leads, membership, heard_at: self.age });
@@ -354,7 +354,7 @@ impl Group {
         let leader_answered = self.has_leader_answered(recovery);
         if recovery.has_evidence {
             let is_present = |id| id == self.replica || recovery.has_answered(id);
-            if is_patience_over || members::is_quorum(&self.membership, is_present) {
+            if is_patience_over || membership::is_quorum(&self.membership, is_present) {
                 self.end_silence(self.incarnations.own);
                 self.verification = Verification::Done;
             }
@@ -372,7 +372,7 @@ impl Group {
 
     fn have_all_answered(&self, recovery: &Recovery) -> bool {
         let have_answered = |membership: &Membership| {
-            members::voters(membership).all(|id| id == self.replica || recovery.has_answered(id))
+            membership::voters(membership).all(|id| id == self.replica || recovery.has_answered(id))
         };
         // Our only witness may have joined in the time that our disk has forgotten.
         let better = recovery.responses().filter(|it| it.last > self.last());
@@ -383,7 +383,7 @@ impl Group {
         ];
         // A sole voter may be from before its group grew. Nor can anyone refuse its original, which
         // is a majority by itself. So only an operator can speak for it.
-        let mut voters = lists.into_iter().flatten().flat_map(members::voters);
+        let mut voters = lists.into_iter().flatten().flat_map(membership::voters);
         lists.iter().all(|list| list.is_some_and(have_answered))
             && voters.any(|id| id != self.replica)
     }
@@ -393,7 +393,8 @@ impl Group {
         let term = self.highest_term(recovery);
         let leaders = recovery.responses().filter(|it| it.term == term && it.leads);
         let mut memberships = leaders.flat_map(|it| &it.membership);
-        memberships.any(|membership| members::is_quorum(membership, |id| recovery.has_answered(id)))
+        memberships
+            .any(|membership| membership::is_quorum(membership, |id| recovery.has_answered(id)))
     }
 
     fn highest_term(&self, recovery: &Recovery) -> u64 {

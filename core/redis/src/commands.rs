@@ -2,12 +2,12 @@
 //! dispatch, arity checks and everything that `COMMAND` says come from that declaration.
 
 mod acl;
+pub mod async_requests;
 pub mod connection;
 mod expiry;
 mod hashes;
 mod introspection;
 mod keys;
-pub mod overlap;
 mod scans;
 pub mod server;
 mod sets;
@@ -243,7 +243,7 @@ mod tests {
 
     #[test]
     fn the_reference_lists_every_command_as_it_is_declared() {
-        let reference = include_str!("../../../../docs/commands.md").replace("\\|", "|");
+        let reference = include_str!("../../../docs/commands.md").replace("\\|", "|");
         for (_, command) in all().filter(|(_, command)| command.keys != Keys::Clauses) {
             let usage = format!("{} {}", command.name.to_uppercase(), command.syntax);
             assert!(reference.contains(&format!("`{}`", usage.trim())), "{usage} is missing");

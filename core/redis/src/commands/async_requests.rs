@@ -1,6 +1,6 @@
 //! `ASYNC n command`: many requests in flight on one connection, each answered when it is ready.
 //!
-//! In an ordinary [pipeline](crate::pipeline), one slow command holds back the replies behind it,
+//! In an ordinary [pipeline](crate::session::pipeline), one slow command holds back the replies behind it,
 //! and commands that share a key run one at a time. Each `ASYNC` command instead gets one
 //! reply, `[n, reply]`, and is ordered against the others only as if it had a connection of its own.
 //! Any other command waits until they have all been answered.
@@ -12,9 +12,9 @@ use crate::{
     Call, Response,
     client::{Awaited, Client},
     error::{Error, Result},
-    inquiry::DEFERRED,
-    outcome::OVERLOADED,
     plan::Plan,
+    plan::read_phase::DEFERRED,
+    reply::outcome::OVERLOADED,
     resp::{Arguments, integer},
 };
 

@@ -5,6 +5,7 @@
 
 mod algebra;
 mod lcs;
+pub mod outcome;
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{

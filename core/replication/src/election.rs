@@ -13,7 +13,7 @@ use tallyport_model::{
     replication::Health,
 };
 
-use crate::{Effect, Group, Tuning, lead::Peer, wire};
+use crate::{Effect, Group, Tuning, leader::Peer, wire};
 
 /// Undecided elections that are retried quickly, before settling to the usual pace, which a slow
 /// disk or network may need. A pre-vote disturbs nobody, and so uses up none.

@@ -2,7 +2,7 @@
 
 use tallyport_model::probe;
 
-use crate::rig::Rig;
+use crate::harness::Rig;
 
 fn with_heirs_that_are_never_ready() -> Rig {
     let mut rig = Rig::new();

@@ -16,7 +16,7 @@ use tallyport_model::{
     replication::{Body, Health, Message},
 };
 
-use crate::{Effect, Group, flow::LargeAppends, members, snapshot::Outgoing};
+use crate::{Effect, Group, flow_control::LargeAppends, membership, snapshot::Outgoing};
 
 /// A follower that has let this many heartbeats go by no longer counts as answering.
 const MISSED_BEATS: u32 = 3;
@@ -139,7 +139,7 @@ impl Group {
 
     /// Keeps one [`Peer`] for each other member.
     pub(crate) fn track_members(&mut self) {
-        let members: Vec<_> = members::others(&self.membership, self.replica).collect();
+        let members: Vec<_> = membership::others(&self.membership, self.replica).collect();
         let Some(lead) = &mut self.lead else { return };
         let gone: Vec<_> = lead.peers.extract_if(.., |peer| !members.contains(&peer.id)).collect();
         for id in members {
@@ -226,7 +226,7 @@ impl Group {
         lead.widen_round_at.get_or_insert(now + self.tuning.confirm_patience);
         let is_enough = |&count: &usize| {
             let is_asked = |id| lead.peers[..count].iter().any(|peer| peer.id == id);
-            members::is_quorum(&self.membership, |id| id == self.replica || is_asked(id))
+            membership::is_quorum(&self.membership, |id| id == self.replica || is_asked(id))
         };
         let count = (0..lead.peers.len()).find(is_enough).unwrap_or(lead.peers.len());
         self.ask_about_round(count);
@@ -244,7 +244,7 @@ impl Group {
     pub fn is_confirmed_by(&self, voucher: Voucher) -> bool {
         self.lead.as_ref().is_some_and(|lead| lead.elected && lead.term == voucher.term)
             && voucher.incarnation >= self.incarnations.known(voucher.replica)
-            && members::is_quorum(&self.membership, |id| {
+            && membership::is_quorum(&self.membership, |id| {
                 id == self.replica || id == voucher.replica
             })
     }
@@ -285,7 +285,7 @@ impl Group {
         let Some(lead) = &mut self.lead else { return };
         let is_confirmed = |&round: &u64| {
             let agrees = |id| lead.peer(id).is_some_and(|peer| peer.round >= round);
-            members::is_quorum(&self.membership, |id| id == self.replica || agrees(id))
+            membership::is_quorum(&self.membership, |id| id == self.replica || agrees(id))
         };
         if let Some(round) = (lead.rounds_confirmed + 1..=lead.rounds).rfind(is_confirmed) {
             lead.rounds_confirmed = round;

@@ -1,6 +1,6 @@
 //! Runs a command, or a block, whose steps cannot be known from its arguments alone.
 //!
-//! The commands are compiled in order, and whatever one [asks](crate::inquiry) is found out before
+//! The commands are compiled in order, and whatever one [asks](crate::plan::read_phase) is found out before
 //! the next begins. Then all the steps go as one request, which commits only if no key that was
 //! consulted has changed. If one has, nothing happened and the errand starts again. All of its
 //! requests share the command's deadline, which is what ends an errand that keeps starting again.
@@ -13,13 +13,13 @@ use tallyport_model::{
 
 use crate::{
     Call, Moment, Response,
-    block::{Block, Exec},
+    client::multi::{Block, Exec},
     client::{Awaited, Client},
     error::{Error, Result},
-    inquiry::Inquiry,
-    outcome::{BLOCK_POSITIONS, settled},
     plan::Plan,
-    shape::Shape,
+    plan::read_phase::Inquiry,
+    reply::Shape,
+    reply::outcome::{BLOCK_POSITIONS, settled},
 };
 
 pub struct Errand {

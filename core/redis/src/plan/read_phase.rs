@@ -2,7 +2,7 @@
 //! values of keys, or which keys there are.
 //!
 //! A command is a plain function from its arguments to steps. When it asks something that is not
-//! yet known it fails with [`DEFERRED`]; its [errand](crate::errand) finds the answer, and runs the
+//! yet known it fails with [`DEFERRED`]; its [errand](crate::client::read_modify_write) finds the answer, and runs the
 //! function again from the start. Most commands ask nothing, and pay nothing for this.
 
 use std::borrow::Cow;
@@ -19,7 +19,7 @@ use crate::{
     error::{Error, Limit, Result},
     limits::{MAX_ARGUMENTS, MAX_REQUEST_BYTES},
     plan::Plan,
-    shape::{self, Shape},
+    reply::{self, Shape},
 };
 
 /// Never sent to a client.
@@ -122,7 +122,7 @@ impl Plan {
         reads.into_iter().try_for_each(|(key, op)| asking.ask(key, op))?;
         let answer = self.inquire(|_| Request::Read(asking.steps))?;
         let Answer::Snapshot { outputs, .. } = answer else { panic!("a read got {answer:?}") };
-        match shape::failure(&outputs) {
+        match reply::failure(&outputs) {
             Some(reason) => Err(Shape::Ok.error(reason)),
             None => Ok(outputs),
         }
@@ -137,7 +137,7 @@ impl Plan {
         }
         let answer = self.inquire(|_| Request::Read(asking.steps))?;
         let Answer::Snapshot { outputs, .. } = answer else { panic!("a read got {answer:?}") };
-        Ok(shape::ones(&outputs) as u64)
+        Ok(reply::ones(&outputs) as u64)
     }
 
     pub fn survey(&mut self, scope: Scope) -> Result<Survey> {

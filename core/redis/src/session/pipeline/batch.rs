@@ -16,7 +16,7 @@ use crate::{
     Response,
     client::{Awaited, Client},
     limits::{BUFFER_BYTES, MAX_COMPARISONS, PIPELINE_WIDTH},
-    shape::Shape,
+    reply::Shape,
 };
 
 pub struct Batching {

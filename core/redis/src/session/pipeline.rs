@@ -28,8 +28,8 @@ pub use self::batch::has_succeeded;
 use self::{batch::Batching, key_order::KeyOrder};
 use crate::{
     Call, Moment, Response,
+    client::read_modify_write::Errand,
     client::{Awaited, Client},
-    errand::Errand,
     limits::{MAX_IN_FLIGHT_BYTES, PIPELINE_WIDTH},
 };
 

@@ -4,6 +4,8 @@
 //! arguments. So a new command cannot forget to be checked, or name its keys wrongly, and a new
 //! kind of call does not compile until it has a rule here.
 
+pub mod rules;
+
 use std::{
     collections::BTreeMap,
     sync::{Arc, LazyLock},

@@ -5,7 +5,7 @@ use tallyport_model::{
     request::{Answer, Request},
 };
 
-use crate::{Password, SlowLogCall, SlowLogResponse, UserEdit, pipeline::Sequence};
+use crate::{Password, SlowLogCall, SlowLogResponse, UserEdit, session::pipeline::Sequence};
 
 /// Says which of a session's calls a response is for. It may be used again once it is answered.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

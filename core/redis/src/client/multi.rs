@@ -13,12 +13,12 @@ use tallyport_model::{
 use crate::{
     commands::Command,
     error::{Limit, Result},
-    inquiry::DEFERRED,
     limits::MAX_CLAUSES,
-    outcome::BLOCK_POSITIONS,
+    plan::read_phase::DEFERRED,
     plan::{Compile, Fingerprint, Plan},
+    reply::Shape,
+    reply::outcome::BLOCK_POSITIONS,
     resp::{Arguments, KeptArguments, Size},
-    shape::Shape,
 };
 
 #[derive(Default)]

@@ -7,13 +7,13 @@ use tallyport_model::{
 
 use crate::{
     Response, SlowLogResponse,
+    client::read_modify_write::Errand,
     client::{Awaited, Client},
     commands::{connection, server, slowlog, snapshots},
-    errand::Errand,
     error::Result,
-    outcome::{self, settled},
+    reply::Shape,
+    reply::outcome::{self, settled},
     resp::Replies,
-    shape::Shape,
 };
 
 impl Client {

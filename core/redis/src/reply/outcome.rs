@@ -12,8 +12,8 @@ use tallyport_model::{
 use crate::{
     error::Result,
     limits::MAX_CLAUSES,
+    reply::{self, Shape},
     resp::Replies,
-    shape::{self, Shape},
 };
 
 /// A block's commands take the positions above those of any `TXN`. A stored fault thus says which
@@ -105,8 +105,8 @@ pub fn reply_to_exec(shapes: &[Shape], outcome: &Outcome, replies: &mut Replies)
         // The steps of a read fail one by one, but a block fails as a whole.
         Outcome::Committed { outputs, .. } => {
             check_fit(shapes, outputs)?;
-            let mut commands = shape::deal(shapes, outputs).zip(1..);
-            let failed = commands.find_map(|((_, own), n)| Some((shape::failure(own)?, Some(n))));
+            let mut commands = reply::deal(shapes, outputs).zip(1..);
+            let failed = commands.find_map(|((_, own), n)| Some((reply::failure(own)?, Some(n))));
             let Some(failed) = failed else {
                 reply_to_each(shapes, outputs, replies);
                 return Ok(());
@@ -151,7 +151,7 @@ fn committed(replies: &mut Replies) {
 
 fn reply_to_each(shapes: &[Shape], outputs: &[Output], replies: &mut Replies) {
     replies.array(shapes.len());
-    shape::deal(shapes, outputs).for_each(|(shape, own)| shape.reply(own, replies));
+    reply::deal(shapes, outputs).for_each(|(shape, own)| shape.reply(own, replies));
 }
 
 pub const OVERLOADED: &str = "OVERLOADED this request had no effect; back off and send it again";

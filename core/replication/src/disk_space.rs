@@ -9,7 +9,7 @@
 
 use tallyport_model::{ReplicaId, replication::Health};
 
-use crate::{Group, lead::Peer, members};
+use crate::{Group, leader::Peer, membership};
 
 /// A snapshot must be smaller by this fraction to be worth copying to a full disk.
 const WORTHWHILE_DIVISOR: u64 = 16;
@@ -38,7 +38,7 @@ impl Group {
                 let timeout = self.tuning.tick * self.tuning.election_ticks.start as u32;
                 let is_useless = |peer: &Peer| is_full(peer) || self.age - peer.heard_at > timeout;
                 lead.peers.iter().any(|peer| is_full(peer) && peer.answers)
-                    && !members::is_quorum(&self.membership, |id| {
+                    && !membership::is_quorum(&self.membership, |id| {
                         !lead.peer(id).is_some_and(is_useless)
                     })
             })
@@ -60,7 +60,7 @@ impl Group {
         };
         self.lead.as_ref().is_some_and(|lead| lead.beats_without_commit < STALLED_BEATS)
             && !is_current(follower)
-            && members::is_quorum(&self.membership, |id| id == self.replica || is_current(id))
+            && membership::is_quorum(&self.membership, |id| id == self.replica || is_current(id))
     }
 
     /// Whether a snapshot of this size would leave a full disk with more space than it has.

@@ -12,7 +12,7 @@ use tallyport_model::{
     probe,
 };
 
-use crate::{Effect, Group, members, restart::Verification};
+use crate::{Effect, Group, membership, recovery::Verification};
 
 /// Besides proposals, an uncommitted tail may hold this many entries from elections and moves.
 const EMPTY_ENTRIES: u64 = 16;
@@ -74,7 +74,7 @@ impl Group {
         let last_index = self.raft.raft_log.last_index();
         self.effects.push(Effect::Event(Event::Rebuilt { group: self.group, last_index }));
         let index = last_index + 1;
-        let entry = eraftpb::Entry { term, index, ..members::reset_entry(self.replica) };
+        let entry = eraftpb::Entry { term, index, ..membership::reset_entry(self.replica) };
         self.raft.raft_log.append(&[entry]);
         self.raft.raft_log.commit_to(index);
         self.write(Discard::Nothing);
