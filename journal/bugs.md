@@ -722,3 +722,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Symptom.** With its standard error on a full pipe, a node was alive and mute after 45 s.
 - **Cause.** The watchdog logged its reason before it ended the process, and so blocked too.
 - **Fix.** It first starts a thread that ends the process after 5 s, and so does a panic. No test guards this.
+
+## A node with an old disk could not be decommissioned
+
+- **Symptom.** In the simulator, a decommission waited for ever with one replica left to move.
+- **Cause.** The planner ignored every report from an old disk. The node's sound replicas could still be elected, so their groups seemed to have no leader, and were never changed.
+- **Fix.** The planner takes what such a node says of the groups that it leads, and nothing else.
+- **Test.** `a_node_that_leads_groups_from_an_old_disk_can_be_decommissioned`.

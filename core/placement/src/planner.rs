@@ -149,7 +149,10 @@ impl Planner {
         let rest = match self.fleet.hear(&report, now) {
             // Its files already wait to be replaced, and it needs the present map for that. Telling it
             // again would close its replicas, whose answers one that has rebooted may need.
-            Hearing::OldDisk { is_duplicate: false } if report.disk_damaged => Duration::ZERO,
+            Hearing::OldDisk { is_duplicate: false } if report.disk_damaged => {
+                self.finish_moves(&report, now, out);
+                Duration::ZERO
+            }
             Hearing::OldDisk { .. } => {
                 return out.send(node, Message::OldDisk { incarnation: report.incarnation });
             }

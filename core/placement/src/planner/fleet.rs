@@ -54,6 +54,8 @@ pub(super) struct Node {
     sequence: u64,
     /// The last process that reported from an old disk, and what `sequence` was then.
     old_report: Option<(u64, u64)>,
+    /// The number of that process's latest report.
+    old_sequence: u64,
     version: u64,
     /// A version of the map that lists it.
     listed_in: u64,
@@ -140,6 +142,13 @@ impl Fleet {
             let earlier = node.old_report.replace((report.incarnation, node.sequence));
             let is_duplicate =
                 earlier.is_some_and(|it| it.0 == report.incarnation && it.1 != node.sequence);
+            let is_new = earlier.is_none_or(|it| it.0 != report.incarnation)
+                || report.sequence > node.old_sequence;
+            if is_new && report.disk_damaged && !is_duplicate {
+                // Its sound replicas may be elected, and a group with no known leader never changes.
+                (node.old_sequence, node.disk_damaged) = (report.sequence, true);
+                self.hear_leaders(report, now);
+            }
             return Hearing::OldDisk { is_duplicate };
         }
         let restarted = report.incarnation != node.incarnation;
@@ -174,13 +183,13 @@ impl Fleet {
         if node.lost != report.lost {
             (node.lost, node.lost_changed) = (report.lost.clone(), now);
         }
-        for replica in &report.replicas {
-            if let Some(leading) = &replica.leading {
-                tidings =
-                    tidings.max(self.hear_leader(replica.group, report.profile.id, leading, now));
-            }
-        }
-        Hearing::Heard(tidings)
+        Hearing::Heard(tidings.max(self.hear_leaders(report, now)))
+    }
+
+    fn hear_leaders(&mut self, report: &Report, now: Instant) -> Tidings {
+        let led = report.replicas.iter().filter_map(|it| Some((it.group, it.leading.as_ref()?)));
+        led.map(|(group, leading)| self.hear_leader(group, report.profile.id, leading, now))
+            .fold(Tidings::Nothing, Tidings::max)
     }
 
     fn hear_leader(

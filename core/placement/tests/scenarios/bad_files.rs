@@ -154,6 +154,29 @@ fn a_damaged_newcomer_is_kept_if_it_may_have_become_a_voter_that_the_majority_ne
 }
 
 #[test]
+fn a_node_that_leads_groups_from_an_old_disk_can_be_decommissioned() {
+    let mut rig = Rig::formed(6);
+    let keepers = rig.voters_of(GroupId::MAP);
+    let node = (0..6).find(|node| !keepers.contains(node)).unwrap();
+    let mut backup = rig.nodes[node].disk.clone();
+    rig.run(seconds(10));
+    // While a node that shares its shards is down, the old files cannot be set aside.
+    let mut groups = (0..12).map(|shard| rig.voters_of(GroupId(shard)));
+    let voters = groups.find(|voters| voters.contains(&node)).unwrap();
+    let other = voters.into_iter().find(|&it| it != node && it != keepers[0]).unwrap();
+    rig.kill(other);
+    backup.condition = DiskCondition::Damaged;
+    rig.restart_with(node, backup);
+    rig.run(seconds(4));
+    let name = rig.nodes[node].identity.client.clone();
+    let ticket = rig.submit(keepers[0], AdminRequest::Decommission { node: name });
+    rig.answer(ticket);
+    rig.run(seconds(2));
+    rig.start(other);
+    assert_eq!(rig.decommission(keepers[0], node), AdminAnswer::Decommissioned);
+}
+
+#[test]
 fn a_newcomer_to_a_cluster_of_one_that_is_damaged_while_it_is_being_filled_starts_again() {
     for is_unusable in [true, false] {
         let mut rig = Rig::formed(1);
