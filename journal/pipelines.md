@@ -103,6 +103,20 @@ and it could not abort, since the client may have been told `OK`. Sending the wh
 
 So the default keeps Redis's order and the speed of bulk loads. A connection that many callers share needs neither, and should send `CLIENT UNORDERED ON`, as the TypeScript package does.
 
+### A lost shard must not cost the others their batches
+
+A batch that was unavailable used to be tried again one command at a time. A hostile test sent 10,000 `GET`s a second on one connection, one in twenty of them for a shard that had long been lost.
+Every batch then failed, the connection fell to one round trip a command, and 59% of the commands for healthy shards got `OVERLOADED`, at a median of 3.1 s.
+
+| option | why not, or why |
+|---|---|
+| Halve a failed batch | With one bad command in twenty, that still takes about one request for every two or three commands. Argued, not built. |
+| Name the shard in every `Unavailable` answer | It reports one lost shard at a time, and changes every place that makes or reads that answer. Argued, not built. |
+| Ask the coordinator which shards are lost, refuse the commands that name them, and send the rest together | **Chosen.** The coordinator answers at once from what it already knows. |
+
+All 76,000 commands for healthy shards are now served, as `GET`s or as `SET`s, at a median of 37 ms. Most of that is the one ping's chance that the lost shard gets.
+Our first draft answered the refused commands at once. That would have let a later command with an ID pass an earlier plain one, since it waits only for the last command on its key. They are now answered in their turn.
+
 ### Four bugs that reviewers and the simulator found
 
 - **A lifetime counted from when its command was queued.** To let `SET ... EX` overlap others, we told it the time early, reasoning that asking the time has no effect. Behind 6,000 transactions on its key,

@@ -10,7 +10,7 @@ use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, GroupId, HashMap, Instant, NodeId, Place, Pressure, Slot, probe,
     protocol::{Attempt, ToCoordinator},
-    request::{Answer, Request, Ticket},
+    request::{Answer, Outages, Request, Ticket},
     stages::{Stage, StageTimer},
     work::Work,
 };
@@ -114,6 +114,9 @@ impl Coordinator {
         }
         if self.world.routes.shards() == 0 {
             return self.world.answer(ticket, Answer::Unavailable);
+        }
+        if let Request::Outages = request {
+            return self.world.answer(ticket, Answer::Outages(self.outages(clock.now())));
         }
         let bulk = bulk_of(&request);
         let is_late = Deadline::after(submitted, &self.world.tuning).has_passed(clock.now());
@@ -383,9 +386,18 @@ impl Coordinator {
     fn may_wait_for_leader(&self, place: usize, shard: GroupId, now: Instant) -> bool {
         let (tuning, age) = (&self.world.tuning, now - self.calls[place].submitted);
         // Even a shard that has long been silent gets one ping's chance to be back.
-        let is_hopeless = self.world.routes.silence(shard, now) >= tuning.outage_timeout()
-            && age >= tuning.ping_timeout();
+        let is_hopeless = self.is_lost(shard, now) && age >= tuning.ping_timeout();
         age < tuning.deadline && !is_hopeless
+    }
+
+    fn is_lost(&self, shard: GroupId, now: Instant) -> bool {
+        self.world.routes.silence(shard, now) >= self.world.tuning.outage_timeout()
+    }
+
+    fn outages(&self, now: Instant) -> Outages {
+        let shards = self.world.routes.shards();
+        let lost = (0..shards).map(GroupId).filter(|&shard| self.is_lost(shard, now)).collect();
+        Outages { shards, lost }
     }
 
     /// A shard that has only just been pinged is not to blame, since the call's time went elsewhere.

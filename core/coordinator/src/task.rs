@@ -52,7 +52,7 @@ impl Task {
             Request::Order { shard, order } => {
                 Task::Canvass(Canvass::relay(order, shard, shards).into())
             }
-            Request::Unpin(_) | Request::Sequel { .. } => {
+            Request::Unpin(_) | Request::Outages | Request::Sequel { .. } => {
                 unreachable!("the coordinator sees to these")
             }
         }

@@ -106,7 +106,7 @@ impl World {
             | Answer::NoOutcome
             | Answer::Pinned(_)
             | Answer::Reports(_) => &mut counters.snapshots,
-            Answer::Outdated => &mut counters.retries,
+            Answer::Outdated | Answer::Outages(_) => &mut counters.retries,
             Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,
             Answer::Final(Outcome::Aborted(_)) | Answer::IdReused | Answer::Expired => {
                 &mut counters.aborted

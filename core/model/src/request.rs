@@ -2,7 +2,7 @@
 
 pub use crate::receipt::{Label, MAX_RECEIPT_BYTES, Outcome, Receipt, max_reply_bytes};
 use crate::{
-    Blob, GroupId, Instant, Timestamp,
+    Blob, GroupId, Instant, Slot, Timestamp,
     order::{Order, Pin, Report},
     step::{Fault, Output, Step},
     survey::{Scope, Survey},
@@ -54,6 +54,8 @@ pub enum Request {
     /// A read that fails if it is large, because it can then be made in another way. Several merged
     /// commands can go one by one, and an intersection can look members up.
     MergedRead(Vec<Step>),
+    /// Which shards the coordinator has given up for lost. It answers at once, and asks nobody.
+    Outages,
     /// A request whose time has been running since `begun`, because its command arrived then.
     Sequel {
         begun: Instant,
@@ -92,4 +94,22 @@ pub enum Answer {
     SnapshotLost,
     /// One from each shard that was given the order, by number. An `Unpin` waits for none.
     Reports(Vec<Report>),
+    /// Only to a [`Request::Outages`].
+    Outages(Outages),
+}
+
+/// The shards that have been silent for so long that requests for them are refused without a wait.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Outages {
+    /// How many shards the cluster has.
+    pub shards: u16,
+    /// The silent ones, in order.
+    pub lost: Vec<GroupId>,
+}
+
+impl Outages {
+    /// Whether the key belongs to a lost shard.
+    pub fn include(&self, key: &[u8]) -> bool {
+        self.lost.binary_search(&Slot::of(key).shard(self.shards)).is_ok()
+    }
 }

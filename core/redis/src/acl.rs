@@ -181,7 +181,7 @@ impl Access {
             }
             // Pins are few, and backups need them.
             Request::Pin => Err(login.lacks("pin a snapshot of all keys")),
-            Request::Unpin(_) => Ok(()),
+            Request::Unpin(_) | Request::Outages => Ok(()),
             Request::Order { .. } | Request::PinPartial { .. } => self.require_admin(),
             Request::Sequel { request, .. } => self.examine_request(login, request),
             Request::Outcome { id } => login.may_settle(id),

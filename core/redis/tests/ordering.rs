@@ -4,8 +4,8 @@
 
 use proptest::{collection::vec, prelude::*, sample::select};
 use tallyport_model::{
-    Blob, Instant, Timestamp,
-    request::{Answer, Outcome, Request},
+    Blob, GroupId, Instant, Timestamp,
+    request::{Answer, Outages, Outcome, Request},
     step::{Fault, Output, Reason, Step},
 };
 use tallyport_redis::{Call, CallId, Response, Session};
@@ -112,13 +112,22 @@ struct Model {
     expected: Vec<Option<String>>,
     in_flight: Vec<InFlight>,
     output: Vec<u8>,
+    /// The last batch of several commands that was unavailable.
+    unavailable: Option<InFlight>,
 }
 
 impl Model {
     fn new(commands: Vec<Command>) -> Model {
         let echoed = |(n, it): (usize, &Command)| (it.kind == Kind::Echo).then(|| n.to_string());
         let expected = commands.iter().enumerate().map(echoed).collect();
-        Model { session: Session::new(1), commands, expected, in_flight: vec![], output: vec![] }
+        Model {
+            session: Session::new(1),
+            commands,
+            expected,
+            in_flight: vec![],
+            output: vec![],
+            unavailable: None,
+        }
     }
 
     fn start_all(&mut self) {
@@ -130,6 +139,9 @@ impl Model {
     }
 
     fn start(&mut self, id: CallId, call: Call) {
+        if call == Call::Request(Request::Outages) {
+            return self.in_flight.push(InFlight { id, call, commands: Vec::new() });
+        }
         let commands = self.commands_in(&call);
         assert!(commands.is_sorted(), "a batch keeps the order sent");
         for &later in &commands {
@@ -173,6 +185,13 @@ impl Model {
 
     fn answer(&mut self, choice: usize, error: Option<&str>) {
         let InFlight { id, call, commands } = self.in_flight.remove(choice % self.in_flight.len());
+        if call == Call::Request(Request::Outages) {
+            return self.report_outage(id, GroupId(choice as u16 % 8));
+        }
+        if commands.len() > 1 && error == Some("UNAVAILABLE") {
+            self.unavailable = Some(InFlight { id, call, commands });
+            return self.session.respond(id, failure("UNAVAILABLE"));
+        }
         let is_write = matches!(call, Call::Request(Request::Write { .. }));
         let error = error.filter(|error| match *error {
             "WRONGTYPE" | "UNKNOWN" => is_write,
@@ -191,6 +210,23 @@ impl Model {
         }
         let response = error.map_or_else(|| success(call), failure);
         self.session.respond(id, response);
+    }
+
+    /// The commands of the unavailable batch that name the lost shard are to be refused.
+    fn report_outage(&mut self, id: CallId, lost: GroupId) {
+        let outages = Outages { shards: 8, lost: vec![lost] };
+        let Some(InFlight {
+            call: Call::Request(Request::MergedRead(steps) | Request::Write { steps, .. }),
+            ..
+        }) = self.unavailable.take()
+        else {
+            panic!("no batch was unavailable")
+        };
+        for step in steps.into_iter().filter(|step| outages.include(&step.key)) {
+            let n = self.commands_in(&Call::Request(Request::Read(vec![step])))[0];
+            self.expected[n] = Some(self.commands[n].replies(n, Some("UNAVAILABLE")));
+        }
+        self.session.respond(id, Response::Answer(Answer::Outages(outages)));
     }
 
     fn replies(&self) -> String {

@@ -100,6 +100,7 @@ impl Rig {
             | Request::ReadPinned(..)
             | Request::SurveyPinned(..)
             | Request::Order { .. } => Answer::Unavailable,
+            Request::Outages => Answer::Unavailable,
             Request::Peek { .. } => Answer::NoOutcome,
             Request::Survey(_) => {
                 Answer::Survey(Survey { names: vec!["a".into()], ..Survey::default() })

@@ -13,9 +13,9 @@
 //! Every call and every byte of output must appear. Fingerprints are numbered as they turn up.
 
 use tallyport_model::{
-    Blob, HashMap, Instant, Timestamp,
+    Blob, HashMap, Instant, Slot, Timestamp,
     order::Pin,
-    request::{Answer, Label, Outcome, Request},
+    request::{Answer, Label, Outages, Outcome, Request},
     step::{Fault, Output, Reason, Step},
     survey::{Cursor, Survey},
 };
@@ -153,6 +153,10 @@ impl Node {
             ["outdated"] => Answer::Outdated,
             ["reused"] => Answer::IdReused,
             ["unavailable"] => Answer::Unavailable,
+            ["outages", ref keys @ ..] => {
+                let lost = keys.iter().map(|key| Slot::of(key.as_bytes()).shard(1024)).collect();
+                Answer::Outages(Outages { shards: 1024, lost })
+            }
             ["overloaded"] => Answer::Overloaded,
             ["unknown"] => Answer::Unknown,
             ["mismatch"] => return Response::Verified(None),

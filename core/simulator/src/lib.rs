@@ -131,6 +131,7 @@ fn kind_of_answer(call: &Call) -> &'static str {
         Some(Answer::Reports(_)) => "reports",
         Some(Answer::IdReused) => "ID reused",
         Some(Answer::NoOutcome) => "no outcome",
+        Some(Answer::Outages(_)) => "outages",
         Some(Answer::Unavailable) => "unavailable",
         Some(Answer::DiskFull) => "disk full",
         Some(Answer::Overloaded) => "overloaded",

@@ -225,6 +225,7 @@ impl<'a> Replay<'a> {
             }
             (Answer::Unknown, _) => Ok(()),
             (Answer::IdReused, _) => self.check_reuse(number, call),
+            (Answer::Outages(_), _) => Ok(()),
             (Answer::Final(outcome), _) => self.check_final(number, call, *heard, outcome),
         }
     }

@@ -4,6 +4,12 @@
 //! an earlier one. A batch that fails has had no effect, and its commands are tried again in smaller
 //! batches, so that an error is only ever reported by a command that went alone. The exception is a
 //! transaction whose outcome is unknown, which must never be tried again.
+//!
+//! Trying commands alone is too slow for a connection that keeps sending some for a lost shard. So
+//! when a batch is unavailable, the node is first asked which shards are lost. The commands that
+//! name those are refused, and the others go again together.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
 
 use tallyport_model::{
     probe,
@@ -29,11 +35,31 @@ pub struct Batching {
     /// The same for writes, except that it at most doubles with each commit, and that a failure puts
     /// it back to one. So commands that often fail are not often tried twice.
     write_width: usize,
+    retry: Option<Retry>,
+    /// The commands that were taken out of a batch because they name a lost shard. Each is answered
+    /// after the plain commands before it, since whatever waits for it relies on that order.
+    refused: BinaryHeap<Reverse<Sequence>>,
+}
+
+/// What is next for the first plain commands, which were unavailable as one batch.
+#[derive(Clone, Copy)]
+enum Retry {
+    /// The node is to be asked, or has been asked, which shards are lost.
+    FindOutages { count: usize },
+    /// These name no lost shard. Later commands may, and so are left for the next batch.
+    Survivors { count: usize },
 }
 
 impl Default for Batching {
     fn default() -> Batching {
-        Batching { in_flight: 0, is_write: false, read_width: 1, write_width: 1 }
+        Batching {
+            in_flight: 0,
+            is_write: false,
+            read_width: 1,
+            write_width: 1,
+            retry: None,
+            refused: BinaryHeap::new(),
+        }
     }
 }
 
@@ -59,6 +85,11 @@ impl Pipeline {
         if self.entry(first).blockers > 0 || !self.may_start(first) {
             return None;
         }
+        if let Some(Retry::FindOutages { count }) = self.batching.retry {
+            self.batching.in_flight = count;
+            self.note_start(first, client);
+            return Some(Request::Outages);
+        }
         let is_write = self.entry(first).is_write();
         let count = self.next_batch_len(is_write);
         (self.batching.in_flight, self.batching.is_write) = (count, is_write);
@@ -77,6 +108,13 @@ impl Pipeline {
     pub fn finish_batch(&mut self, client: &mut Client, response: Response) {
         let (count, is_write) =
             (std::mem::take(&mut self.batching.in_flight), self.batching.is_write);
+        if let Some(Retry::FindOutages { .. }) = self.batching.retry.take() {
+            return self.refuse_for_lost_shards(client, count, &response);
+        }
+        if count > 1 && response == Response::Answer(Answer::Unavailable) {
+            self.batching.retry = Some(Retry::FindOutages { count });
+            return;
+        }
         let has_succeeded = has_succeeded(&response);
         let must_retry = count > 1 && !has_succeeded && may_succeed_apart(&response, is_write);
         if is_write && !has_succeeded {
@@ -120,6 +158,10 @@ impl Pipeline {
     /// are cheaper as a snapshot.
     fn next_batch_len(&self, is_write: bool) -> usize {
         let width = if is_write { self.batching.write_width } else { self.batching.read_width };
+        let width = match self.batching.retry {
+            Some(Retry::Survivors { count }) => width.min(count),
+            _ => width,
+        };
         let (mut count, mut steps, mut bytes, mut comparisons) = (1, 0, 0, 0);
         for (entry, length) in self.plain_entries().take(width).zip(1..) {
             steps += entry.steps().len();
@@ -138,9 +180,40 @@ impl Pipeline {
         count
     }
 
-    /// Writes need nothing more, because their width is back to one.
+    /// Refuses those of the first `count` commands that name a lost shard. If there are none, the
+    /// batch is split.
+    fn refuse_for_lost_shards(&mut self, client: &mut Client, count: usize, response: &Response) {
+        let is_lost = |step: &Step| matches!(response, Response::Answer(Answer::Outages(it)) if it.include(&step.key));
+        let batch: Vec<Sequence> = self.plain.drain(..count).collect();
+        let (refused, survivors): (Vec<_>, Vec<_>) =
+            batch.into_iter().partition(|&it| self.entry(it).steps().iter().any(is_lost));
+        for &sequence in survivors.iter().rev() {
+            self.plain.push_front(sequence);
+        }
+        if refused.is_empty() {
+            return self.split_batch(count, self.batching.is_write);
+        }
+        probe::reached("a batch leaves out the commands for a lost shard");
+        self.batching.retry =
+            (!survivors.is_empty()).then_some(Retry::Survivors { count: survivors.len() });
+        self.batching.refused.extend(refused.into_iter().map(Reverse));
+        self.answer_refused(client);
+    }
+
+    /// Answers the refused commands that no unanswered plain command precedes.
+    fn answer_refused(&mut self, client: &mut Client) {
+        while let Some(&Reverse(sequence)) = self.batching.refused.peek()
+            && self.plain.front().is_none_or(|&next| sequence < next)
+        {
+            self.batching.refused.pop();
+            self.answer(client, sequence, Response::Answer(Answer::Unavailable));
+        }
+    }
+
+    /// Sees to it that the commands of a failed batch are tried again in smaller ones.
     fn split_batch(&mut self, count: usize, is_write: bool) {
         if is_write {
+            self.batching.write_width = 1;
             return probe::reached("a batch of writes is split");
         }
         probe::reached("merged reads are retried singly");
@@ -175,7 +248,9 @@ impl Pipeline {
 
     fn answer_next(&mut self, client: &mut Client, response: Response) -> usize {
         let sequence: Sequence = self.plain.pop_front().expect("a batch has a command");
-        self.answer(client, sequence, response).unwrap_or(0)
+        let reply_bytes = self.answer(client, sequence, response).unwrap_or(0);
+        self.answer_refused(client);
+        reply_bytes
     }
 }
 
@@ -228,10 +303,7 @@ fn may_succeed_apart(response: &Response, is_write: bool) -> bool {
         Response::Answer(Answer::Overloaded) => is_write,
         Response::Answer(answer) => matches!(
             answer,
-            Answer::Snapshot { .. }
-                | Answer::Final(Outcome::Aborted(_))
-                | Answer::Unavailable
-                | Answer::DiskFull
+            Answer::Snapshot { .. } | Answer::Final(Outcome::Aborted(_)) | Answer::DiskFull
         ),
         _ => true,
     }
