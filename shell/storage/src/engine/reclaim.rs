@@ -128,8 +128,8 @@ impl Reclaimer<'_> {
         let mut options = CompactOptions::default();
         options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         for step in bounds.windows(2).take_while(|_| !space.is_stopping()) {
-            // A compaction begins with a flush. While RocksDB is out of space each would fail at
-            // once and unreported, and put off its recovery by another second.
+            // While RocksDB is out of space, each compaction would fail unreported, and put off
+            // its recovery by another second.
             self.engine.wait_until_writable()?;
             let family = self.engine.family(family);
             db.compact_range_cf_opt(family, Some(step[0]), Some(step[1]), &options);

@@ -22,6 +22,7 @@ use crate::{error::DiskError, notifier::Notifier, recovery::Access, space::Space
 /// A sync that must also record a file's growth costs about twice as much, so a file grows ahead
 /// of its contents, by its own length up to this much. An idle node's files thus stay small.
 static ZEROS: [u8; 256 << 10] = [0; _];
+const PAGE_BYTES: usize = 4096;
 
 #[derive(Clone)]
 pub(crate) struct Files {
@@ -139,9 +140,29 @@ impl Read for Cursor {
     }
 }
 
+impl Cursor {
+    /// A recycled file has left the page cache, and to change part of one of its pages the kernel
+    /// first reads that page. The log would then queue for the device behind every cache miss. So
+    /// the first write to enter a page fills the rest of it with zeros.
+    fn write_whole_pages(&self, bytes: &[u8]) -> io::Result<()> {
+        let end = self.offset + bytes.len() as u64;
+        let in_last_page = (end % PAGE_BYTES as u64) as usize;
+        let page_start = end - in_last_page as u64;
+        let is_new_page = (1..=bytes.len()).contains(&in_last_page);
+        if !is_new_page || page_start + PAGE_BYTES as u64 > self.length {
+            return self.log.write_at(bytes, self.offset);
+        }
+        let (body, tail) = bytes.split_at(bytes.len() - in_last_page);
+        let mut page = [0; PAGE_BYTES];
+        page[..tail.len()].copy_from_slice(tail);
+        self.log.write_at(body, self.offset)?;
+        self.log.write_at(&page, page_start)
+    }
+}
+
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.log.write_at(bytes, self.offset)?;
+        self.write_whole_pages(bytes)?;
         self.offset += bytes.len() as u64;
         if self.offset > self.length {
             let room = self.allocated.saturating_sub(self.offset);
@@ -186,6 +207,27 @@ mod tests {
 
     use super::*;
     use crate::{Config, Disk};
+
+    #[test]
+    fn a_write_to_a_recycled_file_clears_the_rest_of_its_last_page_and_nothing_else() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
+        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
+        let (space, notifier) = (disk.shared.space.clone(), disk.shared.notifier.clone());
+        let files = Files { space, notifier, access: Access::ReadWrite };
+        let (path, mut expected) = (dir.path().join("recycled"), vec![9; 5 * PAGE_BYTES]);
+        fs::write(&path, &expected).unwrap();
+
+        let file = files.open(&path, Permission::ReadWrite).unwrap();
+        let (mut writer, mut end) = (files.new_writer(file.into()).unwrap(), 0);
+        for (byte, length) in (1..).zip([16, 100, PAGE_BYTES - 116, 1, 2 * PAGE_BYTES]) {
+            writer.write_all(&vec![byte; length]).unwrap();
+            expected[end..end + length].fill(byte);
+            end += length;
+            expected[end..end.next_multiple_of(PAGE_BYTES)].fill(0);
+            assert!(fs::read(&path).unwrap() == expected, "after write {byte}");
+        }
+    }
 
     #[test]
     fn after_a_failed_sync_nothing_is_acknowledged_or_changed_until_the_disk_is_opened_again() {
