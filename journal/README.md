@@ -49,6 +49,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [log-latency](log-latency.md) | Why a sync was slow, which was seldom the disk's fault. |
 | [hash-layout](hash-layout.md) | One row a field against one stored value, and what 10,000 items cost. |
 | [larger-than-memory](larger-than-memory.md) | Five times more data than memory, and making `--memory` a bound. |
+| [heads-and-fields](heads-and-fields.md) | Wallets and inventories that do not fit: fewer device reads, and a log that read before it wrote. |
+| [receipt-order](receipt-order.md) | Ordering receipts by the time in their IDs, so that they do not get dearer as they pile up. |
 | [hand-over](hand-over.md) | What a change of leader cost, and an heir that rehearses. |
 | [endurance](endurance.md) | Half an hour of `peak`, losing a node under load, and doubling the threads. |
 | [memory-bound](memory-bound.md) | Where memory went in a bulk load, and the back-pressure that bounds it. |

@@ -58,6 +58,19 @@ Eleven minutes at `2022aed`, on tmpfs, had no such second. That run had 20 bad o
 
 The engine grew by about 90 bytes a trade, which is its receipt. All 39.8 million acknowledged IDs were then found committed, and every coin and item was in its place.
 
+## The stall every 604 seconds
+
+    scripts/sync-probe /tmp &
+    NODE_FLAGS="--memory 2GiB" scripts/bench peak --rate 22000 --duration 630 --warmup 10
+
+The run was repeated on a quiet AMD machine, after [receipts were put in order of time](receipt-order.md), beside another process that synced a small file a hundred times a second.
+It was within budget, with a p99 of 7.1 ms and 4.3 for reads. **None of its 63 windows had a p99 over 25 ms;** the worst had 23.
+One second stood out, with 81 ms. That was second 584, and in that same second the bare sync took 59 ms. It was the probe's only slow sync, and it never overslept.
+
+**So the stall is the disk's: every sync on it waits, whoever makes it.** It is not a worker, a lock or the generator. Three nodes share that one disk here, which is why all commits stop.
+What makes the disk pause is not established. The time has outlived a change of the engine's layout, and nothing in Tallyport has such a period, which points at the virtual machine.
+But it has twice come about 610 s after the nodes started, which points at them. The probe alone, for half an hour on an idle machine of that kind, would tell.
+
 ## Losing a node
 
     SERVER_CPUS=0-8 THREADS=3 OUTAGE="5 12" scripts/bench peak --rate 14000 --duration 32

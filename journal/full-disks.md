@@ -63,6 +63,20 @@ The fault was ours. We retried a failed flush five times a second. Each failure 
 Now one thread retries every 2.5 s, and the reopening is gone (commit "Let the engine resume after it runs out of space, instead of reopening it"). In three runs of the same test the cluster was healthy within 6 s of the load's end. In a fourth every shard wrote at once, but one node took 26 s to resume, for a reason that was not found.
 [`no_space.rs`](../shell/storage/tests/no_space.rs) keeps it so.
 
+## The node that took 26 s to resume
+
+We filled and emptied three disks of 400 MiB at random moments under load, and kept RocksDB's own log whenever a node was slow to resume. It showed one failed compaction or flush every second, long after space had returned.
+They were the reclaimer's. A disk that fills makes it compact each shard in each column family, and the library does not report a manual compaction's error, so it went on through the list.
+RocksDB sleeps a second after each failure, and resumes only when no such work is under way. **The delay was a second for each shard and family.** The reclaimer now waits for an empty write to succeed before each step.
+
+| 60 rounds each, with 18 shards: seconds from the return of space to health | rounds over 8 s | the longest |
+|---|--:|--:|
+| before | 6 | 50.8 |
+| after | 0 | 7.7 |
+
+What is left is mostly RocksDB's own check for space, which comes every 5 s. The [40 s after a failed sync of the manifest](damaged-disks.md#tests) fits the same cause, but its log was not kept.
+The race needs a flush to fail in the midst of a pass, and no test in the repository builds that moment.
+
 ## A follower that only looks up to date
 
 So that a lagging follower does not spend its reserve on catching up, a leader leaves it behind while a majority is up to date without it. But a follower whose log has stopped is up to date for as long as nothing commits.

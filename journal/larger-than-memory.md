@@ -71,7 +71,7 @@ Measured later, on a quiet machine: three nodes of two workers on four cores eac
 
 **When wallets and inventories do not fit, the aim is missed by far.** The last row is 900,000 players with no filler (`--players 900000 --filler 0`), 3.8 times the cgroup, loaded confined and measured at once, under a profiler,
 with compaction still behind and half as many reading threads as now. A trade and its reads made seven device reads, and the readers alone took 860 µs.
-An inventory's fields lie in every level; storing a small hash as one row is the thing to try.
+An inventory's fields lie in every level; storing a small hash as one row is the thing to try. (That guess was wrong: see [heads-and-fields](heads-and-fields.md).)
 
 ## The rate sustained, earlier
 

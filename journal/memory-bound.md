@@ -57,6 +57,16 @@ Most of the sets are still answered `OVERLOADED`, since 192 connections offer fa
 The simulator now checks in every run that a worker's entries, and what waits in its disk's queues, stay within the budget ([`budgets.rs`](../core/simulator/src/budgets.rs)).
 Its first stories of a lagging follower passed with the budget taken out. They wrote the same value again and again, and an unchanged value is not logged.
 
+## Other sizes
+
+Three nodes of three workers and 18 shards took a bulk load with 48 filler keys a player, and then 30 s of `peak`, on a machine so busy that the first two were overloaded. Each row is one run, with no cgroup.
+
+| `--memory`, MiB | players | the most that each node held, MiB |
+|--:|--:|---|
+| 128 | 6,000 | **135, 132, 131** |
+| 1,024 | 10,240 | 888, 820, 813 |
+| 2,048 | 20,480 | 1,685, 1,661, 1,685 |
+
 ## What is left
 
 Each shard that a node leads may keep 4 MiB of history and one open entry however little memory there is, and each worker may always take one request of 8 MiB.
