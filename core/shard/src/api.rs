@@ -57,7 +57,7 @@ pub struct Tuning {
     pub delegation_grace: Duration,
     /// How long a lock lets its oldest waiter wait, before coordinators send it next to nothing.
     pub lock_delay_target: Duration,
-    /// How long a reader hopes for a Resolve before the status record is looked up.
+    /// How long a reader hopes for a Resolve before the transaction record is looked up.
     pub lookup_delay: Duration,
     /// How long an intent may stand before its coordinator is presumed dead.
     pub suspicion: Duration,
@@ -133,7 +133,7 @@ impl Default for Tuning {
 pub struct Report {
     pub open_intents: usize,
     pub oldest_intent: Duration,
-    /// Status records and resolved attempts that are not yet collected.
+    /// Transaction records and resolved attempts that are not yet collected.
     pub records: usize,
     /// Parked writes and reads.
     pub waiting: usize,

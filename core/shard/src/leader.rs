@@ -19,31 +19,31 @@ use crate::{
     Counters, Effect, Report, Tuning, Understudy,
     backup::{
         pin::{Caller, Pins},
-        pinned_read::{self, Visit},
+        pinned_read::{self, PinnedRead},
         restore::{self, Restoration},
     },
     keyspace::{
         expiry,
-        scan::{self, Listing},
+        scan::{self, Scan},
     },
     limits::{large_edits::LargeEdit, turn_budget::TurnBudget},
     locks::{LockTable, delegation::DelegatedSums},
-    mvcc::cache::{self, Cache, Sleeper, Sleepers},
+    mvcc::cache::{self, BlockedRequest, BlockedRequests, Cache},
     outbox::Outbox,
-    row_keys::{self, LedgerRow},
+    row_keys::{self, RecordRow},
     txn::{
         job::{Job, Requester},
-        read::{Asking, Reader},
-        records::Ledger,
+        read::{ReadRequest, Reader},
+        records::TxnRecords,
         resolve::Intent,
-        retention::{self, Archivist},
+        retention::{self, ReceiptGc},
     },
 };
 
 pub struct Leader {
     pub(crate) tuning: Tuning,
     pub(crate) cache: Cache,
-    pub(crate) ledger: Ledger,
+    pub(crate) txn_records: TxnRecords,
     pub(crate) outbox: Outbox,
     pub(crate) intents: HashMap<Attempt, Intent>,
     /// Writes that wait for a load or for their keys.
@@ -51,12 +51,12 @@ pub struct Leader {
     /// Reads that wait for a load or for news of an intent.
     pub(crate) readers: HashMap<Attempt, Reader>,
     /// Surveys that wait for the engine.
-    pub(crate) listings: Slab<Listing>,
+    pub(crate) scans: Slab<Scan>,
     pub(crate) pins: Pins,
     /// Reads of pins that wait for the engine.
-    pub(crate) visits: Slab<Visit>,
+    pub(crate) pinned_reads: Slab<PinnedRead>,
     pub(crate) restoration: Restoration,
-    pub(crate) archivist: Archivist,
+    pub(crate) receipt_gc: ReceiptGc,
     pub(crate) locks: LockTable,
     pub(crate) large_edits: Vec<LargeEdit>,
     pub(crate) turn_budget: TurnBudget,
@@ -86,7 +86,7 @@ pub struct Leader {
 impl Leader {
     /// The rows that [`Leader::new`] needs.
     pub fn ledger_query() -> Query {
-        Query::Prefix(Blob::new(row_keys::LEDGER))
+        Query::Prefix(Blob::new(row_keys::TXN_RECORDS))
     }
 
     /// Takes over a shard. The engine must hold everything that earlier leaders committed.
@@ -107,25 +107,25 @@ impl Leader {
     ) -> Result<Leader, Malformed> {
         let now = clock.now();
         heir.read_pages(usize::MAX, now)?;
-        let Understudy { tuning, mut ledger, cache, restoration, rows, followed, .. } = heir;
-        ledger.take_office();
-        clock.observe(ledger.start());
+        let Understudy { tuning, mut txn_records, cache, restoration, rows, followed, .. } = heir;
+        txn_records.become_leader();
+        clock.observe(txn_records.start());
         let mut leader = Leader {
-            delegated_sums: DelegatedSums::new(ledger.marks().highest_commit),
+            delegated_sums: DelegatedSums::new(txn_records.marks().highest_commit),
             locks: LockTable::new(&tuning),
             tuning,
             cache,
-            ledger,
+            txn_records,
             outbox: Outbox::after(followed),
             inherited: followed,
             intents: HashMap::default(),
             jobs: HashMap::default(),
             readers: HashMap::default(),
-            listings: Slab::new(),
+            scans: Slab::new(),
             pins: Pins::default(),
-            visits: Slab::new(),
+            pinned_reads: Slab::new(),
             restoration,
-            archivist: Archivist::new(now),
+            receipt_gc: ReceiptGc::new(now),
             large_edits: Vec::new(),
             turn_budget: TurnBudget::default(),
             unlogged_intents: VecDeque::new(),
@@ -141,10 +141,10 @@ impl Leader {
             batch_due: None,
         };
         for (name, row) in &rows {
-            match LedgerRow::parse(name)? {
-                LedgerRow::Retention => leader.archivist.recover(row)?,
-                LedgerRow::Intent(attempt) => leader.recover_intent(attempt, row, now)?,
-                LedgerRow::Emptied(attempt) => {
+            match RecordRow::parse(name)? {
+                RecordRow::Retention => leader.receipt_gc.recover(row)?,
+                RecordRow::Intent(attempt) => leader.recover_intent(attempt, row, now)?,
+                RecordRow::Emptied(attempt) => {
                     let intent = leader.intents.get_mut(&attempt).ok_or(Malformed)?;
                     intent.emptied = Some(codec::decode(row)?);
                 }
@@ -154,8 +154,9 @@ impl Leader {
         if followed > 0 {
             // Once its first batch is stored, so is all that it inherited. The first reads would
             // need one anyway, for the ceiling.
-            let first = leader.ledger.cover(clock.reading(), &leader.tuning, &mut leader.outbox);
-            leader.outbox.hurry(first.max(followed + 1));
+            let first =
+                leader.txn_records.cover(clock.reading(), &leader.tuning, &mut leader.outbox);
+            leader.outbox.expedite(first.max(followed + 1));
         }
         Ok(leader)
     }
@@ -177,21 +178,23 @@ impl Leader {
             }
             ToShard::Read { call, at, pass, bulky, voucher, steps, time_left } => {
                 let deadline = time_left.deadline(now);
-                let asking = Asking { from, call, at, pass, bulky, voucher, deadline };
-                self.read(asking, steps, clock);
+                let request = ReadRequest { from, call, at, pass, bulky, voucher, deadline };
+                self.read(request, steps, clock);
             }
             ToShard::Release { attempt } => self.abort(attempt, clock),
             ToShard::Resolve { attempt, anchor, participant, commit } => {
                 self.resolve(attempt, anchor, participant, commit, clock);
             }
             ToShard::Resolved { attempt, participant } => {
-                self.ledger.acknowledge(attempt, participant, &mut self.outbox);
+                self.txn_records.acknowledge(attempt, participant, &mut self.outbox);
             }
             ToShard::Push { attempt, asker } => self.answer_push(attempt, asker, clock),
             ToShard::Lookup(lookup) => self.answer_lookup(lookup, clock),
-            ToShard::Status { attempt, status } => self.learn(attempt, status, clock),
+            ToShard::Status { attempt, status } => self.apply_status(attempt, status, clock),
             ToShard::Survey { call, scope } => self.survey(from, call, scope),
-            ToShard::Order { call, order } => self.obey(Caller { from, call }, *order, clock),
+            ToShard::Order { call, order } => {
+                self.handle_control(Caller { from, call }, *order, clock)
+            }
             ToShard::CancelWait { attempt } => self.cancel(attempt, clock),
             ToShard::Hail => {
                 let message = ToCoordinator::Leading;
@@ -215,39 +218,43 @@ impl Leader {
         rows: Vec<Row>,
         clock: &mut Clock,
     ) -> Result<(), Malformed> {
-        let sleepers = match load {
-            expiry::INDEX_LOAD => self.calendar_loaded(rows, clock).map(|()| Sleepers::new()),
+        let blocked_requests = match load {
+            expiry::INDEX_LOAD => {
+                self.expiry_index_loaded(rows, clock).map(|()| BlockedRequests::new())
+            }
             restore::INSPECTION_LOAD => {
                 self.inspected(&rows);
-                Ok(Sleepers::new())
+                Ok(BlockedRequests::new())
             }
             retention::RECEIPTS_LOAD => {
-                self.receipts_loaded(&rows, clock.now()).map(|()| Sleepers::new())
+                self.receipts_loaded(&rows, clock.now()).map(|()| BlockedRequests::new())
             }
-            scan::FIRST_LOAD.. => self.heads_loaded(load, rows).map(|()| Sleepers::new()),
-            pinned_read::FIRST_LOAD.. => self.visit_loaded(load, rows).map(|()| Sleepers::new()),
+            scan::FIRST_LOAD.. => self.heads_loaded(load, rows).map(|()| BlockedRequests::new()),
+            pinned_read::FIRST_LOAD.. => {
+                self.pinned_read_loaded(load, rows).map(|()| BlockedRequests::new())
+            }
             _ => self.cache.loaded(load, rows),
         };
-        sleepers?.into_iter().for_each(|sleeper| self.wake(sleeper, clock));
+        blocked_requests?.into_iter().for_each(|blocked_request| self.wake(blocked_request, clock));
         self.admit_loads(clock);
         self.wake_waiters(clock);
         self.cache.trim(cache::LOAD_STEPS);
         Ok(())
     }
 
-    pub(crate) fn wake(&mut self, sleeper: Sleeper, clock: &mut Clock) {
-        match sleeper {
-            Sleeper::Job(attempt) => self.job_loaded(attempt, clock),
-            Sleeper::Reader(call) => self.reader_loaded(call, clock),
-            Sleeper::Intent(attempt) => self.intent_loaded(attempt, clock),
-            Sleeper::Nobody => {}
+    pub(crate) fn wake(&mut self, blocked_request: BlockedRequest, clock: &mut Clock) {
+        match blocked_request {
+            BlockedRequest::Job(attempt) => self.job_loaded(attempt, clock),
+            BlockedRequest::Reader(call) => self.reader_loaded(call, clock),
+            BlockedRequest::Intent(attempt) => self.intent_loaded(attempt, clock),
+            BlockedRequest::Nobody => {}
         }
     }
 
     /// Wakes the requests that were waiting for memory, as far as there now is some.
     pub(crate) fn admit_loads(&mut self, clock: &mut Clock) {
-        while let Some(sleeper) = self.cache.next_admitted() {
-            self.wake(sleeper, clock);
+        while let Some(blocked_request) = self.cache.next_admitted() {
+            self.wake(blocked_request, clock);
         }
     }
 
@@ -262,7 +269,7 @@ impl Leader {
         }
         self.finish_postponed(clock);
         self.resume_deferred(clock);
-        self.look_at_calendar(clock);
+        self.look_at_expiry_index(clock);
         self.retire_outcomes(clock);
         if self.next_sweep <= now {
             self.next_sweep = now + self.tuning.sweep;
@@ -271,14 +278,14 @@ impl Leader {
             self.sweep_readers(now);
             self.sweep_pins(now);
             self.delegated_sums.sweep(now, &self.tuning);
-            self.ledger.sweep(now, &self.tuning, &mut self.outbox);
+            self.txn_records.sweep(now, &self.tuning, &mut self.outbox);
             self.cache.forget(now, self.tuning.history);
             self.cache.trim(cache::SWEEP_STEPS);
             self.admit_loads(clock);
             self.wake_waiters(clock);
         }
         if self.batch_due.take_if(|due| *due <= now).is_some() {
-            self.outbox.hurry(self.outbox.open_batch());
+            self.outbox.expedite(self.outbox.open_batch());
         }
     }
 
@@ -290,19 +297,19 @@ impl Leader {
             && self.jobs.is_empty()
             && self.readers.is_empty()
             && self.pins.is_empty()
-            && self.ledger.is_idle()
+            && self.txn_records.is_idle()
             && !self.cache.has_history()
             && self.cache.bytes() <= self.cache.budget;
         let due = |queue: &VecDeque<(Instant, Attempt)>| queue.front().map(|(due, _)| *due);
         let sweep = (!idle).then_some(self.next_sweep);
         let at_once = (!self.postponed.is_empty() && !self.batch_is_full()).then_some(Instant(0));
-        let (calendar, never) = (self.cache.calendar.deadline(), Instant(u64::MAX));
+        let (expiry_index, never) = (self.cache.expiry_index.deadline(), Instant(u64::MAX));
         let dues = [
             sweep,
             at_once,
             self.turn_budget.deadline(),
-            calendar,
-            self.archivist.deadline(),
+            expiry_index,
+            self.receipt_gc.deadline(),
             self.batch_due,
             self.locks.next_wound_due(),
             due(&self.wait_notices_due),
@@ -315,7 +322,7 @@ impl Leader {
     /// Call this just before taking the last batch ahead of a leader transfer, so that the
     /// successor's clock need not leap. A later read waits for the ceiling to be raised again.
     pub fn lower_ceiling(&mut self, clock: &Clock) {
-        self.ledger.lower_ceiling(clock.reading(), &mut self.outbox);
+        self.txn_records.lower_ceiling(clock.reading(), &mut self.outbox);
     }
 
     /// The next log entry, if it is time for one. Changes that nobody waits for, such as
@@ -323,8 +330,8 @@ impl Leader {
     pub fn take_batch(&mut self, now: Instant) -> Option<Bytes> {
         if self.outbox.is_urgent() {
             self.batch_due = None;
-            self.ledger.note_population(self.cache.population);
-            self.ledger.close_page(now, &self.tuning, &mut self.outbox);
+            self.txn_records.note_key_count(self.cache.key_count);
+            self.txn_records.close_page(now, &self.tuning, &mut self.outbox);
             let batch = self.outbox.take_batch();
             assert!(batch.len() <= MAX_ENTRY_BYTES, "an entry of {} bytes", batch.len());
             return Some(batch);
@@ -380,7 +387,7 @@ impl Leader {
         Report {
             open_intents: self.intents.len(),
             oldest_intent: oldest.unwrap_or_default(),
-            records: self.ledger.len(),
+            records: self.txn_records.len(),
             waiting: self.jobs.len() + self.readers.len(),
             parked_writes: self.jobs.len(),
             has_unproposed: self.outbox.is_urgent(),
@@ -390,10 +397,11 @@ impl Leader {
         }
     }
 
-    /// Checks that the lock table, the delegations and the ledger are consistent, in themselves and
+    /// Checks that the lock table, the delegations and the record table are consistent, in themselves and
     /// with each other. A [`Leader::tick`] that was due before `now` must have been made.
     pub fn verify(&self, now: Instant) -> Consistency {
-        Work::EntryVisited.count_many(self.intents.len() + self.jobs.len() + self.ledger.len());
+        Work::EntryVisited
+            .count_many(self.intents.len() + self.jobs.len() + self.txn_records.len());
         let held = self.intents.values().flat_map(|intent| {
             intent.requests.iter().map(move |request| (&intent.holder, request))
         });
@@ -405,12 +413,15 @@ impl Leader {
             verify!(!self.intents.contains_key(attempt), "{attempt:?} both waits and holds");
         }
         for attempt in self.intents.keys() {
-            verify!(!self.ledger.has_resolved(*attempt), "{attempt:?} is resolved and still holds");
+            verify!(
+                !self.txn_records.has_resolved(*attempt),
+                "{attempt:?} is resolved and still holds"
+            );
         }
-        self.ledger.verify()
+        self.txn_records.verify()
     }
 
     pub(crate) fn unlogged_bytes(&self) -> usize {
-        self.outbox.size() + self.ledger.unlogged_bytes()
+        self.outbox.size() + self.txn_records.unlogged_bytes()
     }
 }

@@ -1,4 +1,4 @@
-//! One shard's leader: versions, intents, wait queues and status records.
+//! One shard's leader: versions, intents, wait queues and transaction records.
 //!
 //! A [`Leader`] exists from an election until the next. It runs each request against its memory
 //! at once, so that the next request builds on it, logs the rows that changed, and holds back
@@ -12,7 +12,7 @@
 //! | `locks` | the lock table, and how adds share a counter |
 //! | `mvcc` | the keys in memory, and their recent versions |
 //! | `eval` | what steps need in memory, and what they do |
-//! | `keyspace` | listing and counting keys, and expiring them |
+//! | `keyspace` | scan and counting keys, and expiring them |
 //! | `backup` | pinned snapshots, export and restore |
 //! | `limits` | why no log entry is too large, and no turn too long |
 //! | `standby` | the target of a leader transfer, which follows the log |

@@ -1,8 +1,8 @@
 //! Reading a replica's disk to find the transactions that a loss-of-quorum recovery affects.
 //!
-//! A [`LogScan`] needs no leader. It starts from the ledger's rows in the engine, and is then given
+//! A [`LogScan`] needs no leader. It starts from the record table's rows in the engine, and is then given
 //! the entries of the log, which also show intents and transaction records that are long gone from
-//! the ledger. A rebuilt shard can break a transaction in three ways:
+//! the record table. A rebuilt shard can break a transaction in three ways:
 //!
 //! | the rebuilt shard was | its survivor lacks | result |
 //! |---|---|---|
@@ -22,7 +22,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    row_keys::{self, LedgerRow, Space},
+    row_keys::{self, RecordRow, Space},
     txn::records::{Marks, Record},
 };
 
@@ -32,12 +32,12 @@ const MAX_FINDINGS: usize = 5000;
 const MAX_WRITES: usize = 16;
 const MAX_SHOWN_BYTES: usize = 128;
 
-/// One pass over a replica's ledger and log.
+/// One pass over a replica's record table and log.
 pub struct LogScan {
     shard: GroupId,
     shards: u16,
-    /// The ledger's rows, as of the last entry that was read.
-    ledger: BTreeMap<Blob, Blob>,
+    /// The record table's rows, as of the last entry that was read.
+    txn_records: BTreeMap<Blob, Blob>,
     /// The marks before the first entry that may not be committed, if there is such an entry,
     /// and the pages and intents that have been deleted since.
     committed_marks: Option<Marks>,
@@ -49,7 +49,7 @@ pub struct LogScan {
     /// The log shows the whole of every transaction that committed after this. It is missing until
     /// the log next says what the highest commit is.
     covers_from: Option<Timestamp>,
-    /// The records that have been examined, of those that the ledger still holds.
+    /// The records that have been examined, of those that the record table still holds.
     examined_pages: HashSet<u64>,
 }
 
@@ -70,12 +70,12 @@ struct Written<'a> {
 }
 
 impl LogScan {
-    /// `ledger` answers [`Leader::ledger_query`](crate::Leader::ledger_query).
-    pub fn new(shard: GroupId, shards: u16, ledger: Vec<Row>) -> LogScan {
+    /// `txn_records` answers [`Leader::ledger_query`](crate::Leader::ledger_query).
+    pub fn new(shard: GroupId, shards: u16, txn_records: Vec<Row>) -> LogScan {
         LogScan {
             shard,
             shards,
-            ledger: ledger.into_iter().map(|row| (row.name, row.value)).collect(),
+            txn_records: txn_records.into_iter().map(|row| (row.name, row.value)).collect(),
             committed_marks: None,
             deleted_rows: Vec::new(),
             logged_intents: BTreeMap::new(),
@@ -86,7 +86,7 @@ impl LogScan {
         }
     }
 
-    /// Brings the ledger forward by an entry that the engine did not have.
+    /// Brings the record table forward by an entry that the engine did not have.
     pub fn apply(&mut self, entry: &[u8], is_committed: bool) -> Result<(), Malformed> {
         if !is_committed && self.committed_marks.is_none() {
             self.committed_marks = Some(self.marks()?);
@@ -94,12 +94,12 @@ impl LogScan {
         for change in Changes::decode(entry) {
             match change? {
                 Change::Put { row, value } | Change::Create { row, value }
-                    if row.starts_with(row_keys::LEDGER) =>
+                    if row.starts_with(row_keys::TXN_RECORDS) =>
                 {
-                    self.ledger.insert(row.into(), value.into());
+                    self.txn_records.insert(row.into(), value.into());
                 }
                 Change::Delete { row } => {
-                    let removed = self.ledger.remove_entry(row);
+                    let removed = self.txn_records.remove_entry(row);
                     self.deleted_rows.extend(removed.filter(|_| !is_committed));
                 }
                 _ => {}
@@ -108,7 +108,7 @@ impl LogScan {
         Ok(())
     }
 
-    /// What the ledger says, once every entry has been applied.
+    /// What the record table says, once every entry has been applied.
     ///
     /// A deposed leader may have raised the threshold in entries that the group never committed, and
     /// the group may then have gone on to accept older attempts. So only a committed threshold counts.
@@ -117,16 +117,16 @@ impl LogScan {
         let Marks { floor, highest_commit, .. } = self.committed_marks.unwrap_or(self.marks()?);
         let mut attempts = BTreeMap::new();
         let deleted = self.deleted_rows.iter().map(|(name, value)| (name, value));
-        for (name, value) in self.ledger.iter().chain(deleted) {
-            match LedgerRow::parse(name)? {
-                LedgerRow::Intent(attempt) if !self.ledger.contains_key(name) => {
+        for (name, value) in self.txn_records.iter().chain(deleted) {
+            match RecordRow::parse(name)? {
+                RecordRow::Intent(attempt) if !self.txn_records.contains_key(name) => {
                     attempts.insert(attempt, AttemptState::Ended);
                 }
-                LedgerRow::Intent(attempt) => {
+                RecordRow::Intent(attempt) => {
                     let anchor = self.decode_intent(value)?.anchor;
                     attempts.insert(attempt, AttemptState::Prepared { anchor });
                 }
-                LedgerRow::Page(_) => {
+                RecordRow::Page(_) => {
                     for (attempt, record) in decode_page(value)? {
                         let state = match record {
                             Some(Record { result: Ok(_), .. }) => AttemptState::Committed,
@@ -157,29 +157,29 @@ impl LogScan {
                 Change::Delete { row } => (row, None),
                 Change::DeleteAll { .. } => continue,
             };
-            if !row.starts_with(row_keys::LEDGER) {
+            if !row.starts_with(row_keys::TXN_RECORDS) {
                 written.extend(Written::parse(row, value));
                 continue;
             }
-            match (LedgerRow::parse(row)?, value) {
-                (LedgerRow::Marks, Some(value)) if self.covers_from.is_none() => {
+            match (RecordRow::parse(row)?, value) {
+                (RecordRow::Marks, Some(value)) if self.covers_from.is_none() => {
                     self.covers_from = Some(codec::decode::<Marks>(value)?.highest_commit);
                 }
-                (LedgerRow::Intent(attempt), Some(value)) => {
+                (RecordRow::Intent(attempt), Some(value)) => {
                     self.logged_intents.insert(attempt, self.decode_intent(value)?);
                 }
-                (LedgerRow::Intent(attempt), None) => {
+                (RecordRow::Intent(attempt), None) => {
                     if !self.logged_intents.contains_key(&attempt) {
                         // It was logged before the log now begins, so nothing is known of it.
                         self.covers_from = None;
                     }
                     resolved.push((attempt, written.len()));
                 }
-                (LedgerRow::Page(number), Some(value)) => {
+                (RecordRow::Page(number), Some(value)) => {
                     self.examined_pages.insert(number);
                     self.examine_records(value, &mut written, request)?;
                 }
-                (LedgerRow::Page(number), None) => drop(self.examined_pages.remove(&number)),
+                (RecordRow::Page(number), None) => drop(self.examined_pages.remove(&number)),
                 _ => {}
             }
         }
@@ -202,12 +202,12 @@ impl LogScan {
         if !is_whole_log {
             self.audit.covers_from = self.covers_from.unwrap_or(marks.highest_commit);
         }
-        for (name, value) in std::mem::take(&mut self.ledger) {
-            match LedgerRow::parse(&name)? {
-                LedgerRow::Intent(attempt) => {
+        for (name, value) in std::mem::take(&mut self.txn_records) {
+            match RecordRow::parse(&name)? {
+                RecordRow::Intent(attempt) => {
                     self.examine_open(attempt, &self.decode_intent(&value)?, request);
                 }
-                LedgerRow::Page(number) if !self.examined_pages.contains(&number) => {
+                RecordRow::Page(number) if !self.examined_pages.contains(&number) => {
                     self.examine_records(&value, &mut [], request)?;
                 }
                 _ => {}
@@ -306,7 +306,7 @@ impl LogScan {
         Ok(())
     }
 
-    /// A survivor's intent that is older than both this anchor's ledger and its log has no outcome
+    /// A survivor's intent that is older than both this anchor's record table and its log has no outcome
     /// that anyone can tell.
     fn find_forgotten(&mut self, gc_threshold: Timestamp, request: &AuditRequest) {
         let forgotten_before = gc_threshold.min(self.audit.covers_from);
@@ -331,7 +331,7 @@ impl LogScan {
     }
 
     fn marks(&self) -> Result<Marks, Malformed> {
-        self.ledger.get(row_keys::MARKS).map_or(Ok(Marks::default()), |row| codec::decode(row))
+        self.txn_records.get(row_keys::MARKS).map_or(Ok(Marks::default()), |row| codec::decode(row))
     }
 
     fn decode_intent(&self, row: &[u8]) -> Result<Intent, Malformed> {

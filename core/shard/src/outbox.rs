@@ -107,7 +107,7 @@ impl Outbox {
     }
 
     pub fn send_after(&mut self, batch: u64, effect: Effect) {
-        self.hurry(batch);
+        self.expedite(batch);
         self.send_eventually(batch, effect);
     }
 
@@ -133,7 +133,7 @@ impl Outbox {
         if round <= self.rounds_confirmed {
             return self.send_after(batch, effect);
         }
-        self.hurry(batch);
+        self.expedite(batch);
         self.leadership_notices += usize::from(is_leadership_notice(&effect));
         let before = self.awaiting_round.iter().rposition(|held| held.round <= round);
         self.awaiting_round
@@ -146,12 +146,12 @@ impl Outbox {
     }
 
     /// As [`Outbox::send_confirmed`], unless a voucher has done a round's work already.
-    pub fn send_vouched(&mut self, voucher: Option<Voucher>, batch: u64, effect: Effect) {
+    pub fn send_with_leader_ack(&mut self, voucher: Option<Voucher>, batch: u64, effect: Effect) {
         let round = if voucher.is_some() { 0 } else { self.ask_for_round() };
         self.send_after_round(round, batch, effect);
     }
 
-    pub fn hurry(&mut self, batch: u64) {
+    pub fn expedite(&mut self, batch: u64) {
         self.urgent |= batch > self.taken;
     }
 

@@ -4,7 +4,7 @@
 //! 0 0                          floor, ceiling, highest commit and the number of keys
 //! 0 1 attempt                  an intent
 //! 0 1 attempt 0                when a hash was last emptied under that intent, if one was
-//! 0 2 number                   a page of the ledger
+//! 0 2 number                   a page of the record table
 //! 0 3                          the retention of outcomes, and its horizon
 //! 0 4                          how far a restore has come
 //! 1 cursor length key          a key's head: its version, its string or its size, and its
@@ -37,7 +37,7 @@ use crate::{mvcc::fields::FieldKey, txn::retention::made_at};
 
 pub type RowName = SmallVec<[u8; 96]>;
 
-pub const LEDGER: &[u8] = &[0];
+pub const TXN_RECORDS: &[u8] = &[0];
 pub const MARKS: &[u8] = &[0, 0];
 pub const RETENTION: &[u8] = &[0, 3];
 pub const RESTORATION: &[u8] = &[0, 4];
@@ -68,7 +68,7 @@ impl Space {
     }
 }
 
-pub enum LedgerRow {
+pub enum RecordRow {
     Marks,
     Retention,
     Restoration,
@@ -77,20 +77,20 @@ pub enum LedgerRow {
     Page(u64),
 }
 
-impl LedgerRow {
-    pub fn parse(name: &[u8]) -> Result<LedgerRow, Malformed> {
+impl RecordRow {
+    pub fn parse(name: &[u8]) -> Result<RecordRow, Malformed> {
         let number = |bytes: &[u8]| bytes.try_into().map(u64::from_be_bytes).map_err(|_| Malformed);
         let attempt = |bytes: &[u8]| {
             let (birth, incarnation) = bytes.split_at_checked(8).ok_or(Malformed)?;
             Ok(Attempt { birth: Timestamp(number(birth)?), incarnation: number(incarnation)? })
         };
         match name {
-            MARKS => Ok(LedgerRow::Marks),
-            RETENTION => Ok(LedgerRow::Retention),
-            RESTORATION => Ok(LedgerRow::Restoration),
-            [0, PAGE, rest @ ..] => Ok(LedgerRow::Page(number(rest)?)),
-            [0, INTENT, rest @ .., 0] if rest.len() == 16 => attempt(rest).map(LedgerRow::Emptied),
-            [0, INTENT, rest @ ..] => attempt(rest).map(LedgerRow::Intent),
+            MARKS => Ok(RecordRow::Marks),
+            RETENTION => Ok(RecordRow::Retention),
+            RESTORATION => Ok(RecordRow::Restoration),
+            [0, PAGE, rest @ ..] => Ok(RecordRow::Page(number(rest)?)),
+            [0, INTENT, rest @ .., 0] if rest.len() == 16 => attempt(rest).map(RecordRow::Emptied),
+            [0, INTENT, rest @ ..] => attempt(rest).map(RecordRow::Intent),
             _ => Err(Malformed),
         }
     }

@@ -1,4 +1,4 @@
-//! A leader in waiting: a ledger and a cache that follow the committed log.
+//! A leader in waiting: a record table and a cache that follow the committed log.
 //!
 //! It treats each logged change as a leader treats its own: the key stays in memory until the
 //! engine has it, and no load replaces it. So it can load the keys that the present leader finds
@@ -18,8 +18,8 @@ use crate::{
     backup::restore::Restoration,
     mvcc::cache::{self, Cache},
     outbox::Outbox,
-    row_keys::{self, LedgerRow},
-    txn::records::{Ledger, Marks},
+    row_keys::{self, RecordRow},
+    txn::records::{Marks, TxnRecords},
 };
 
 /// Reading a busy shard's pages takes milliseconds, so it is spread over the entries that follow.
@@ -27,12 +27,12 @@ const PAGES_PER_ENTRY: usize = 8;
 
 pub struct Understudy {
     pub(crate) tuning: Tuning,
-    pub(crate) ledger: Ledger,
+    pub(crate) txn_records: TxnRecords,
     pub(crate) cache: Cache,
     pub(crate) restoration: Restoration,
-    /// The rest of the ledger's rows, which are few: above all, the open intents.
+    /// The rest of the record table's rows, which are few: above all, the open intents.
     pub(crate) rows: BTreeMap<Blob, Blob>,
-    /// The newest pages, which `ledger` has yet to be given.
+    /// The newest pages, which `txn_records` has yet to be given.
     unread: BTreeMap<u64, Blob>,
     /// The number of the last entry followed.
     pub(crate) followed: u64,
@@ -43,14 +43,15 @@ impl Understudy {
     /// must hold every entry that came before those rows, and no later one may go unfollowed.
     pub fn new(rows: Vec<Row>, tuning: Tuning) -> Result<Understudy, Malformed> {
         let cache = Cache::tuned(&tuning);
-        let (ledger, restoration, others, unread, followed) = Default::default();
+        let (txn_records, restoration, others, unread, followed) = Default::default();
         let mut understudy =
-            Understudy { tuning, ledger, cache, restoration, rows: others, unread, followed };
+            Understudy { tuning, txn_records, cache, restoration, rows: others, unread, followed };
         for row in rows {
             understudy.put(&row.name, row.value)?;
         }
-        let Marks { highest_commit, population, .. } = understudy.ledger.marks();
-        (understudy.cache.vanished, understudy.cache.population) = (highest_commit, population);
+        let Marks { highest_commit, key_count, .. } = understudy.txn_records.marks();
+        (understudy.cache.latest_deletion, understudy.cache.key_count) =
+            (highest_commit, key_count);
         Ok(understudy)
     }
 
@@ -61,21 +62,21 @@ impl Understudy {
         for change in Changes::decode(entry) {
             match change? {
                 Change::Put { row, value } | Change::Create { row, value }
-                    if row.starts_with(row_keys::LEDGER) =>
+                    if row.starts_with(row_keys::TXN_RECORDS) =>
                 {
                     self.put(row, value.into())?;
                 }
-                Change::Delete { row } if row.starts_with(row_keys::LEDGER) => {
-                    match LedgerRow::parse(row)? {
-                        LedgerRow::Page(number) if self.unread.remove(&number).is_some() => {}
-                        LedgerRow::Page(number) => self.ledger.drop_page(number),
+                Change::Delete { row } if row.starts_with(row_keys::TXN_RECORDS) => {
+                    match RecordRow::parse(row)? {
+                        RecordRow::Page(number) if self.unread.remove(&number).is_some() => {}
+                        RecordRow::Page(number) => self.txn_records.drop_page(number),
                         _ => drop(self.rows.remove(row)),
                     }
                 }
                 change => deleted.extend(self.cache.follow(change, number, now)?),
             }
         }
-        self.cache.follow_marks(self.ledger.marks(), &deleted);
+        self.cache.follow_marks(self.txn_records.marks(), &deleted);
         self.cache.forget(now, self.tuning.history);
         self.cache.trim(cache::LOAD_STEPS);
         self.read_pages(PAGES_PER_ENTRY, now)
@@ -83,15 +84,15 @@ impl Understudy {
 
     pub(crate) fn read_pages(&mut self, most: usize, now: Instant) -> Result<(), Malformed> {
         let mut oldest = std::iter::from_fn(|| self.unread.pop_first()).take(most);
-        oldest.try_for_each(|(number, page)| self.ledger.recover_page(number, &page, now))
+        oldest.try_for_each(|(number, page)| self.txn_records.recover_page(number, &page, now))
     }
 
     fn put(&mut self, row: &[u8], value: Blob) -> Result<(), Malformed> {
-        match LedgerRow::parse(row)? {
-            LedgerRow::Marks => self.ledger.recover_marks(&value)?,
-            LedgerRow::Restoration => self.restoration.recover(&value)?,
-            LedgerRow::Page(number) => drop(self.unread.insert(number, value)),
-            LedgerRow::Retention | LedgerRow::Intent(_) | LedgerRow::Emptied(_) => {
+        match RecordRow::parse(row)? {
+            RecordRow::Marks => self.txn_records.recover_marks(&value)?,
+            RecordRow::Restoration => self.restoration.recover(&value)?,
+            RecordRow::Page(number) => drop(self.unread.insert(number, value)),
+            RecordRow::Retention | RecordRow::Intent(_) | RecordRow::Emptied(_) => {
                 self.rows.insert(row.into(), value);
             }
         }

@@ -41,7 +41,7 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn told(self, report: Report) -> Effect {
+    pub fn reply(self, report: Report) -> Effect {
         let message = ToCoordinator::Report { call: self.call, report: Box::new(report) };
         Effect::Reply { to: self.from, message }
     }
@@ -49,34 +49,34 @@ impl Caller {
 
 #[derive(Default)]
 pub struct Pins {
-    held: BTreeMap<Attempt, Held>,
+    held: BTreeMap<Attempt, PinEntry>,
     views_opened: u64,
 }
 
-struct Held {
+struct PinEntry {
     /// When it was opened, the batch that was open then, and the clock. Every commit that was
     /// applied earlier is at or below that clock.
     opened: (Instant, u64, Timestamp),
-    lapses: Instant,
+    expires_at: Instant,
     /// Its timestamp, and who waits to hear that it is ready.
     fixed: Option<(Timestamp, Caller)>,
-    stage: Stage,
+    state: PinState,
 }
 
-enum Stage {
+enum PinState {
     Open,
     Draining(Vec<Attempt>),
     Storing { batch: u64 },
     Freezing { view: u64 },
-    Ready(Frozen),
+    Ready(PinnedSnapshot),
 }
 
 /// The shard as it was at a pin's timestamp.
-pub struct Frozen {
+pub struct PinnedSnapshot {
     pub view: u64,
     /// Rows that the view may have wrong, with `None` for those that did not exist.
     pub patch: BTreeMap<Blob, Option<Blob>>,
-    pub population: u64,
+    pub key_count: u64,
     pub horizon: UnixMillis,
 }
 
@@ -89,9 +89,11 @@ impl Pins {
         self.held.is_empty()
     }
 
-    pub fn frozen(&self, pin: Pin) -> Option<&Frozen> {
+    pub fn frozen(&self, pin: Pin) -> Option<&PinnedSnapshot> {
         match self.held.get(&pin.name)? {
-            Held { stage: Stage::Ready(frozen), fixed: Some((at, _)), .. } if *at == pin.at => {
+            PinEntry { state: PinState::Ready(frozen), fixed: Some((at, _)), .. }
+                if *at == pin.at =>
+            {
                 Some(frozen)
             }
             _ => None,
@@ -100,7 +102,7 @@ impl Pins {
 }
 
 impl Leader {
-    pub(crate) fn obey(&mut self, caller: Caller, order: Order, clock: &mut Clock) {
+    pub(crate) fn handle_control(&mut self, caller: Caller, order: Order, clock: &mut Clock) {
         match order {
             Order::Open(name) => self.open_pin(caller, name, clock),
             Order::Fix(pin) => self.fix_pin(caller, pin, |_| true, clock),
@@ -108,15 +110,15 @@ impl Leader {
                 self.fix_pin(caller, pin, |anchor| !without.contains(&anchor.shard(shards)), clock);
             }
             Order::Renew(name) => {
-                let ready = |held: &&mut Held| matches!(held.stage, Stage::Ready(_));
+                let ready = |held: &&mut PinEntry| matches!(held.state, PinState::Ready(_));
                 if let Some(held) = self.pins.held.get_mut(&name).filter(ready) {
-                    held.lapses = clock.now() + LEASE;
+                    held.expires_at = clock.now() + LEASE;
                 }
-                self.outbox.send(caller.told(Report::Done));
+                self.outbox.send(caller.reply(Report::Done));
             }
             Order::Release(name) => {
                 self.drop_pin(name);
-                self.outbox.send(caller.told(Report::Done));
+                self.outbox.send(caller.reply(Report::Done));
             }
             Order::Read(pin, steps) => self.read_pinned(caller, pin, steps, usize::MAX),
             Order::ReadIfSmall(pin, steps) => {
@@ -124,26 +126,30 @@ impl Leader {
             }
             Order::Survey(pin, scope) => self.survey_pinned(caller, pin, scope),
             Order::Export(pin, bookmark) => self.export(caller, pin, bookmark),
-            Order::Restore(backup, stage) => self.restore(caller, backup, stage, clock),
+            Order::Restore(backup, state) => self.restore(caller, backup, state, clock),
             Order::Retain(retention) => self.retain(caller, retention, clock),
         }
     }
 
     fn open_pin(&mut self, caller: Caller, name: Attempt, clock: &Clock) {
         if self.restoration.is_under_way() {
-            return self.outbox.send(caller.told(Report::Occupied));
+            return self.outbox.send(caller.reply(Report::Occupied));
         }
         if self.pins.len() >= MAX_PINS && !self.pins.held.contains_key(&name) {
             probe::reached("a shard holds too many pins");
-            return self.outbox.send(caller.told(Report::Full));
+            return self.outbox.send(caller.reply(Report::Full));
         }
         let opened = (clock.now(), self.outbox.open_batch(), clock.reading());
-        let held =
-            Held { opened, lapses: clock.now() + FIRST_LEASE, fixed: None, stage: Stage::Open };
+        let held = PinEntry {
+            opened,
+            expires_at: clock.now() + FIRST_LEASE,
+            fixed: None,
+            state: PinState::Open,
+        };
         self.pins.held.entry(name).or_insert(held);
         self.hold_versions();
         // A deposed leader's clock may be below its successor's commits.
-        self.outbox.send_confirmed(0, caller.told(Report::Clock(clock.reading())));
+        self.outbox.send_confirmed(0, caller.reply(Report::Clock(clock.reading())));
     }
 
     /// `is_included` says whether the snapshot has the shard that owns a slot.
@@ -155,42 +161,42 @@ impl Leader {
         clock: &mut Clock,
     ) {
         if self.pins.frozen(pin).is_some() {
-            return self.outbox.send(caller.told(Report::Done));
+            return self.outbox.send(caller.reply(Report::Done));
         }
         // If it was another leader's clock that the coordinator heard, ours may have been higher.
         let held = self.pins.held.get_mut(&pin.name).filter(|held| held.opened.2 <= pin.at);
-        let Some(held) = held else { return self.outbox.send(caller.told(Report::Lost)) };
-        if let Stage::Open = held.stage {
+        let Some(held) = held else { return self.outbox.send(caller.reply(Report::Lost)) };
+        if let PinState::Open = held.state {
             clock.observe(pin.at);
-            self.ledger.cover(pin.at, &self.tuning, &mut self.outbox);
+            self.txn_records.cover(pin.at, &self.tuning, &mut self.outbox);
             held.fixed = Some((pin.at, caller));
             let awaited = self.intents.iter().filter(|(_, intent)| is_included(intent.anchor));
-            held.stage = Stage::Draining(awaited.map(|(&attempt, _)| attempt).collect());
+            held.state = PinState::Draining(awaited.map(|(&attempt, _)| attempt).collect());
             self.sweep_pins(clock.now());
         }
     }
 
     pub(crate) fn sweep_pins(&mut self, now: Instant) {
-        let lapsed = self.pins.held.iter().filter(|(_, held)| held.lapses <= now);
+        let lapsed = self.pins.held.iter().filter(|(_, held)| held.expires_at <= now);
         for name in lapsed.map(|(name, _)| *name).collect::<Vec<_>>() {
             probe::reached("a pin lapses");
             self.drop_pin(name);
         }
         for held in self.pins.held.values_mut() {
-            match &mut held.stage {
-                Stage::Draining(open) => {
+            match &mut held.state {
+                PinState::Draining(open) => {
                     open.retain(|attempt| self.intents.contains_key(attempt));
                     if open.is_empty() {
                         let batch = self.outbox.open_batch();
-                        self.outbox.hurry(batch);
-                        held.stage = Stage::Storing { batch };
+                        self.outbox.expedite(batch);
+                        held.state = PinState::Storing { batch };
                     }
                 }
-                Stage::Storing { batch } if *batch <= self.cache.stored() => {
+                PinState::Storing { batch } if *batch <= self.cache.stored() => {
                     self.pins.views_opened += 1;
                     let view = self.pins.views_opened;
                     self.outbox.send(Effect::OpenView { view });
-                    held.stage = Stage::Freezing { view };
+                    held.state = PinState::Freezing { view };
                 }
                 _ => {}
             }
@@ -199,22 +205,23 @@ impl Leader {
 
     /// The answer to an [`Effect::OpenView`].
     pub fn view_opened(&mut self, opened: u64) {
-        let awaits = |held: &Held| matches!(held.stage, Stage::Freezing { view } if view == opened);
+        let awaits =
+            |held: &PinEntry| matches!(held.state, PinState::Freezing { view } if view == opened);
         let Some((&name, held)) = self.pins.held.iter().find(|(_, held)| awaits(held)) else {
             return;
         };
         let (at, caller) = held.fixed.expect("only a fixed pin is frozen");
         let Some(frozen) = self.undo_above(at, opened) else {
             self.drop_pin(name);
-            return self.outbox.send(caller.told(Report::Lost));
+            return self.outbox.send(caller.reply(Report::Lost));
         };
-        self.pins.held.get_mut(&name).expect("it was just found").stage = Stage::Ready(frozen);
+        self.pins.held.get_mut(&name).expect("it was just found").state = PinState::Ready(frozen);
         self.hold_versions();
-        self.outbox.send(caller.told(Report::Done));
+        self.outbox.send(caller.reply(Report::Done));
     }
 
-    fn undo_above(&self, at: Timestamp, view: u64) -> Option<Frozen> {
-        let (mut patch, mut bytes, mut population) = (BTreeMap::new(), 0, self.cache.population);
+    fn undo_above(&self, at: Timestamp, view: u64) -> Option<PinnedSnapshot> {
+        let (mut patch, mut bytes, mut key_count) = (BTreeMap::new(), 0, self.cache.key_count);
         let later = self.cache.recently_written().filter(|&id| self.cache[id].version > at);
         for id in later.collect::<HashSet<_>>() {
             probe::reached("a pin undoes a later commit");
@@ -227,10 +234,10 @@ impl Leader {
             let existed = then.value != Value::Missing;
             if key.space == Space::Data {
                 let exists = key.value != Value::Missing;
-                population = (population + u64::from(existed)).saturating_sub(exists.into());
+                key_count = (key_count + u64::from(existed)).saturating_sub(exists.into());
             }
             let in_head = then.value.in_head(key.space);
-            let row = existed.then(|| Blob::new(&codec::encode(&(at, &*in_head, then.traits))));
+            let row = existed.then(|| Blob::new(&codec::encode(&(at, &*in_head, then.meta))));
             patch.insert(Blob::new(&head), row);
             // A long string that is not in memory has not changed. Any other may have come or gone.
             if key.space == Space::Data && !matches!(then.value, Value::LongText { .. }) {
@@ -241,12 +248,12 @@ impl Leader {
                 patch.insert(Blob::new(&row_keys::field(&head, &field)), value);
             }
         }
-        Some(Frozen { view, patch, population, horizon: self.archivist.horizon() })
+        Some(PinnedSnapshot { view, patch, key_count, horizon: self.receipt_gc.horizon() })
     }
 
     fn drop_pin(&mut self, name: Attempt) {
-        if let Some(Stage::Freezing { view } | Stage::Ready(Frozen { view, .. })) =
-            self.pins.held.remove(&name).map(|held| held.stage)
+        if let Some(PinState::Freezing { view } | PinState::Ready(PinnedSnapshot { view, .. })) =
+            self.pins.held.remove(&name).map(|held| held.state)
         {
             self.outbox.send(Effect::CloseView { view });
         }
@@ -254,7 +261,8 @@ impl Leader {
     }
 
     fn hold_versions(&mut self) {
-        let unmade = self.pins.held.values().filter(|held| !matches!(held.stage, Stage::Ready(_)));
+        let unmade =
+            self.pins.held.values().filter(|held| !matches!(held.state, PinState::Ready(_)));
         self.cache.held_since = unmade.map(|held| (held.opened.0, held.opened.1)).min();
     }
 }

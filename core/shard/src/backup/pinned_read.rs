@@ -17,10 +17,10 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
-    backup::pin::{Caller, Frozen},
+    backup::pin::{Caller, PinnedSnapshot},
     eval::plan::{Limits, Plan},
     mvcc::{
-        cache::{Cache, Sleeper},
+        cache::{BlockedRequest, Cache},
         header::{self, Value},
     },
     outbox::Outbox,
@@ -30,13 +30,13 @@ use crate::{
 /// A visit's loads are numbered from here: its place, and then 32 bits for its own number.
 pub const FIRST_LOAD: u64 = 1 << 62;
 /// Further reads of pins are dropped, and their coordinators ask again.
-const MAX_VISITS: usize = 256;
+const MAX_PINNED_READS: usize = 256;
 /// A page ends with this many rows, if it has not reached [`Range::MAX_BYTES`]. Trades wait while
 /// a worker converts it.
 const PAGE_ROWS: Threshold = Threshold::new(1024, 40);
 
 /// A read that waits for rows.
-pub struct Visit {
+pub struct PinnedRead {
     caller: Caller,
     pin: Pin,
     /// The loads in flight, by their own numbers.
@@ -51,7 +51,13 @@ impl Leader {
     pub(crate) fn read_pinned(&mut self, caller: Caller, pin: Pin, steps: Vec<Step>, room: usize) {
         let mut cache = Cache::tuned(&self.tuning);
         let reading = Some(Box::new((Plan::new(steps, None, &mut cache), cache)));
-        self.visit(Visit { caller, pin, asked: BTreeMap::new(), reading, room: Some(room) });
+        self.pinned_read(PinnedRead {
+            caller,
+            pin,
+            asked: BTreeMap::new(),
+            reading,
+            room: Some(room),
+        });
     }
 
     pub(crate) fn export(&mut self, caller: Caller, pin: Pin, bookmark: Blob) {
@@ -60,16 +66,16 @@ impl Leader {
         if prefix <= Space::Receipts.prefix() {
             let range = Range { from, prefix, limit: PAGE_ROWS.get(), heads: false };
             let asked = BTreeMap::from([(0, Query::Range(Box::new(range)))]);
-            self.visit(Visit { caller, pin, asked, reading: None, room: None });
+            self.pinned_read(PinnedRead { caller, pin, asked, reading: None, room: None });
         }
     }
 
     pub(crate) fn survey_pinned(&mut self, caller: Caller, pin: Pin, scope: Scope) {
         let Some(frozen) = self.pins.frozen(pin) else {
-            return self.outbox.send(caller.told(Report::Lost));
+            return self.outbox.send(caller.reply(Report::Lost));
         };
         let Scope::Names { from, count } = scope else {
-            let survey = Survey { others: frozen.population, ..Survey::default() };
+            let survey = Survey { others: frozen.key_count, ..Survey::default() };
             let message = ToCoordinator::Surveyed { call: caller.call, survey };
             return self.outbox.send(Effect::Reply { to: caller.from, message });
         };
@@ -83,63 +89,77 @@ impl Leader {
     }
 
     /// Takes a visit with no load in flight to its reply, or to its next loads.
-    fn visit(&mut self, mut visit: Visit) {
-        let Some(&Frozen { view, .. }) = self.pins.frozen(visit.pin) else {
-            return self.outbox.send(visit.caller.told(Report::Lost));
+    fn pinned_read(&mut self, mut pinned_read: PinnedRead) {
+        let Some(&PinnedSnapshot { view, .. }) = self.pins.frozen(pinned_read.pin) else {
+            return self.outbox.send(pinned_read.caller.reply(Report::Lost));
         };
-        if let (Some((plan, cache)), Some(room)) = (visit.reading.as_deref_mut(), visit.room) {
+        if let (Some((plan, cache)), Some(room)) =
+            (pinned_read.reading.as_deref_mut(), pinned_read.room)
+        {
             let (mut wanted, was_admitted) = (Outbox::default(), plan.reserved() > 0);
             let limits = Limits::Read { room };
-            if plan.load(Sleeper::Reader(visit.caller.call), limits, cache, &mut wanted) == 0 {
-                return self.outbox.send(visit.caller.told(report_of(plan, cache, room)));
+            if plan.load(
+                BlockedRequest::Reader(pinned_read.caller.call),
+                limits,
+                cache,
+                &mut wanted,
+            ) == 0
+            {
+                return self.outbox.send(pinned_read.caller.reply(report_of(plan, cache, room)));
             }
-            let others = self.visits.iter().filter_map(|(_, other)| other.reading.as_deref());
+            let others = self.pinned_reads.iter().filter_map(|(_, other)| other.reading.as_deref());
             let held = others.map(|(plan, _)| plan.reserved()).sum();
             if !was_admitted && !self.cache.has_room_to_load(held, plan.reserved()) {
                 return;
             }
-            visit.asked.extend(wanted.ready.into_iter().map(|effect| match effect {
+            pinned_read.asked.extend(wanted.ready.into_iter().map(|effect| match effect {
                 Effect::Load { load, query } => (load, query),
                 other => unreachable!("loading sent {other:?}"),
             }));
         }
         // A slow read is sent again, and must not then be done twice.
-        let is_new = self.visits.iter().all(|(_, it)| it.caller.call != visit.caller.call);
-        if is_new && self.visits.len() < MAX_VISITS {
-            let first = FIRST_LOAD + ((self.visits.vacant_key() as u64) << 32);
-            for (own, query) in &visit.asked {
+        let is_new =
+            self.pinned_reads.iter().all(|(_, it)| it.caller.call != pinned_read.caller.call);
+        if is_new && self.pinned_reads.len() < MAX_PINNED_READS {
+            let first = FIRST_LOAD + ((self.pinned_reads.vacant_key() as u64) << 32);
+            for (own, query) in &pinned_read.asked {
                 self.outbox.send(Effect::LoadView {
                     view,
                     load: first + own,
                     query: query.clone(),
                 });
             }
-            self.visits.insert(visit);
+            self.pinned_reads.insert(pinned_read);
         }
     }
 
-    pub(crate) fn visit_loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<(), Malformed> {
+    pub(crate) fn pinned_read_loaded(
+        &mut self,
+        load: u64,
+        rows: Vec<Row>,
+    ) -> Result<(), Malformed> {
         let (place, own) = (((load - FIRST_LOAD) >> 32) as usize, u64::from(load as u32));
-        let query = self.visits[place].asked.remove(&own).expect("a load is answered once");
-        let frozen = self.pins.frozen(self.visits[place].pin);
-        if let (Some(frozen), Query::Range(range), None) = (frozen, &query, self.visits[place].room)
+        let query = self.pinned_reads[place].asked.remove(&own).expect("a load is answered once");
+        let frozen = self.pins.frozen(self.pinned_reads[place].pin);
+        if let (Some(frozen), Query::Range(range), None) =
+            (frozen, &query, self.pinned_reads[place].room)
         {
             let page = frozen.page(range, rows)?;
-            self.outbox.send(self.visits.remove(place).caller.told(Report::Page(page)));
+            self.outbox.send(self.pinned_reads.remove(place).caller.reply(Report::Page(page)));
             return Ok(());
         }
-        let visit = &mut self.visits[place];
-        if let (Some(frozen), Some((_, cache))) = (frozen, visit.reading.as_deref_mut()) {
+        let pinned_read = &mut self.pinned_reads[place];
+        if let (Some(frozen), Some((_, cache))) = (frozen, pinned_read.reading.as_deref_mut()) {
             cache.loaded_with(own, rows, |rows, last| frozen.correct(&query, rows, last))?;
         } else {
             // Its cache will never have these rows, even if a late Fix makes the pin again.
-            visit.reading = None;
+            pinned_read.reading = None;
         }
-        if visit.asked.is_empty() {
-            let visit = self.visits.remove(place);
-            match visit.reading {
-                Some(_) => self.visit(visit),
-                None => self.outbox.send(visit.caller.told(Report::Lost)),
+        if pinned_read.asked.is_empty() {
+            let pinned_read = self.pinned_reads.remove(place);
+            match pinned_read.reading {
+                Some(_) => self.pinned_read(pinned_read),
+                None => self.outbox.send(pinned_read.caller.reply(Report::Lost)),
             }
         }
         Ok(())
@@ -159,24 +179,26 @@ fn report_of(plan: &Plan, cache: &Cache, room: usize) -> Report {
     }
 }
 
-impl Frozen {
+impl PinnedSnapshot {
     /// What a query would have found at the pin: for a range, no further than the `last` row.
     fn correct(&self, query: &Query, rows: Vec<Row>, last: Option<&Blob>) -> Vec<Row> {
         match query {
-            Query::Row(name) => self.overlay(rows, name, |other| other == name),
-            Query::Prefix(prefix) => self.overlay(rows, prefix, |name| name.starts_with(prefix)),
-            Query::Range(range) => self.overlay_range(range, rows, last),
+            Query::Row(name) => self.apply_patch(rows, name, |other| other == name),
+            Query::Prefix(prefix) => {
+                self.apply_patch(rows, prefix, |name| name.starts_with(prefix))
+            }
+            Query::Range(range) => self.apply_patch_to_range(range, rows, last),
         }
     }
 
-    fn overlay_range(&self, range: &Range, rows: Vec<Row>, last: Option<&Blob>) -> Vec<Row> {
-        self.overlay(rows, &range.from, |name| {
+    fn apply_patch_to_range(&self, range: &Range, rows: Vec<Row>, last: Option<&Blob>) -> Vec<Row> {
+        self.apply_patch(rows, &range.from, |name| {
             name.starts_with(&range.prefix) && last.is_none_or(|last| name <= last)
         })
     }
 
     /// `rows` are all that the view has from `from` on, for as long as `within` holds.
-    fn overlay(&self, rows: Vec<Row>, from: &Blob, within: impl Fn(&Blob) -> bool) -> Vec<Row> {
+    fn apply_patch(&self, rows: Vec<Row>, from: &Blob, within: impl Fn(&Blob) -> bool) -> Vec<Row> {
         let patched = self.patch.range::<Blob, _>((Bound::Included(from), Bound::Unbounded));
         let mut patched = patched.take_while(|(name, _)| within(name)).peekable();
         if patched.peek().is_none() {
@@ -195,7 +217,7 @@ impl Frozen {
             Some(name) => Some(Blob::new(&row_keys::successor(name))),
             None => Some(Space::Receipts.prefix()).filter(|receipts| *receipts != range.prefix),
         };
-        let mut rows = self.overlay_range(range, rows, last.as_ref()).into_iter();
+        let mut rows = self.apply_patch_to_range(range, rows, last.as_ref()).into_iter();
         let (mut entries, mut bytes) = (Vec::new(), 0);
         while let Some(row) = rows.next() {
             // The patch may bring back far more than a page, and a page may end between a head and
@@ -219,8 +241,8 @@ fn entry(row: &Row, rest: &mut impl Iterator<Item = Row>) -> Result<Option<Entry
         KeyRow::Field(field) => Content::Field { field: field.into(), value: row.value.clone() },
         KeyRow::LongText => return Err(Malformed),
         KeyRow::Head => {
-            let (_, value, traits) = header::decode(&row.value)?;
-            let (is_set, expires) = (traits.is_set, traits.expires.map(Into::into));
+            let (_, value, meta) = header::decode(&row.value)?;
+            let (is_set, expires) = (meta.is_set, meta.expires.map(Into::into));
             match value {
                 Value::Text(receipt) if row.name.starts_with(&Space::Receipts.prefix()) => {
                     Content::Receipt(codec::decode(&receipt)?)

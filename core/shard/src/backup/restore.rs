@@ -20,7 +20,7 @@ use crate::{
     limits::entry_size::MAX_CHANGE_BYTES,
     mvcc::{
         fields::FieldKey,
-        header::{MAX_HEAD_BYTES, Traits, Value},
+        header::{KeyMeta, MAX_HEAD_BYTES, Value},
     },
     row_keys::{self, Space},
 };
@@ -78,8 +78,8 @@ impl Leader {
             (Stage::Fill(_), _) if self.batch_is_full() => return,
             (Stage::Fill(entries), _) => {
                 let at = clock.issue();
-                self.ledger.note_commit(at);
-                entries.into_iter().for_each(|entry| self.take_in(entry, at));
+                self.txn_records.note_commit(at);
+                entries.into_iter().for_each(|entry| self.write_entry(entry, at));
                 self.restoration.filled_in = self.outbox.open_batch();
                 self.mark_restoration(Some((backup, State::Filling)))
             }
@@ -88,16 +88,16 @@ impl Leader {
                 if self.restoration.filled_in > self.cache.stored() || !self.cache.restart(keys) {
                     return;
                 }
-                self.archivist.raise(horizon, &mut self.outbox);
+                self.receipt_gc.raise(horizon, &mut self.outbox);
                 self.mark_restoration(Some((backup, State::Finished)))
             }
         };
-        self.outbox.send_after(self.outbox.open_batch(), caller.told(report));
+        self.outbox.send_after(self.outbox.open_batch(), caller.reply(report));
     }
 
     fn inspect(&mut self, caller: Caller, claim: Option<u64>) {
         if self.is_plainly_occupied() {
-            self.outbox.send(caller.told(Report::Occupied));
+            self.outbox.send(caller.reply(Report::Occupied));
         } else if self.restoration.inspection.is_none() {
             let (batch, prefix) = (self.outbox.open_batch(), Space::Receipts.prefix());
             self.restoration.inspection = Some(Inspection { caller, claim, batch });
@@ -111,25 +111,25 @@ impl Leader {
         let Inspection { caller, claim, batch } =
             self.restoration.inspection.take().expect("an inspection asked for them");
         if !receipts.is_empty() || self.is_plainly_occupied() {
-            return self.outbox.send(caller.told(Report::Occupied));
+            return self.outbox.send(caller.reply(Report::Occupied));
         }
         // A later batch may hold a receipt that the engine's answer missed.
         let is_quiet = batch == self.outbox.open_batch()
             && self.intents.is_empty()
             && self.jobs.is_empty()
             && self.readers.is_empty()
-            && self.listings.is_empty()
+            && self.scans.is_empty()
             && self.pins.is_empty();
         if is_quiet {
             if let Some(backup) = claim {
                 self.mark_restoration(Some((backup, State::Claimed)));
             }
-            self.outbox.send_after(batch, caller.told(Report::Done));
+            self.outbox.send_after(batch, caller.reply(Report::Done));
         }
     }
 
     fn is_plainly_occupied(&self) -> bool {
-        self.restoration.is_under_way() || self.cache.population > 0 || self.cache.has_receipts()
+        self.restoration.is_under_way() || self.cache.key_count > 0 || self.cache.has_receipts()
     }
 
     fn mark_restoration(&mut self, mark: Option<(u64, State)>) -> Report {
@@ -138,37 +138,37 @@ impl Leader {
         Report::Done
     }
 
-    fn take_in(&mut self, entry: Entry, at: Timestamp) {
+    fn write_entry(&mut self, entry: Entry, at: Timestamp) {
         let space = if entry.is_receipt() { Space::Receipts } else { Space::Data };
         let head = row_keys::head(space, entry.slot(), &entry.name);
-        let traits = |is_set, expires: Option<UnixMillis>| Traits {
+        let meta = |is_set, expires: Option<UnixMillis>| KeyMeta {
             is_set,
             expires: expires.and_then(|at| at.max(1).try_into().ok()),
         };
-        let (value, traits) = match entry.content {
+        let (value, meta) = match entry.content {
             Content::Field { field, value } => {
                 let row = &row_keys::field(&head, &FieldKey::of(field));
                 return self.outbox.log(Change::Put { row, value: &value });
             }
-            Content::Text { value, expires } => (Value::Text(value), traits(false, expires)),
+            Content::Text { value, expires } => (Value::Text(value), meta(false, expires)),
             Content::Collection { size, is_set, expires, bytes } => {
-                (Value::Hash { fields: size, bytes }, traits(is_set, expires))
+                (Value::Hash { fields: size, bytes }, meta(is_set, expires))
             }
             Content::UnweighedCollection { size, is_set, expires } => {
-                (Value::Hash { fields: size, bytes: 0 }, traits(is_set, expires))
+                (Value::Hash { fields: size, bytes: 0 }, meta(is_set, expires))
             }
             Content::Receipt(receipt) => {
-                (Value::Text(Blob::new(&codec::encode(&receipt))), Traits::default())
+                (Value::Text(Blob::new(&codec::encode(&receipt))), KeyMeta::default())
             }
         };
         match &*value.in_head(space) {
-            value if traits == Traits::default() => self.outbox.put(&head, &(at, value)),
-            value => self.outbox.put(&head, &(at, value, traits)),
+            value if meta == KeyMeta::default() => self.outbox.put(&head, &(at, value)),
+            value => self.outbox.put(&head, &(at, value, meta)),
         }
         if let Some(text) = value.text().filter(|_| value.is_long_text(space)) {
             self.outbox.log(Change::Put { row: &row_keys::contents(&head), value: text });
         }
-        if let Some(expires) = traits.expires {
+        if let Some(expires) = meta.expires {
             self.outbox
                 .log(Change::Put { row: &row_keys::expiry(expires.get(), &head), value: &[] });
         }

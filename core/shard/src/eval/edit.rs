@@ -9,10 +9,10 @@ use tallyport_model::{
 };
 
 use crate::mvcc::{
+    apply_patch::{Edited, Overlay},
     fields::{self, Entry, FieldKey},
     header::Value,
     key::Key,
-    overlay::{Draft, Edited},
 };
 
 /// A slice ends once it holds this much, however many fields were asked for.
@@ -22,12 +22,12 @@ const WHOLE_SLICE_FIELDS: usize = 512;
 
 type Result<T = Output> = std::result::Result<T, Reason>;
 
-impl Draft {
+impl Overlay {
     /// How many fields a step would go through, draw or remove, apart from those that it returns.
     #[inline]
     pub fn effort(&self, op: &Op) -> u64 {
         let size = self.value.fields() as u64;
-        let candidates = if self.pool.is_some() && !self.razed { 0 } else { size };
+        let candidates = if self.pool.is_some() && !self.deletes_all_fields { 0 } else { size };
         match op {
             Op::Look(Look::Sample { count: repeating @ ..0, .. }) => {
                 candidates.saturating_add(repeating.unsigned_abs())
@@ -43,7 +43,7 @@ impl Draft {
         Ok(match *look {
             Look::Kind => Output::Integer(self.kind() as i64),
             Look::Expiry if self.value == Value::Missing => Output::Integer(-2),
-            Look::Expiry => Output::Integer(self.traits.expires.map_or(-1, |at| at.get())),
+            Look::Expiry => Output::Integer(self.meta.expires.map_or(-1, |at| at.get())),
             Look::Contents => self.contents(key)?,
             Look::Weight if self.value == Value::Missing => Output::Nil,
             Look::Weight => {
@@ -94,9 +94,9 @@ impl Draft {
                 let exists = self.exists(key, field)?;
                 let allowed = if_exists.is_none_or(|wanted| wanted == exists);
                 if allowed {
-                    let expires = self.traits.expires;
+                    let expires = self.meta.expires;
                     self.replace(key, field, value.clone());
-                    self.traits.expires = expires;
+                    self.meta.expires = expires;
                     self.live(key, lifetime);
                 }
                 flag(allowed)
@@ -129,7 +129,7 @@ impl Draft {
                 let is_new = !self.has_member(key, member)?;
                 if is_new {
                     self.set(key, Some(member), Some(Blob::default()));
-                    self.traits.is_set = true;
+                    self.meta.is_set = true;
                 }
                 flag(is_new)
             }
@@ -158,7 +158,7 @@ impl Draft {
         match self.value {
             Value::Missing => Kind::Missing,
             Value::Text(_) | Value::LongText { .. } => Kind::Text,
-            Value::Hash { .. } if self.traits.is_set => Kind::Set,
+            Value::Hash { .. } if self.meta.is_set => Kind::Set,
             Value::Hash { .. } => Kind::Hash,
         }
     }
@@ -175,7 +175,8 @@ impl Draft {
         match self.value {
             // At an old snapshot it may have been smaller than it is now, and so not be loaded.
             Value::Hash { .. }
-                if can_copy(&self.value) && (self.razed || key.fields.is_complete()) =>
+                if can_copy(&self.value)
+                    && (self.deletes_all_fields || key.fields.is_complete()) =>
             {
                 Ok(Output::Fields(self.pairs(key)))
             }
@@ -188,7 +189,11 @@ impl Draft {
     /// may end early where the fields in memory do.
     fn slice_end(&self, key: &Key, from: u32, count: u32) -> u64 {
         let from = u64::from(from);
-        let known = if self.razed { FieldKey::END } else { key.fields.known_until(from).place };
+        let known = if self.deletes_all_fields {
+            FieldKey::END
+        } else {
+            key.fields.known_until(from).place
+        };
         let wanted = slice_length(count, self.value.fields() as u64);
         end_of_slice(self.entries_from(key, from), wanted).map_or(known, |end| end.min(known))
     }
@@ -221,7 +226,7 @@ impl Draft {
     }
 
     fn allows(&self, lifetime: Lifetime, only: Conditions) -> bool {
-        let old = self.traits.expires.map(|at| at.get());
+        let old = self.meta.expires.map(|at| at.get());
         let is_ordered = |later| match (lifetime, old) {
             (Lifetime::Until(new) | Lifetime::Over(new), Some(old)) => {
                 new != old && (new > old) == later
@@ -237,8 +242,8 @@ impl Draft {
         self.written = true;
         match lifetime {
             Lifetime::Unchanged => {}
-            Lifetime::Forever => self.traits.expires = None,
-            Lifetime::Until(at) => self.traits.expires = at.max(1).try_into().ok(),
+            Lifetime::Forever => self.meta.expires = None,
+            Lifetime::Until(at) => self.meta.expires = at.max(1).try_into().ok(),
             Lifetime::Over(_) => self.set(key, None, None),
         }
     }

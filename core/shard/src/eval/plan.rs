@@ -28,9 +28,9 @@ use crate::{
     limits::{entry_size::MAX_CHANGE_BYTES, turn_budget::Cost},
     locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
     mvcc::{
+        apply_patch::{MAX_OUTPUT_BYTES, Overlay},
         cache::{Cache, KeyId, Stamp},
         key::Key,
-        overlay::{Draft, MAX_OUTPUT_BYTES},
     },
     outbox::Outbox,
     row_keys::Space,
@@ -38,7 +38,7 @@ use crate::{
 
 /// A request that names more fields of one hash than this locks the whole hash.
 const MAX_FIELD_LOCKS: Threshold = Threshold::new(64, 4);
-/// Once a request's steps have taken this much [effort](Draft::effort), any that would take more
+/// Once a request's steps have taken this much [effort](Overlay::effort), any that would take more
 /// fails, since everything else on the thread waits for them.
 const MAX_EFFORT: u64 = 1 << 20;
 /// A request's steps in one shard run in one turn, so it may have no more than this.
@@ -46,7 +46,7 @@ const MAX_STEPS: usize = 125_000;
 /// So many steps fit in a log entry, whatever their keys and values.
 const FEW_STEPS: Threshold = Threshold::new(16, 2);
 
-type Drafts = SmallVec<[Draft; 4]>;
+type Overlays = SmallVec<[Overlay; 4]>;
 
 pub struct Plan {
     /// In the order in which they run, which may not be that of the request.
@@ -69,8 +69,8 @@ struct Extras {
 }
 
 /// What a plan's steps would do.
-pub struct Trial {
-    drafts: Drafts,
+pub struct Evaluation {
+    overlays: Overlays,
     /// Empty in a replay, which answers nobody.
     pub outputs: RequestOutputs,
     pub edited_bytes: u32,
@@ -237,7 +237,7 @@ impl Plan {
     }
 
     /// Runs the steps on the newest values, changing nothing.
-    pub fn try_out(&self, cache: &Cache) -> Result<Trial, Fault> {
+    pub fn evaluate(&self, cache: &Cache) -> Result<Evaluation, Fault> {
         let too_large = Fault { reason: Reason::TooLarge, position: 0 };
         // An intent logs the steps themselves. A few always fit.
         let is_long = self.steps.len() > FEW_STEPS.get();
@@ -245,24 +245,27 @@ impl Plan {
         {
             return Err(too_large);
         }
-        let (mut trial, outputs) = self.run(cache, |_, _| true)?;
-        trial.outputs = Order::restore(self.order(), outputs);
-        let drafts = self.keys.iter().zip(&trial.drafts).filter(|(_, draft)| draft.written);
-        let changed: usize = drafts.map(|(&key, draft)| draft.logged_bytes(&cache[key])).sum();
-        if changed > MAX_CHANGE_BYTES { Err(too_large) } else { Ok(trial) }
+        let (mut evaluation, outputs) = self.run(cache, |_, _| true)?;
+        evaluation.outputs = Order::restore(self.order(), outputs);
+        let overlays =
+            self.keys.iter().zip(&evaluation.overlays).filter(|(_, overlay)| overlay.written);
+        let changed: usize =
+            overlays.map(|(&key, overlay)| overlay.logged_bytes(&cache[key])).sum();
+        if changed > MAX_CHANGE_BYTES { Err(too_large) } else { Ok(evaluation) }
     }
 
     /// By how much the trial would shrink the keys' values.
-    pub fn freed_bytes(&self, trial: &Trial, cache: &Cache) -> usize {
-        let drafts = self.keys.iter().zip(&trial.drafts).filter(|(_, draft)| draft.written);
-        drafts
-            .map(|(&key, draft)| cache[key].value.bytes().saturating_sub(draft.value.bytes()))
+    pub fn freed_bytes(&self, evaluation: &Evaluation, cache: &Cache) -> usize {
+        let overlays =
+            self.keys.iter().zip(&evaluation.overlays).filter(|(_, overlay)| overlay.written);
+        overlays
+            .map(|(&key, overlay)| cache[key].value.bytes().saturating_sub(overlay.value.bytes()))
             .sum()
     }
 
     /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail, and
     /// have kept what it changes as it was, so they log no more than the trial allowed for.
-    pub fn replay(&self, cache: &Cache) -> Trial {
+    pub fn replay(&self, cache: &Cache) -> Evaluation {
         self.run(cache, |step, _| step.op.writes()).expect("an intent's writes stay possible").0
     }
 
@@ -271,16 +274,17 @@ impl Plan {
         &self,
         cache: &Cache,
         chosen: impl Fn(&Step, KeyId) -> bool,
-    ) -> Result<(Trial, Vec<Output>), Fault> {
-        let mut drafts: Drafts = self.keys.iter().map(|&key| Draft::of(&cache[key])).collect();
-        self.fit_to_keys(&mut drafts, cache);
+    ) -> Result<(Evaluation, Vec<Output>), Fault> {
+        let mut overlays: Overlays =
+            self.keys.iter().map(|&key| Overlay::of(&cache[key])).collect();
+        self.fit_to_keys(&mut overlays, cache);
         let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
         let steps = self.steps.iter().zip(&self.places);
         for (step, &place) in steps.filter(|&(step, &it)| chosen(step, self.keys[it as usize])) {
             let fault = |reason| Fault { reason, position: step.position };
             let key = &cache[self.keys[place as usize]];
             let output =
-                spent.run(&mut drafts[place as usize], key, step, &cache.cost).map_err(fault)?;
+                spent.run(&mut overlays[place as usize], key, step, &cache.cost).map_err(fault)?;
             if step.answered {
                 size += output.size();
                 if size > MAX_WRITE_REPLY_BYTES {
@@ -289,18 +293,21 @@ impl Plan {
                 outputs.push(output);
             }
         }
-        drafts.iter_mut().for_each(Draft::finish);
-        let trial =
-            Trial { drafts, outputs: RequestOutputs::default(), edited_bytes: spent.built as u32 };
-        Ok((trial, outputs))
+        overlays.iter_mut().for_each(Overlay::finish);
+        let evaluation = Evaluation {
+            overlays,
+            outputs: RequestOutputs::default(),
+            edited_bytes: spent.built as u32,
+        };
+        Ok((evaluation, outputs))
     }
 
-    /// Tells each draft what was not loaded of its key.
+    /// Tells each overlay what was not loaded of its key.
     #[inline]
-    fn fit_to_keys(&self, drafts: &mut Drafts, cache: &Cache) {
+    fn fit_to_keys(&self, overlays: &mut Overlays, cache: &Cache) {
         let in_bulk = self.deletes_in_bulk(cache);
-        for (draft, &key) in drafts.iter_mut().zip(&self.keys) {
-            draft.vast = load::is_deleted_whole(key, in_bulk, cache);
+        for (overlay, &key) in overlays.iter_mut().zip(&self.keys) {
+            overlay.vast = load::is_deleted_whole(key, in_bulk, cache);
         }
         if self.extras.is_none() {
             return;
@@ -308,7 +315,7 @@ impl Plan {
         for (place, draws) in self.draws() {
             let key = self.keys[place];
             let size = load::pool_size(key, draws, cache);
-            drafts[place].pool =
+            overlays[place].pool =
                 size.map(|size| Box::new(Pool::of(&cache[key], draws.start, size)));
         }
     }
@@ -323,15 +330,15 @@ impl Plan {
             ));
         }
         let rewound = self.keys.iter().map(|&key| cache.rewind(key, at));
-        let mut drafts: Drafts = rewound.collect::<Option<_>>()?;
+        let mut overlays: Overlays = rewound.collect::<Option<_>>()?;
         // A block may try out its writes in a read, so these too must know what was not loaded.
-        self.fit_to_keys(&mut drafts, cache);
+        self.fit_to_keys(&mut overlays, cache);
         let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
         for (step, &place) in self.steps.iter().zip(&self.places) {
             let key = &cache[self.keys[place as usize]];
             let has_room = size <= MAX_OUTPUT_BYTES;
-            let draft = &mut drafts[place as usize];
-            let output = match has_room.then(|| spent.run(draft, key, step, &cache.cost)) {
+            let overlay = &mut overlays[place as usize];
+            let output = match has_room.then(|| spent.run(overlay, key, step, &cache.cost)) {
                 Some(Err(Reason::Outdated)) if Draws::seed_of(&step.op).is_some() => return None,
                 Some(output) => output.unwrap_or_else(Output::Failed),
                 None => too_large.clone(),
@@ -353,20 +360,22 @@ impl Plan {
     /// Makes a trial real, at timestamp `at`. Its results may be revealed after `certain_after`.
     pub fn commit(
         &self,
-        trial: Trial,
+        evaluation: Evaluation,
         requests: &[LockRequest],
         stamp: Stamp,
         cache: &mut Cache,
         outbox: &mut Outbox,
     ) {
-        for (&key, draft) in self.keys.iter().zip(trial.drafts).filter(|(_, draft)| draft.written) {
+        for (&key, overlay) in
+            self.keys.iter().zip(evaluation.overlays).filter(|(_, overlay)| overlay.written)
+        {
             let on_data = &requests[..requests.len() - usize::from(self.receipt.is_some())];
             let on_key = &on_data[on_data.partition_point(|it| it.lock.key < key)..];
             let shared = |field: Option<&Blob>| {
                 let mut on_key = on_key.iter().take_while(|it| it.lock.key == key);
                 on_key.any(|it| it.escrow.is_some() && it.lock.field.as_ref() == field)
             };
-            cache.commit(key, draft, stamp, shared, outbox);
+            cache.commit(key, overlay, stamp, shared, outbox);
         }
     }
 
@@ -379,9 +388,9 @@ impl Plan {
     ) {
         let key = self.receipt.expect("only a plan with an ID stores a receipt");
         assert!(cache[key].value.text().is_none(), "a receipt never changes");
-        let mut draft = Draft::of(&cache[key]);
-        draft.set(&cache[key], None, Some(Blob::new(&codec::encode(receipt))));
-        cache.commit(key, draft, stamp, |_| false, outbox);
+        let mut overlay = Overlay::of(&cache[key]);
+        overlay.set(&cache[key], None, Some(Blob::new(&codec::encode(receipt))));
+        cache.commit(key, overlay, stamp, |_| false, outbox);
     }
 }
 
@@ -398,14 +407,14 @@ impl Spent {
     #[inline]
     fn run(
         &mut self,
-        draft: &mut Draft,
+        overlay: &mut Overlay,
         key: &Key,
         step: &Step,
         cost: &Cost,
     ) -> Result<Output, Reason> {
         let (effort, built) = (self.effort, self.built);
-        let fields = draft.fields_walked(&step.op);
-        let output = self.run_within_limits(draft, key, step);
+        let fields = overlay.fields_walked(&step.op);
+        let output = self.run_within_limits(overlay, key, step);
         let returned = output.as_ref().map_or(0, Output::size);
         let units = (self.effort - effort).saturating_add(1 + fields as u64);
         cost.charge(units as usize, returned + self.built - built);
@@ -415,23 +424,23 @@ impl Spent {
     #[inline]
     fn run_within_limits(
         &mut self,
-        draft: &mut Draft,
+        overlay: &mut Overlay,
         key: &Key,
         step: &Step,
     ) -> Result<Output, Reason> {
         if !matches!(step.op, Op::Look(_) | Op::Edit { .. }) {
-            return draft.run(key, &step.op);
+            return overlay.run(key, &step.op);
         }
-        let effort = draft.effort(&step.op);
+        let effort = overlay.effort(&step.op);
         let is_spent = self.built > MAX_CHANGE_BYTES;
         if is_spent || effort > 0 && self.effort > MAX_EFFORT {
             return Err(Reason::TooLarge);
         }
         self.effort = self.effort.saturating_add(effort);
-        let edited = |draft: &Draft| draft.edited().map_or(0, <[u8]>::len);
-        let before = edited(draft);
-        let output = draft.run(key, &step.op)?;
-        self.built += edited(draft).saturating_sub(before);
+        let edited = |overlay: &Overlay| overlay.edited().map_or(0, <[u8]>::len);
+        let before = edited(overlay);
+        let output = overlay.run(key, &step.op)?;
+        self.built += edited(overlay).saturating_sub(before);
         Ok(output)
     }
 }

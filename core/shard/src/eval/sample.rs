@@ -14,10 +14,10 @@ use tallyport_model::{
 };
 
 use crate::mvcc::{
+    apply_patch::{MAX_OUTPUT_BYTES, Overlay},
     fields::FieldKey,
     header::Value,
     key::Key,
-    overlay::{Draft, MAX_OUTPUT_BYTES},
 };
 
 /// A pool has this many fields to spare, or fewer if they would take more than these bytes. With
@@ -88,7 +88,7 @@ impl Pool {
     }
 }
 
-impl Draft {
+impl Overlay {
     /// `count` different fields, or with a negative count that many that may repeat.
     pub fn sample(&mut self, key: &Key, count: i64, seed: u64) -> Result<Pairs, Reason> {
         let (mut pool, mut swaps) = (self.take_pool(key), Vec::new());
@@ -116,7 +116,7 @@ impl Draft {
     /// The key's pool if it has one, and otherwise all of its fields.
     fn take_pool(&mut self, key: &Key) -> Pool {
         match &mut self.pool {
-            Some(pool) if !self.razed => Pool(std::mem::take(&mut pool.0)),
+            Some(pool) if !self.deletes_all_fields => Pool(std::mem::take(&mut pool.0)),
             _ => Pool(self.all_entries(key).map(|(_, name, _)| name.into()).collect()),
         }
     }

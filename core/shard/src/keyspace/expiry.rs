@@ -21,11 +21,11 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
-    eval::plan::{Limits, Plan, Trial},
+    eval::plan::{Evaluation, Limits, Plan},
     locks::{LockId, LockRequest},
-    mvcc::{cache::Sleeper, expiry_index::Calendar, header},
+    mvcc::{cache::BlockedRequest, expiry_index::ExpiryIndex, header},
     row_keys::{self, Space},
-    txn::records::{REAPER, Record},
+    txn::records::{EXPIRY_INCARNATION, Record},
 };
 
 /// The number of the one load that reads the index.
@@ -39,37 +39,43 @@ const PERIOD: Duration = Duration::from_millis(100);
 
 impl Leader {
     /// Loads a plan's keys, and expires those whose time has passed, at once unless an intent holds
-    /// them. Returns how many times `sleeper` will be woken; none means that the plan can run.
+    /// them. Returns how many times `blocked_request` will be woken; none means that the plan can run.
     #[inline]
     pub(crate) fn load_and_expire(
         &mut self,
         plan: &mut Plan,
-        sleeper: Sleeper,
+        blocked_request: BlockedRequest,
         limits: Limits,
         clock: &mut Clock,
     ) -> usize {
-        let loads = plan.load(sleeper, limits, &mut self.cache, &mut self.outbox);
-        let Calendar { earliest, loading, .. } = self.cache.calendar;
+        let loads = plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox);
+        let ExpiryIndex { earliest, loading, .. } = self.cache.expiry_index;
         let may_expire = earliest.is_some() || loading;
-        let is_overdue = |id| self.cache[id].traits.is_overdue(clock);
+        let is_overdue = |id| self.cache[id].meta.is_overdue(clock);
         if loads > 0 || !may_expire || !plan.keys().any(is_overdue) {
             return loads;
         }
-        match self.expire_overdue(plan, sleeper, clock) {
+        match self.expire_overdue(plan, blocked_request, clock) {
             // What a plan needs of one key can depend on the size of others, which may now be gone.
-            0 => plan.load(sleeper, limits, &mut self.cache, &mut self.outbox),
+            0 => plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox),
             loads => loads,
         }
     }
 
-    fn expire_overdue(&mut self, plan: &Plan, sleeper: Sleeper, clock: &mut Clock) -> usize {
+    fn expire_overdue(
+        &mut self,
+        plan: &Plan,
+        blocked_request: BlockedRequest,
+        clock: &mut Clock,
+    ) -> usize {
         let mut loads = 0;
         for id in plan.keys() {
-            if !self.cache[id].traits.is_overdue(clock) {
+            if !self.cache[id].meta.is_overdue(clock) {
                 continue;
             }
             probe::reached("a request meets an overdue key");
-            if self.cache.load(id, self.cache.part_to_delete(id), sleeper, &mut self.outbox) {
+            if self.cache.load(id, self.cache.part_to_delete(id), blocked_request, &mut self.outbox)
+            {
                 loads += 1;
                 if loads == MAX_OVERDUE_LOADS.get() {
                     break;
@@ -86,10 +92,10 @@ impl Leader {
         let plan = Plan::new(vec![step], None, &mut self.cache);
         let oldest_waiter =
             plan.keys().find_map(|id| self.locks.get(&LockId::whole(id))?.oldest_waiter());
-        if oldest_waiter.is_some_and(|waiter| waiter.attempt.incarnation == REAPER) {
+        if oldest_waiter.is_some_and(|waiter| waiter.attempt.incarnation == EXPIRY_INCARNATION) {
             return plan.finish(&mut self.cache);
         }
-        self.expire(Attempt { birth: clock.issue(), incarnation: REAPER }, plan, clock);
+        self.expire(Attempt { birth: clock.issue(), incarnation: EXPIRY_INCARNATION }, plan, clock);
     }
 
     /// The job has its key, whose expiry may have changed since the job began.
@@ -97,63 +103,63 @@ impl Leader {
         &mut self,
         attempt: Attempt,
         plan: Plan,
-        trial: Trial,
+        evaluation: Evaluation,
         requests: &[LockRequest],
         clock: &mut Clock,
     ) {
-        if plan.keys().all(|id| self.cache[id].traits.is_overdue(clock)) {
+        if plan.keys().all(|id| self.cache[id].meta.is_overdue(clock)) {
             probe::reached("a key expires");
             let stamp = self.stamp(clock);
-            self.ledger.note_commit(stamp.at);
-            plan.commit(trial, requests, stamp, &mut self.cache, &mut self.outbox);
+            self.txn_records.note_commit(stamp.at);
+            plan.commit(evaluation, requests, stamp, &mut self.cache, &mut self.outbox);
             // Like every commit it leaves a record, so the log says what was deleted, and when.
             let outputs = vec![Output::Text(plan.steps[0].key.clone())];
             let (result, unresolved) = (Ok(Done { at: stamp.at, outputs }), Default::default());
             let record = Record { result, anchor: Slot(0), unresolved, receipt: None };
-            self.ledger.decide(attempt, record, &mut self.outbox);
+            self.txn_records.decide(attempt, record, &mut self.outbox);
         }
         plan.finish(&mut self.cache);
     }
 
-    pub(crate) fn look_at_calendar(&mut self, clock: &Clock) {
-        let calendar = &mut self.cache.calendar;
-        if calendar.deadline().is_none_or(|due| due > clock.now()) {
+    pub(crate) fn look_at_expiry_index(&mut self, clock: &Clock) {
+        let expiry_index = &mut self.cache.expiry_index;
+        if expiry_index.deadline().is_none_or(|due| due > clock.now()) {
             return;
         }
-        calendar.next_look = clock.now() + PERIOD;
+        expiry_index.next_look = clock.now() + PERIOD;
         let busy = self.jobs.len() >= self.tuning.max_parked / 2
             || self.outbox.size() > self.tuning.max_batch_bytes / 2;
-        let Some(earliest) = calendar.earliest.filter(|&at| at < clock.wall() && !busy) else {
+        let Some(earliest) = expiry_index.earliest.filter(|&at| at < clock.wall() && !busy) else {
             return;
         };
         // Starting at the earliest row spares the engine the tombstones of all before it.
-        let from = calendar.resume.take().unwrap_or_else(|| {
-            calendar.earliest = calendar.unstored.iter().map(|(_, at)| *at).min();
+        let from = expiry_index.resume.take().unwrap_or_else(|| {
+            expiry_index.earliest = expiry_index.unstored.iter().map(|(_, at)| *at).min();
             Blob::new(&row_keys::expiry(earliest, &[]))
         });
-        calendar.loading = true;
+        expiry_index.loading = true;
         let query = Query::Range(Box::new(page(from)));
         self.outbox.send(Effect::Load { load: INDEX_LOAD, query });
     }
 
-    pub(crate) fn calendar_loaded(
+    pub(crate) fn expiry_index_loaded(
         &mut self,
         rows: Vec<Row>,
         clock: &mut Clock,
     ) -> Result<(), Malformed> {
-        self.cache.calendar.loading = false;
+        self.cache.expiry_index.loading = false;
         for row in &rows {
             let (at, key) = row_keys::parse_expiry(&row.name)?;
             // The row is expected again until the engine has lost it, in case this job fails.
-            self.cache.calendar.expect(at);
+            self.cache.expiry_index.expect(at);
             if at >= clock.wall() {
                 return Ok(());
             }
             self.start_expiry(key.into(), clock);
         }
         if let Some(last) = rows.last().filter(|_| Range::is_full(PAGE.get(), &rows)) {
-            self.cache.calendar.resume = Some(Blob::new(&row_keys::after(&last.name)));
-            self.cache.calendar.next_look = clock.now() + self.tuning.sweep;
+            self.cache.expiry_index.resume = Some(Blob::new(&row_keys::after(&last.name)));
+            self.cache.expiry_index.next_look = clock.now() + self.tuning.sweep;
         }
         Ok(())
     }
@@ -166,7 +172,9 @@ fn page(from: Blob) -> Range {
 /// The keys whose expiry a logged row records, for tools that follow a shard's log.
 pub fn expiries_in(row: &[u8], value: &[u8]) -> Vec<(Blob, Timestamp)> {
     let expiry = |(attempt, mut done): (Attempt, Done)| match done.outputs.pop() {
-        Some(Output::Text(key)) if attempt.incarnation == REAPER => Some((key, done.at)),
+        Some(Output::Text(key)) if attempt.incarnation == EXPIRY_INCARNATION => {
+            Some((key, done.at))
+        }
         _ => None,
     };
     crate::txn::records::decisions_in(row, value).filter_map(expiry).collect()

@@ -1,7 +1,7 @@
-//! Listing and counting a shard's keys.
+//! Scan and counting a shard's keys.
 //!
 //! A key that exists is in the engine, or was created in a batch that the engine lacks, or is being
-//! created by an intent. A listing notes the last two kinds first and then reads the engine, so a
+//! created by an intent. A scan notes the last two kinds first and then reads the engine, so a
 //! key that moves from one kind to the next meanwhile is not missed.
 
 use tallyport_model::{
@@ -21,14 +21,14 @@ use crate::{
     row_keys::{self, Space},
 };
 
-/// A listing's loads are numbered from here, far above the cache's.
+/// A scan's loads are numbered from here, far above the cache's.
 pub const FIRST_LOAD: u64 = 1 << 63;
-/// Further listings are dropped, and their coordinators ask again.
-const MAX_LISTINGS: usize = 256;
-/// A listing that asks for more keys than this gets this many.
+/// Further scans are dropped, and their coordinators ask again.
+const MAX_SCANS: usize = 256;
+/// A scan that asks for more keys than this gets this many.
 const MAX_NAMES: Threshold = Threshold::new(2048, 5);
 
-pub struct Listing {
+pub struct Scan {
     caller: Caller,
     pin: Option<Pin>,
     start: Cursor,
@@ -42,9 +42,9 @@ impl Leader {
             _ if self.restoration.is_under_way() => {}
             Scope::Count => self.count_keys(from, call),
             Scope::Names { from: start, count } => {
-                let unstored = self.keys_in_doubt().chain(self.cache.newborn());
+                let unstored = self.keys_in_doubt().chain(self.cache.unstored_keys());
                 let named = unstored.map(|id| &self.cache[id]).map(|key| {
-                    probe::reached("a listing meets a key that the engine may lack");
+                    probe::reached("a scan meets a key that the engine may lack");
                     (Cursor::of(key.slot, &key.name), key.name.clone())
                 });
                 let found = named.filter(|(cursor, _)| *cursor >= start).collect();
@@ -62,10 +62,10 @@ impl Leader {
         count: u32,
         found: Vec<(Cursor, Blob)>,
     ) {
-        if self.listings.len() < MAX_LISTINGS {
+        if self.scans.len() < MAX_SCANS {
             let count = (count as usize).clamp(1, MAX_NAMES.get());
             self.read_heads(
-                Listing { caller, pin, start, count, found },
+                Scan { caller, pin, start, count, found },
                 &row_keys::heads_from(start),
             );
         }
@@ -79,7 +79,7 @@ impl Leader {
     }
 
     fn count_keys(&mut self, from: Address, call: Attempt) {
-        let mut survey = Survey { others: self.cache.population, ..Survey::default() };
+        let mut survey = Survey { others: self.cache.key_count, ..Survey::default() };
         for id in self.keys_in_doubt().collect::<HashSet<_>>() {
             let key = &self.cache[id];
             // An inherited intent is soon settled, and the coordinator will ask again.
@@ -93,42 +93,42 @@ impl Leader {
         self.outbox.send_confirmed(self.outbox.open_batch(), Effect::Reply { to: from, message });
     }
 
-    fn read_heads(&mut self, listing: Listing, from: &[u8]) {
-        let (from, prefix, limit) = (Blob::new(from), Space::Data.prefix(), listing.limit());
+    fn read_heads(&mut self, scan: Scan, from: &[u8]) {
+        let (from, prefix, limit) = (Blob::new(from), Space::Data.prefix(), scan.limit());
         let query = Query::Range(Box::new(Range { from, prefix, limit, heads: true }));
-        let load = FIRST_LOAD + self.listings.vacant_key() as u64;
-        self.outbox.send(match listing.pin.map(|pin| self.pins.frozen(pin)) {
+        let load = FIRST_LOAD + self.scans.vacant_key() as u64;
+        self.outbox.send(match scan.pin.map(|pin| self.pins.frozen(pin)) {
             None => Effect::Load { load, query },
             Some(Some(frozen)) => Effect::LoadView { view: frozen.view, load, query },
             Some(None) => return,
         });
-        self.listings.insert(listing);
+        self.scans.insert(scan);
     }
 
     pub(crate) fn heads_loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<(), Malformed> {
-        let mut listing = self.listings.remove((load - FIRST_LOAD) as usize);
+        let mut scan = self.scans.remove((load - FIRST_LOAD) as usize);
         for row in &rows {
             let (cursor, key) = row_keys::parse_head(&row.name)?;
-            listing.found.push((cursor, key.into()));
+            scan.found.push((cursor, key.into()));
         }
-        // More keys may share the last row's cursor, so the listing is whole only below that.
+        // More keys may share the last row's cursor, so the scan is whole only below that.
         let mut next = None;
-        if let Some(last) = rows.last().filter(|_| Range::is_full(listing.limit(), &rows)) {
+        if let Some(last) = rows.last().filter(|_| Range::is_full(scan.limit(), &rows)) {
             next = Some(row_keys::parse_head(&last.name)?.0);
-            if next == Some(listing.start) {
-                probe::reached("a listing's keys all share a cursor");
-                self.read_heads(listing, &row_keys::after(&last.name));
+            if next == Some(scan.start) {
+                probe::reached("a scan's keys all share a cursor");
+                self.read_heads(scan, &row_keys::after(&last.name));
                 return Ok(());
             }
         }
-        let Caller { from: to, call } = listing.caller;
-        let message = ToCoordinator::Surveyed { call, survey: listing.finish(next) };
+        let Caller { from: to, call } = scan.caller;
+        let message = ToCoordinator::Surveyed { call, survey: scan.finish(next) };
         self.outbox.send_confirmed(0, Effect::Reply { to, message });
         Ok(())
     }
 }
 
-impl Listing {
+impl Scan {
     /// One more than is wanted, to learn where to go on.
     fn limit(&self) -> usize {
         self.count + 1

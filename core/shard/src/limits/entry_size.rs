@@ -19,7 +19,7 @@ use tallyport_model::{
 
 use crate::{
     Leader,
-    eval::plan::{Plan, Trial},
+    eval::plan::{Evaluation, Plan},
 };
 
 /// The most that one request may log in one shard, apart from its record and its receipt.
@@ -34,7 +34,7 @@ const LIMIT_BYTES: usize = MAX_ENTRY_BYTES - RESERVE_BYTES;
 const _: () = assert!(MAX_FULL_BYTES + MAX_CHANGE_BYTES + MAX_OUTCOME_BYTES < LIMIT_BYTES);
 /// Replies up to this size are bounded well enough by their number.
 const SMALL_REPLY_BYTES: usize = 1 << 10;
-/// However small the cache, the replies in status records may take this much.
+/// However small the cache, the replies in transaction records may take this much.
 const LEAST_FOR_RECORDS: usize = 4 << 20;
 
 impl Leader {
@@ -46,8 +46,8 @@ impl Leader {
     /// A coordinator lets only a few large writes through at a time, but cannot know that a tiny
     /// `APPEND` will be one, or that a reply will be large. So those leave half of each batch to others.
     #[inline]
-    pub(crate) fn has_room_for(&self, trial: &Trial) -> bool {
-        let bytes = trial.edited_bytes as usize + trial.outputs.size();
+    pub(crate) fn has_room_for(&self, evaluation: &Evaluation) -> bool {
+        let bytes = evaluation.edited_bytes as usize + evaluation.outputs.size();
         bytes <= self.tuning.bulky || !self.batch_is_half_full()
     }
 
@@ -80,10 +80,10 @@ impl Leader {
     #[inline]
     pub(crate) fn has_room_for_record(&self, reply_bytes: usize) -> bool {
         !(SMALL_REPLY_BYTES..=MAX_RECEIPT_BYTES).contains(&reply_bytes)
-            || self.ledger.output_bytes <= self.cache.budget.max(LEAST_FOR_RECORDS)
+            || self.txn_records.output_bytes <= self.cache.budget.max(LEAST_FOR_RECORDS)
     }
 
-    /// What a status record keeps of a commit's answer, in case the `Decide` is sent again. Only a
+    /// What a transaction record keeps of a commit's answer, in case the `Decide` is sent again. Only a
     /// transaction without an ID can have more outputs than that.
     #[inline]
     pub(crate) fn keep_for_record(&mut self, done: &Done, reply_bytes: usize) -> Done {
@@ -98,7 +98,7 @@ impl Leader {
     pub(crate) fn count_reply(&mut self, bytes: usize) {
         self.outbox.reply_bytes += bytes;
         if self.batch_is_half_full() {
-            self.outbox.hurry(self.outbox.open_batch());
+            self.outbox.expedite(self.outbox.open_batch());
         }
     }
 }

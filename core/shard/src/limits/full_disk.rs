@@ -12,7 +12,7 @@ use tallyport_model::Instant;
 
 use crate::{
     Leader,
-    eval::plan::{Plan, Trial},
+    eval::plan::{Evaluation, Plan},
 };
 
 /// How many receipts a leader may write at once on full disks. Each can be for a thousand deletes.
@@ -29,15 +29,15 @@ impl Leader {
     pub(crate) fn may_store_receipt(
         &mut self,
         plan: &Plan,
-        trial: Option<&Trial>,
+        evaluation: Option<&Evaluation>,
         now: Instant,
     ) -> bool {
-        let pays_for_it = |trial: &Trial| {
-            plan.freed_bytes(trial, &self.cache) > RECEIPT_BYTES + trial.outputs.size()
+        let pays_for_it = |evaluation: &Evaluation| {
+            plan.freed_bytes(evaluation, &self.cache) > RECEIPT_BYTES + evaluation.outputs.size()
         };
         !self.disk_is_full
             || plan.receipt.is_none()
-            || trial.is_some_and(pays_for_it)
+            || evaluation.is_some_and(pays_for_it)
             || self.receipt_allowance.take(now)
     }
 }

@@ -12,7 +12,7 @@ use std::{cell::Cell, collections::VecDeque, time::Duration};
 
 use tallyport_model::{Clock, Instant, Threshold, probe};
 
-use crate::{Leader, mvcc::cache::Sleeper};
+use crate::{Leader, mvcc::cache::BlockedRequest};
 
 /// In units of [`Cost`]. It takes some tens of milliseconds, which ordinary traffic never comes near.
 const BUDGET: Threshold = Threshold::new(100_000, 24);
@@ -42,7 +42,7 @@ pub struct TurnBudget {
     renewed: Instant,
     /// The last turn in which deferred requests were resumed.
     resumed: Instant,
-    deferred: VecDeque<Sleeper>,
+    deferred: VecDeque<BlockedRequest>,
 }
 
 impl TurnBudget {
@@ -53,16 +53,20 @@ impl TurnBudget {
 }
 
 impl Leader {
-    /// Whether a request must wait for a later turn. If so, `sleeper` will be woken as by a load.
+    /// Whether a request must wait for a later turn. If so, `blocked_request` will be woken as by a load.
     #[inline]
-    pub(crate) fn defer_if_over_budget(&mut self, sleeper: Sleeper, now: Instant) -> bool {
+    pub(crate) fn defer_if_over_budget(
+        &mut self,
+        blocked_request: BlockedRequest,
+        now: Instant,
+    ) -> bool {
         if self.turn_budget.renewed != now {
             self.renew_budget(now);
         }
         let is_over_budget = self.cache.cost.is_over_budget();
         if is_over_budget {
             probe::reached("a request is deferred to a later turn");
-            self.turn_budget.deferred.push_back(sleeper);
+            self.turn_budget.deferred.push_back(blocked_request);
         }
         is_over_budget
     }
@@ -75,9 +79,9 @@ impl Leader {
         self.turn_budget.resumed = now;
         self.renew_budget(now);
         while !self.cache.cost.is_over_budget()
-            && let Some(sleeper) = self.turn_budget.deferred.pop_front()
+            && let Some(blocked_request) = self.turn_budget.deferred.pop_front()
         {
-            self.wake(sleeper, clock);
+            self.wake(blocked_request, clock);
         }
         self.admit_loads(clock);
         self.wake_waiters(clock);

@@ -17,7 +17,7 @@ const RANK_UNIT: Threshold = Threshold::new(32, 1);
 
 /// One key's requests in the current window and in those before.
 #[derive(Default)]
-pub struct Heat {
+pub struct ContentionRate {
     window: u32,
     requests: u16,
     requests_before: u16,
@@ -26,7 +26,7 @@ pub struct Heat {
     rank: LockRank,
 }
 
-impl Heat {
+impl ContentionRate {
     /// Counts one request. Returns its number in this window, and the rate a second.
     pub fn count(&mut self, now: Instant) -> (u16, u32) {
         let window = (now.0 / WINDOW.as_nanos() as u64) as u32;
@@ -70,7 +70,7 @@ mod tests {
 
     /// The key's rank after each of some windows that have these numbers of requests.
     fn ranks(windows: impl Iterator<Item = u32>) -> Vec<u8> {
-        let mut heat = Heat::default();
+        let mut heat = ContentionRate::default();
         let after = |(requests, window): (u32, u32)| {
             (0..requests).for_each(|_| _ = heat.count(Instant(0) + WINDOW * window));
             heat.rank().0

@@ -67,9 +67,9 @@ pub struct Lock {
     /// The requests that younger ones must yield to.
     waiters: BTreeSet<(WaiterClass, Owner)>,
     /// Those of them that are woken by this lock. Each waiter sleeps on only one of its locks.
-    sleepers: BTreeSet<(WaiterClass, Owner)>,
+    blocked_requests: BTreeSet<(WaiterClass, Owner)>,
     /// The sleepers that could be part of a delegation, by their anchors.
-    sleepers_by_anchor: BTreeSet<(Slot, Owner)>,
+    blocked_requests_by_anchor: BTreeSet<(Slot, Owner)>,
     /// Whether a delegation has begun, and the sleepers with its anchor have yet to be woken.
     has_new_delegation: bool,
     /// How many waiters would go on to hold it exclusively.
@@ -309,15 +309,17 @@ impl Lock {
     /// The sleeper that will begin the next delegation, unless an older one comes.
     pub fn oldest_delegate(&self) -> Option<Attempt> {
         let class = (true, Mode::Delegated);
-        let mut sleepers = self.sleepers.range((class, Owner::default())..=(class, LAST_OWNER));
-        sleepers.next().map(|(_, owner)| owner.attempt)
+        let mut blocked_requests =
+            self.blocked_requests.range((class, Owner::default())..=(class, LAST_OWNER));
+        blocked_requests.next().map(|(_, owner)| owner.attempt)
     }
 
     /// The sleepers that could be part of a delegation to this anchor.
     pub fn delegates_of(&self, anchor: Slot) -> Vec<Attempt> {
-        let sleepers =
-            self.sleepers_by_anchor.range((anchor, Owner::default())..=(anchor, LAST_OWNER));
-        sleepers.map(|(_, owner)| owner.attempt).collect()
+        let blocked_requests = self
+            .blocked_requests_by_anchor
+            .range((anchor, Owner::default())..=(anchor, LAST_OWNER));
+        blocked_requests.map(|(_, owner)| owner.attempt).collect()
     }
 
     fn has_older_waiter(&self, waiter: LockWaiter, mode: Mode) -> bool {
@@ -333,8 +335,8 @@ impl Lock {
     }
 
     /// The oldest sleeper of the first class that comes after `done`.
-    pub fn next_sleeper(&self, done: Option<WaiterClass>) -> Option<(WaiterClass, Owner)> {
-        first_after(&self.sleepers, done)
+    pub fn next_blocked_request(&self, done: Option<WaiterClass>) -> Option<(WaiterClass, Owner)> {
+        first_after(&self.blocked_requests, done)
     }
 
     /// Whether many transactions are holding it or waiting for it at once.
@@ -351,10 +353,13 @@ impl Lock {
     pub fn waiting_anchors(&self) -> impl Iterator<Item = Slot> {
         let after = |&anchor: &Slot| {
             let mut later =
-                self.sleepers_by_anchor.range((Excluded((anchor, LAST_OWNER)), Unbounded));
+                self.blocked_requests_by_anchor.range((Excluded((anchor, LAST_OWNER)), Unbounded));
             later.next().map(|&(anchor, _)| anchor)
         };
-        std::iter::successors(self.sleepers_by_anchor.first().map(|&(anchor, _)| anchor), after)
+        std::iter::successors(
+            self.blocked_requests_by_anchor.first().map(|&(anchor, _)| anchor),
+            after,
+        )
     }
 
     /// How many of the waiters would go on to hold it alone.
@@ -382,14 +387,14 @@ impl Lock {
     }
 
     pub fn sleep(&mut self, waiter: LockWaiter, request: &LockRequest) {
-        self.sleepers.insert(entry(waiter, request));
-        self.sleepers_by_anchor.extend(as_delegate(waiter, request));
+        self.blocked_requests.insert(entry(waiter, request));
+        self.blocked_requests_by_anchor.extend(as_delegate(waiter, request));
     }
 
     pub fn stop_sleeping(&mut self, waiter: LockWaiter, request: &LockRequest) {
-        self.sleepers.remove(&entry(waiter, request));
+        self.blocked_requests.remove(&entry(waiter, request));
         if let Some(delegate) = as_delegate(waiter, request) {
-            self.sleepers_by_anchor.remove(&delegate);
+            self.blocked_requests_by_anchor.remove(&delegate);
         }
     }
 }
@@ -465,7 +470,7 @@ impl Lock {
 
     /// Whether anybody would need waking if it changed.
     pub fn is_awaited(&self) -> bool {
-        !self.sleepers.is_empty() || !self.readers.is_empty()
+        !self.blocked_requests.is_empty() || !self.readers.is_empty()
     }
 
     pub(super) fn is_unused(&self) -> bool {
@@ -496,8 +501,14 @@ impl Lock {
         verify!(self.writers.iter().eq(expected.writers.iter()), "it misplaces a pending write");
         verify!(self.waiters == expected.waiters, "its waiters are not the jobs that want it");
         verify!(self.exclusive_waiters == expected.exclusive_waiters, "it miscounts its waiters");
-        verify!(self.sleepers == expected.sleepers, "its sleepers are not the jobs that it wakes");
-        verify!(self.sleepers_by_anchor == expected.sleepers_by_anchor, "it misplaces a sleeper");
+        verify!(
+            self.blocked_requests == expected.blocked_requests,
+            "its sleepers are not the jobs that it wakes"
+        );
+        verify!(
+            self.blocked_requests_by_anchor == expected.blocked_requests_by_anchor,
+            "it misplaces a sleeper"
+        );
         verify!(!self.is_unused(), "it is kept although nobody uses it");
         let first_reader = self.readers.first().filter(|_| !self.is_to_wake);
         let is_blocked = |&(position, _): &(Timestamp, Attempt)| self.blocks_reader(position);

@@ -43,7 +43,7 @@ impl LockTable {
         lock.verify(users)?;
         users.verify_holders_are_compatible()?;
         if !lock.is_to_wake {
-            users.verify_sleepers_have_cause()?;
+            users.verify_blocked_requests_have_cause()?;
         }
         let Some((waiter, holder)) = users.find_unwounded() else { return Ok(()) };
         let is_on_time = |due: Instant| {
@@ -89,9 +89,10 @@ impl Users<'_> {
     }
 
     /// A sleeper waits for a holder or an older waiter. Otherwise nothing would ever wake it.
-    fn verify_sleepers_have_cause(&self) -> Consistency {
-        let sleepers = self.waiters.iter().filter(|(.., is_asleep)| *is_asleep);
-        let Some((oldest, request, _)) = sleepers.min_by_key(|(waiter, ..)| waiter.owner) else {
+    fn verify_blocked_requests_have_cause(&self) -> Consistency {
+        let blocked_requests = self.waiters.iter().filter(|(.., is_asleep)| *is_asleep);
+        let Some((oldest, request, _)) = blocked_requests.min_by_key(|(waiter, ..)| waiter.owner)
+        else {
             return Ok(());
         };
         let conflicts = |other: Mode| request.queued_mode().conflicts_with(other);

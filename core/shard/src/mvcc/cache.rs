@@ -27,12 +27,12 @@ use crate::{
     Effect, Tuning,
     limits::turn_budget::Cost,
     mvcc::{
-        expiry_index::Calendar,
+        apply_patch::Overlay,
+        expiry_index::ExpiryIndex,
         fields::{FieldKey, LARGE_BYTES},
-        header::{self, Traits, Value},
+        header::{self, KeyMeta, Value},
         key::{Key, Part},
-        overlay::Draft,
-        undo_log::History,
+        undo_log::UndoLog,
     },
     outbox::Outbox,
     row_keys::{self, KeyRow, Space},
@@ -53,7 +53,7 @@ pub struct KeyId(pub u32);
 
 /// Something that waits for a load.
 #[derive(Debug, Clone, Copy)]
-pub enum Sleeper {
+pub enum BlockedRequest {
     Job(Attempt),
     Reader(Attempt),
     Intent(Attempt),
@@ -61,7 +61,7 @@ pub enum Sleeper {
     Nobody,
 }
 
-pub type Sleepers = SmallVec<[Sleeper; 1]>;
+pub type BlockedRequests = SmallVec<[BlockedRequest; 1]>;
 
 /// When a write happened.
 #[derive(Debug, Clone, Copy)]
@@ -77,21 +77,21 @@ pub struct Cache {
     data: Index,
     receipts: Index,
     loads: Slab<(KeyId, Part)>,
-    sleepers: HashMap<(KeyId, Part), Sleepers>,
+    blocked_requests: HashMap<(KeyId, Part), BlockedRequests>,
     /// Recent commits, oldest first, each with the entries that it added to the history and the
     /// bytes that it wrote.
     commits: VecDeque<(Instant, KeyId, usize, usize)>,
     /// Those bytes together. A key stays in memory for as long as its commit is remembered.
     committed_bytes: usize,
-    history: History,
+    history: UndoLog,
     /// No key that is missing from both memory and the engine was deleted later than this.
-    pub vanished: Timestamp,
+    pub latest_deletion: Timestamp,
     /// Where the search for something to evict goes on.
-    hand: usize,
+    clock_hand: usize,
     /// How many keys exist, and those that were created in a batch that is not yet stored.
-    pub population: u64,
-    births: VecDeque<(u64, KeyId)>,
-    pub calendar: Calendar,
+    pub key_count: u64,
+    created: VecDeque<(u64, KeyId)>,
+    pub expiry_index: ExpiryIndex,
     /// While a pin is being made: nothing written from this moment and batch on is forgotten.
     pub held_since: Option<(Instant, u64)>,
     stored: u64,
@@ -107,21 +107,21 @@ pub struct Cache {
 }
 
 impl Cache {
-    fn new(highest_commit: Timestamp, population: u64) -> Cache {
+    fn new(highest_commit: Timestamp, key_count: u64) -> Cache {
         Cache {
             keys: Slab::new(),
             data: Index::default(),
             receipts: Index::default(),
             loads: Slab::new(),
-            sleepers: HashMap::default(),
+            blocked_requests: HashMap::default(),
             commits: VecDeque::new(),
             committed_bytes: 0,
-            history: History::default(),
-            vanished: highest_commit,
-            hand: 0,
-            population,
-            births: VecDeque::new(),
-            calendar: Calendar::unknown(),
+            history: UndoLog::default(),
+            latest_deletion: highest_commit,
+            clock_hand: 0,
+            key_count,
+            created: VecDeque::new(),
+            expiry_index: ExpiryIndex::unknown(),
             held_since: None,
             stored: 0,
             key_bytes: 0,
@@ -192,13 +192,19 @@ impl Cache {
         }
     }
 
-    /// True if `part` is not in memory, in which case `sleeper` is woken once it is.
-    pub fn load(&mut self, id: KeyId, part: Part, sleeper: Sleeper, outbox: &mut Outbox) -> bool {
+    /// True if `part` is not in memory, in which case `blocked_request` is woken once it is.
+    pub fn load(
+        &mut self,
+        id: KeyId,
+        part: Part,
+        blocked_request: BlockedRequest,
+        outbox: &mut Outbox,
+    ) -> bool {
         if self[id].has(&part) {
             return false;
         }
-        if let Some(sleepers) = self.sleepers.get_mut(&(id, part.clone())) {
-            sleepers.push(sleeper);
+        if let Some(blocked_requests) = self.blocked_requests.get_mut(&(id, part.clone())) {
+            blocked_requests.push(blocked_request);
             return true;
         }
         let head = self[id].row();
@@ -216,12 +222,12 @@ impl Cache {
             }
         };
         self[id].loads += 1;
-        self.sleepers.insert((id, part.clone()), smallvec![sleeper]);
+        self.blocked_requests.insert((id, part.clone()), smallvec![blocked_request]);
         outbox.send(Effect::Load { load: self.loads.insert((id, part)) as u64, query });
         true
     }
 
-    pub fn loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<Sleepers, Malformed> {
+    pub fn loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<BlockedRequests, Malformed> {
         self.loaded_with(load, rows, |rows, _| rows)
     }
 
@@ -232,13 +238,13 @@ impl Cache {
         load: u64,
         rows: Vec<Row>,
         correct: impl FnOnce(Vec<Row>, Option<&Blob>) -> Vec<Row>,
-    ) -> Result<Sleepers, Malformed> {
+    ) -> Result<BlockedRequests, Malformed> {
         let (id, part) = self.loads.remove(load as usize);
         let is_cut_short =
             matches!(part, Part::Page { rows: most, .. } if Range::is_full(most, &rows));
         let last = rows.last().filter(|_| is_cut_short).map(|row| row.name.clone());
         let mut rows = correct(rows, last.as_ref());
-        let vanished = self.vanished;
+        let latest_deletion = self.latest_deletion;
         self.change(id, |key| {
             key.loads -= 1;
             match &part {
@@ -247,12 +253,12 @@ impl Cache {
                 }
                 Part::Head => {
                     let head = rows.pop().map(|row| header::decode(&row.value)).transpose()?;
-                    let (version, value, traits) =
-                        head.unwrap_or((vanished, Value::Missing, Traits::default()));
+                    let (version, value, meta) =
+                        head.unwrap_or((latest_deletion, Value::Missing, KeyMeta::default()));
                     if let (Space::Receipts, Some(receipt)) = (key.space, value.text()) {
                         codec::decode::<Receipt>(receipt)?;
                     }
-                    key.set_head(version, value, traits);
+                    key.set_head(version, value, meta);
                 }
                 Part::Field(name) => key.load_field(name.clone(), rows.pop().map(|row| row.value)),
                 Part::LongText if key.has(&Part::LongText) => {}
@@ -270,25 +276,25 @@ impl Cache {
             }
             Ok(())
         })?;
-        Ok(self.sleepers.remove(&(id, part)).expect("every load has a sleeper"))
+        Ok(self.blocked_requests.remove(&(id, part)).expect("every load has a sleeper"))
     }
 
     /// See [`Key::commit`].
     pub fn commit(
         &mut self,
         id: KeyId,
-        draft: Draft,
+        overlay: Overlay,
         stamp: Stamp,
         shared: impl Fn(Option<&Blob>) -> bool,
         outbox: &mut Outbox,
     ) {
-        self.keep_count(id, &draft, outbox.open_batch());
+        self.keep_count(id, &overlay, outbox.open_batch());
         let (key, remembered) = (&mut self.keys[id.0 as usize], self.history.len());
         key.pins += 1;
         key.certain_after = key.certain_after.max(stamp.certain_after);
         self.key_bytes -= key.bytes();
         let logged = outbox.size();
-        key.commit(draft, stamp.at, shared, &mut self.history, outbox);
+        key.commit(overlay, stamp.at, shared, &mut self.history, outbox);
         self.key_bytes += key.bytes();
         let written = outbox.size() - logged;
         self.committed_bytes += written;
@@ -296,7 +302,7 @@ impl Cache {
     }
 
     /// The key as it was at `at`, unless that is too long ago.
-    pub fn rewind(&self, id: KeyId, at: Timestamp) -> Option<Draft> {
+    pub fn rewind(&self, id: KeyId, at: Timestamp) -> Option<Overlay> {
         self[id].rewind(at, &self.history, &self.cost)
     }
 
@@ -304,31 +310,31 @@ impl Cache {
         self.key_bytes + self.history.bytes
     }
 
-    fn keep_count(&mut self, id: KeyId, draft: &Draft, batch: u64) {
+    fn keep_count(&mut self, id: KeyId, overlay: &Overlay, batch: u64) {
         let key = &self.keys[id.0 as usize];
-        if let Some(at) = draft.traits.expires.filter(|_| draft.traits != key.traits) {
-            self.calendar.add(at.get(), batch);
+        if let Some(at) = overlay.meta.expires.filter(|_| overlay.meta != key.meta) {
+            self.expiry_index.add(at.get(), batch);
         }
-        match (key.space, &key.value, &draft.value) {
+        match (key.space, &key.value, &overlay.value) {
             (Space::Receipts, ..) | (_, Value::Missing, Value::Missing) => {}
             (_, Value::Missing, _) => {
-                self.population += 1;
-                self.births.push_back((batch, id));
+                self.key_count += 1;
+                self.created.push_back((batch, id));
             }
-            (_, _, Value::Missing) => self.population = self.population.saturating_sub(1),
+            (_, _, Value::Missing) => self.key_count = self.key_count.saturating_sub(1),
             _ => {}
         }
     }
 
     /// The keys that the engine may not have heard of.
-    pub fn newborn(&self) -> impl Iterator<Item = KeyId> {
-        self.births.iter().map(|(_, id)| *id)
+    pub fn unstored_keys(&self) -> impl Iterator<Item = KeyId> {
+        self.created.iter().map(|(_, id)| *id)
     }
 
     pub fn note_stored(&mut self, batch: u64) {
         self.stored = batch;
-        self.calendar.stored(batch);
-        while self.births.pop_front_if(|(born_in, _)| *born_in <= batch).is_some() {}
+        self.expiry_index.stored(batch);
+        while self.created.pop_front_if(|(created_in, _)| *created_in <= batch).is_some() {}
     }
 
     pub fn stored(&self) -> u64 {
@@ -345,18 +351,18 @@ impl Cache {
         self.receipts.keys().any(|id| self[id].value != Value::Missing)
     }
 
-    /// Forgets every key, unless one is in use, because the engine now holds `population` others.
-    pub fn restart(&mut self, population: u64) -> bool {
+    /// Forgets every key, unless one is in use, because the engine now holds `key_count` others.
+    pub fn restart(&mut self, key_count: u64) -> bool {
         let is_idle = self.keys.iter().all(|(_, key)| self.may_evict(key));
         if is_idle {
-            let vanished =
-                self.keys.iter().map(|(_, key)| key.version).fold(self.vanished, Ord::max);
+            let latest_deletion =
+                self.keys.iter().map(|(_, key)| key.version).fold(self.latest_deletion, Ord::max);
             *self = Cache {
                 stored: self.stored,
                 budget: self.budget,
                 vast: self.vast,
                 max_request_memory: self.max_request_memory,
-                ..Cache::new(vanished, population)
+                ..Cache::new(latest_deletion, key_count)
             };
         }
         is_idle
@@ -388,10 +394,10 @@ impl Cache {
             if self.bytes() <= self.budget {
                 return;
             }
-            self.hand = (self.hand + 1) % self.keys.capacity();
-            let Some(key) = self.keys.get_mut(self.hand) else { continue };
+            self.clock_hand = (self.clock_hand + 1) % self.keys.capacity();
+            let Some(key) = self.keys.get_mut(self.clock_hand) else { continue };
             let spared = std::mem::take(&mut key.recently_used);
-            let id = KeyId(self.hand as u32);
+            let id = KeyId(self.clock_hand as u32);
             if !spared && self.may_evict(&self[id]) {
                 self.evict(id);
             } else {
@@ -419,7 +425,7 @@ impl Cache {
         }
         self.data.remove(NameHash::of(&key.name), id);
         if key.value == Value::Missing {
-            self.vanished = self.vanished.max(key.version);
+            self.latest_deletion = self.latest_deletion.max(key.version);
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tallyport_model::{Blob, Instant, step::UnixMillis};
 
 /// What a leader knows of its index.
-pub struct Calendar {
+pub struct ExpiryIndex {
     /// No row is earlier, except those that the pass under way has yet to report.
     pub earliest: Option<UnixMillis>,
     /// For each batch that the engine may lack, the earliest row that it adds.
@@ -16,12 +16,12 @@ pub struct Calendar {
     pub loading: bool,
 }
 
-impl Calendar {
+impl ExpiryIndex {
     /// A new leader's, which must look once to learn whether there are any rows.
-    pub fn unknown() -> Calendar {
+    pub fn unknown() -> ExpiryIndex {
         let (earliest, next_look) = (Some(0), Instant(0));
         let (unstored, resume, loading) = Default::default();
-        Calendar { earliest, unstored, resume, next_look, loading }
+        ExpiryIndex { earliest, unstored, resume, next_look, loading }
     }
 
     pub fn add(&mut self, at: UnixMillis, batch: u64) {

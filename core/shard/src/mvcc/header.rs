@@ -105,21 +105,21 @@ impl Growth {
 
 /// What most keys lack, and a missing one always does. Their heads are stored without it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Traits {
+pub struct KeyMeta {
     /// Its fields are the members of a set.
     pub is_set: bool,
     /// In wall time, as milliseconds since 1970.
     pub expires: Option<NonZeroI64>,
 }
 
-impl Traits {
+impl KeyMeta {
     #[inline]
     pub fn is_overdue(&self, clock: &Clock) -> bool {
         self.expires.is_some_and(|at| at.get() < clock.wall())
     }
 }
 
-pub fn decode(mut row: &[u8]) -> Result<(Timestamp, Value, Traits), Malformed> {
+pub fn decode(mut row: &[u8]) -> Result<(Timestamp, Value, KeyMeta), Malformed> {
     let (version, value) = codec::take(&mut row)?;
-    Ok((version, value, if row.is_empty() { Traits::default() } else { codec::decode(row)? }))
+    Ok((version, value, if row.is_empty() { KeyMeta::default() } else { codec::decode(row)? }))
 }

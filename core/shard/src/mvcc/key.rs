@@ -4,12 +4,12 @@ use tallyport_model::{Blob, Slot, Timestamp, integer, probe, rows::Change};
 
 use crate::{
     limits::turn_budget::Cost,
-    locks::Heat,
+    locks::ContentionRate,
     mvcc::{
+        apply_patch::Overlay,
         fields::{FieldKey, Fields},
-        header::{Growth, Traits, Value},
-        overlay::Draft,
-        undo_log::{Chain, History, Past, Undo},
+        header::{Growth, KeyMeta, Value},
+        undo_log::{Chain, Undo, UndoLog, UndoRecord},
     },
     outbox::Outbox,
     row_keys::{self, RowName, Space},
@@ -37,7 +37,7 @@ pub struct Key {
     pub slot: Slot,
     loaded: bool,
     pub value: Value,
-    pub traits: Traits,
+    pub meta: KeyMeta,
     /// The newest commit, or for a missing key something no older than its deletion.
     pub version: Timestamp,
     pub fields: Fields,
@@ -48,7 +48,7 @@ pub struct Key {
     pub written_in: u64,
     /// The batch that must commit before this key's state is revealed.
     pub certain_after: u64,
-    pub heat: Heat,
+    pub heat: ContentionRate,
     /// How many requests, intents and versions need this key to stay in memory.
     pub pins: u32,
     /// Its loads in flight, and the plans that need it and are waiting for any load.
@@ -64,14 +64,14 @@ impl Key {
             space,
             loaded: false,
             value: Value::Missing,
-            traits: Traits::default(),
+            meta: KeyMeta::default(),
             version: Timestamp(0),
             fields: Fields::Unknown,
             past: Chain::default(),
             known_from: Timestamp(0),
             written_in: 0,
             certain_after: 0,
-            heat: Heat::default(),
+            heat: ContentionRate::default(),
             pins: 0,
             loads: 0,
             recently_used: false,
@@ -117,12 +117,12 @@ impl Key {
     }
 
     /// Takes a head from the engine or from another leader's log, with no history behind it.
-    pub fn set_head(&mut self, version: Timestamp, value: Value, traits: Traits) {
+    pub fn set_head(&mut self, version: Timestamp, value: Value, meta: KeyMeta) {
         assert!(self.past.is_empty(), "a key that this leader has written is not loaded again");
         if !matches!(value, Value::Hash { .. }) {
             self.fields.mark_complete();
         }
-        (self.loaded, self.traits) = (true, traits);
+        (self.loaded, self.meta) = (true, meta);
         (self.value, self.version, self.known_from) = (value, version, version);
     }
 
@@ -141,51 +141,51 @@ impl Key {
     }
 
     /// The key as it was at `at`, unless that is too long ago.
-    pub fn rewind(&self, at: Timestamp, history: &History, cost: &Cost) -> Option<Draft> {
-        let mut draft = (at >= self.known_from).then(|| Draft::of(self))?;
+    pub fn rewind(&self, at: Timestamp, history: &UndoLog, cost: &Cost) -> Option<Overlay> {
+        let mut overlay = (at >= self.known_from).then(|| Overlay::of(self))?;
         let newer = if self.version > at { self.past } else { Chain::default() };
         for past in history.walk(newer).take_while(|past| past.highest > at) {
             cost.charge(1, past.bytes());
             if past.at > at {
-                draft.undo(self, &past.undo);
+                overlay.undo(self, &past.undo);
             }
         }
-        Some(draft)
+        Some(overlay)
     }
 
-    /// Makes `draft` the newest version and logs its rows. `shared` tells the counters that were
+    /// Makes `overlay` the newest version and logs its rows. `shared` tells the counters that were
     /// only added to.
     pub fn commit(
         &mut self,
-        draft: Draft,
+        overlay: Overlay,
         at: Timestamp,
         shared: impl Fn(Option<&Blob>) -> bool,
-        history: &mut History,
+        history: &mut UndoLog,
         outbox: &mut Outbox,
     ) {
         let row = self.row();
         self.written_in = outbox.open_batch();
         self.version = self.version.max(at);
 
-        if draft.razed {
+        if overlay.deletes_all_fields {
             probe::reached("a vast hash is deleted whole");
             outbox.log(Change::DeleteAll { prefix: &row_keys::contents(&row) });
-            self.raze();
+            self.delete_all_fields();
         }
-        if matches!(self.value, Value::LongText { .. }) && draft.value != self.value {
+        if matches!(self.value, Value::LongText { .. }) && overlay.value != self.value {
             // The old string was never loaded, so older snapshots start again.
             self.known_from = self.version;
         }
-        if draft.traits != self.traits {
-            self.remember(at, Undo::Traits { was: self.traits }, history);
-            self.change_traits(draft.traits, &row, outbox);
+        if overlay.meta != self.meta {
+            self.remember(at, Undo::KeyMeta { was: self.meta }, history);
+            self.change_meta(overlay.meta, &row, outbox);
         }
         // A key is never a string and a hash at once, in either direction of the undo log.
-        let text = draft.value.text();
+        let text = overlay.value.text();
         if let (Some(was), None) = (self.value.text(), text) {
             self.remember(at, Undo::Text { was: Some(was.clone()) }, history);
         }
-        for (field, value) in draft.fields {
+        for (field, value) in overlay.fields {
             let (name, row) = (&field.name, &row_keys::field(&row, &field));
             let was = self.fields.get(name).map(Blob::new);
             match (&was, &value) {
@@ -210,7 +210,7 @@ impl Key {
             self.remember(at, undo, history);
         }
 
-        let was = std::mem::replace(&mut self.value, draft.value);
+        let was = std::mem::replace(&mut self.value, overlay.value);
         self.log_value(&was, &row, outbox);
         if !matches!(self.value, Value::Hash { .. }) {
             self.fields.mark_complete();
@@ -222,8 +222,8 @@ impl Key {
     fn log_value(&self, was: &Value, head: &[u8], outbox: &mut Outbox) {
         match &*self.value.in_head(self.space) {
             Value::Missing => outbox.log(Change::Delete { row: head }),
-            value if self.traits == Traits::default() => outbox.put(head, &(self.version, value)),
-            value => outbox.put(head, &(self.version, value, self.traits)),
+            value if self.meta == KeyMeta::default() => outbox.put(head, &(self.version, value)),
+            value => outbox.put(head, &(self.version, value, self.meta)),
         }
         if self.value.is_long_text(self.space) {
             if let Some(text) = self.value.text().filter(|_| self.value != *was) {
@@ -235,29 +235,29 @@ impl Key {
     }
 
     /// Drops every field, in memory or not. That cannot be undone, so older snapshots start again.
-    pub fn raze(&mut self) {
+    pub fn delete_all_fields(&mut self) {
         (self.fields, self.known_from) = (Fields::none(), self.version);
     }
 
-    fn change_traits(&mut self, traits: Traits, head: &[u8], outbox: &mut Outbox) {
-        let was = std::mem::replace(&mut self.traits, traits);
+    fn change_meta(&mut self, meta: KeyMeta, head: &[u8], outbox: &mut Outbox) {
+        let was = std::mem::replace(&mut self.meta, meta);
         if let Some(old) = was.expires {
             outbox.log(Change::Delete { row: &row_keys::expiry(old.get(), head) });
         }
-        if let Some(new) = traits.expires {
+        if let Some(new) = meta.expires {
             outbox.log(Change::Create { row: &row_keys::expiry(new.get(), head), value: &[] });
         }
     }
 
     /// The oldest `count` entries of the history are this key's, and are to go.
-    pub fn forget(&mut self, count: usize, history: &mut History) {
+    pub fn forget(&mut self, count: usize, history: &mut UndoLog) {
         for _ in 0..count {
             self.known_from = self.known_from.max(history.forget(&mut self.past));
         }
     }
 
-    fn remember(&mut self, at: Timestamp, undo: Undo, history: &mut History) {
-        history.remember(&mut self.past, Past { at, highest: self.version, undo });
+    fn remember(&mut self, at: Timestamp, undo: Undo, history: &mut UndoLog) {
+        history.remember(&mut self.past, UndoRecord { at, highest: self.version, undo });
     }
 }
 

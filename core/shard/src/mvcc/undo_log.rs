@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 
 use tallyport_model::{Blob, Timestamp};
 
-use crate::mvcc::header::{Growth, Traits};
+use crate::mvcc::header::{Growth, KeyMeta};
 
-pub struct Past {
+pub struct UndoRecord {
     pub at: Timestamp,
     /// The highest `at` up to here. Commits that commute may be applied out of order.
     pub highest: Timestamp,
@@ -31,8 +31,8 @@ pub enum Undo {
         field: Option<Blob>,
         amount: i64,
     },
-    Traits {
-        was: Traits,
+    KeyMeta {
+        was: KeyMeta,
     },
 }
 
@@ -51,19 +51,19 @@ impl Chain {
 }
 
 #[derive(Default)]
-pub struct History {
+pub struct UndoLog {
     /// Each with the number of its key's entry before it.
-    entries: VecDeque<(Past, u32)>,
+    entries: VecDeque<(UndoRecord, u32)>,
     oldest: u32,
     pub bytes: usize,
 }
 
-impl History {
+impl UndoLog {
     pub fn len(&self) -> usize {
         self.entries.len()
     }
 
-    pub fn remember(&mut self, chain: &mut Chain, past: Past) {
+    pub fn remember(&mut self, chain: &mut Chain, past: UndoRecord) {
         let number = self.oldest.wrapping_add(self.entries.len() as u32);
         self.bytes += past.bytes();
         self.entries.push_back((past, chain.newest));
@@ -71,7 +71,7 @@ impl History {
     }
 
     /// Newest first.
-    pub fn walk(&self, chain: Chain) -> impl Iterator<Item = &Past> {
+    pub fn walk(&self, chain: Chain) -> impl Iterator<Item = &UndoRecord> {
         (0..chain.length).scan(chain.newest, |number, _| {
             let (past, before) = &self.entries[number.wrapping_sub(self.oldest) as usize];
             *number = *before;
@@ -93,14 +93,14 @@ impl History {
     }
 }
 
-impl Past {
+impl UndoRecord {
     pub fn bytes(&self) -> usize {
         let held = match &self.undo {
             Undo::Text { was } | Undo::Field { was, .. } => {
                 was.as_ref().map_or(0, Blob::heap_bytes)
             }
-            Undo::Added { .. } | Undo::Traits { .. } => 0,
+            Undo::Added { .. } | Undo::KeyMeta { .. } => 0,
         };
-        size_of::<Past>() + held
+        size_of::<UndoRecord>() + held
     }
 }

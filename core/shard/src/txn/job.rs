@@ -16,9 +16,9 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
-    eval::plan::{Limits, Plan, Trial},
+    eval::plan::{Evaluation, Limits, Plan},
     locks::{EXPIRY_PRIORITY, Lock, LockRequest, LockWaiter, Mode, Owner, delegation},
-    mvcc::cache::{Cache, Sleeper, Stamp},
+    mvcc::cache::{BlockedRequest, Cache, Stamp},
     txn::records::{OwedReceipt, Record},
 };
 
@@ -140,7 +140,7 @@ impl Leader {
     ) {
         let attempt = contender.attempt;
         // A coordinator sends a Prepare once, so a second copy needs no answer.
-        if self.intents.contains_key(&attempt) || self.ledger.has_resolved(attempt) {
+        if self.intents.contains_key(&attempt) || self.txn_records.has_resolved(attempt) {
             return probe::reached("a Prepare comes again, or after its Resolve");
         }
         let plan = self.plan_unless_busy(steps, id.as_ref());
@@ -161,7 +161,7 @@ impl Leader {
         clock: &mut Clock,
     ) {
         let (attempt, priority) = (decide.contender.attempt, decide.contender.priority());
-        if let Some((record, batch)) = self.ledger.record(attempt) {
+        if let Some((record, batch)) = self.txn_records.record(attempt) {
             probe::reached("a Decide finds a record");
             let message = ToCoordinator::Decided { attempt, result: record.result.clone() };
             return self.outbox.send_after(batch, Effect::Reply { to: requester.from, message });
@@ -205,7 +205,7 @@ impl Leader {
         plan: Plan,
         clock: &mut Clock,
     ) {
-        if self.jobs.contains_key(&attempt) || self.ledger.record(attempt).is_some() {
+        if self.jobs.contains_key(&attempt) || self.txn_records.record(attempt).is_some() {
             return plan.finish(&mut self.cache);
         }
         clock.observe(attempt.birth);
@@ -236,7 +236,7 @@ impl Leader {
 
     /// Counts each job once, when it first waits or runs. One that fails on arrival does not count,
     /// so a key that has sold out cools, and is then refused as a participant, with nothing logged.
-    fn report_heat(&mut self, job: &Job, must_wait: bool) {
+    fn report_hot_keys(&mut self, job: &Job, must_wait: bool) {
         if job.is_queued || matches!(job.task, Task::Seal(_) | Task::Expire) {
             return;
         }
@@ -287,14 +287,16 @@ impl Leader {
         if !self.admit_edits(job.attempt, &job.plan) {
             return self.refuse(job, Refusal::Busy, clock);
         }
-        let (sleeper, limits) = (Sleeper::Job(job.attempt), Limits::Write);
+        let (blocked_request, limits) = (BlockedRequest::Job(job.attempt), Limits::Write);
         job.loads = match job.task {
-            Task::Expire => job.plan.load(sleeper, limits, &mut self.cache, &mut self.outbox),
-            _ => self.load_and_expire(&mut job.plan, sleeper, limits, clock),
+            Task::Expire => {
+                job.plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox)
+            }
+            _ => self.load_and_expire(&mut job.plan, blocked_request, limits, clock),
         };
         // An expiry is never deferred, since the request that began it expects its key to be gone.
         if job.loads == 0 && !matches!(job.task, Task::Expire) {
-            job.loads = self.defer_if_over_budget(sleeper, clock.now()).into();
+            job.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();
         }
         if job.loads > 0 {
             self.jobs.insert(job.attempt, job);
@@ -317,24 +319,27 @@ impl Leader {
             probe::reached("a job wakes to a full batch");
             return self.refuse(job, Refusal::Busy, clock);
         }
-        let trial = job.plan.try_out(&self.cache);
-        if !self.may_store_receipt(&job.plan, trial.as_ref().ok(), clock.now()) {
+        let evaluation = job.plan.evaluate(&self.cache);
+        if !self.may_store_receipt(&job.plan, evaluation.as_ref().ok(), clock.now()) {
             return self.refuse(job, Refusal::DiskFull, clock);
         }
-        match trial {
-            Ok(trial) if !self.has_room_for(&trial) => self.refuse(job, Refusal::Busy, clock),
-            Ok(trial) => self.run(job, trial, clock),
+        match evaluation {
+            Ok(evaluation) if !self.has_room_for(&evaluation) => {
+                self.refuse(job, Refusal::Busy, clock)
+            }
+            Ok(evaluation) => self.run(job, evaluation, clock),
             Err(fault) => self.refuse(job, Refusal::Failed(fault), clock),
         }
     }
 
     /// Asked again on every waking, since the floor may have risen meanwhile.
     fn is_too_old(&self, job: &Job) -> bool {
-        !matches!(job.task, Task::Seal(_) | Task::Expire) && self.ledger.is_forgotten(job.attempt)
+        !matches!(job.task, Task::Seal(_) | Task::Expire)
+            && self.txn_records.is_forgotten(job.attempt)
     }
 
-    fn run(&mut self, mut job: Job, mut trial: Trial, clock: &mut Clock) {
-        self.report_heat(&job, false);
+    fn run(&mut self, mut job: Job, mut evaluation: Evaluation, clock: &mut Clock) {
+        self.report_hot_keys(&job, false);
         self.leave_queues(&mut job);
         self.note_edits_logged(job.attempt);
         let Job { from, attempt, task, plan, requests, arrived, .. } = job;
@@ -346,21 +351,21 @@ impl Leader {
                 if arrived < clock.now() {
                     self.suspect_from(attempt, arrived);
                 }
-                self.join_delegations(contender.anchor, delegated, &mut trial.outputs, clock);
-                self.count_reply(trial.outputs.size());
-                let done = Done { at: clock.reading(), outputs: trial.outputs.into_reply() };
+                self.join_delegations(contender.anchor, delegated, &mut evaluation.outputs, clock);
+                self.count_reply(evaluation.outputs.size());
+                let done = Done { at: clock.reading(), outputs: evaluation.outputs.into_reply() };
                 ToCoordinator::Prepared {
                     attempt,
                     result: Ok(done),
-                    edited_bytes: trial.edited_bytes,
+                    edited_bytes: evaluation.edited_bytes,
                 }
             }
             Task::Decide(decide) => {
-                let result = self.commit(*decide, trial, &plan, &requests, clock);
+                let result = self.commit(*decide, evaluation, &plan, &requests, clock);
                 plan.finish(&mut self.cache);
                 ToCoordinator::Decided { attempt, result }
             }
-            Task::Expire => return self.finish_expiry(attempt, plan, trial, &requests, clock),
+            Task::Expire => return self.finish_expiry(attempt, plan, evaluation, &requests, clock),
             Task::Seal(Some(receipt)) => {
                 let stamp = self.stamp(clock);
                 plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
@@ -378,16 +383,16 @@ impl Leader {
         self.outbox.send_after(self.outbox.open_batch(), Effect::Reply { to: from, message });
     }
 
-    /// Writes the anchor's own keys and the status record in one batch.
+    /// Writes the anchor's own keys and the transaction record in one batch.
     fn commit(
         &mut self,
         mut decide: Decide,
-        mut trial: Trial,
+        mut evaluation: Evaluation,
         plan: &Plan,
         requests: &[LockRequest],
         clock: &mut Clock,
     ) -> Result<Done, Refusal> {
-        let mut own = std::mem::take(&mut trial.outputs).into_reply().into_iter();
+        let mut own = std::mem::take(&mut evaluation.outputs).into_reply().into_iter();
         let gaps = std::mem::take(&mut decide.outputs).into_iter();
         let mut outputs: Vec<_> = gaps.filter_map(|known| known.or_else(|| own.next())).collect();
         let Some(delegated) = self.delegated_sums.evaluate(&mut outputs) else {
@@ -405,10 +410,10 @@ impl Leader {
 
         clock.observe(decide.above);
         let stamp = self.stamp(clock);
-        self.ledger.note_commit(stamp.at);
+        self.txn_records.note_commit(stamp.at);
         self.counters.commits += 1;
         self.delegated_sums.add(delegated, clock.now());
-        plan.commit(trial, requests, stamp, &mut self.cache, &mut self.outbox);
+        plan.commit(evaluation, requests, stamp, &mut self.cache, &mut self.outbox);
         self.note_emptied(plan);
         let receipt = match (decide.label, decide.receipt_at) {
             (Some(label), Some(to)) => {
@@ -430,7 +435,7 @@ impl Leader {
             unresolved,
             receipt,
         };
-        self.ledger.decide(decide.contender.attempt, record, &mut self.outbox);
+        self.txn_records.decide(decide.contender.attempt, record, &mut self.outbox);
         Ok(done)
     }
 
@@ -459,8 +464,8 @@ impl Leader {
             (Task::Expire, _) => {}
             (Task::Seal(_), Refusal::Settled(receipt)) => {
                 // A receipt never changes, but a successor may have called its ID expired.
-                let told = ToCoordinator::Sealed { call: attempt, result: Ok(Some(*receipt)) };
-                self.outbox.send_confirmed(batch, reply(told));
+                let outcome = ToCoordinator::Sealed { call: attempt, result: Ok(Some(*receipt)) };
+                self.outbox.send_confirmed(batch, reply(outcome));
             }
             (Task::Seal(_), refusal) => {
                 let message = ToCoordinator::Sealed { call: attempt, result: Err(refusal) };
@@ -483,7 +488,7 @@ impl Leader {
             // The coordinator cannot release its intents, and a retry that waited until they were
             // pushed would be too old in its turn.
             for &participant in &decide.participants {
-                self.tell_standing(decide.contender.attempt, participant);
+                self.send_final_status(decide.contender.attempt, participant);
             }
             return refusal;
         }
@@ -499,7 +504,7 @@ impl Leader {
             refusal = Refusal::Settled(Box::new(receipt));
         }
         let record = Record::refused(&refusal);
-        self.ledger.decide(decide.contender.attempt, record, &mut self.outbox);
+        self.txn_records.decide(decide.contender.attempt, record, &mut self.outbox);
         refusal
     }
 

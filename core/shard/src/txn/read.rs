@@ -21,10 +21,10 @@ use crate::{
     Effect, Leader,
     eval::plan::{Limits, Plan, RequestOutputs},
     locks::{LockId, Mode},
-    mvcc::cache::Sleeper,
+    mvcc::cache::BlockedRequest,
 };
 
-pub struct Asking {
+pub struct ReadRequest {
     pub from: Address,
     pub call: Attempt,
     pub at: Timestamp,
@@ -35,7 +35,7 @@ pub struct Asking {
 }
 
 pub struct Reader {
-    asking: Asking,
+    request: ReadRequest,
     plan: Plan,
     /// The round that confirms this leader, or 0 if none is needed.
     round: u64,
@@ -49,24 +49,24 @@ pub struct Reader {
 }
 
 impl Leader {
-    pub(crate) fn read(&mut self, asking: Asking, steps: Vec<Step>, clock: &mut Clock) {
-        if self.readers.contains_key(&asking.call) {
+    pub(crate) fn read(&mut self, request: ReadRequest, steps: Vec<Step>, clock: &mut Clock) {
+        if self.readers.contains_key(&request.call) {
             return;
         }
         let plan = Plan::new(steps, None, &mut self.cache);
         let (position, locks) = (None, Vec::new());
         let mut reader =
-            Reader { asking, plan, round: 0, loads: 0, position, locks, blocked_by: 0 };
+            Reader { request, plan, round: 0, loads: 0, position, locks, blocked_by: 0 };
         if self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked {
             probe::reached("a shard is too busy to read");
-            return self.turn_away(reader, Refusal::Busy);
+            return self.refuse_read(reader, Refusal::Busy);
         }
         if self.restoration.is_under_way() {
-            return self.turn_away(reader, Refusal::Blocked);
+            return self.refuse_read(reader, Refusal::Blocked);
         }
         self.counters.reads += 1;
         // Asked for now, so that it is over by the time that any intents have been explained.
-        if reader.asking.voucher.is_none() && reader.asking.pass != Pass::Second {
+        if reader.request.voucher.is_none() && reader.request.pass != Pass::Second {
             reader.round = self.outbox.ask_for_round();
         }
         self.serve(reader, clock);
@@ -74,22 +74,22 @@ impl Leader {
 
     /// Takes a read as far as it can go: to its reply, or back among the parked.
     fn serve(&mut self, mut reader: Reader, clock: &mut Clock) {
-        let _activity = reader.plan.enter(Action::Read, reader.asking.call, None);
+        let _activity = reader.plan.enter(Action::Read, reader.request.call, None);
         Work::ShardAttempt.count();
-        let room = if reader.asking.bulky { usize::MAX } else { self.tuning.bulky };
-        let sleeper = Sleeper::Reader(reader.asking.call);
+        let room = if reader.request.bulky { usize::MAX } else { self.tuning.bulky };
+        let blocked_request = BlockedRequest::Reader(reader.request.call);
         reader.loads =
-            self.load_and_expire(&mut reader.plan, sleeper, Limits::Read { room }, clock);
+            self.load_and_expire(&mut reader.plan, blocked_request, Limits::Read { room }, clock);
         if reader.loads == 0 {
-            reader.loads = self.defer_if_over_budget(sleeper, clock.now()).into();
+            reader.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();
         }
         if reader.loads == 0 && reader.position.is_none() {
-            clock.observe(reader.asking.at);
-            if matches!(reader.asking.pass, Pass::Alone | Pass::GuardCheck) {
-                reader.asking.at = clock.reading();
+            clock.observe(reader.request.at);
+            if matches!(reader.request.pass, Pass::Alone | Pass::GuardCheck) {
+                reader.request.at = clock.reading();
             }
-            let position = match reader.asking.pass {
-                Pass::Second => reader.asking.at,
+            let position = match reader.request.pass {
+                Pass::Second => reader.request.at,
                 Pass::GuardCheck => Timestamp(0),
                 Pass::Alone | Pass::First => clock.issue(),
             };
@@ -97,42 +97,42 @@ impl Leader {
             let blocking = self.locks_blocking(&reader.plan, position);
             if self.has_stuck_writer(&blocking) {
                 probe::reached("a read meets a stuck intent");
-                return self.turn_away(reader, Refusal::Blocked);
+                return self.refuse_read(reader, Refusal::Blocked);
             }
             self.wait_for_writers(&mut reader, position, blocking, clock.now());
         }
         if reader.loads + reader.blocked_by > 0 {
-            self.readers.insert(reader.asking.call, reader);
+            self.readers.insert(reader.request.call, reader);
             return;
         }
 
         let versions = reader.plan.keys().map(|id| self.cache[id].version);
         let mut newest = versions.max().unwrap_or_default();
-        match reader.asking.pass {
-            Pass::Alone if newest > reader.asking.at => {
+        match reader.request.pass {
+            Pass::Alone if newest > reader.request.at => {
                 probe::reached("a lone shard makes a read's second pass itself");
-                (reader.asking.pass, reader.asking.at, reader.position) =
+                (reader.request.pass, reader.request.at, reader.position) =
                     (Pass::Second, newest, None);
                 return self.serve(reader, clock);
             }
-            Pass::Second => newest = newest.min(reader.asking.at),
+            Pass::Second => newest = newest.min(reader.request.at),
             Pass::Alone | Pass::First | Pass::GuardCheck => {}
         }
 
         if let Some(expected) = reader.plan.excess().filter(|&it| it > room) {
             return self.ask_for_room(reader, expected);
         }
-        let mut outputs = reader.plan.read(reader.asking.at, &self.cache);
-        if let (Pass::GuardCheck, Some(outputs)) = (reader.asking.pass, &mut outputs) {
+        let mut outputs = reader.plan.read(reader.request.at, &self.cache);
+        if let (Pass::GuardCheck, Some(outputs)) = (reader.request.pass, &mut outputs) {
             self.hide_unsettled(&reader.plan, outputs);
         }
         let bytes = outputs.as_ref().map_or(0, RequestOutputs::size);
         if bytes > room {
             return self.ask_for_room(reader, bytes);
         }
-        let Reader { asking: Asking { from, call, at, .. }, plan, round, .. } = reader;
+        let Reader { request: ReadRequest { from, call, at, .. }, plan, round, .. } = reader;
         let reading = Reading { at, newest, outputs: outputs.map(RequestOutputs::into_reply) };
-        let ceiling = self.ledger.cover(at, &self.tuning, &mut self.outbox);
+        let ceiling = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
         let batch = ceiling.max(plan.certain_after(&self.cache));
         let message = ToCoordinator::Read { call, result: Ok(reading) };
         self.outbox.send_after_round(round, batch, Effect::Reply { to: from, message });
@@ -141,7 +141,7 @@ impl Leader {
 
     fn ask_for_room(&mut self, reader: Reader, bytes: usize) {
         probe::reached("a reply needs room");
-        self.turn_away(reader, Refusal::Bulky { bytes: bytes.try_into().unwrap_or(u32::MAX) });
+        self.refuse_read(reader, Refusal::Bulky { bytes: bytes.try_into().unwrap_or(u32::MAX) });
     }
 
     /// Hides what a guard check found on the keys that an intent may have changed already.
@@ -179,7 +179,7 @@ impl Leader {
         locks: Vec<LockId>,
         now: Instant,
     ) {
-        let call = reader.asking.call;
+        let call = reader.request.call;
         for id in &locks {
             self.locks.get_mut(id).expect("it is held").add_reader(position, call);
         }
@@ -197,7 +197,7 @@ impl Leader {
         let position = reader.position.expect("a reader that is blocked has a position");
         let contended = reader.locks.iter().find_map(|id| self.contention(id, clock.now()));
         let message = ToCoordinator::Waiting { call, contended };
-        self.outbox.send(Effect::Reply { to: reader.asking.from, message });
+        self.outbox.send(Effect::Reply { to: reader.request.from, message });
 
         let mut writers = Vec::new();
         for id in &reader.locks {
@@ -236,7 +236,7 @@ impl Leader {
             return;
         }
         let is_hopeless = |reader: &Reader| {
-            reader.asking.deadline <= now
+            reader.request.deadline <= now
                 || reader.blocked_by > 0 && self.has_stuck_writer(&reader.locks)
         };
         let hopeless = self.readers.iter().filter(|(_, reader)| is_hopeless(reader));
@@ -248,13 +248,13 @@ impl Leader {
             for id in &reader.locks {
                 self.locks.remove_reader(id, reader.position.unwrap_or_default(), call);
             }
-            self.turn_away(reader, refusal);
+            self.refuse_read(reader, refusal);
         }
     }
 
-    fn turn_away(&mut self, reader: Reader, refusal: Refusal) {
-        let message = ToCoordinator::Read { call: reader.asking.call, result: Err(refusal) };
-        self.outbox.send(Effect::Reply { to: reader.asking.from, message });
+    fn refuse_read(&mut self, reader: Reader, refusal: Refusal) {
+        let message = ToCoordinator::Read { call: reader.request.call, result: Err(refusal) };
+        self.outbox.send(Effect::Reply { to: reader.request.from, message });
         reader.plan.finish(&mut self.cache);
     }
 }

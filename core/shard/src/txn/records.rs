@@ -28,16 +28,16 @@ use tallyport_model::{
 use crate::{
     Effect, Tuning,
     outbox::Outbox,
-    row_keys::{self, LedgerRow},
+    row_keys::{self, RecordRow},
 };
 
 /// In place of a coordinator's incarnation, in the attempt that deletes an expired key.
-pub const REAPER: u64 = 0;
+pub const EXPIRY_INCARNATION: u64 = 0;
 
 /// The pages that a new leader inherits all ripen at once, and to collect them together would hold
 /// up its requests. So a sweep takes this many, and this fraction of those that are waiting.
-const LEAST_RIPENED: usize = 16;
-const RIPENED_DIVISOR: usize = 64;
+const MIN_GC_PAGES: usize = 16;
+const GC_DIVISOR: usize = 64;
 
 /// The one place that says how an attempt ended.
 #[derive(Debug, Serialize, Deserialize)]
@@ -101,25 +101,26 @@ pub struct Marks {
     ceiling: Timestamp,
     pub highest_commit: Timestamp,
     /// How many keys the shard has.
-    pub population: u64,
+    pub key_count: u64,
     /// The commits on all pages before this one have been resolved by all their participants.
-    first_owing: u64,
+    first_unresolved: u64,
 }
 
 /// The commits that a logged row records, for tools that follow a shard's log.
 pub fn commits_in(row: &[u8], value: &[u8]) -> Vec<(Attempt, Timestamp)> {
-    let requested = decisions_in(row, value).filter(|(attempt, _)| attempt.incarnation != REAPER);
+    let requested =
+        decisions_in(row, value).filter(|(attempt, _)| attempt.incarnation != EXPIRY_INCARNATION);
     requested.map(|(attempt, done)| (attempt, done.at)).collect()
 }
 
 pub fn decisions_in(row: &[u8], mut value: &[u8]) -> impl Iterator<Item = (Attempt, Done)> {
-    let is_page = matches!(LedgerRow::parse(row), Ok(LedgerRow::Page(_)));
+    let is_page = matches!(RecordRow::parse(row), Ok(RecordRow::Page(_)));
     let lines = std::iter::from_fn(move || is_page.then(|| codec::take(&mut value).ok())?);
     let commit = |(attempt, record): (_, Option<Record>)| Some((attempt, record?.result.ok()?));
     lines.filter_map(commit)
 }
 
-struct Filed {
+struct StoredRecord {
     attempt: Attempt,
     record: Record,
     batch: u64,
@@ -134,16 +135,16 @@ struct Position {
 
 #[derive(Default)]
 struct Page {
-    decided: Vec<Filed>,
+    decided: Vec<StoredRecord>,
     resolved: Vec<Attempt>,
     /// How many of `decided` still have unresolved participants.
-    owing: usize,
+    unresolved_records: usize,
     /// Whether it is old enough to be collected.
-    ripe: bool,
+    collectable: bool,
 }
 
 #[derive(Default)]
-pub struct Ledger {
+pub struct TxnRecords {
     marks: Marks,
     logged_marks: Marks,
     /// The ceiling before the last raise, the batch that holds it, and the batch with the raise.
@@ -158,11 +159,11 @@ pub struct Ledger {
     open_page: u64,
     /// The open page's row: each attempt, with its record if it was decided here.
     lines: Vec<u8>,
-    ripening: VecDeque<(Instant, u64)>,
+    awaiting_gc: VecDeque<(Instant, u64)>,
     reminders: VecDeque<(Instant, u64)>,
 }
 
-impl Ledger {
+impl TxnRecords {
     pub fn recover_marks(&mut self, row: &[u8]) -> Result<(), Malformed> {
         self.marks = codec::decode(row)?;
         self.logged_marks = self.marks;
@@ -186,9 +187,9 @@ impl Ledger {
             if record.is_some() && self.records.contains_key(&attempt) {
                 return Err(Malformed);
             }
-            self.file(attempt, record, 0);
+            self.insert(attempt, record, 0);
         }
-        self.ripening.push_back((now, number));
+        self.awaiting_gc.push_back((now, number));
         // The newest are the likeliest to be still blocking somebody.
         self.reminders.push_front((now, number));
         self.open_page = number.checked_add(1).ok_or(Malformed)?;
@@ -197,20 +198,20 @@ impl Ledger {
 
     /// Follows another leader's collection of a page.
     pub fn drop_page(&mut self, number: u64) {
-        self.unfile(number);
+        self.remove_page(number);
         let is_it = |(_, page): &(Instant, u64)| *page == number;
-        self.ripening.iter().position(is_it).map(|place| self.ripening.remove(place));
+        self.awaiting_gc.iter().position(is_it).map(|place| self.awaiting_gc.remove(place));
         self.reminders.iter().rposition(is_it).map(|place| self.reminders.remove(place));
     }
 
     /// Ends recovery. Acknowledgements were not logged one by one, so from the first page that was
     /// owed any, every Resolve is sent again.
-    pub fn take_office(&mut self) {
-        let first_owing = self.marks.first_owing;
-        for (_, page) in self.pages.iter_mut().filter(|(number, _)| **number < first_owing) {
-            page.owing = 0;
+    pub fn become_leader(&mut self) {
+        let first_unresolved = self.marks.first_unresolved;
+        for (_, page) in self.pages.iter_mut().filter(|(number, _)| **number < first_unresolved) {
+            page.unresolved_records = 0;
         }
-        self.open_page = self.open_page.max(first_owing);
+        self.open_page = self.open_page.max(first_unresolved);
     }
 
     /// Where a new leader's clock starts. It is above the floor too, and above all that the floor
@@ -240,8 +241,8 @@ impl Ledger {
     /// The attempt's record, and the batch that must commit before it is revealed.
     pub fn record(&self, attempt: Attempt) -> Option<(&Record, u64)> {
         let Position { page, place } = *self.records.get(&attempt)?;
-        let filed = &self.pages[&page].decided[place];
-        Some((&filed.record, filed.batch))
+        let stored = &self.pages[&page].decided[place];
+        Some((&stored.record, stored.batch))
     }
 
     /// The commit point, once the open batch commits. The participants hear only then.
@@ -249,17 +250,17 @@ impl Ledger {
         let batch = outbox.open_batch();
         record.resolves(attempt, true).for_each(|resolve| outbox.send_after(batch, resolve));
         codec::encode_into(&(attempt, Some(&record)), &mut self.lines);
-        self.file(attempt, Some(record), batch);
+        self.insert(attempt, Some(record), batch);
     }
 
     pub fn resolve(&mut self, attempt: Attempt) {
         if !self.is_forgotten(attempt) && !self.has_resolved(attempt) {
             codec::encode_into(&(attempt, None::<&Record>), &mut self.lines);
-            self.file(attempt, None, 0);
+            self.insert(attempt, None, 0);
         }
     }
 
-    fn file(&mut self, attempt: Attempt, record: Option<Record>, batch: u64) {
+    fn insert(&mut self, attempt: Attempt, record: Option<Record>, batch: u64) {
         let page = self.pages.entry(self.open_page).or_default();
         let Some(record) = record else {
             page.resolved.push(attempt);
@@ -267,9 +268,9 @@ impl Ledger {
             return;
         };
         self.output_bytes += record.output_bytes();
-        page.owing += usize::from(!record.unresolved.is_empty());
+        page.unresolved_records += usize::from(!record.unresolved.is_empty());
         let position = Position { page: self.open_page, place: page.decided.len() };
-        page.decided.push(Filed { attempt, record, batch });
+        page.decided.push(StoredRecord { attempt, record, batch });
         let earlier = self.records.insert(attempt, position);
         assert!(earlier.is_none(), "{attempt:?} was decided twice");
     }
@@ -283,8 +284,8 @@ impl Ledger {
         };
         record.unresolved.swap_remove(place);
         // An earlier leader has already counted those before the mark.
-        if record.unresolved.is_empty() && number >= self.marks.first_owing {
-            page.owing -= 1;
+        if record.unresolved.is_empty() && number >= self.marks.first_unresolved {
+            page.unresolved_records -= 1;
             self.collect(number, outbox);
         }
     }
@@ -293,8 +294,8 @@ impl Ledger {
         self.marks.highest_commit = self.marks.highest_commit.max(at);
     }
 
-    pub fn note_population(&mut self, keys: u64) {
-        self.marks.population = keys;
+    pub fn note_key_count(&mut self, keys: u64) {
+        self.marks.key_count = keys;
     }
 
     /// Keeps the ceiling above a read at `at`. Returns the batch that the read must wait for.
@@ -314,7 +315,7 @@ impl Ledger {
         if clock < self.marks.ceiling {
             self.marks.ceiling = clock;
             self.old_ceiling.0 = self.old_ceiling.0.min(clock);
-            outbox.hurry(outbox.open_batch());
+            outbox.expedite(outbox.open_batch());
         }
     }
 
@@ -326,11 +327,14 @@ impl Ledger {
     pub fn close_page(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
         if !self.lines.is_empty() {
             outbox.log(Change::Create { row: &row_keys::page(self.open_page), value: &self.lines });
-            self.ripening.push_back((now, self.open_page));
+            self.awaiting_gc.push_back((now, self.open_page));
             self.reminders.push_back((now + tuning.resend, self.open_page));
-            let owes = |number: &u64| self.pages.get(number).is_some_and(|page| page.owing > 0);
+            let owes = |number: &u64| {
+                self.pages.get(number).is_some_and(|page| page.unresolved_records > 0)
+            };
             let last = self.open_page;
-            self.marks.first_owing = (self.marks.first_owing..last).find(owes).unwrap_or(last);
+            self.marks.first_unresolved =
+                (self.marks.first_unresolved..last).find(owes).unwrap_or(last);
             self.open_page += 1;
             self.lines.clear();
             self.lines.shrink_to(64 << 10);
@@ -351,43 +355,48 @@ impl Ledger {
         while let Some((_, number)) =
             self.reminders.pop_front_if(|(due, _)| *due <= now && sent < tuning.cleanup_budget)
         {
-            let Some(page) = self.pages.get(&number).filter(|page| page.owing > 0) else {
+            let Some(page) = self.pages.get(&number).filter(|page| page.unresolved_records > 0)
+            else {
                 continue;
             };
-            for filed in &page.decided {
-                for resolve in filed.record.resolves(filed.attempt, false) {
+            for stored in &page.decided {
+                for resolve in stored.record.resolves(stored.attempt, false) {
                     probe::reached("a Resolve is sent again");
-                    outbox.send_after(filed.batch, resolve);
+                    outbox.send_after(stored.batch, resolve);
                     sent += 1;
                 }
             }
             self.reminders.push_back((now + tuning.resend, number));
         }
-        let is_ripe = |(closed, _): &mut (Instant, u64)| *closed + tuning.floor_lag <= now;
-        for _ in 0..LEAST_RIPENED + self.ripening.len() / RIPENED_DIVISOR {
-            let Some((_, number)) = self.ripening.pop_front_if(is_ripe) else { break };
-            self.pages.get_mut(&number).expect("only a ripe page is collected").ripe = true;
+        let is_collectable = |(closed, _): &mut (Instant, u64)| *closed + tuning.floor_lag <= now;
+        for _ in 0..MIN_GC_PAGES + self.awaiting_gc.len() / GC_DIVISOR {
+            let Some((_, number)) = self.awaiting_gc.pop_front_if(is_collectable) else { break };
+            self.pages.get_mut(&number).expect("only a ripe page is collected").collectable = true;
             self.collect(number, outbox);
         }
     }
 
     /// Drops a page if it is finished, and in the same batch raises the floor above all of it.
     fn collect(&mut self, number: u64, outbox: &mut Outbox) {
-        if !self.pages.get(&number).is_some_and(|page| page.ripe && page.owing == 0) {
+        if !self
+            .pages
+            .get(&number)
+            .is_some_and(|page| page.collectable && page.unresolved_records == 0)
+        {
             return;
         }
-        let page = self.unfile(number);
-        for attempt in page.decided.iter().map(|filed| &filed.attempt).chain(&page.resolved) {
+        let page = self.remove_page(number);
+        for attempt in page.decided.iter().map(|stored| &stored.attempt).chain(&page.resolved) {
             self.marks.floor = self.marks.floor.max(Timestamp(attempt.birth.0.saturating_add(1)));
         }
         outbox.log(Change::Delete { row: &row_keys::page(number) });
     }
 
-    fn unfile(&mut self, number: u64) -> Page {
+    fn remove_page(&mut self, number: u64) -> Page {
         let page = self.pages.remove(&number).unwrap_or_default();
-        for filed in &page.decided {
-            self.records.remove(&filed.attempt);
-            self.output_bytes -= filed.record.output_bytes();
+        for stored in &page.decided {
+            self.records.remove(&stored.attempt);
+            self.output_bytes -= stored.record.output_bytes();
         }
         page.resolved.iter().for_each(|attempt| _ = self.resolved.remove(attempt));
         page
@@ -395,21 +404,21 @@ impl Ledger {
 }
 
 // Consistency.
-impl Ledger {
+impl TxnRecords {
     /// Checks the indexes and the counts against the pages.
     pub fn verify(&self) -> Consistency {
-        let (mut records, mut resolved, mut output_bytes, mut unripe) = (0, 0, 0, 0);
+        let (mut records, mut resolved, mut output_bytes, mut uncollectable) = (0, 0, 0, 0);
         for (&number, page) in &self.pages {
             self.verify_page(number, page).map_err(|fault| format!("page {number}: {fault}"))?;
             records += page.decided.len();
             resolved += page.resolved.len();
             output_bytes += page.decided.iter().map(|it| it.record.output_bytes()).sum::<usize>();
-            unripe += usize::from(!page.ripe && number != self.open_page);
+            uncollectable += usize::from(!page.collectable && number != self.open_page);
         }
         verify!(records == self.records.len(), "a record is on no page");
         verify!(resolved == self.resolved.len(), "a resolved attempt is on no page");
         verify!(output_bytes == self.output_bytes, "the records' outputs are miscounted");
-        verify!(unripe == self.ripening.len(), "a page will never be collected");
+        verify!(uncollectable == self.awaiting_gc.len(), "a page will never be collected");
         let is_logged = self.lines.is_empty();
         verify!(is_logged != self.pages.contains_key(&self.open_page), "the open page has no row");
         verify!(self.marks.floor >= self.logged_marks.floor, "the floor has fallen");
@@ -417,7 +426,7 @@ impl Ledger {
     }
 
     fn verify_page(&self, number: u64, page: &Page) -> Consistency {
-        for (place, Filed { attempt, record, .. }) in page.decided.iter().enumerate() {
+        for (place, StoredRecord { attempt, record, .. }) in page.decided.iter().enumerate() {
             let position = self.records.get(attempt).map(|it| (it.page, it.place));
             verify!(position == Some((number, place)), "{attempt:?} cannot be found");
             let Ok(done) = &record.result else { continue };
@@ -431,9 +440,16 @@ impl Ledger {
         verify!(page.resolved.iter().all(|it| self.has_resolved(*it)), "an attempt is forgotten");
         // An earlier leader had every acknowledgement for the pages before the mark.
         let unresolved = page.decided.iter().filter(|it| !it.record.unresolved.is_empty()).count();
-        let owing = if number < self.marks.first_owing { 0 } else { unresolved };
-        verify!(page.owing == owing, "it counts {} unresolved commits of {owing}", page.owing);
-        verify!(!page.ripe || owing > 0, "it is finished and was not collected");
+        let unresolved_records = if number < self.marks.first_unresolved { 0 } else { unresolved };
+        verify!(
+            page.unresolved_records == unresolved_records,
+            "it counts {} unresolved commits of {unresolved_records}",
+            page.unresolved_records
+        );
+        verify!(
+            !page.collectable || unresolved_records > 0,
+            "it is finished and was not collected"
+        );
         Ok(())
     }
 }

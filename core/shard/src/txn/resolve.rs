@@ -22,7 +22,7 @@ use crate::{
     eval::plan::{Limits, Plan},
     locks::{HolderStatus, LockHolder, LockId, LockRequest, Owner},
     mvcc::{
-        cache::{Sleeper, Stamp},
+        cache::{BlockedRequest, Stamp},
         header::Value,
     },
     row_keys,
@@ -48,14 +48,14 @@ pub struct Intent {
     suspect_at: Instant,
     /// When it was first and last pushed.
     pushed: Option<(Instant, Instant)>,
-    lookup: Option<Asked>,
+    lookup: Option<PendingLookup>,
     /// Its outcome, while it waits for its keys to be loaded or for room in the log.
     commit: Option<Commit>,
     loads: usize,
 }
 
 #[derive(Clone, Copy)]
-struct Asked {
+struct PendingLookup {
     serial: u64,
     at: Timestamp,
     sent: Instant,
@@ -205,7 +205,7 @@ impl Leader {
         }
         let _activity = intent.plan.enter(Action::Resolve, attempt, intent.plan.id(&self.cache));
         intent.loads = intent.plan.load(
-            Sleeper::Intent(attempt),
+            BlockedRequest::Intent(attempt),
             Limits::Replay,
             &mut self.cache,
             &mut self.outbox,
@@ -214,7 +214,7 @@ impl Leader {
         if postponed {
             probe::reached("a commit waits for room in the log");
             self.postponed.push_back(attempt);
-            self.outbox.hurry(self.outbox.open_batch());
+            self.outbox.expedite(self.outbox.open_batch());
         }
         if intent.loads > 0 || postponed {
             intent.commit = Some(commit);
@@ -222,14 +222,14 @@ impl Leader {
             return;
         }
         clock.observe(commit.at);
-        self.ledger.note_commit(commit.at);
+        self.txn_records.note_commit(commit.at);
         if intent.logged_in == 0 {
-            self.date_missing_keys(&intent, commit.at);
+            self.lower_missing_versions(&intent, commit.at);
         }
         let (plan, stamp) =
             (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: 0 });
-        let trial = plan.replay(&self.cache);
-        plan.commit(trial, &intent.requests, stamp, &mut self.cache, &mut self.outbox);
+        let evaluation = plan.replay(&self.cache);
+        plan.commit(evaluation, &intent.requests, stamp, &mut self.cache, &mut self.outbox);
         self.locks.note_resolved(&intent.requests);
         self.note_emptied(plan);
         if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {
@@ -242,7 +242,7 @@ impl Leader {
     /// A new leader supposes that a missing key was deleted as late as it could have been. But an
     /// inherited intent has held its keys since before `at`, so it knows better. Otherwise a key
     /// that it creates would seem to have changed since, and fail a watch.
-    fn date_missing_keys(&mut self, intent: &Intent, at: Timestamp) {
+    fn lower_missing_versions(&mut self, intent: &Intent, at: Timestamp) {
         for id in intent.plan.keys() {
             let key = &mut self.cache[id];
             if key.value == Value::Missing {
@@ -285,7 +285,7 @@ impl Leader {
             self.resume_commit(attempt, clock);
         }
         if !self.postponed.is_empty() {
-            self.outbox.hurry(self.outbox.open_batch());
+            self.outbox.expedite(self.outbox.open_batch());
         }
         self.wake_waiters(clock);
     }
@@ -307,7 +307,7 @@ impl Leader {
         }
         match self.intents.remove(&attempt) {
             Some(intent) => self.release_intent(attempt, intent),
-            None => self.ledger.resolve(attempt),
+            None => self.txn_records.resolve(attempt),
         }
     }
 
@@ -316,12 +316,12 @@ impl Leader {
         if intent.emptied.is_some() {
             self.outbox.log(Change::Delete { row: &row_keys::emptied(attempt) });
         }
-        self.ledger.resolve(attempt);
+        self.txn_records.resolve(attempt);
         self.locks.release(&intent.holder, &intent.requests);
         intent.plan.finish(&mut self.cache);
     }
 
-    pub(crate) fn learn(&mut self, attempt: Attempt, status: Status, clock: &mut Clock) {
+    pub(crate) fn apply_status(&mut self, attempt: Attempt, status: Status, clock: &mut Clock) {
         let Some(intent) = self.intents.get_mut(&attempt) else { return };
         match status {
             Status::Committed(commit) => self.finish_commit(attempt, commit, clock),
@@ -361,10 +361,10 @@ impl Leader {
             return;
         }
         self.serial += 1;
-        let fresh = Asked { serial: self.serial, at: clock.reading(), sent: now };
+        let fresh = PendingLookup { serial: self.serial, at: clock.reading(), sent: now };
         let lookup = intent.lookup.get_or_insert(fresh);
         lookup.sent = now;
-        let Asked { serial, at, .. } = *lookup;
+        let PendingLookup { serial, at, .. } = *lookup;
         let message = ToShard::Lookup(Lookup {
             attempt,
             asker: intent.participant,
@@ -424,16 +424,16 @@ impl Leader {
     pub(crate) fn answer_push(&mut self, attempt: Attempt, asker: Slot, clock: &mut Clock) {
         clock.observe(attempt.birth);
         self.cancel(attempt, clock);
-        if self.ledger.record(attempt).is_none() && !self.ledger.is_forgotten(attempt) {
+        if self.txn_records.record(attempt).is_none() && !self.txn_records.is_forgotten(attempt) {
             probe::reached("a push aborts an attempt");
-            self.ledger.decide(attempt, Record::refused(&Refusal::Wounded), &mut self.outbox);
+            self.txn_records.decide(attempt, Record::refused(&Refusal::Wounded), &mut self.outbox);
         }
-        self.tell_standing(attempt, asker);
+        self.send_final_status(attempt, asker);
     }
 
     /// For an attempt that has a record, or is below the floor.
-    pub(crate) fn tell_standing(&mut self, attempt: Attempt, to: Slot) {
-        let (status, batch) = self.standing(attempt, to).expect("the attempt has ended");
+    pub(crate) fn send_final_status(&mut self, attempt: Attempt, to: Slot) {
+        let (status, batch) = self.final_status(attempt, to).expect("the attempt has ended");
         let message = ToShard::Status { attempt, status };
         self.outbox.send_after(batch, Effect::Tell { to, message, routine: false });
     }
@@ -445,23 +445,23 @@ impl Leader {
             message: ToShard::Status { attempt, status },
             routine: false,
         };
-        if let Some((status, batch)) = self.standing(attempt, asker) {
+        if let Some((status, batch)) = self.final_status(attempt, asker) {
             return self.outbox.send_after(batch, tell(status));
         }
         // "Undecided" is a read at `at`: neither this leader nor the next may commit below it.
         clock.observe(at);
-        let batch = self.ledger.cover(at, &self.tuning, &mut self.outbox);
-        self.outbox.send_vouched(voucher, batch, tell(Status::Undecided { serial }));
+        let batch = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
+        self.outbox.send_with_leader_ack(voucher, batch, tell(Status::Undecided { serial }));
     }
 
     /// How the attempt ended, if it has, and the batch that makes that so. A record beats the floor.
-    fn standing(&self, attempt: Attempt, asker: Slot) -> Option<(Status, u64)> {
-        match self.ledger.record(attempt) {
+    fn final_status(&self, attempt: Attempt, asker: Slot) -> Option<(Status, u64)> {
+        match self.txn_records.record(attempt) {
             Some((record, batch)) => {
                 Some((record.commit_for(asker).map_or(Status::Aborted, Status::Committed), batch))
             }
             None => self
-                .ledger
+                .txn_records
                 .is_forgotten(attempt)
                 .then(|| (Status::TooOld, self.outbox.open_batch())),
         }

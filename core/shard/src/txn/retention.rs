@@ -25,7 +25,7 @@ pub const RECEIPTS_LOAD: u64 = u64::MAX - 2;
 const PAGE: Threshold = Threshold::new(512, 5);
 /// The horizon moves at most this many times as fast as the monotonic clock. A wall clock that
 /// jumps ahead would otherwise retire IDs that have yet to be made, and for good.
-const TOP_SPEED: u32 = 2;
+const MAX_SPEEDUP: u32 = 2;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Logged {
@@ -38,7 +38,7 @@ struct Logged {
 }
 
 #[derive(Default)]
-pub struct Archivist {
+pub struct ReceiptGc {
     logged: Logged,
     /// The batch that last raised the horizon.
     raised_in: u64,
@@ -48,9 +48,9 @@ pub struct Archivist {
     next_page: Option<Instant>,
 }
 
-impl Archivist {
-    pub fn new(now: Instant) -> Archivist {
-        Archivist { raised: now, next_page: Some(now), ..Archivist::default() }
+impl ReceiptGc {
+    pub fn new(now: Instant) -> ReceiptGc {
+        ReceiptGc { raised: now, next_page: Some(now), ..ReceiptGc::default() }
     }
 
     pub fn recover(&mut self, row: &[u8]) -> Result<(), Malformed> {
@@ -63,7 +63,7 @@ impl Archivist {
 
     #[inline]
     pub fn deadline(&self) -> Option<Instant> {
-        let rise = (self.logged.seconds > 0).then(|| self.raised + self.stride())?;
+        let rise = (self.logged.seconds > 0).then(|| self.raised + self.raise_interval())?;
         Some(self.next_page.map_or(rise, |page| page.min(rise)))
     }
 
@@ -78,7 +78,7 @@ impl Archivist {
     }
 
     /// How often the horizon rises.
-    fn stride(&self) -> Duration {
+    fn raise_interval(&self) -> Duration {
         (self.period() / 16).min(Duration::from_secs(60))
     }
 
@@ -97,48 +97,50 @@ impl Leader {
     /// that ends first, so nothing ever happens under an ID after it was called expired.
     #[inline]
     pub(crate) fn is_expired(&mut self, plan: &Plan) -> bool {
-        let Some(id) = plan.receipt.filter(|_| self.archivist.horizon() > 0) else { return false };
+        let Some(id) = plan.receipt.filter(|_| self.receipt_gc.horizon() > 0) else { return false };
         let key = &mut self.cache[id];
-        let is_expired = self.archivist.has_retired(&key.name) && !self.locks.is_held(id);
+        let is_expired = self.receipt_gc.has_retired(&key.name) && !self.locks.is_held(id);
         if is_expired {
             probe::reached("an ID has expired");
             // A successor that lacked this horizon would run the ID after all.
-            key.certain_after = key.certain_after.max(self.archivist.raised_in);
+            key.certain_after = key.certain_after.max(self.receipt_gc.raised_in);
         }
         is_expired
     }
 
     pub(crate) fn retain(&mut self, caller: Caller, new: Option<Retention>, clock: &mut Clock) {
-        let archivist = &mut self.archivist;
-        if let Some(new) = new.filter(|_| caller.call > archivist.logged.set_by) {
-            (archivist.logged.seconds, archivist.logged.set_by) = (new.seconds, caller.call);
-            archivist.raised = clock.now();
-            archivist.next_page = archivist.next_page.map(|_| clock.now());
+        let receipt_gc = &mut self.receipt_gc;
+        if let Some(new) = new.filter(|_| caller.call > receipt_gc.logged.set_by) {
+            (receipt_gc.logged.seconds, receipt_gc.logged.set_by) = (new.seconds, caller.call);
+            receipt_gc.raised = clock.now();
+            receipt_gc.next_page = receipt_gc.next_page.map(|_| clock.now());
             // This is the horizon's one leap, so it heeds the slower of two clocks.
-            let goal = if new.seconds > 0 { archivist.goal(new.wall.min(clock.wall())) } else { 0 };
-            archivist.raise(goal, &mut self.outbox);
+            let goal =
+                if new.seconds > 0 { receipt_gc.goal(new.wall.min(clock.wall())) } else { 0 };
+            receipt_gc.raise(goal, &mut self.outbox);
         }
         // The clock that made the setting may be gone. The reply carries this one, so that a command
         // which seemed earlier is later when it is sent again.
-        clock.observe(archivist.logged.set_by.birth);
-        let report = Report::Retains { seconds: archivist.logged.seconds };
-        self.outbox.send_after(self.outbox.open_batch(), caller.told(report));
+        clock.observe(receipt_gc.logged.set_by.birth);
+        let report = Report::Retains { seconds: receipt_gc.logged.seconds };
+        self.outbox.send_after(self.outbox.open_batch(), caller.reply(report));
     }
 
     pub(crate) fn retire_outcomes(&mut self, clock: &Clock) {
-        let (archivist, now) = (&mut self.archivist, clock.now());
-        if archivist.logged.seconds == 0 {
+        let (receipt_gc, now) = (&mut self.receipt_gc, clock.now());
+        if receipt_gc.logged.seconds == 0 {
             return;
         }
-        if archivist.raised + archivist.stride() <= now {
-            let elapsed = now - std::mem::replace(&mut archivist.raised, now);
-            let reach = (elapsed * TOP_SPEED).as_millis() as UnixMillis;
-            let goal = archivist.goal(clock.wall()).min(archivist.horizon().saturating_add(reach));
-            archivist.raise(goal, &mut self.outbox);
+        if receipt_gc.raised + receipt_gc.raise_interval() <= now {
+            let elapsed = now - std::mem::replace(&mut receipt_gc.raised, now);
+            let reach = (elapsed * MAX_SPEEDUP).as_millis() as UnixMillis;
+            let goal =
+                receipt_gc.goal(clock.wall()).min(receipt_gc.horizon().saturating_add(reach));
+            receipt_gc.raise(goal, &mut self.outbox);
         }
-        if archivist.next_page.take_if(|due| *due <= now).is_some() {
+        if receipt_gc.next_page.take_if(|due| *due <= now).is_some() {
             let prefix = Blob::new(row_keys::TIMED_RECEIPTS);
-            let from = archivist.logged.resume.clone().unwrap_or_else(|| prefix.clone());
+            let from = receipt_gc.logged.resume.clone().unwrap_or_else(|| prefix.clone());
             let query =
                 Query::Range(Box::new(Range { from, prefix, limit: PAGE.get(), heads: false }));
             self.outbox.send(Effect::Load { load: RECEIPTS_LOAD, query });
@@ -148,14 +150,14 @@ impl Leader {
     /// Deletions go past the cache, since nobody will look at a retired ID's receipt again.
     pub(crate) fn receipts_loaded(&mut self, rows: &[Row], now: Instant) -> Result<(), Malformed> {
         let is_busy = self.outbox.size() > self.tuning.max_batch_bytes / 2;
-        let archivist = &mut self.archivist;
-        archivist.next_page = Some(now + self.tuning.sweep);
+        let receipt_gc = &mut self.receipt_gc;
+        receipt_gc.next_page = Some(now + self.tuning.sweep);
         if is_busy {
             return Ok(());
         }
         let mut last = rows.last().filter(|_| Range::is_full(PAGE.get(), rows));
         for row in rows {
-            if !archivist.has_retired(row_keys::parse_head(&row.name)?.1) {
+            if !receipt_gc.has_retired(row_keys::parse_head(&row.name)?.1) {
                 // Receipts are in order of time, so all the rest are young too.
                 last = None;
                 break;
@@ -163,9 +165,9 @@ impl Leader {
             probe::reached("a receipt is deleted");
             self.outbox.log(Change::Delete { row: &row.name });
         }
-        archivist.logged.resume = last.map(|row| Blob::new(&row_keys::successor(&row.name)));
+        receipt_gc.logged.resume = last.map(|row| Blob::new(&row_keys::successor(&row.name)));
         if last.is_none() {
-            archivist.next_page = Some(now + archivist.period() / 4);
+            receipt_gc.next_page = Some(now + receipt_gc.period() / 4);
         }
         Ok(())
     }

@@ -20,18 +20,18 @@ use crate::{
         sample::{Draws, MAX_DRAWN},
     },
     mvcc::{
-        cache::{Cache, KeyId, Sleeper},
+        apply_patch::MAX_OUTPUT_BYTES,
+        cache::{BlockedRequest, Cache, KeyId},
         fields::{FieldKey, MAX_PACKED_BYTES, MAX_PACKED_FIELDS},
         header::Value,
         key::{Key, Part},
-        overlay::MAX_OUTPUT_BYTES,
     },
     outbox::Outbox,
 };
 
 /// A wave ends with this many loads, or when they might return this many bytes.
-const WAVE_LOADS: Threshold = Threshold::new(1024, 4);
-const WAVE_BYTES: usize = 16 << 20;
+const LOAD_BATCH_ROWS: Threshold = Threshold::new(1024, 4);
+const LOAD_BATCH_BYTES: usize = 16 << 20;
 /// The fewest and the most rows that one page of a hash asks for.
 const MIN_PAGE_ROWS: usize = 2;
 const MAX_PAGE_ROWS: Threshold = Threshold::new(4096, 3);
@@ -100,15 +100,15 @@ impl Demand {
     }
 }
 
-type Wave = SmallVec<[(KeyId, Part); 4]>;
+type LoadBatch = SmallVec<[(KeyId, Part); 4]>;
 
 impl Plan {
-    /// Asks for whatever the steps need that is not in memory. Returns how many times `sleeper`
+    /// Asks for whatever the steps need that is not in memory. Returns how many times `blocked_request`
     /// will be woken; none means that the plan can run, or else has an [excess](Plan::excess).
     #[inline]
     pub fn load(
         &mut self,
-        sleeper: Sleeper,
+        blocked_request: BlockedRequest,
         limits: Limits,
         cache: &mut Cache,
         outbox: &mut Outbox,
@@ -117,8 +117,12 @@ impl Plan {
             return 0;
         }
         let mut progress = self.progress.take().unwrap_or_default();
-        let loads =
-            Loader { plan: self, progress: &mut progress }.load(sleeper, limits, cache, outbox);
+        let loads = Loader { plan: self, progress: &mut progress }.load(
+            blocked_request,
+            limits,
+            cache,
+            outbox,
+        );
         self.progress = (loads > 0 || progress.excess.is_some()).then_some(progress);
         loads
     }
@@ -161,7 +165,7 @@ impl Plan {
     #[inline]
     fn is_small_and_loaded(&self, cache: &Cache) -> bool {
         let mut bytes = 0;
-        self.steps.len() <= WAVE_LOADS.get()
+        self.steps.len() <= LOAD_BATCH_ROWS.get()
             && self.keys().all(|id| cache[id].has(&Part::Head))
             && self.steps_with_keys().all(|(step, id)| {
                 let key = &cache[id];
@@ -203,7 +207,7 @@ struct Loader<'a> {
 impl Loader<'_> {
     fn load(
         &mut self,
-        sleeper: Sleeper,
+        blocked_request: BlockedRequest,
         limits: Limits,
         cache: &mut Cache,
         outbox: &mut Outbox,
@@ -212,7 +216,7 @@ impl Loader<'_> {
         let mut wave = self.missing_heads(limits, cache);
         if wave.is_empty() && self.progress.excess.is_none() {
             wave = self.missing_contents(limits, cache);
-            if !wave.is_empty() && !self.reserve(sleeper, limits, cache) {
+            if !wave.is_empty() && !self.reserve(blocked_request, limits, cache) {
                 return 1;
             }
         }
@@ -221,7 +225,8 @@ impl Loader<'_> {
             return 0;
         }
         self.set_loading(true, cache);
-        let asked = wave.into_iter().map(|(key, part)| cache.load(key, part, sleeper, outbox));
+        let asked =
+            wave.into_iter().map(|(key, part)| cache.load(key, part, blocked_request, outbox));
         asked.filter(|&is_missing| is_missing).count()
     }
 
@@ -240,8 +245,13 @@ impl Loader<'_> {
         }
     }
 
-    /// Whether the plan has its memory. If not, `sleeper` is woken when its turn comes.
-    fn reserve(&mut self, sleeper: Sleeper, limits: Limits, cache: &mut Cache) -> bool {
+    /// Whether the plan has its memory. If not, `blocked_request` is woken when its turn comes.
+    fn reserve(
+        &mut self,
+        blocked_request: BlockedRequest,
+        limits: Limits,
+        cache: &mut Cache,
+    ) -> bool {
         if self.progress.reserved.is_some() {
             return true;
         }
@@ -249,7 +259,7 @@ impl Loader<'_> {
         let bytes = (memory + guessed_memory).min(cache.max_request_memory);
         self.set_loading(false, cache);
         let may_pass = self.progress.has_queued || matches!(limits, Limits::Replay);
-        if !may_pass && !cache.admit(bytes, &self.plan.keys, sleeper) {
+        if !may_pass && !cache.admit(bytes, &self.plan.keys, blocked_request) {
             *self.progress = Progress { has_queued: true, ..Progress::default() };
             return false;
         }
@@ -273,9 +283,9 @@ impl Loader<'_> {
     }
 
     /// The receipt is in the first wave, since even a refusal must know of it.
-    fn missing_heads(&mut self, limits: Limits, cache: &Cache) -> Wave {
+    fn missing_heads(&mut self, limits: Limits, cache: &Cache) -> LoadBatch {
         let is_missing = |id: &KeyId| !cache[*id].has(&Part::Head);
-        let mut wave: Wave =
+        let mut wave: LoadBatch =
             self.plan.receipt.filter(is_missing).map(|id| (id, Part::Head)).into_iter().collect();
         while let Some(&id) = self.plan.keys.get(self.progress.heads).filter(|id| !is_missing(id)) {
             let is_inline = !cache[id].value.is_long_text(cache[id].space);
@@ -285,8 +295,8 @@ impl Loader<'_> {
         }
         let rest = &self.plan.keys[self.progress.heads..];
         if !rest.is_empty() {
-            let missing = rest.iter().copied().filter(is_missing).take(WAVE_LOADS.get());
-            let missing: Wave = missing.map(|id| (id, Part::Head)).collect();
+            let missing = rest.iter().copied().filter(is_missing).take(LOAD_BATCH_ROWS.get());
+            let missing: LoadBatch = missing.map(|id| (id, Part::Head)).collect();
             let demand = Demand { memory: self.progress.head_bytes, ..Demand::default() };
             if !wave.is_empty() || !self.exceeds(demand, limits, cache) {
                 wave.extend(missing);
@@ -295,9 +305,9 @@ impl Loader<'_> {
         wave
     }
 
-    fn missing_contents(&mut self, limits: Limits, cache: &Cache) -> Wave {
+    fn missing_contents(&mut self, limits: Limits, cache: &Cache) -> LoadBatch {
         if self.progress.steps > 0 {
-            let wave = self.next_wave(limits, cache);
+            let wave = self.next_load_batch(limits, cache);
             if !wave.is_empty() || self.progress.excess.is_some() {
                 return wave;
             }
@@ -308,13 +318,13 @@ impl Loader<'_> {
         let demand = self.demand(cache);
         self.progress.demand = demand;
         if self.exceeds(demand, limits, cache) {
-            return Wave::new();
+            return LoadBatch::new();
         }
-        self.next_wave(limits, cache)
+        self.next_load_batch(limits, cache)
     }
 
-    fn next_wave(&mut self, limits: Limits, cache: &Cache) -> Wave {
-        let (mut wave, mut bytes, demand) = (Wave::new(), 0, self.progress.demand);
+    fn next_load_batch(&mut self, limits: Limits, cache: &Cache) -> LoadBatch {
+        let (mut wave, mut bytes, demand) = (LoadBatch::new(), 0, self.progress.demand);
         let (mut passed, mut field_bytes) = (self.progress.steps, self.progress.field_bytes);
         for (step, place, need) in self.needs_from(passed) {
             let id = self.plan.keys[place];
@@ -323,7 +333,7 @@ impl Loader<'_> {
                 Some(part) => {
                     bytes += most_bytes(&part, &cache[id]);
                     wave.push((id, part));
-                    if wave.len() >= WAVE_LOADS.get() || bytes >= WAVE_BYTES {
+                    if wave.len() >= LOAD_BATCH_ROWS.get() || bytes >= LOAD_BATCH_BYTES {
                         break;
                     }
                 }
@@ -342,7 +352,7 @@ impl Loader<'_> {
                 let id = self.plan.keys[place];
                 Some((id, missing_from_pool(id, draws, cache)?))
             });
-            wave.extend(pools.take(WAVE_LOADS.get()));
+            wave.extend(pools.take(LOAD_BATCH_ROWS.get()));
         }
         let demand = Demand { memory: demand.memory + field_bytes, ..demand };
         if !wave.is_empty() && self.exceeds(demand, limits, cache) {
@@ -502,7 +512,7 @@ fn page(from: FieldKey, rows: usize) -> Part {
 fn most_bytes(part: &Part, key: &Key) -> usize {
     match part {
         Part::Head => 0,
-        Part::Field(name) if key.traits.is_set => name.len(),
+        Part::Field(name) if key.meta.is_set => name.len(),
         Part::Field(_) | Part::Page { .. } => key.value.bytes().min(MAX_VALUE_BYTES),
         Part::LongText | Part::AllFields => key.value.bytes() + key.value.fields() * key.name.len(),
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use tallyport_model::probe;
 
-use super::{Cache, KeyId, Sleeper};
+use super::{BlockedRequest, Cache, KeyId};
 
 /// Requests that load no more than this are bounded well enough by their number, and never wait.
 const SMALL_BYTES: usize = 16 << 10;
@@ -22,18 +22,18 @@ pub struct Reservations {
 }
 
 struct Waiter {
-    sleeper: Sleeper,
+    blocked_request: BlockedRequest,
     bytes: usize,
     /// A hash that must shed fields first, which it cannot while any of them is being loaded.
     overgrown: Option<KeyId>,
 }
 
 impl Cache {
-    /// Whether a request may now load about `bytes` of these keys. If not, `sleeper` is woken when
+    /// Whether a request may now load about `bytes` of these keys. If not, `blocked_request` is woken when
     /// it may.
-    pub fn admit(&mut self, bytes: usize, keys: &[KeyId], sleeper: Sleeper) -> bool {
+    pub fn admit(&mut self, bytes: usize, keys: &[KeyId], blocked_request: BlockedRequest) -> bool {
         let overgrown = keys.iter().copied().find(|&id| self.is_overgrown(id));
-        let waiter = Waiter { sleeper, bytes, overgrown };
+        let waiter = Waiter { blocked_request, bytes, overgrown };
         let is_first = self.reservations.waiting.is_empty() || bytes <= SMALL_BYTES;
         let is_admitted = is_first && self.may_start(&waiter);
         if !is_admitted {
@@ -60,9 +60,9 @@ impl Cache {
     }
 
     /// The request whose turn has come, if one's has.
-    pub fn next_admitted(&mut self) -> Option<Sleeper> {
+    pub fn next_admitted(&mut self) -> Option<BlockedRequest> {
         self.reservations.waiting.front().filter(|waiter| self.may_start(waiter))?;
-        self.reservations.waiting.pop_front().map(|waiter| waiter.sleeper)
+        self.reservations.waiting.pop_front().map(|waiter| waiter.blocked_request)
     }
 
     /// Whether loads of `bytes` may begin while others hold `held`.

@@ -8,11 +8,11 @@ use tallyport_model::{
     succession::{Briefing, Cached},
 };
 
-use super::{Cache, KeyId, Sleeper};
+use super::{BlockedRequest, Cache, KeyId};
 use crate::{
     mvcc::{
         fields::FieldKey,
-        header::{self, Traits, Value},
+        header::{self, KeyMeta, Value},
         key::{Key, Part},
     },
     outbox::Outbox,
@@ -48,9 +48,9 @@ impl Cache {
     pub fn warm(&mut self, key: &Cached, outbox: &mut Outbox) {
         if row_keys::can_name(&key.name) {
             let id = self.find(Space::Data, &key.name);
-            self.load(id, Part::Head, Sleeper::Nobody, outbox);
+            self.load(id, Part::Head, BlockedRequest::Nobody, outbox);
             if key.whole {
-                self.load(id, Part::AllFields, Sleeper::Nobody, outbox);
+                self.load(id, Part::AllFields, BlockedRequest::Nobody, outbox);
             }
         }
     }
@@ -67,7 +67,7 @@ impl Cache {
             Change::Delete { row } | Change::DeleteAll { prefix: row } => (row, None),
         };
         if row.starts_with(row_keys::EXPIRIES) {
-            self.calendar.add(row_keys::parse_expiry(row)?.0, batch);
+            self.expiry_index.add(row_keys::parse_expiry(row)?.0, batch);
             return Ok(None);
         }
         let (name, which) = row_keys::parse_row(row)?;
@@ -75,7 +75,7 @@ impl Cache {
         self[id].written_in = batch;
         if !matches!(which, KeyRow::Head) {
             self.change(id, |key| match (which, change, value) {
-                (_, Change::DeleteAll { .. }, _) => key.raze(),
+                (_, Change::DeleteAll { .. }, _) => key.delete_all_fields(),
                 (KeyRow::Field(name), _, value) => {
                     key.fields.set(FieldKey::of(name.into()), value.map(Blob::new), batch);
                 }
@@ -85,15 +85,15 @@ impl Cache {
             return Ok(None);
         }
         if self[id].space == Space::Data && self[id].value == Value::Missing {
-            self.births.push_back((batch, id));
+            self.created.push_back((batch, id));
         }
-        let missing = (self.vanished, Value::Missing, Traits::default());
-        let (version, mut head, traits) = value.map_or(Ok(missing), header::decode)?;
+        let missing = (self.latest_deletion, Value::Missing, KeyMeta::default());
+        let (version, mut head, meta) = value.map_or(Ok(missing), header::decode)?;
         // A long string follows its head if it has changed. If not, the engine may still lack it.
         if matches!((&head, &self[id].value), (Value::LongText { .. }, Value::Text(_))) {
             head = self[id].value.clone();
         }
-        self.change(id, |key| key.set_head(version, head, traits));
+        self.change(id, |key| key.set_head(version, head, meta));
         // It is let go as a leader's own writes are, which keeps receipts from piling up.
         self.pin(id);
         self.commits.push_back((now, id, 0, 0));
@@ -102,10 +102,10 @@ impl Cache {
 
     /// Ends a batch. Its marks are all that tells when its keys were deleted.
     pub fn follow_marks(&mut self, marks: Marks, deleted: &[KeyId]) {
-        self.population = marks.population;
+        self.key_count = marks.key_count;
         for &id in deleted {
             if self[id].value == Value::Missing {
-                self[id].set_head(marks.highest_commit, Value::Missing, Traits::default());
+                self[id].set_head(marks.highest_commit, Value::Missing, KeyMeta::default());
             }
         }
     }

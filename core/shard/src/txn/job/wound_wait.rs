@@ -64,7 +64,7 @@ impl Leader {
     /// An inherited intent is locked before its hash is loaded, and so by field even if it removes
     /// one. Until it has gone, it is the other writes that lock the whole hash.
     fn is_indivisible(&self, key: KeyId, removes_field: bool) -> bool {
-        self.cache[key].traits.expires.is_some()
+        self.cache[key].meta.expires.is_some()
             && (removes_field || self.locks.has_inherited_holder(key))
     }
 
@@ -109,7 +109,7 @@ impl Leader {
     /// Parks a job until the first lock that it cannot have changes.
     pub(super) fn wait(&mut self, mut job: Job, conflict: Conflict, clock: &mut Clock) {
         let (now, waiter) = (clock.now(), job.waiter());
-        self.report_heat(&job, true);
+        self.report_hot_keys(&job, true);
         if !job.is_queued {
             if let Some(refusal) = self.reason_not_to_wait(&job) {
                 self.outbox.ready.extend(self.wait_notice(&job, Some(conflict.first), now));
@@ -260,10 +260,10 @@ impl Leader {
                 for (position, call) in self.locks.take_unblocked_readers(&id) {
                     self.unblock_reader(call, position, clock);
                 }
-                self.wake_sleepers(&id, false, clock);
+                self.wake_blocked_requests(&id, false, clock);
                 for_holders.push(id);
             } else if let Some(id) = for_holders.pop() {
-                self.wake_sleepers(&id, true, clock);
+                self.wake_blocked_requests(&id, true, clock);
                 self.wake_delegates(&id, clock);
             } else {
                 return;
@@ -300,9 +300,10 @@ impl Leader {
     }
 
     /// Takes each class of sleepers in order of priority, as far as the first that must sleep on.
-    fn wake_sleepers(&mut self, id: &LockId, holds: bool, clock: &mut Clock) {
+    fn wake_blocked_requests(&mut self, id: &LockId, holds: bool, clock: &mut Clock) {
         let mut done = holds.then_some((false, Mode::Exclusive));
-        while let Some((class, owner)) = self.locks.get(id).and_then(|it| it.next_sleeper(done))
+        while let Some((class, owner)) =
+            self.locks.get(id).and_then(|it| it.next_blocked_request(done))
             && class.0 == holds
         {
             let job = &self.jobs[&owner.attempt];

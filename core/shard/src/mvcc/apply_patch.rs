@@ -1,4 +1,4 @@
-//! What each step means. A draft is a key with changes laid over it: a transaction's own writes,
+//! What each step means. An overlay is a key with changes laid over it: a transaction's own writes,
 //! or the undoing of commits that are newer than a snapshot.
 
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use crate::{
     eval::sample::Pool,
     mvcc::{
         fields::{self, Entry, FieldKey, MAX_PACKED_FIELDS},
-        header::{Growth, MAX_HEAD_BYTES, Traits, Value},
+        header::{Growth, KeyMeta, MAX_HEAD_BYTES, Value},
         key::Key,
         undo_log::Undo,
     },
@@ -27,30 +27,30 @@ const UNLOADED_STRING: &str = "a string is loaded before it is read";
 /// A string that steps are editing in place.
 pub struct Edited(pub Vec<u8>);
 
-pub struct Draft {
+pub struct Overlay {
     pub value: Value,
-    pub traits: Traits,
+    pub meta: KeyMeta,
     pub fields: BTreeMap<FieldKey, Option<Blob>>,
     pub written: bool,
     /// Whether the key is a hash too large to delete field by field, and whether it has been
     /// deleted: then none of its fields shows through.
     pub vast: bool,
-    pub razed: bool,
-    /// The string while it is being edited in place. It stands for `value` until [`Draft::finish`].
+    pub deletes_all_fields: bool,
+    /// The string while it is being edited in place. It stands for `value` until [`Overlay::finish`].
     pub edited: Option<Box<Edited>>,
     /// Where random draws come from, if the hash or set is too large to load for them.
     pub pool: Option<Box<Pool>>,
 }
 
-impl Draft {
-    pub fn of(key: &Key) -> Draft {
-        Draft {
+impl Overlay {
+    pub fn of(key: &Key) -> Overlay {
+        Overlay {
             value: key.value.clone(),
-            traits: key.traits,
+            meta: key.meta,
             fields: BTreeMap::new(),
             written: false,
             vast: false,
-            razed: false,
+            deletes_all_fields: false,
             edited: None,
             pool: None,
         }
@@ -59,7 +59,7 @@ impl Draft {
     pub fn run(&mut self, key: &Key, op: &Op) -> Result<Output, Reason> {
         Work::Step.count();
         let field = op.field();
-        if self.traits.is_set && (field.is_some() || matches!(op, Op::Count | Op::Fields)) {
+        if self.meta.is_set && (field.is_some() || matches!(op, Op::Count | Op::Fields)) {
             return Err(Reason::WrongType);
         }
         let flag = |set: bool| Output::Integer(set.into());
@@ -102,7 +102,7 @@ impl Draft {
         })
     }
 
-    /// How many fields a step would list, or delete one by one. See also [`Draft::effort`].
+    /// How many fields a step would list, or delete one by one. See also [`Overlay::effort`].
     #[inline]
     pub fn fields_walked(&self, op: &Op) -> usize {
         match op {
@@ -147,8 +147,9 @@ impl Draft {
         let fields =
             self.fields.iter().map(|(field, value)| field.name.len() + row(value.as_ref()));
         let is_long = self.value.is_long_text(key.space) || key.value.is_long_text(key.space);
-        let expiries = [key.traits, self.traits].map(|traits| traits.expires.is_some());
-        let others = [is_long, self.razed].into_iter().chain(expiries).filter(|&it| it).count();
+        let expiries = [key.meta, self.meta].map(|meta| meta.expires.is_some());
+        let others =
+            [is_long, self.deletes_all_fields].into_iter().chain(expiries).filter(|&it| it).count();
         // A long string that the steps left alone is not logged again.
         let is_kept =
             |text: &Blob| key.value.text().is_some_and(|old| std::ptr::eq(&**old, &**text));
@@ -163,7 +164,7 @@ impl Draft {
                 self.value = self.value.grown(growth.reversed());
                 self.fields.insert(FieldKey::of(name.clone()), was.clone());
             }
-            Undo::Traits { was } => self.traits = *was,
+            Undo::KeyMeta { was } => self.meta = *was,
             Undo::Added { field, amount } => {
                 // A field that is not loaded is one that this reader did not ask for.
                 if let Ok(Some(sum)) = self.get(key, field.as_ref()) {
@@ -197,7 +198,7 @@ impl Draft {
             (Value::Text(text), None) => Ok(Some(self.edited().unwrap_or(text))),
             (Value::LongText { .. }, None) => panic!("{UNLOADED_STRING}"),
             (Value::Hash { .. }, Some(name)) => {
-                let beneath = || key.get(field).filter(|_| !self.razed);
+                let beneath = || key.get(field).filter(|_| !self.deletes_all_fields);
                 if self.fields.is_empty() {
                     return Ok(beneath());
                 }
@@ -228,21 +229,24 @@ impl Draft {
     }
 
     pub fn pairs(&self, key: &Key) -> Pairs {
-        if self.fields.is_empty() && !self.razed {
+        if self.fields.is_empty() && !self.deletes_all_fields {
             return key.fields.all();
         }
         fields::pack(self.all_entries(key))
     }
 
     pub fn all_entries<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = Entry<'a>> {
-        assert!(self.razed || key.fields.is_complete(), "a hash is loaded before it is read");
+        assert!(
+            self.deletes_all_fields || key.fields.is_complete(),
+            "a hash is loaded before it is read"
+        );
         self.entries_from(key, 0)
     }
 
     /// The fields from this place on, in the order of their rows. Past the point to which the key's
     /// are [known](fields::Fields::known_until), some may be missing.
     pub fn entries_from<'a>(&'a self, key: &'a Key, place: u64) -> impl Iterator<Item = Entry<'a>> {
-        let beneath = (!self.razed).then(|| key.fields.entries_from(place));
+        let beneath = (!self.deletes_all_fields).then(|| key.fields.entries_from(place));
         let mut beneath = beneath.into_iter().flatten().peekable();
         let mut changes = self.fields.range(FieldKey::at(place)..).peekable();
         std::iter::from_fn(move || {
@@ -261,11 +265,11 @@ impl Draft {
         })
     }
 
-    /// As [`Draft::set`], but a key starts afresh: it is no set, and does not expire.
+    /// As [`Overlay::set`], but a key starts afresh: it is no set, and does not expire.
     pub fn replace(&mut self, key: &Key, field: Option<&Blob>, value: Blob) {
         self.set(key, field, Some(value));
         if field.is_none() {
-            self.traits = Traits::default();
+            self.meta = KeyMeta::default();
         }
     }
 
@@ -277,7 +281,7 @@ impl Draft {
             self.fields.insert(FieldKey::of(name.clone()), value);
         } else {
             if self.vast {
-                (self.razed, self.fields) = (true, BTreeMap::new());
+                (self.deletes_all_fields, self.fields) = (true, BTreeMap::new());
             } else if let Value::Hash { .. } = self.value {
                 assert!(key.fields.is_complete(), "a hash is loaded before its fields are deleted");
                 let deletion = |(place, name, _)| (FieldKey { place, name: Blob::new(name) }, None);
@@ -287,7 +291,7 @@ impl Draft {
             self.value = value.map_or(Value::Missing, Value::Text);
         }
         if let Value::Missing = self.value {
-            self.traits = Traits::default();
+            self.meta = KeyMeta::default();
         }
     }
 }
