@@ -37,7 +37,7 @@ pub(crate) struct Office {
     /// The leader's open views: our number for each, taken from the same count, by its own.
     views: BTreeMap<u64, u64>,
     /// The leader's loads, between being asked for and being tried.
-    wanted: Vec<(u64, Query)>,
+    wanted: Vec<(shard::LoadId, Query)>,
 }
 
 enum Holder {
@@ -53,7 +53,7 @@ enum Purpose {
     Ledger,
     Rehearsal,
     /// The leader's or the understudy's own number for the load.
-    Leader(u64),
+    Leader(shard::LoadId),
 }
 
 impl Office {

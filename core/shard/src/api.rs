@@ -9,6 +9,8 @@ use tallyport_model::{
     rows::Query,
 };
 
+use crate::LoadId;
+
 /// What a leader asks of the world.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Effect {
@@ -25,7 +27,7 @@ pub enum Effect {
     },
     /// Answer with [`Leader::loaded`].
     Load {
-        load: u64,
+        load: LoadId,
         query: Query,
     },
     /// Freeze a view of all that the engine has stored, and then call [`Leader::view_opened`].
@@ -35,7 +37,7 @@ pub enum Effect {
     /// As `Load`, but of a view.
     LoadView {
         view: u64,
-        load: u64,
+        load: LoadId,
         query: Query,
     },
     /// A leader that is dropped leaves its views for its owner to close.

@@ -1,9 +1,13 @@
-//! The leader's state, and the doors through which the world reaches it.
+//! The leader's state, and the methods by which its node drives it.
+//!
+//! The commit protocol is implemented on [`Leader`] itself, in [`crate::txn`]. Scans, pins, restores
+//! and the collection of receipts are parts with their own state, which [`control`] calls.
+
+mod control;
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, HashMap, Instant, TimeLeft, Timestamp,
     codec::{self, Malformed},
@@ -17,18 +21,13 @@ use tallyport_model::{
 
 use crate::{
     Counters, Effect, Report, Tuning, Understudy,
-    backup::{
-        pin::{Caller, Pins},
-        pinned_read::{self, PinnedRead},
-        restore::{self, Restoration},
-    },
-    keyspace::{
-        expiry,
-        scan::{self, Scan},
-    },
+    backup::{pin::Pins, pinned_read::PinnedReads, restore::Restoration},
+    context::Caller,
+    ids::{BatchId, LoadId, RoundId},
+    keyspace::scan::Scans,
     limits::{large_edits::LargeEdit, turn_budget::TurnBudget},
     locks::{LockTable, delegation::DelegatedSums},
-    mvcc::cache::{self, BlockedRequest, BlockedRequests, Cache},
+    mvcc::cache::{self, BlockedRequest, Cache},
     outbox::Outbox,
     row_keys::{self, RecordRow},
     txn::{
@@ -36,10 +35,15 @@ use crate::{
         read::{ReadRequest, Reader},
         records::TxnRecords,
         resolve::Intent,
-        retention::{self, ReceiptGc},
+        retention::ReceiptGc,
     },
 };
 
+/// One shard's state machine, from its leader's election until the next.
+///
+/// It does no I/O. In each turn its node gives it messages, rows and ticks, and then takes its
+/// [batch](Leader::take_batch), its [round](Leader::take_round) and its [effects](Leader::effects).
+/// The node counts batches and rounds from 1, in the order in which it takes them.
 pub struct Leader {
     pub(crate) tuning: Tuning,
     pub(crate) cache: Cache,
@@ -50,11 +54,9 @@ pub struct Leader {
     pub(crate) jobs: HashMap<Attempt, Job>,
     /// Reads that wait for a load or for news of an intent.
     pub(crate) readers: HashMap<Attempt, Reader>,
-    /// Surveys that wait for the engine.
-    pub(crate) scans: Slab<Scan>,
-    pub(crate) pins: Pins,
-    /// Reads of pins that wait for the engine.
-    pub(crate) pinned_reads: Slab<PinnedRead>,
+    scans: Scans,
+    pins: Pins,
+    pinned_reads: PinnedReads,
     pub(crate) restoration: Restoration,
     pub(crate) receipt_gc: ReceiptGc,
     pub(crate) locks: LockTable,
@@ -62,7 +64,7 @@ pub struct Leader {
     pub(crate) turn_budget: TurnBudget,
     pub(crate) delegated_sums: DelegatedSums,
     /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
-    pub(crate) unlogged_intents: VecDeque<(u64, Attempt, Timestamp)>,
+    pub(crate) unlogged_intents: VecDeque<(BatchId, Attempt, Timestamp)>,
     /// Jobs whose coordinators are to be told then, if they are still waiting for a lock.
     pub(crate) wait_notices_due: VecDeque<(Instant, Attempt)>,
     /// Readers whose intents are to be looked up then, if they are still waiting.
@@ -117,13 +119,13 @@ impl Leader {
             cache,
             txn_records,
             outbox: Outbox::after(followed),
-            inherited: followed,
+            inherited: followed.0,
             intents: HashMap::default(),
             jobs: HashMap::default(),
             readers: HashMap::default(),
-            scans: Slab::new(),
+            scans: Scans::default(),
             pins: Pins::default(),
-            pinned_reads: Slab::new(),
+            pinned_reads: PinnedReads::default(),
             restoration,
             receipt_gc: ReceiptGc::new(now),
             large_edits: Vec::new(),
@@ -151,12 +153,12 @@ impl Leader {
                 _ => unreachable!("the understudy has read the other rows"),
             }
         }
-        if followed > 0 {
+        if followed > BatchId::NONE {
             // Once its first batch is stored, so is all that it inherited. The first reads would
             // need one anyway, for the ceiling.
             let first =
                 leader.txn_records.cover(clock.reading(), &leader.tuning, &mut leader.outbox);
-            leader.outbox.expedite(first.max(followed + 1));
+            leader.outbox.expedite(first.max(followed.next()));
         }
         Ok(leader)
     }
@@ -191,14 +193,14 @@ impl Leader {
             ToShard::Push { attempt, asker } => self.answer_push(attempt, asker, clock),
             ToShard::Lookup(lookup) => self.answer_lookup(lookup, clock),
             ToShard::Status { attempt, status } => self.apply_status(attempt, status, clock),
-            ToShard::Survey { call, scope } => self.survey(from, call, scope),
+            ToShard::Survey { call, scope } => self.scan(Caller { from, call }, scope),
             ToShard::Order { call, order } => {
                 self.handle_control(Caller { from, call }, *order, clock)
             }
             ToShard::CancelWait { attempt } => self.cancel(attempt, clock),
             ToShard::Hail => {
                 let message = ToCoordinator::Leading;
-                self.outbox.send_confirmed(0, Effect::Reply { to: from, message });
+                self.outbox.send_confirmed(BatchId::NONE, Effect::Reply { to: from, message });
             }
         }
         self.wake_waiters(clock);
@@ -214,28 +216,11 @@ impl Leader {
     /// The answer to an [`Effect::Load`] of this leader's.
     pub fn loaded(
         &mut self,
-        load: u64,
+        load: LoadId,
         rows: Vec<Row>,
         clock: &mut Clock,
     ) -> Result<(), Malformed> {
-        let blocked_requests = match load {
-            expiry::INDEX_LOAD => {
-                self.expiry_index_loaded(rows, clock).map(|()| BlockedRequests::new())
-            }
-            restore::INSPECTION_LOAD => {
-                self.inspected(&rows);
-                Ok(BlockedRequests::new())
-            }
-            retention::RECEIPTS_LOAD => {
-                self.receipts_loaded(&rows, clock.now()).map(|()| BlockedRequests::new())
-            }
-            scan::FIRST_LOAD.. => self.heads_loaded(load, rows).map(|()| BlockedRequests::new()),
-            pinned_read::FIRST_LOAD.. => {
-                self.pinned_read_loaded(load, rows).map(|()| BlockedRequests::new())
-            }
-            _ => self.cache.loaded(load, rows),
-        };
-        blocked_requests?.into_iter().for_each(|blocked_request| self.wake(blocked_request, clock));
+        self.deliver_rows(load.0, rows, clock)?;
         self.admit_loads(clock);
         self.wake_waiters(clock);
         self.cache.trim(cache::LOAD_STEPS);
@@ -269,8 +254,8 @@ impl Leader {
         }
         self.finish_postponed(clock);
         self.resume_deferred(clock);
-        self.look_at_expiry_index(clock);
-        self.retire_outcomes(clock);
+        self.poll_expiry_index(clock);
+        self.receipt_gc.tick(clock, &mut self.outbox);
         if self.next_sweep <= now {
             self.next_sweep = now + self.tuning.sweep;
             self.sweep_intents(clock);
@@ -349,18 +334,18 @@ impl Leader {
 
     /// Every batch up to this one is on a majority's disks.
     pub fn committed(&mut self, batch: u64) {
-        self.outbox.committed(self.inherited + batch);
+        self.outbox.committed(BatchId(self.inherited + batch));
         self.publish_logged_intents();
     }
 
     /// Every batch up to this one can be read from the engine.
     pub fn stored(&mut self, batch: u64) {
-        self.cache.note_stored(self.inherited + batch);
+        self.cache.note_stored(BatchId(self.inherited + batch));
     }
 
     /// A majority has confirmed every round up to this one.
     pub fn confirmed(&mut self, round: u64) {
-        self.outbox.confirmed(round);
+        self.outbox.confirmed(RoundId(round));
     }
 
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {

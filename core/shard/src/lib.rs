@@ -17,11 +17,14 @@
 //! | `limits` | why no log entry is too large, and no turn too long |
 //! | `standby` | the target of a leader transfer, which follows the log |
 //! | `loss_scan` | finding the transactions that a loss-of-quorum recovery affects |
+//! | `context`, `ids` | what the leader lends to its parts, and the numbers that they share |
 //! | `outbox`, `row_keys` | the open log entry, held messages, and the names of rows |
 
 mod api;
 mod backup;
+mod context;
 mod eval;
+mod ids;
 mod keyspace;
 mod leader;
 mod limits;
@@ -34,6 +37,7 @@ mod standby;
 mod txn;
 
 pub use api::{Counters, Effect, Report, Tuning};
+pub use ids::LoadId;
 pub use keyspace::expiry::{expiries_in, expiry_of};
 pub use leader::Leader;
 pub use loss_scan::LogScan;

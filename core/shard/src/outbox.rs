@@ -14,7 +14,10 @@ use tallyport_model::{
     rows::{Change, Changes},
 };
 
-use crate::Effect;
+use crate::{
+    Effect,
+    ids::{BatchId, RoundId},
+};
 
 #[derive(Default)]
 pub struct Outbox {
@@ -24,13 +27,13 @@ pub struct Outbox {
     pub reply_bytes: usize,
     /// Whether somebody outside is waiting for the open batch.
     urgent: bool,
-    taken: u64,
-    committed: u64,
+    taken: BatchId,
+    committed: BatchId,
     /// The front waits for batch `committed + 1`.
     awaiting_batch: VecDeque<Vec<Effect>>,
-    rounds_wanted: u64,
-    rounds_begun: u64,
-    rounds_confirmed: u64,
+    rounds_wanted: RoundId,
+    rounds_begun: RoundId,
+    rounds_confirmed: RoundId,
     awaiting_round: VecDeque<Unconfirmed>,
     /// How many of those only tell a coordinator who leads.
     leadership_notices: usize,
@@ -39,8 +42,8 @@ pub struct Outbox {
 }
 
 struct Unconfirmed {
-    round: u64,
-    batch: u64,
+    round: RoundId,
+    batch: BatchId,
     effect: Effect,
 }
 
@@ -50,16 +53,16 @@ fn is_leadership_notice(effect: &Effect) -> bool {
 
 impl Outbox {
     /// One whose first batch comes after this one.
-    pub fn after(batch: u64) -> Outbox {
+    pub fn after(batch: BatchId) -> Outbox {
         Outbox { taken: batch, committed: batch, ..Outbox::default() }
     }
 
     /// The batch that a change made now will be in.
-    pub fn open_batch(&self) -> u64 {
-        self.taken + 1
+    pub fn open_batch(&self) -> BatchId {
+        self.taken.next()
     }
 
-    pub fn has_committed(&self, batch: u64) -> bool {
+    pub fn has_committed(&self, batch: BatchId) -> bool {
         batch <= self.committed
     }
 
@@ -82,7 +85,7 @@ impl Outbox {
 
     /// Whether anything at all waits for the open batch.
     pub fn is_awaited(&self) -> bool {
-        self.urgent || self.awaiting_batch.len() as u64 > self.taken - self.committed
+        self.urgent || self.awaiting_batch.len() as u64 > self.taken.0 - self.committed.0
     }
 
     pub fn log(&mut self, change: Change) {
@@ -106,14 +109,14 @@ impl Outbox {
         self.ready.push(effect);
     }
 
-    pub fn send_after(&mut self, batch: u64, effect: Effect) {
+    pub fn send_after(&mut self, batch: BatchId, effect: Effect) {
         self.expedite(batch);
         self.send_eventually(batch, effect);
     }
 
     /// As [`Outbox::send_after`], but worth no log entry of its own.
-    pub fn send_eventually(&mut self, batch: u64, effect: Effect) {
-        let Some(place) = batch.checked_sub(self.committed + 1) else {
+    pub fn send_eventually(&mut self, batch: BatchId, effect: Effect) {
+        let Some(place) = batch.0.checked_sub(self.committed.next().0) else {
             return self.send(effect);
         };
         let place = place as usize;
@@ -124,12 +127,12 @@ impl Outbox {
     }
 
     /// A round that will begin after now.
-    pub fn ask_for_round(&mut self) -> u64 {
-        self.rounds_wanted = self.rounds_begun + 1;
+    pub fn ask_for_round(&mut self) -> RoundId {
+        self.rounds_wanted = self.rounds_begun.next();
         self.rounds_wanted
     }
 
-    pub fn send_after_round(&mut self, round: u64, batch: u64, effect: Effect) {
+    pub fn send_after_round(&mut self, round: RoundId, batch: BatchId, effect: Effect) {
         if round <= self.rounds_confirmed {
             return self.send_after(batch, effect);
         }
@@ -140,18 +143,23 @@ impl Outbox {
             .insert(before.map_or(0, |it| it + 1), Unconfirmed { round, batch, effect });
     }
 
-    pub fn send_confirmed(&mut self, batch: u64, effect: Effect) {
+    pub fn send_confirmed(&mut self, batch: BatchId, effect: Effect) {
         let round = self.ask_for_round();
         self.send_after_round(round, batch, effect);
     }
 
     /// As [`Outbox::send_confirmed`], unless a voucher has done a round's work already.
-    pub fn send_with_leader_ack(&mut self, voucher: Option<Voucher>, batch: u64, effect: Effect) {
-        let round = if voucher.is_some() { 0 } else { self.ask_for_round() };
+    pub fn send_with_leader_ack(
+        &mut self,
+        voucher: Option<Voucher>,
+        batch: BatchId,
+        effect: Effect,
+    ) {
+        let round = if voucher.is_some() { RoundId::NONE } else { self.ask_for_round() };
         self.send_after_round(round, batch, effect);
     }
 
-    pub fn expedite(&mut self, batch: u64) {
+    pub fn expedite(&mut self, batch: BatchId) {
         self.urgent |= batch > self.taken;
     }
 
@@ -162,7 +170,7 @@ impl Outbox {
     }
 
     pub fn take_batch(&mut self) -> Bytes {
-        self.taken += 1;
+        self.taken = self.taken.next();
         (self.urgent, self.reply_bytes) = (false, 0);
         self.scratch.clear();
         self.scratch.shrink_to(64 << 10);
@@ -171,14 +179,14 @@ impl Outbox {
 
     pub fn take_round(&mut self) -> bool {
         let wanted = self.rounds_wanted > self.rounds_begun;
-        self.rounds_begun += u64::from(wanted);
+        self.rounds_begun = self.rounds_begun.max(self.rounds_wanted);
         wanted
     }
 
-    pub fn committed(&mut self, batch: u64) {
-        assert!(batch <= self.taken, "batch {batch} committed before it was taken");
+    pub fn committed(&mut self, batch: BatchId) {
+        assert!(batch <= self.taken, "{batch:?} committed before it was taken");
         while self.committed < batch {
-            self.committed += 1;
+            self.committed = self.committed.next();
             for mut effect in self.awaiting_batch.pop_front().into_iter().flatten() {
                 if let Effect::Reply { message, .. } = &mut effect
                     && let ToCoordinator::Prepared { result: Ok(done), .. } = message
@@ -190,8 +198,8 @@ impl Outbox {
         }
     }
 
-    pub fn confirmed(&mut self, round: u64) {
-        assert!(round <= self.rounds_begun, "round {round} confirmed before it began");
+    pub fn confirmed(&mut self, round: RoundId) {
+        assert!(round <= self.rounds_begun, "{round:?} confirmed before it began");
         self.rounds_confirmed = self.rounds_confirmed.max(round);
         while let Some(held) = self.awaiting_round.pop_front_if(|held| held.round <= round) {
             self.leadership_notices -= usize::from(is_leadership_notice(&held.effect));
@@ -210,10 +218,10 @@ mod tests {
     fn notices_of_who_leads_wait_for_a_round_without_counting_as_reads() {
         let mut outbox = Outbox::default();
         let to = Address { node: NodeId(1), place: Place::Coordinator(0) };
-        outbox.send_confirmed(0, Effect::Reply { to, message: ToCoordinator::Leading });
+        outbox.send_confirmed(BatchId::NONE, Effect::Reply { to, message: ToCoordinator::Leading });
         assert_eq!((outbox.unconfirmed(), outbox.ready.len()), (0, 0));
         assert!(outbox.take_round());
-        outbox.confirmed(1);
+        outbox.confirmed(RoundId(1));
         assert_eq!((outbox.unconfirmed(), outbox.ready.len()), (0, 1));
     }
 }

@@ -16,6 +16,7 @@ use tallyport_model::{
 use crate::{
     Effect, Tuning,
     backup::restore::Restoration,
+    ids::{BatchId, LoadFor, LoadId},
     mvcc::cache::{self, Cache},
     outbox::Outbox,
     row_keys::{self, RecordRow},
@@ -35,7 +36,7 @@ pub struct Understudy {
     /// The newest pages, which `txn_records` has yet to be given.
     unread: BTreeMap<u64, Blob>,
     /// The number of the last entry followed.
-    pub(crate) followed: u64,
+    pub(crate) followed: BatchId,
 }
 
 impl Understudy {
@@ -57,7 +58,7 @@ impl Understudy {
 
     /// Takes the next committed entry. Their numbers must rise.
     pub fn follow(&mut self, number: u64, entry: &[u8], now: Instant) -> Result<(), Malformed> {
-        self.followed = number;
+        self.followed = BatchId(number);
         let mut deleted = Vec::new();
         for change in Changes::decode(entry) {
             match change? {
@@ -73,7 +74,7 @@ impl Understudy {
                         _ => drop(self.rows.remove(row)),
                     }
                 }
-                change => deleted.extend(self.cache.follow(change, number, now)?),
+                change => deleted.extend(self.cache.follow(change, self.followed, now)?),
             }
         }
         self.cache.follow_marks(self.txn_records.marks(), &deleted);
@@ -101,7 +102,7 @@ impl Understudy {
 
     /// Every entry up to this one can be read from the engine.
     pub fn stored(&mut self, number: u64) {
-        self.cache.note_stored(number.min(self.followed));
+        self.cache.note_stored(BatchId(number).min(self.followed));
     }
 
     /// Whether it is of any use to load more. A restore's rows come in no order, so that a hash
@@ -125,7 +126,8 @@ impl Understudy {
         outbox.ready
     }
 
-    pub fn loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<(), Malformed> {
+    pub fn loaded(&mut self, load: LoadId, rows: Vec<Row>) -> Result<(), Malformed> {
+        let LoadId(LoadFor::Cache(load)) = load else { unreachable!("only its cache loads") };
         self.cache.loaded(load, rows).map(drop)
     }
 

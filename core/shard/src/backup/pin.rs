@@ -12,15 +12,18 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Address, Blob, Clock, HashSet, Instant, Slot, Timestamp, codec,
-    order::{Order, Pin, Report},
+    Blob, Clock, HashSet, Instant, Timestamp, codec,
+    order::{Pin, Report},
     probe,
-    protocol::{Attempt, ToCoordinator},
+    protocol::Attempt,
     step::UnixMillis,
 };
 
 use crate::{
-    Effect, Leader,
+    Effect,
+    context::{Caller, Context},
+    ids::BatchId,
+    mvcc::cache::Cache,
     mvcc::header::Value,
     row_keys::{self, Space},
 };
@@ -33,20 +36,7 @@ const MAX_PATCH_BYTES: usize = 128 << 20;
 const FIRST_LEASE: Duration = Duration::from_secs(4);
 const LEASE: Duration = Duration::from_secs(10);
 
-/// Whom to answer.
-#[derive(Clone, Copy)]
-pub struct Caller {
-    pub from: Address,
-    pub call: Attempt,
-}
-
-impl Caller {
-    pub fn reply(self, report: Report) -> Effect {
-        let message = ToCoordinator::Report { call: self.call, report: Box::new(report) };
-        Effect::Reply { to: self.from, message }
-    }
-}
-
+/// The pins that a leader holds or is making, by name.
 #[derive(Default)]
 pub struct Pins {
     held: BTreeMap<Attempt, PinEntry>,
@@ -54,19 +44,22 @@ pub struct Pins {
 }
 
 struct PinEntry {
-    /// When it was opened, the batch that was open then, and the clock. Every commit that was
-    /// applied earlier is at or below that clock.
-    opened: (Instant, u64, Timestamp),
+    opened_at: Instant,
+    /// The batch that was open then.
+    opened_in: BatchId,
+    /// The clock's reading then. Every commit that was applied earlier is at or below it.
+    opened_clock: Timestamp,
     expires_at: Instant,
     /// Its timestamp, and who waits to hear that it is ready.
     fixed: Option<(Timestamp, Caller)>,
     state: PinState,
 }
 
+/// The four stages of the module's description, and their result.
 enum PinState {
     Open,
     Draining(Vec<Attempt>),
-    Storing { batch: u64 },
+    Storing { batch: BatchId },
     Freezing { view: u64 },
     Ready(PinnedSnapshot),
 }
@@ -89,6 +82,7 @@ impl Pins {
         self.held.is_empty()
     }
 
+    /// The pin's snapshot, if it is ready.
     pub fn frozen(&self, pin: Pin) -> Option<&PinnedSnapshot> {
         match self.held.get(&pin.name)? {
             PinEntry { state: PinState::Ready(frozen), fixed: Some((at, _)), .. }
@@ -99,103 +93,87 @@ impl Pins {
             _ => None,
         }
     }
-}
 
-impl Leader {
-    pub(crate) fn handle_control(&mut self, caller: Caller, order: Order, clock: &mut Clock) {
-        match order {
-            Order::Open(name) => self.open_pin(caller, name, clock),
-            Order::Fix(pin) => self.fix_pin(caller, pin, |_| true, clock),
-            Order::FixPartial { pin, shards, without } => {
-                self.fix_pin(caller, pin, |anchor| !without.contains(&anchor.shard(shards)), clock);
-            }
-            Order::Renew(name) => {
-                let ready = |held: &&mut PinEntry| matches!(held.state, PinState::Ready(_));
-                if let Some(held) = self.pins.held.get_mut(&name).filter(ready) {
-                    held.expires_at = clock.now() + LEASE;
-                }
-                self.outbox.send(caller.reply(Report::Done));
-            }
-            Order::Release(name) => {
-                self.drop_pin(name);
-                self.outbox.send(caller.reply(Report::Done));
-            }
-            Order::Read(pin, steps) => self.read_pinned(caller, pin, steps, usize::MAX),
-            Order::ReadIfSmall(pin, steps) => {
-                self.read_pinned(caller, pin, steps, self.tuning.bulky)
-            }
-            Order::Survey(pin, scope) => self.survey_pinned(caller, pin, scope),
-            Order::Export(pin, bookmark) => self.export(caller, pin, bookmark),
-            Order::Restore(backup, state) => self.restore(caller, backup, state, clock),
-            Order::Retain(retention) => self.retain(caller, retention, clock),
-        }
-    }
-
-    fn open_pin(&mut self, caller: Caller, name: Attempt, clock: &Clock) {
-        if self.restoration.is_under_way() {
-            return self.outbox.send(caller.reply(Report::Occupied));
-        }
-        if self.pins.len() >= MAX_PINS && !self.pins.held.contains_key(&name) {
+    /// Begins to keep versions for a pin, and tells the caller this leader's clock.
+    pub fn open(&mut self, caller: Caller, name: Attempt, clock: &Clock, ctx: &mut Context) {
+        if self.len() >= MAX_PINS && !self.held.contains_key(&name) {
             probe::reached("a shard holds too many pins");
-            return self.outbox.send(caller.reply(Report::Full));
+            return ctx.outbox.send(caller.reply(Report::Full));
         }
-        let opened = (clock.now(), self.outbox.open_batch(), clock.reading());
-        let held = PinEntry {
-            opened,
+        self.held.entry(name).or_insert(PinEntry {
+            opened_at: clock.now(),
+            opened_in: ctx.outbox.open_batch(),
+            opened_clock: clock.reading(),
             expires_at: clock.now() + FIRST_LEASE,
             fixed: None,
             state: PinState::Open,
-        };
-        self.pins.held.entry(name).or_insert(held);
-        self.hold_versions();
+        });
+        self.hold_versions(ctx.cache);
         // A deposed leader's clock may be below its successor's commits.
-        self.outbox.send_confirmed(0, caller.reply(Report::Clock(clock.reading())));
+        ctx.outbox.send_confirmed(BatchId::NONE, caller.reply(Report::Clock(clock.reading())));
     }
 
-    /// `is_included` says whether the snapshot has the shard that owns a slot.
-    fn fix_pin(
+    /// Gives an open pin its timestamp, and makes it wait for these intents. Returns whether it did,
+    /// in which case the leader must raise its clock and its ceiling to that timestamp.
+    #[must_use]
+    pub fn fix(
         &mut self,
         caller: Caller,
         pin: Pin,
-        is_included: impl Fn(Slot) -> bool,
-        clock: &mut Clock,
-    ) {
-        if self.pins.frozen(pin).is_some() {
-            return self.outbox.send(caller.reply(Report::Done));
+        intents: impl Iterator<Item = Attempt>,
+        ctx: &mut Context,
+    ) -> bool {
+        if self.frozen(pin).is_some() {
+            ctx.outbox.send(caller.reply(Report::Done));
+            return false;
         }
         // If it was another leader's clock that the coordinator heard, ours may have been higher.
-        let held = self.pins.held.get_mut(&pin.name).filter(|held| held.opened.2 <= pin.at);
-        let Some(held) = held else { return self.outbox.send(caller.reply(Report::Lost)) };
-        if let PinState::Open = held.state {
-            clock.observe(pin.at);
-            self.txn_records.cover(pin.at, &self.tuning, &mut self.outbox);
+        let Some(held) = self.held.get_mut(&pin.name).filter(|it| it.opened_clock <= pin.at) else {
+            ctx.outbox.send(caller.reply(Report::Lost));
+            return false;
+        };
+        let is_open = matches!(held.state, PinState::Open);
+        if is_open {
             held.fixed = Some((pin.at, caller));
-            let awaited = self.intents.iter().filter(|(_, intent)| is_included(intent.anchor));
-            held.state = PinState::Draining(awaited.map(|(&attempt, _)| attempt).collect());
-            self.sweep_pins(clock.now());
+            held.state = PinState::Draining(intents.collect());
+        }
+        is_open
+    }
+
+    /// Extends the lease of a pin that is ready.
+    pub fn renew(&mut self, name: Attempt, now: Instant) {
+        let is_ready = |held: &&mut PinEntry| matches!(held.state, PinState::Ready(_));
+        if let Some(held) = self.held.get_mut(&name).filter(is_ready) {
+            held.expires_at = now + LEASE;
         }
     }
 
-    pub(crate) fn sweep_pins(&mut self, now: Instant) {
-        let lapsed = self.pins.held.iter().filter(|(_, held)| held.expires_at <= now);
+    /// Releases the pins whose leases have ended, and takes the others to their next stage.
+    pub fn sweep(
+        &mut self,
+        has_intent: impl Fn(&Attempt) -> bool,
+        now: Instant,
+        ctx: &mut Context,
+    ) {
+        let lapsed = self.held.iter().filter(|(_, held)| held.expires_at <= now);
         for name in lapsed.map(|(name, _)| *name).collect::<Vec<_>>() {
             probe::reached("a pin lapses");
-            self.drop_pin(name);
+            self.release(name, ctx);
         }
-        for held in self.pins.held.values_mut() {
+        for held in self.held.values_mut() {
             match &mut held.state {
                 PinState::Draining(open) => {
-                    open.retain(|attempt| self.intents.contains_key(attempt));
+                    open.retain(&has_intent);
                     if open.is_empty() {
-                        let batch = self.outbox.open_batch();
-                        self.outbox.expedite(batch);
+                        let batch = ctx.outbox.open_batch();
+                        ctx.outbox.expedite(batch);
                         held.state = PinState::Storing { batch };
                     }
                 }
-                PinState::Storing { batch } if *batch <= self.cache.stored() => {
-                    self.pins.views_opened += 1;
-                    let view = self.pins.views_opened;
-                    self.outbox.send(Effect::OpenView { view });
+                PinState::Storing { batch } if *batch <= ctx.cache.stored() => {
+                    self.views_opened += 1;
+                    let view = self.views_opened;
+                    ctx.outbox.send(Effect::OpenView { view });
                     held.state = PinState::Freezing { view };
                 }
                 _ => {}
@@ -203,30 +181,49 @@ impl Leader {
         }
     }
 
-    /// The answer to an [`Effect::OpenView`].
-    pub fn view_opened(&mut self, opened: u64) {
+    /// Finishes the pin that asked for this view. `horizon` is that of the shard's receipts.
+    pub fn view_opened(&mut self, opened: u64, horizon: UnixMillis, ctx: &mut Context) {
         let awaits =
             |held: &PinEntry| matches!(held.state, PinState::Freezing { view } if view == opened);
-        let Some((&name, held)) = self.pins.held.iter().find(|(_, held)| awaits(held)) else {
+        let Some((&name, held)) = self.held.iter_mut().find(|(_, held)| awaits(held)) else {
             return;
         };
         let (at, caller) = held.fixed.expect("only a fixed pin is frozen");
-        let Some(frozen) = self.undo_above(at, opened) else {
-            self.drop_pin(name);
-            return self.outbox.send(caller.reply(Report::Lost));
+        let Some(frozen) = PinnedSnapshot::new(at, opened, horizon, ctx.cache) else {
+            self.release(name, ctx);
+            return ctx.outbox.send(caller.reply(Report::Lost));
         };
-        self.pins.held.get_mut(&name).expect("it was just found").state = PinState::Ready(frozen);
-        self.hold_versions();
-        self.outbox.send(caller.reply(Report::Done));
+        held.state = PinState::Ready(frozen);
+        self.hold_versions(ctx.cache);
+        ctx.outbox.send(caller.reply(Report::Done));
     }
 
-    fn undo_above(&self, at: Timestamp, view: u64) -> Option<PinnedSnapshot> {
-        let (mut patch, mut bytes, mut key_count) = (BTreeMap::new(), 0, self.cache.key_count);
-        let later = self.cache.recently_written().filter(|&id| self.cache[id].version > at);
+    /// Forgets a pin, and closes its view.
+    pub fn release(&mut self, name: Attempt, ctx: &mut Context) {
+        if let Some(PinState::Freezing { view } | PinState::Ready(PinnedSnapshot { view, .. })) =
+            self.held.remove(&name).map(|held| held.state)
+        {
+            ctx.outbox.send(Effect::CloseView { view });
+        }
+        self.hold_versions(ctx.cache);
+    }
+
+    /// Keeps the cache from forgetting any version that an unfinished pin may need.
+    fn hold_versions(&self, cache: &mut Cache) {
+        let unfinished = self.held.values().filter(|it| !matches!(it.state, PinState::Ready(_)));
+        cache.held_since = unfinished.map(|held| (held.opened_at, held.opened_in)).min();
+    }
+}
+
+impl PinnedSnapshot {
+    /// Makes the patch by undoing every commit above `at`, unless the patch would be too large.
+    fn new(at: Timestamp, view: u64, horizon: UnixMillis, cache: &Cache) -> Option<PinnedSnapshot> {
+        let (mut patch, mut bytes, mut key_count) = (BTreeMap::new(), 0, cache.key_count);
+        let later = cache.recently_written().filter(|&id| cache[id].version > at);
         for id in later.collect::<HashSet<_>>() {
             probe::reached("a pin undoes a later commit");
-            let key = &self.cache[id];
-            let (then, head) = (self.cache.rewind(id, at)?, key.row());
+            let key = &cache[id];
+            let (then, head) = (cache.rewind(id, at)?, key.row());
             bytes += then.logged_bytes(key);
             if bytes > MAX_PATCH_BYTES {
                 return None;
@@ -248,21 +245,6 @@ impl Leader {
                 patch.insert(Blob::new(&row_keys::field(&head, &field)), value);
             }
         }
-        Some(PinnedSnapshot { view, patch, key_count, horizon: self.receipt_gc.horizon() })
-    }
-
-    fn drop_pin(&mut self, name: Attempt) {
-        if let Some(PinState::Freezing { view } | PinState::Ready(PinnedSnapshot { view, .. })) =
-            self.pins.held.remove(&name).map(|held| held.state)
-        {
-            self.outbox.send(Effect::CloseView { view });
-        }
-        self.hold_versions();
-    }
-
-    fn hold_versions(&mut self) {
-        let unmade =
-            self.pins.held.values().filter(|held| !matches!(held.state, PinState::Ready(_)));
-        self.cache.held_since = unmade.map(|held| (held.opened.0, held.opened.1)).min();
+        Some(PinnedSnapshot { view, patch, key_count, horizon })
     }
 }

@@ -1,24 +1,25 @@
-//! Reading a pinned snapshot: steps, surveys, and the pages of a backup.
+//! Reading a pinned snapshot: steps, and the pages of a backup.
 //!
 //! Rows come from the pin's view with its patch laid over them, and never from the leader's cache.
 //! They can no longer change, so an answer waits for no intent, batch or round.
 
 use std::{collections::BTreeMap, ops::Bound};
 
+use slab::Slab;
 use tallyport_model::{
     Blob, Threshold, Timestamp,
     codec::{self, Malformed},
     order::{Content, Entry, Page, Pin, Report},
-    protocol::ToCoordinator,
     rows::{Query, Range, Row},
     step::Step,
-    survey::{Scope, Survey},
 };
 
 use crate::{
-    Effect, Leader,
-    backup::pin::{Caller, PinnedSnapshot},
+    Effect,
+    backup::pin::{PinnedSnapshot, Pins},
+    context::{Caller, Context},
     eval::plan::{Limits, Plan},
+    ids::{CacheLoad, LoadFor, LoadId},
     mvcc::{
         cache::{BlockedRequest, Cache},
         header::{self, Value},
@@ -27,141 +28,179 @@ use crate::{
     row_keys::{self, KeyRow, Space},
 };
 
-/// A visit's loads are numbered from here: its place, and then 32 bits for its own number.
-pub const FIRST_LOAD: u64 = 1 << 62;
 /// Further reads of pins are dropped, and their coordinators ask again.
 const MAX_PINNED_READS: usize = 256;
 /// A page ends with this many rows, if it has not reached [`Range::MAX_BYTES`]. Trades wait while
 /// a worker converts it.
 const PAGE_ROWS: Threshold = Threshold::new(1024, 40);
 
-/// A read that waits for rows.
-pub struct PinnedRead {
-    caller: Caller,
-    pin: Pin,
-    /// The loads in flight, by their own numbers.
-    asked: BTreeMap<u64, Query>,
-    /// The steps to run, with a cache of their own. An export has neither.
-    reading: Option<Box<(Plan, Cache)>>,
-    /// How large a reply a read's coordinator is ready for. An export has no such limit.
-    room: Option<usize>,
+/// The reads and exports of pins that are waiting for the engine.
+#[derive(Default)]
+pub struct PinnedReads {
+    waiting: Slab<PinnedRead>,
 }
 
-impl Leader {
-    pub(crate) fn read_pinned(&mut self, caller: Caller, pin: Pin, steps: Vec<Step>, room: usize) {
-        let mut cache = Cache::tuned(&self.tuning);
-        let reading = Some(Box::new((Plan::new(steps, None, &mut cache), cache)));
-        self.pinned_read(PinnedRead {
-            caller,
-            pin,
-            asked: BTreeMap::new(),
-            reading,
-            room: Some(room),
-        });
+struct PinnedRead {
+    caller: Caller,
+    pin: Pin,
+    task: Task,
+}
+
+enum Task {
+    Steps(Box<StepsRead>),
+    /// The next page of a backup comes from these rows.
+    Export(Range),
+}
+
+struct StepsRead {
+    plan: Plan,
+    /// It holds only this read's keys, as they were at the pin.
+    cache: Cache,
+    /// How large a reply the coordinator is ready for.
+    room: usize,
+    loads: BTreeMap<CacheLoad, Query>,
+    /// Whether the pin was gone when some rows arrived. The cache will then never have those rows,
+    /// even if a late Fix makes the pin again.
+    is_lost: bool,
+}
+
+impl PinnedReads {
+    /// Runs steps on a pin. A reply of more than `room` bytes is only measured.
+    pub fn read(
+        &mut self,
+        caller: Caller,
+        pin: Pin,
+        steps: Vec<Step>,
+        room: usize,
+        pins: &Pins,
+        ctx: &mut Context,
+    ) {
+        let mut cache = Cache::tuned(ctx.tuning);
+        let plan = Plan::new(steps, None, &mut cache);
+        let read = StepsRead { plan, cache, room, loads: BTreeMap::new(), is_lost: false };
+        self.advance(caller, pin, Box::new(read), pins, ctx);
     }
 
-    pub(crate) fn export(&mut self, caller: Caller, pin: Pin, bookmark: Blob) {
+    /// Fetches the page of a backup that begins at `bookmark`.
+    pub fn export(
+        &mut self,
+        caller: Caller,
+        pin: Pin,
+        bookmark: Blob,
+        pins: &Pins,
+        outbox: &mut Outbox,
+    ) {
         let from = bookmark.max(Space::Data.prefix());
         let prefix = Blob::new(&from[..1]);
-        if prefix <= Space::Receipts.prefix() {
+        if prefix > Space::Receipts.prefix() {
+            return;
+        }
+        let Some(&PinnedSnapshot { view, .. }) = pins.frozen(pin) else {
+            return outbox.send(caller.reply(Report::Lost));
+        };
+        if let Some(index) = self.index_for(caller) {
             let range = Range { from, prefix, limit: PAGE_ROWS.get(), heads: false };
-            let asked = BTreeMap::from([(0, Query::Range(Box::new(range)))]);
-            self.pinned_read(PinnedRead { caller, pin, asked, reading: None, room: None });
+            let query = Query::Range(Box::new(range.clone()));
+            outbox.send(Effect::LoadView { view, load: LoadId(LoadFor::Export(index)), query });
+            self.waiting.insert(PinnedRead { caller, pin, task: Task::Export(range) });
         }
     }
 
-    pub(crate) fn survey_pinned(&mut self, caller: Caller, pin: Pin, scope: Scope) {
-        let Some(frozen) = self.pins.frozen(pin) else {
-            return self.outbox.send(caller.reply(Report::Lost));
-        };
-        let Scope::Names { from, count } = scope else {
-            let survey = Survey { others: frozen.key_count, ..Survey::default() };
-            let message = ToCoordinator::Surveyed { call: caller.call, survey };
-            return self.outbox.send(Effect::Reply { to: caller.from, message });
-        };
-        // The view may lack the keys that were deleted just after the pin.
-        let patched = frozen.patch.range(Blob::new(&row_keys::heads_from(from))..);
-        let data = patched.take_while(|(name, _)| name.starts_with(&Space::Data.prefix()));
-        let heads =
-            data.filter_map(|(name, row)| row.as_ref().and(row_keys::parse_head(name).ok()));
-        let found = heads.map(|(cursor, key)| (cursor, key.into())).collect();
-        self.list(caller, Some(pin), from, count, found);
-    }
-
-    /// Takes a visit with no load in flight to its reply, or to its next loads.
-    fn pinned_read(&mut self, mut pinned_read: PinnedRead) {
-        let Some(&PinnedSnapshot { view, .. }) = self.pins.frozen(pinned_read.pin) else {
-            return self.outbox.send(pinned_read.caller.reply(Report::Lost));
-        };
-        if let (Some((plan, cache)), Some(room)) =
-            (pinned_read.reading.as_deref_mut(), pinned_read.room)
-        {
-            let (mut wanted, was_admitted) = (Outbox::default(), plan.reserved() > 0);
-            let limits = Limits::Read { room };
-            if plan.load(
-                BlockedRequest::Reader(pinned_read.caller.call),
-                limits,
-                cache,
-                &mut wanted,
-            ) == 0
-            {
-                return self.outbox.send(pinned_read.caller.reply(report_of(plan, cache, room)));
-            }
-            let others = self.pinned_reads.iter().filter_map(|(_, other)| other.reading.as_deref());
-            let held = others.map(|(plan, _)| plan.reserved()).sum();
-            if !was_admitted && !self.cache.has_room_to_load(held, plan.reserved()) {
-                return;
-            }
-            pinned_read.asked.extend(wanted.ready.into_iter().map(|effect| match effect {
-                Effect::Load { load, query } => (load, query),
-                other => unreachable!("loading sent {other:?}"),
-            }));
-        }
-        // A slow read is sent again, and must not then be done twice.
-        let is_new =
-            self.pinned_reads.iter().all(|(_, it)| it.caller.call != pinned_read.caller.call);
-        if is_new && self.pinned_reads.len() < MAX_PINNED_READS {
-            let first = FIRST_LOAD + ((self.pinned_reads.vacant_key() as u64) << 32);
-            for (own, query) in &pinned_read.asked {
-                self.outbox.send(Effect::LoadView {
-                    view,
-                    load: first + own,
-                    query: query.clone(),
-                });
-            }
-            self.pinned_reads.insert(pinned_read);
-        }
-    }
-
-    pub(crate) fn pinned_read_loaded(
+    /// Takes a read with no load in flight to its reply, or to its next loads.
+    fn advance(
         &mut self,
-        load: u64,
+        caller: Caller,
+        pin: Pin,
+        mut read: Box<StepsRead>,
+        pins: &Pins,
+        ctx: &mut Context,
+    ) {
+        let Some(&PinnedSnapshot { view, .. }) = pins.frozen(pin).filter(|_| !read.is_lost) else {
+            return ctx.outbox.send(caller.reply(Report::Lost));
+        };
+        let StepsRead { plan, cache, room, loads, .. } = &mut *read;
+        let was_admitted = plan.reserved() > 0;
+        let mut wanted = Outbox::default();
+        let limits = Limits::Read { room: *room };
+        if plan.load(BlockedRequest::Reader(caller.call), limits, cache, &mut wanted) == 0 {
+            return ctx.outbox.send(caller.reply(report_of(plan, cache, *room)));
+        }
+        if !was_admitted && !ctx.cache.has_room_to_load(self.reserved(), plan.reserved()) {
+            return;
+        }
+        let Some(index) = self.index_for(caller) else { return };
+        // The private cache asks for the engine's rows, but must be given the view's.
+        loads.extend(wanted.ready.into_iter().map(|effect| match effect {
+            Effect::Load { load: LoadId(LoadFor::Cache(load)), query } => (load, query),
+            other => unreachable!("loading sent {other:?}"),
+        }));
+        for (&load, query) in &*loads {
+            let load = LoadId(LoadFor::PinnedRead(index, load));
+            ctx.outbox.send(Effect::LoadView { view, load, query: query.clone() });
+        }
+        self.waiting.insert(PinnedRead { caller, pin, task: Task::Steps(read) });
+    }
+
+    /// The memory that the waiting reads have set aside.
+    fn reserved(&self) -> usize {
+        let reserved = |(_, read): (_, &PinnedRead)| match &read.task {
+            Task::Steps(read) => read.plan.reserved(),
+            Task::Export(_) => 0,
+        };
+        self.waiting.iter().map(reserved).sum()
+    }
+
+    /// Where the caller's read may wait. A slow read is sent again, and must not be done twice.
+    fn index_for(&self, caller: Caller) -> Option<u32> {
+        let is_new = self.waiting.iter().all(|(_, it)| it.caller.call != caller.call);
+        (is_new && self.waiting.len() < MAX_PINNED_READS).then(|| self.waiting.vacant_key() as u32)
+    }
+
+    /// Takes the rows for a [`LoadFor::PinnedRead`].
+    pub fn read_loaded(
+        &mut self,
+        index: u32,
+        load: CacheLoad,
         rows: Vec<Row>,
+        pins: &Pins,
+        ctx: &mut Context,
     ) -> Result<(), Malformed> {
-        let (place, own) = (((load - FIRST_LOAD) >> 32) as usize, u64::from(load as u32));
-        let query = self.pinned_reads[place].asked.remove(&own).expect("a load is answered once");
-        let frozen = self.pins.frozen(self.pinned_reads[place].pin);
-        if let (Some(frozen), Query::Range(range), None) =
-            (frozen, &query, self.pinned_reads[place].room)
-        {
-            let page = frozen.page(range, rows)?;
-            self.outbox.send(self.pinned_reads.remove(place).caller.reply(Report::Page(page)));
-            return Ok(());
-        }
-        let pinned_read = &mut self.pinned_reads[place];
-        if let (Some(frozen), Some((_, cache))) = (frozen, pinned_read.reading.as_deref_mut()) {
-            cache.loaded_with(own, rows, |rows, last| frozen.correct(&query, rows, last))?;
-        } else {
-            // Its cache will never have these rows, even if a late Fix makes the pin again.
-            pinned_read.reading = None;
-        }
-        if pinned_read.asked.is_empty() {
-            let pinned_read = self.pinned_reads.remove(place);
-            match pinned_read.reading {
-                Some(_) => self.pinned_read(pinned_read),
-                None => self.outbox.send(pinned_read.caller.reply(Report::Lost)),
+        let PinnedRead { pin, task: Task::Steps(read), .. } = &mut self.waiting[index as usize]
+        else {
+            unreachable!("an export has no cache")
+        };
+        let query = read.loads.remove(&load).expect("a load is answered once");
+        match pins.frozen(*pin).filter(|_| !read.is_lost) {
+            Some(frozen) => {
+                read.cache
+                    .loaded_with(load, rows, |rows, last| frozen.correct(&query, rows, last))?;
             }
+            None => read.is_lost = true,
         }
+        if read.loads.is_empty()
+            && let PinnedRead { caller, pin, task: Task::Steps(read) } =
+                self.waiting.remove(index as usize)
+        {
+            self.advance(caller, pin, read, pins, ctx);
+        }
+        Ok(())
+    }
+
+    /// Takes the rows for a [`LoadFor::Export`].
+    pub fn export_loaded(
+        &mut self,
+        index: u32,
+        rows: Vec<Row>,
+        pins: &Pins,
+        outbox: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        let PinnedRead { caller, pin, task: Task::Export(range) } =
+            self.waiting.remove(index as usize)
+        else {
+            unreachable!("only an export asks for a page")
+        };
+        let page = pins.frozen(pin).map(|frozen| frozen.page(&range, rows)).transpose()?;
+        outbox.send(caller.reply(page.map_or(Report::Lost, Report::Page)));
         Ok(())
     }
 }

@@ -15,18 +15,19 @@ use tallyport_model::{
 };
 
 use crate::{
-    Effect, Leader,
-    backup::pin::Caller,
+    Effect,
+    context::{Caller, Context},
+    ids::{BatchId, LoadFor, LoadId},
     limits::entry_size::MAX_CHANGE_BYTES,
+    mvcc::cache::Cache,
     mvcc::{
         fields::FieldKey,
         header::{KeyMeta, MAX_HEAD_BYTES, Value},
     },
+    outbox::Outbox,
     row_keys::{self, Space},
+    txn::{records::TxnRecords, retention::ReceiptGc},
 };
-
-/// The number of the one load that looks for receipts.
-pub const INSPECTION_LOAD: u64 = u64::MAX - 1;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum State {
@@ -35,21 +36,32 @@ enum State {
     Finished,
 }
 
+/// How far a restore has come in this shard.
 #[derive(Default)]
 pub struct Restoration {
     /// The backup's ID, and how far it has come.
     mark: Option<(u64, State)>,
     /// The last batch that holds entries.
-    filled_in: u64,
+    filled_in: BatchId,
     inspection: Option<Inspection>,
 }
 
+/// What a restore needs of its leader, besides a [`Context`].
+pub struct RestoreTarget<'a> {
+    pub txn_records: &'a mut TxnRecords,
+    pub receipt_gc: &'a mut ReceiptGc,
+    pub clock: &'a mut Clock,
+    pub disk_is_full: bool,
+    pub batch_is_full: bool,
+}
+
+/// A search of the engine for receipts, which an empty shard does not have.
 struct Inspection {
     caller: Caller,
     /// The backup to claim the shard for, if it proves empty.
     claim: Option<u64>,
     /// The batch that was open when the engine was asked.
-    batch: u64,
+    batch: BatchId,
 }
 
 impl Restoration {
@@ -61,117 +73,119 @@ impl Restoration {
     pub fn is_under_way(&self) -> bool {
         matches!(self.mark, Some((_, State::Claimed | State::Filling)))
     }
-}
 
-impl Leader {
-    pub(crate) fn restore(&mut self, caller: Caller, backup: u64, stage: Stage, clock: &mut Clock) {
-        let state = self.restoration.mark.filter(|(id, _)| *id == backup).map(|(_, state)| state);
+    /// Carries out one stage of a restore. A stage that cannot run yet gets no answer, and is sent again.
+    pub fn handle(
+        &mut self,
+        caller: Caller,
+        backup: u64,
+        stage: Stage,
+        target: RestoreTarget,
+        ctx: &mut Context,
+    ) {
+        let state = self.mark.filter(|(id, _)| *id == backup).map(|(_, state)| state);
         let report = match (stage, state) {
             (_, Some(State::Finished)) => Report::Restored,
             (Stage::Inspect | Stage::Claim, Some(_)) => Report::Done,
-            (Stage::Inspect, None) => return self.inspect(caller, None),
-            (Stage::Claim, None) => return self.inspect(caller, Some(backup)),
-            (Stage::Cancel, Some(State::Claimed)) => self.mark_restoration(None),
+            (Stage::Inspect, None) => return self.inspect(caller, None, ctx),
+            (Stage::Claim, None) => return self.inspect(caller, Some(backup), ctx),
+            (Stage::Cancel, Some(State::Claimed)) => self.log_mark(None, ctx.outbox),
             (Stage::Cancel, _) | (_, None) => Report::Occupied,
-            (Stage::Fill(_), _) if self.disk_is_full => Report::Full,
+            (Stage::Fill(_), _) if target.disk_is_full => Report::Full,
             (Stage::Fill(entries), _) if logged_bytes(&entries) > MAX_CHANGE_BYTES => Report::Full,
-            (Stage::Fill(_), _) if self.batch_is_full() => return,
+            (Stage::Fill(_), _) if target.batch_is_full => return,
             (Stage::Fill(entries), _) => {
-                let at = clock.issue();
-                self.txn_records.note_commit(at);
-                entries.into_iter().for_each(|entry| self.write_entry(entry, at));
-                self.restoration.filled_in = self.outbox.open_batch();
-                self.mark_restoration(Some((backup, State::Filling)))
+                let at = target.clock.issue();
+                target.txn_records.note_commit(at);
+                entries.into_iter().for_each(|entry| write_entry(entry, at, ctx.outbox));
+                self.filled_in = ctx.outbox.open_batch();
+                self.log_mark(Some((backup, State::Filling)), ctx.outbox)
             }
             (Stage::Finish { keys, horizon }, _) => {
                 // The entries went past the cache, so it starts afresh once the engine has them.
-                if self.restoration.filled_in > self.cache.stored() || !self.cache.restart(keys) {
+                if self.filled_in > ctx.cache.stored() || !ctx.cache.restart(keys) {
                     return;
                 }
-                self.receipt_gc.raise(horizon, &mut self.outbox);
-                self.mark_restoration(Some((backup, State::Finished)))
+                target.receipt_gc.raise(horizon, ctx.outbox);
+                self.log_mark(Some((backup, State::Finished)), ctx.outbox)
             }
         };
-        self.outbox.send_after(self.outbox.open_batch(), caller.reply(report));
+        ctx.outbox.send_after(ctx.outbox.open_batch(), caller.reply(report));
     }
 
-    fn inspect(&mut self, caller: Caller, claim: Option<u64>) {
-        if self.is_plainly_occupied() {
-            self.outbox.send(caller.reply(Report::Occupied));
-        } else if self.restoration.inspection.is_none() {
-            let (batch, prefix) = (self.outbox.open_batch(), Space::Receipts.prefix());
-            self.restoration.inspection = Some(Inspection { caller, claim, batch });
+    fn inspect(&mut self, caller: Caller, claim: Option<u64>, ctx: &mut Context) {
+        if self.is_plainly_occupied(ctx.cache) {
+            ctx.outbox.send(caller.reply(Report::Occupied));
+        } else if self.inspection.is_none() {
+            let (batch, prefix) = (ctx.outbox.open_batch(), Space::Receipts.prefix());
+            self.inspection = Some(Inspection { caller, claim, batch });
             let range = Range { from: prefix.clone(), prefix, limit: 1, heads: true };
             let query = Query::Range(Box::new(range));
-            self.outbox.send(Effect::Load { load: INSPECTION_LOAD, query });
+            ctx.outbox.send(Effect::Load { load: LoadId(LoadFor::RestoreInspection), query });
         }
     }
 
-    pub(crate) fn inspected(&mut self, receipts: &[Row]) {
+    /// Takes the rows for a [`LoadFor::RestoreInspection`]. `is_idle` says whether the shard has no
+    /// other request under way.
+    pub fn inspected(&mut self, receipts: &[Row], is_idle: bool, ctx: &mut Context) {
         let Inspection { caller, claim, batch } =
-            self.restoration.inspection.take().expect("an inspection asked for them");
-        if !receipts.is_empty() || self.is_plainly_occupied() {
-            return self.outbox.send(caller.reply(Report::Occupied));
+            self.inspection.take().expect("an inspection asked for them");
+        if !receipts.is_empty() || self.is_plainly_occupied(ctx.cache) {
+            return ctx.outbox.send(caller.reply(Report::Occupied));
         }
         // A later batch may hold a receipt that the engine's answer missed.
-        let is_quiet = batch == self.outbox.open_batch()
-            && self.intents.is_empty()
-            && self.jobs.is_empty()
-            && self.readers.is_empty()
-            && self.scans.is_empty()
-            && self.pins.is_empty();
-        if is_quiet {
+        if is_idle && batch == ctx.outbox.open_batch() {
             if let Some(backup) = claim {
-                self.mark_restoration(Some((backup, State::Claimed)));
+                self.log_mark(Some((backup, State::Claimed)), ctx.outbox);
             }
-            self.outbox.send_after(batch, caller.reply(Report::Done));
+            ctx.outbox.send_after(batch, caller.reply(Report::Done));
         }
     }
 
-    fn is_plainly_occupied(&self) -> bool {
-        self.restoration.is_under_way() || self.cache.key_count > 0 || self.cache.has_receipts()
+    fn is_plainly_occupied(&self, cache: &Cache) -> bool {
+        self.is_under_way() || cache.key_count > 0 || cache.has_receipts()
     }
 
-    fn mark_restoration(&mut self, mark: Option<(u64, State)>) -> Report {
-        self.restoration.mark = mark;
-        self.outbox.put(row_keys::RESTORATION, &mark);
+    fn log_mark(&mut self, mark: Option<(u64, State)>, outbox: &mut Outbox) -> Report {
+        self.mark = mark;
+        outbox.put(row_keys::RESTORATION, &mark);
         Report::Done
     }
+}
 
-    fn write_entry(&mut self, entry: Entry, at: Timestamp) {
-        let space = if entry.is_receipt() { Space::Receipts } else { Space::Data };
-        let head = row_keys::head(space, entry.slot(), &entry.name);
-        let meta = |is_set, expires: Option<UnixMillis>| KeyMeta {
-            is_set,
-            expires: expires.and_then(|at| at.max(1).try_into().ok()),
-        };
-        let (value, meta) = match entry.content {
-            Content::Field { field, value } => {
-                let row = &row_keys::field(&head, &FieldKey::of(field));
-                return self.outbox.log(Change::Put { row, value: &value });
-            }
-            Content::Text { value, expires } => (Value::Text(value), meta(false, expires)),
-            Content::Collection { size, is_set, expires, bytes } => {
-                (Value::Hash { fields: size, bytes }, meta(is_set, expires))
-            }
-            Content::UnweighedCollection { size, is_set, expires } => {
-                (Value::Hash { fields: size, bytes: 0 }, meta(is_set, expires))
-            }
-            Content::Receipt(receipt) => {
-                (Value::Text(Blob::new(&codec::encode(&receipt))), KeyMeta::default())
-            }
-        };
-        match &*value.in_head(space) {
-            value if meta == KeyMeta::default() => self.outbox.put(&head, &(at, value)),
-            value => self.outbox.put(&head, &(at, value, meta)),
+/// Logs the rows of one entry of a backup. They bypass the cache.
+fn write_entry(entry: Entry, at: Timestamp, outbox: &mut Outbox) {
+    let space = if entry.is_receipt() { Space::Receipts } else { Space::Data };
+    let head = row_keys::head(space, entry.slot(), &entry.name);
+    let meta = |is_set, expires: Option<UnixMillis>| KeyMeta {
+        is_set,
+        expires: expires.and_then(|at| at.max(1).try_into().ok()),
+    };
+    let (value, meta) = match entry.content {
+        Content::Field { field, value } => {
+            let row = &row_keys::field(&head, &FieldKey::of(field));
+            return outbox.log(Change::Put { row, value: &value });
         }
-        if let Some(text) = value.text().filter(|_| value.is_long_text(space)) {
-            self.outbox.log(Change::Put { row: &row_keys::contents(&head), value: text });
+        Content::Text { value, expires } => (Value::Text(value), meta(false, expires)),
+        Content::Collection { size, is_set, expires, bytes } => {
+            (Value::Hash { fields: size, bytes }, meta(is_set, expires))
         }
-        if let Some(expires) = meta.expires {
-            self.outbox
-                .log(Change::Put { row: &row_keys::expiry(expires.get(), &head), value: &[] });
+        Content::UnweighedCollection { size, is_set, expires } => {
+            (Value::Hash { fields: size, bytes: 0 }, meta(is_set, expires))
         }
+        Content::Receipt(receipt) => {
+            (Value::Text(Blob::new(&codec::encode(&receipt))), KeyMeta::default())
+        }
+    };
+    match &*value.in_head(space) {
+        value if meta == KeyMeta::default() => outbox.put(&head, &(at, value)),
+        value => outbox.put(&head, &(at, value, meta)),
+    }
+    if let Some(text) = value.text().filter(|_| value.is_long_text(space)) {
+        outbox.log(Change::Put { row: &row_keys::contents(&head), value: text });
+    }
+    if let Some(expires) = meta.expires {
+        outbox.log(Change::Put { row: &row_keys::expiry(expires.get(), &head), value: &[] });
     }
 }
 

@@ -25,6 +25,7 @@ pub use self::{
 };
 use crate::{
     eval::sample::{Draws, Pool},
+    ids::BatchId,
     limits::{entry_size::MAX_CHANGE_BYTES, turn_budget::Cost},
     locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
     mvcc::{
@@ -171,8 +172,8 @@ impl Plan {
     }
 
     /// The batch that must commit before anything about these keys is revealed.
-    pub fn certain_after(&self, cache: &Cache) -> u64 {
-        self.keys().map(|key| cache[key].certain_after).max().unwrap_or(0)
+    pub fn certain_after(&self, cache: &Cache) -> BatchId {
+        self.keys().map(|key| cache[key].certain_after).max().unwrap_or(BatchId::NONE)
     }
 
     /// The least that must be locked for the steps to stay true, in order of key with the receipt

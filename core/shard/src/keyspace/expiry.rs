@@ -8,34 +8,26 @@
 //! A request that meets an overdue key starts the job. For keys that nobody touches, each has a row
 //! in an index by time, which the leader reads whenever the earliest is due.
 
-use std::time::Duration;
-
 use tallyport_model::{
     Blob, Clock, Slot, Threshold, Timestamp,
     codec::Malformed,
     probe,
     protocol::{Attempt, Done},
-    rows::{Query, Range, Row},
+    rows::Row,
     step::{Op, Output, Step, UnixMillis},
 };
 
 use crate::{
-    Effect, Leader,
+    Leader,
     eval::plan::{Evaluation, Limits, Plan},
     locks::{LockId, LockRequest},
-    mvcc::{cache::BlockedRequest, expiry_index::ExpiryIndex, header},
+    mvcc::{cache::BlockedRequest, header},
     row_keys::{self, Space},
     txn::records::{EXPIRY_INCARNATION, Record},
 };
 
-/// The number of the one load that reads the index.
-pub const INDEX_LOAD: u64 = u64::MAX;
-/// How many keys one look at the index may expire.
-const PAGE: Threshold = Threshold::new(256, 2);
 /// How many overdue keys a request loads at a time, in order that they be deleted.
 const MAX_OVERDUE_LOADS: Threshold = Threshold::new(32, 1);
-/// How often a shard that has expiring keys looks at the wall clock.
-const PERIOD: Duration = Duration::from_millis(100);
 
 impl Leader {
     /// Loads a plan's keys, and expires those whose time has passed, at once unless an intent holds
@@ -49,8 +41,7 @@ impl Leader {
         clock: &mut Clock,
     ) -> usize {
         let loads = plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox);
-        let ExpiryIndex { earliest, loading, .. } = self.cache.expiry_index;
-        let may_expire = earliest.is_some() || loading;
+        let may_expire = self.cache.expiry_index.may_have_rows();
         let is_overdue = |id| self.cache[id].meta.is_overdue(clock);
         if loads > 0 || !may_expire || !plan.keys().any(is_overdue) {
             return loads;
@@ -121,52 +112,24 @@ impl Leader {
         plan.finish(&mut self.cache);
     }
 
-    pub(crate) fn look_at_expiry_index(&mut self, clock: &Clock) {
-        let expiry_index = &mut self.cache.expiry_index;
-        if expiry_index.deadline().is_none_or(|due| due > clock.now()) {
-            return;
-        }
-        expiry_index.next_look = clock.now() + PERIOD;
-        let busy = self.jobs.len() >= self.tuning.max_parked / 2
+    /// Asks for the next page of the index, if it is due and the shard has time for it.
+    pub(crate) fn poll_expiry_index(&mut self, clock: &Clock) {
+        let is_busy = self.jobs.len() >= self.tuning.max_parked / 2
             || self.outbox.size() > self.tuning.max_batch_bytes / 2;
-        let Some(earliest) = expiry_index.earliest.filter(|&at| at < clock.wall() && !busy) else {
-            return;
-        };
-        // Starting at the earliest row spares the engine the tombstones of all before it.
-        let from = expiry_index.resume.take().unwrap_or_else(|| {
-            expiry_index.earliest = expiry_index.unstored.iter().map(|(_, at)| *at).min();
-            Blob::new(&row_keys::expiry(earliest, &[]))
-        });
-        expiry_index.loading = true;
-        let query = Query::Range(Box::new(page(from)));
-        self.outbox.send(Effect::Load { load: INDEX_LOAD, query });
+        self.cache.expiry_index.poll(is_busy, clock, &mut self.outbox);
     }
 
+    /// Expires the overdue keys on a page of the index.
     pub(crate) fn expiry_index_loaded(
         &mut self,
-        rows: Vec<Row>,
+        rows: &[Row],
         clock: &mut Clock,
     ) -> Result<(), Malformed> {
-        self.cache.expiry_index.loading = false;
-        for row in &rows {
-            let (at, key) = row_keys::parse_expiry(&row.name)?;
-            // The row is expected again until the engine has lost it, in case this job fails.
-            self.cache.expiry_index.expect(at);
-            if at >= clock.wall() {
-                return Ok(());
-            }
-            self.start_expiry(key.into(), clock);
-        }
-        if let Some(last) = rows.last().filter(|_| Range::is_full(PAGE.get(), &rows)) {
-            self.cache.expiry_index.resume = Some(Blob::new(&row_keys::after(&last.name)));
-            self.cache.expiry_index.next_look = clock.now() + self.tuning.sweep;
+        for key in self.cache.expiry_index.loaded(rows, clock, self.tuning.sweep)? {
+            self.start_expiry(key, clock);
         }
         Ok(())
     }
-}
-
-fn page(from: Blob) -> Range {
-    Range { from, prefix: Blob::new(row_keys::EXPIRIES), limit: PAGE.get(), heads: true }
 }
 
 /// The keys whose expiry a logged row records, for tools that follow a shard's log.

@@ -4,31 +4,39 @@
 //! created by an intent. A scan notes the last two kinds first and then reads the engine, so a
 //! key that moves from one kind to the next meanwhile is not missed.
 
+use slab::Slab;
 use tallyport_model::{
-    Address, Blob, HashSet, Threshold,
+    Blob, HashSet, Threshold,
     codec::Malformed,
-    order::Pin,
+    order::{Pin, Report},
     probe,
-    protocol::{Attempt, ToCoordinator},
+    protocol::ToCoordinator,
     rows::{Query, Range, Row},
     survey::{Cursor, Scope, Survey},
 };
 
 use crate::{
-    Effect, Leader,
-    backup::pin::Caller,
+    Effect,
+    backup::pin::Pins,
+    context::{Caller, Context},
+    ids::{BatchId, LoadFor, LoadId},
     mvcc::{cache::KeyId, header::Value, key::Part},
+    outbox::Outbox,
     row_keys::{self, Space},
 };
 
-/// A scan's loads are numbered from here, far above the cache's.
-pub const FIRST_LOAD: u64 = 1 << 63;
 /// Further scans are dropped, and their coordinators ask again.
 const MAX_SCANS: usize = 256;
 /// A scan that asks for more keys than this gets this many.
 const MAX_NAMES: Threshold = Threshold::new(2048, 5);
 
-pub struct Scan {
+/// The scans that are waiting for the engine.
+#[derive(Default)]
+pub struct Scans {
+    waiting: Slab<Scan>,
+}
+
+struct Scan {
     caller: Caller,
     pin: Option<Pin>,
     start: Cursor,
@@ -36,77 +44,83 @@ pub struct Scan {
     found: Vec<(Cursor, Blob)>,
 }
 
-impl Leader {
-    pub(crate) fn survey(&mut self, from: Address, call: Attempt, scope: Scope) {
-        match scope {
-            _ if self.restoration.is_under_way() => {}
-            Scope::Count => self.count_keys(from, call),
-            Scope::Names { from: start, count } => {
-                let unstored = self.keys_in_doubt().chain(self.cache.unstored_keys());
-                let named = unstored.map(|id| &self.cache[id]).map(|key| {
-                    probe::reached("a scan meets a key that the engine may lack");
-                    (Cursor::of(key.slot, &key.name), key.name.clone())
-                });
-                let found = named.filter(|(cursor, _)| *cursor >= start).collect();
-                self.list(Caller { from, call }, None, start, count, found);
-            }
-        }
+impl Scans {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
     }
 
-    /// Lists the engine's keys, or a pin's view's, together with those already `found`.
-    pub(crate) fn list(
+    /// Lists or counts the shard's keys as they are now. `locked` are the keys that intents will
+    /// write. Such an intent may create or delete its key, and may have been acknowledged already.
+    pub fn scan(
         &mut self,
         caller: Caller,
-        pin: Option<Pin>,
-        start: Cursor,
-        count: u32,
-        found: Vec<(Cursor, Blob)>,
+        scope: Scope,
+        locked: impl Iterator<Item = KeyId>,
+        ctx: &mut Context,
     ) {
-        if self.scans.len() < MAX_SCANS {
-            let count = (count as usize).clamp(1, MAX_NAMES.get());
-            self.read_heads(
-                Scan { caller, pin, start, count, found },
-                &row_keys::heads_from(start),
-            );
+        let cache = &*ctx.cache;
+        let in_doubt = locked.filter(|&id| cache[id].space == Space::Data);
+        let Scope::Names { from, count } = scope else {
+            return count_keys(caller, in_doubt.collect(), ctx);
+        };
+        let unstored = in_doubt.chain(cache.unstored_keys()).map(|id| {
+            probe::reached("a scan meets a key that the engine may lack");
+            (Cursor::of(cache[id].slot, &cache[id].name), cache[id].name.clone())
+        });
+        let found = unstored.filter(|(cursor, _)| *cursor >= from).collect();
+        self.start(Scan::new(caller, None, from, count, found), None, ctx.outbox);
+    }
+
+    /// Lists or counts the keys of a pinned snapshot.
+    pub fn scan_pinned(
+        &mut self,
+        caller: Caller,
+        pin: Pin,
+        scope: Scope,
+        pins: &Pins,
+        outbox: &mut Outbox,
+    ) {
+        let Some(frozen) = pins.frozen(pin) else { return outbox.send(caller.reply(Report::Lost)) };
+        let Scope::Names { from, count } = scope else {
+            return outbox
+                .send(reply(caller, Survey { others: frozen.key_count, ..Survey::default() }));
+        };
+        // The view may lack the keys that were deleted just after the pin.
+        let patched = frozen.patch.range(Blob::new(&row_keys::heads_from(from))..);
+        let data = patched.take_while(|(name, _)| name.starts_with(&Space::Data.prefix()));
+        let heads =
+            data.filter_map(|(name, row)| row.as_ref().and(row_keys::parse_head(name).ok()));
+        let found = heads.map(|(cursor, key)| (cursor, key.into())).collect();
+        self.start(Scan::new(caller, Some(pin), from, count, found), Some(frozen.view), outbox);
+    }
+
+    fn start(&mut self, scan: Scan, view: Option<u64>, outbox: &mut Outbox) {
+        if self.waiting.len() < MAX_SCANS {
+            let from = row_keys::heads_from(scan.start);
+            self.load_heads(scan, &from, view, outbox);
         }
     }
 
-    /// Those that an intent may create or delete. It may have committed and been acknowledged.
-    fn keys_in_doubt(&self) -> impl Iterator<Item = KeyId> {
-        let requests = self.intents.values().flat_map(|intent| &intent.requests);
-        let written = requests.filter(|it| it.mode.writes()).map(|it| it.lock.key);
-        written.filter(|&id| self.cache[id].space == Space::Data)
-    }
-
-    fn count_keys(&mut self, from: Address, call: Attempt) {
-        let mut survey = Survey { others: self.cache.key_count, ..Survey::default() };
-        for id in self.keys_in_doubt().collect::<HashSet<_>>() {
-            let key = &self.cache[id];
-            // An inherited intent is soon settled, and the coordinator will ask again.
-            if !key.has(&Part::Head) {
-                return;
-            }
-            survey.others = survey.others.saturating_sub((key.value != Value::Missing).into());
-            survey.names.push(key.name.clone());
-        }
-        let message = ToCoordinator::Surveyed { call, survey };
-        self.outbox.send_confirmed(self.outbox.open_batch(), Effect::Reply { to: from, message });
-    }
-
-    fn read_heads(&mut self, scan: Scan, from: &[u8]) {
+    /// Asks for the next heads, from a pin's view if there is one and otherwise from the engine.
+    fn load_heads(&mut self, scan: Scan, from: &[u8], view: Option<u64>, outbox: &mut Outbox) {
         let (from, prefix, limit) = (Blob::new(from), Space::Data.prefix(), scan.limit());
         let query = Query::Range(Box::new(Range { from, prefix, limit, heads: true }));
-        let load = FIRST_LOAD + self.scans.vacant_key() as u64;
-        self.outbox.send(match scan.pin.map(|pin| self.pins.frozen(pin)) {
+        let load = LoadId(LoadFor::Scan(self.waiting.insert(scan) as u32));
+        outbox.send(match view {
             None => Effect::Load { load, query },
-            Some(Some(frozen)) => Effect::LoadView { view: frozen.view, load, query },
-            Some(None) => return,
+            Some(view) => Effect::LoadView { view, load, query },
         });
-        self.scans.insert(scan);
     }
 
-    pub(crate) fn heads_loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<(), Malformed> {
-        let mut scan = self.scans.remove((load - FIRST_LOAD) as usize);
+    /// Takes the rows for a [`LoadFor::Scan`].
+    pub fn loaded(
+        &mut self,
+        index: u32,
+        rows: Vec<Row>,
+        pins: &Pins,
+        outbox: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        let mut scan = self.waiting.remove(index as usize);
         for row in &rows {
             let (cursor, key) = row_keys::parse_head(&row.name)?;
             scan.found.push((cursor, key.into()));
@@ -117,18 +131,49 @@ impl Leader {
             next = Some(row_keys::parse_head(&last.name)?.0);
             if next == Some(scan.start) {
                 probe::reached("a scan's keys all share a cursor");
-                self.read_heads(scan, &row_keys::after(&last.name));
+                let view = scan.pin.and_then(|pin| pins.frozen(pin)).map(|frozen| frozen.view);
+                // A scan whose pin has gone is dropped, and its coordinator asks again.
+                if view.is_some() || scan.pin.is_none() {
+                    self.load_heads(scan, &row_keys::after(&last.name), view, outbox);
+                }
                 return Ok(());
             }
         }
-        let Caller { from: to, call } = scan.caller;
-        let message = ToCoordinator::Surveyed { call, survey: scan.finish(next) };
-        self.outbox.send_confirmed(0, Effect::Reply { to, message });
+        outbox.send_confirmed(BatchId::NONE, reply(scan.caller, scan.finish(next)));
         Ok(())
     }
 }
 
+/// Counts the keys that are certain, and names those in doubt, for the coordinator to read.
+fn count_keys(caller: Caller, in_doubt: HashSet<KeyId>, ctx: &mut Context) {
+    let mut survey = Survey { others: ctx.cache.key_count, ..Survey::default() };
+    for id in in_doubt {
+        let key = &ctx.cache[id];
+        // An inherited intent is soon resolved, and the coordinator will ask again.
+        if !key.has(&Part::Head) {
+            return;
+        }
+        survey.others = survey.others.saturating_sub((key.value != Value::Missing).into());
+        survey.names.push(key.name.clone());
+    }
+    ctx.outbox.send_confirmed(ctx.outbox.open_batch(), reply(caller, survey));
+}
+
+fn reply(Caller { from: to, call }: Caller, survey: Survey) -> Effect {
+    Effect::Reply { to, message: ToCoordinator::Surveyed { call, survey } }
+}
+
 impl Scan {
+    fn new(
+        caller: Caller,
+        pin: Option<Pin>,
+        start: Cursor,
+        count: u32,
+        found: Vec<(Cursor, Blob)>,
+    ) -> Scan {
+        Scan { caller, pin, start, count: (count as usize).clamp(1, MAX_NAMES.get()), found }
+    }
+
     /// One more than is wanted, to learn where to go on.
     fn limit(&self) -> usize {
         self.count + 1

@@ -6,7 +6,7 @@
 
 use tallyport_model::protocol::Attempt;
 
-use crate::{Leader, eval::plan::Plan};
+use crate::{Leader, eval::plan::Plan, ids::BatchId};
 
 /// The strings under way may add up to this. One request may always go alone.
 const MAX_BYTES: usize = 1 << 20;
@@ -15,7 +15,7 @@ pub struct LargeEdit {
     attempt: Attempt,
     bytes: usize,
     /// The batch that logged it, or 0 while it is a job.
-    batch: u64,
+    batch: BatchId,
 }
 
 impl Leader {
@@ -34,7 +34,7 @@ impl Leader {
         if others > 0 && others + bytes > MAX_BYTES {
             return false;
         }
-        self.large_edits.push(LargeEdit { attempt, bytes, batch: 0 });
+        self.large_edits.push(LargeEdit { attempt, bytes, batch: BatchId::NONE });
         true
     }
 

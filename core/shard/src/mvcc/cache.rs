@@ -25,6 +25,7 @@ use self::{
 };
 use crate::{
     Effect, Tuning,
+    ids::{BatchId, CacheLoad, LoadFor, LoadId},
     limits::turn_budget::Cost,
     mvcc::{
         apply_patch::Overlay,
@@ -69,7 +70,7 @@ pub struct Stamp {
     pub at: Timestamp,
     pub now: Instant,
     /// The batch that makes it certain: none for a Resolve, whose anchor has already logged it.
-    pub certain_after: u64,
+    pub certain_after: BatchId,
 }
 
 pub struct Cache {
@@ -90,11 +91,11 @@ pub struct Cache {
     clock_hand: usize,
     /// How many keys exist, and those that were created in a batch that is not yet stored.
     pub key_count: u64,
-    created: VecDeque<(u64, KeyId)>,
+    created: VecDeque<(BatchId, KeyId)>,
     pub expiry_index: ExpiryIndex,
     /// While a pin is being made: nothing written from this moment and batch on is forgotten.
-    pub held_since: Option<(Instant, u64)>,
-    stored: u64,
+    pub held_since: Option<(Instant, BatchId)>,
+    stored: BatchId,
     key_bytes: usize,
     pub budget: usize,
     /// See [`Tuning::vast`](crate::Tuning::vast).
@@ -123,7 +124,7 @@ impl Cache {
             created: VecDeque::new(),
             expiry_index: ExpiryIndex::unknown(),
             held_since: None,
-            stored: 0,
+            stored: BatchId::NONE,
             key_bytes: 0,
             budget: 16 << 20,
             vast: u64::MAX,
@@ -223,11 +224,16 @@ impl Cache {
         };
         self[id].loads += 1;
         self.blocked_requests.insert((id, part.clone()), smallvec![blocked_request]);
-        outbox.send(Effect::Load { load: self.loads.insert((id, part)) as u64, query });
+        let load = CacheLoad(self.loads.insert((id, part)) as u32);
+        outbox.send(Effect::Load { load: LoadId(LoadFor::Cache(load)), query });
         true
     }
 
-    pub fn loaded(&mut self, load: u64, rows: Vec<Row>) -> Result<BlockedRequests, Malformed> {
+    pub fn loaded(
+        &mut self,
+        load: CacheLoad,
+        rows: Vec<Row>,
+    ) -> Result<BlockedRequests, Malformed> {
         self.loaded_with(load, rows, |rows, _| rows)
     }
 
@@ -235,11 +241,11 @@ impl Cache {
     /// the last row of a page, unless no more follow.
     pub fn loaded_with(
         &mut self,
-        load: u64,
+        load: CacheLoad,
         rows: Vec<Row>,
         correct: impl FnOnce(Vec<Row>, Option<&Blob>) -> Vec<Row>,
     ) -> Result<BlockedRequests, Malformed> {
-        let (id, part) = self.loads.remove(load as usize);
+        let (id, part) = self.loads.remove(load.0 as usize);
         let is_cut_short =
             matches!(part, Part::Page { rows: most, .. } if Range::is_full(most, &rows));
         let last = rows.last().filter(|_| is_cut_short).map(|row| row.name.clone());
@@ -310,7 +316,7 @@ impl Cache {
         self.key_bytes + self.history.bytes
     }
 
-    fn keep_count(&mut self, id: KeyId, overlay: &Overlay, batch: u64) {
+    fn keep_count(&mut self, id: KeyId, overlay: &Overlay, batch: BatchId) {
         let key = &self.keys[id.0 as usize];
         if let Some(at) = overlay.meta.expires.filter(|_| overlay.meta != key.meta) {
             self.expiry_index.add(at.get(), batch);
@@ -331,13 +337,13 @@ impl Cache {
         self.created.iter().map(|(_, id)| *id)
     }
 
-    pub fn note_stored(&mut self, batch: u64) {
+    pub fn note_stored(&mut self, batch: BatchId) {
         self.stored = batch;
         self.expiry_index.stored(batch);
         while self.created.pop_front_if(|(created_in, _)| *created_in <= batch).is_some() {}
     }
 
-    pub fn stored(&self) -> u64 {
+    pub fn stored(&self) -> BatchId {
         self.stored
     }
 
@@ -408,7 +414,7 @@ impl Cache {
 
     fn shed_fields(&mut self, id: KeyId) {
         let stored = self.stored;
-        let stored = self.held_since.map_or(stored, |(_, batch)| stored.min(batch - 1));
+        let stored = self.held_since.map_or(stored, |(_, batch)| stored.min(batch.previous()));
         self.change(id, |key| key.shed_fields(stored));
     }
 

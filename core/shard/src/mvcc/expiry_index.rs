@@ -1,30 +1,61 @@
-//! When a leader must next look at its index of keys that [expire](crate::keyspace::expiry).
+//! Reading the index of the keys that [expire](crate::keyspace::expiry), which is in order of time.
+//!
+//! The index is in the engine. The leader remembers only the earliest time in it, and reads it a
+//! page at a time once that time has passed.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
-use tallyport_model::{Blob, Instant, step::UnixMillis};
+use tallyport_model::{
+    Blob, Clock, Instant, Threshold,
+    codec::Malformed,
+    rows::{Query, Range, Row},
+    step::UnixMillis,
+};
+
+use crate::{
+    Effect,
+    ids::{BatchId, LoadFor, LoadId},
+    outbox::Outbox,
+    row_keys,
+};
+
+/// How many keys one page of the index may expire.
+const PAGE: Threshold = Threshold::new(256, 2);
+/// How often a shard that has expiring keys looks at the wall clock.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a leader knows of its index.
 pub struct ExpiryIndex {
     /// No row is earlier, except those that the pass under way has yet to report.
-    pub earliest: Option<UnixMillis>,
+    earliest: Option<UnixMillis>,
     /// For each batch that the engine may lack, the earliest row that it adds.
-    pub unstored: VecDeque<(u64, UnixMillis)>,
+    unstored: VecDeque<(BatchId, UnixMillis)>,
     /// Where the pass under way goes on.
-    pub resume: Option<Blob>,
-    pub next_look: Instant,
-    pub loading: bool,
+    resume: Option<Blob>,
+    next_poll: Instant,
+    is_loading: bool,
 }
 
 impl ExpiryIndex {
     /// A new leader's, which must look once to learn whether there are any rows.
     pub fn unknown() -> ExpiryIndex {
-        let (earliest, next_look) = (Some(0), Instant(0));
-        let (unstored, resume, loading) = Default::default();
-        ExpiryIndex { earliest, unstored, resume, next_look, loading }
+        ExpiryIndex {
+            earliest: Some(0),
+            unstored: VecDeque::new(),
+            resume: None,
+            next_poll: Instant(0),
+            is_loading: false,
+        }
     }
 
-    pub fn add(&mut self, at: UnixMillis, batch: u64) {
+    /// If not, no key of the shard has an expiry.
+    #[inline]
+    pub fn may_have_rows(&self) -> bool {
+        self.earliest.is_some() || self.is_loading
+    }
+
+    /// Notes a row that this batch adds.
+    pub fn add(&mut self, at: UnixMillis, batch: BatchId) {
         self.expect(at);
         match self.unstored.back_mut() {
             Some((last, earliest)) if *last == batch => *earliest = at.min(*earliest),
@@ -32,15 +63,63 @@ impl ExpiryIndex {
         }
     }
 
-    pub fn stored(&mut self, batch: u64) {
+    /// The engine has every batch up to this one.
+    pub fn stored(&mut self, batch: BatchId) {
         while self.unstored.pop_front_if(|(added_in, _)| *added_in <= batch).is_some() {}
     }
 
+    /// When [`ExpiryIndex::poll`] is next needed.
     pub fn deadline(&self) -> Option<Instant> {
-        (self.earliest.is_some() && !self.loading).then_some(self.next_look)
+        (self.earliest.is_some() && !self.is_loading).then_some(self.next_poll)
     }
 
-    pub fn expect(&mut self, at: UnixMillis) {
+    /// Asks for the next page if a key may be overdue, unless the shard is busy.
+    pub fn poll(&mut self, is_busy: bool, clock: &Clock, outbox: &mut Outbox) {
+        if self.deadline().is_none_or(|due| due > clock.now()) {
+            return;
+        }
+        self.next_poll = clock.now() + POLL_INTERVAL;
+        let Some(earliest) = self.earliest.filter(|&at| at < clock.wall() && !is_busy) else {
+            return;
+        };
+        // Starting at the earliest row spares the engine the tombstones of all before it.
+        let from = self.resume.take().unwrap_or_else(|| {
+            self.earliest = self.unstored.iter().map(|(_, at)| *at).min();
+            Blob::new(&row_keys::expiry(earliest, &[]))
+        });
+        self.is_loading = true;
+        let prefix = Blob::new(row_keys::EXPIRIES);
+        let query = Query::Range(Box::new(Range { from, prefix, limit: PAGE.get(), heads: true }));
+        outbox.send(Effect::Load { load: LoadId(LoadFor::ExpiryIndex), query });
+    }
+
+    /// Takes a page, and returns the keys on it that are overdue. If the next page may have more, it
+    /// is due after `page_interval`.
+    pub fn loaded(
+        &mut self,
+        rows: &[Row],
+        clock: &Clock,
+        page_interval: Duration,
+    ) -> Result<Vec<Blob>, Malformed> {
+        self.is_loading = false;
+        let mut overdue = Vec::new();
+        for row in rows {
+            let (at, key) = row_keys::parse_expiry(&row.name)?;
+            // The row is expected again until the engine has lost it, in case the deletion fails.
+            self.expect(at);
+            if at >= clock.wall() {
+                return Ok(overdue);
+            }
+            overdue.push(key.into());
+        }
+        if let Some(last) = rows.last().filter(|_| Range::is_full(PAGE.get(), rows)) {
+            self.resume = Some(Blob::new(&row_keys::after(&last.name)));
+            self.next_poll = clock.now() + page_interval;
+        }
+        Ok(overdue)
+    }
+
+    fn expect(&mut self, at: UnixMillis) {
         self.earliest = Some(self.earliest.map_or(at, |earliest| earliest.min(at)));
     }
 }

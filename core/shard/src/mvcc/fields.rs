@@ -13,7 +13,7 @@ use tallyport_model::{
     step::{self, MAX_SORTED_FIELDS, Pairs},
 };
 
-use crate::mvcc::apply_patch::MAX_OUTPUT_BYTES;
+use crate::{ids::BatchId, mvcc::apply_patch::MAX_OUTPUT_BYTES};
 
 /// Beyond either of these, searching and rewriting a buffer costs more than a tree does.
 pub const MAX_PACKED_FIELDS: Threshold = Threshold::new(128, 2);
@@ -76,7 +76,7 @@ pub struct Tree {
     /// A complete tree keeps no entry for a field that it deletes, unless it is about to be shed.
     keeps_deletions: bool,
     /// No deletion that has no entry is in a later batch than this.
-    forgot_in: u64,
+    forgot_in: BatchId,
     /// In the names and values alone.
     bytes: usize,
     /// All the fields as they were last returned, until one changes. Readers of a very large hash
@@ -86,7 +86,7 @@ pub struct Tree {
 
 struct Field {
     value: Option<Blob>,
-    written_in: u64,
+    written_in: BatchId,
 }
 
 impl Fields {
@@ -169,7 +169,7 @@ impl Fields {
     }
 
     /// `written_in` is the batch that holds the change, or 0 if the engine has it.
-    pub fn set(&mut self, key: FieldKey, value: Option<Blob>, written_in: u64) {
+    pub fn set(&mut self, key: FieldKey, value: Option<Blob>, written_in: BatchId) {
         match self {
             Fields::Unknown => *self = Fields::Tree(Box::default()),
             Fields::Packed(pairs) => {
@@ -224,7 +224,7 @@ impl Fields {
     }
 
     /// Lets go of those of a large hash's fields that the engine has.
-    pub fn shed(&mut self, stored: u64) {
+    pub fn shed(&mut self, stored: BatchId) {
         let Fields::Tree(tree) = self else { return };
         if tree.fields.len() + tree.ranges.len() <= WORTH_SHEDDING.get()
             && tree.bytes <= LARGE_BYTES.get()
@@ -268,7 +268,7 @@ impl Tree {
         self.ranges.insert(from, end);
     }
 
-    fn set(&mut self, key: FieldKey, value: Option<Blob>, written_in: u64) {
+    fn set(&mut self, key: FieldKey, value: Option<Blob>, written_in: BatchId) {
         let name_bytes = key.name.len();
         self.packed.take();
         let old = if value.is_none() && self.complete && !self.keeps_deletions {
@@ -282,8 +282,8 @@ impl Tree {
     }
 
     /// Returns the newest batch that wrote any of the removed entries.
-    fn remove(&mut self, unwanted: impl Fn(&Field) -> bool) -> u64 {
-        let mut newest = 0;
+    fn remove(&mut self, unwanted: impl Fn(&Field) -> bool) -> BatchId {
+        let mut newest = BatchId::NONE;
         for (key, field) in self.fields.extract_if(.., |_, field| unwanted(field)) {
             self.bytes -= weigh(key.name.len(), field.value.as_ref());
             newest = newest.max(field.written_in);
@@ -322,7 +322,7 @@ mod tests {
             for _ in 0..3000 {
                 let name = Blob::from(random.i64(0..names));
                 let value = random.bool().then(|| Blob::new(&vec![7; random.usize(..longest)]));
-                fields.set(FieldKey::of(name.clone()), value.clone(), 1);
+                fields.set(FieldKey::of(name.clone()), value.clone(), BatchId(1));
                 assert_eq!(fields.get(&name), value.as_deref());
                 match value {
                     Some(value) => model.insert(name, value),

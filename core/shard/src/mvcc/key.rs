@@ -3,6 +3,7 @@
 use tallyport_model::{Blob, Slot, Timestamp, integer, probe, rows::Change};
 
 use crate::{
+    ids::BatchId,
     limits::turn_budget::Cost,
     locks::ContentionRate,
     mvcc::{
@@ -45,9 +46,9 @@ pub struct Key {
     /// Every commit after this one is in `past`.
     known_from: Timestamp,
     /// The last batch that changed this key. Until that is stored, the engine's copy is stale.
-    pub written_in: u64,
+    pub written_in: BatchId,
     /// The batch that must commit before this key's state is revealed.
-    pub certain_after: u64,
+    pub certain_after: BatchId,
     pub heat: ContentionRate,
     /// How many requests, intents and versions need this key to stay in memory.
     pub pins: u32,
@@ -69,8 +70,8 @@ impl Key {
             fields: Fields::Unknown,
             past: Chain::default(),
             known_from: Timestamp(0),
-            written_in: 0,
-            certain_after: 0,
+            written_in: BatchId::NONE,
+            certain_after: BatchId::NONE,
             heat: ContentionRate::default(),
             pins: 0,
             loads: 0,
@@ -129,12 +130,12 @@ impl Key {
     /// Whatever is already in memory is at least as new as what the engine returned.
     pub fn load_field(&mut self, name: Blob, value: Option<Blob>) {
         if !self.fields.knows(&name) {
-            self.fields.set(FieldKey::of(name), value, 0);
+            self.fields.set(FieldKey::of(name), value, BatchId::NONE);
         }
     }
 
     /// Makes room inside a large hash that is too busy ever to leave the cache as a whole.
-    pub fn shed_fields(&mut self, stored: u64) {
+    pub fn shed_fields(&mut self, stored: BatchId) {
         if self.loads == 0 {
             self.fields.shed(stored);
         }

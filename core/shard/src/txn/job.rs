@@ -281,7 +281,7 @@ impl Leader {
         if self.restoration.is_under_way() {
             return self.refuse(job, Refusal::Blocked, clock);
         }
-        if self.is_expired(&job.plan) {
+        if self.receipt_gc.has_expired(&job.plan, &mut self.cache, &self.locks) {
             return self.refuse(job, Refusal::Expired, clock);
         }
         if !self.admit_edits(job.attempt, &job.plan) {

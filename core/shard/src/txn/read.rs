@@ -20,6 +20,7 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     eval::plan::{Limits, Plan, RequestOutputs},
+    ids::RoundId,
     locks::{LockId, Mode},
     mvcc::cache::BlockedRequest,
 };
@@ -37,8 +38,8 @@ pub struct ReadRequest {
 pub struct Reader {
     request: ReadRequest,
     plan: Plan,
-    /// The round that confirms this leader, or 0 if none is needed.
-    round: u64,
+    /// The round that confirms this leader, if one is needed.
+    round: RoundId,
     loads: usize,
     /// Set once it has met the intents. It waits for those that could commit at or below this. In a
     /// first pass that is the clock when it met them, which is above all that is known of any.
@@ -55,8 +56,15 @@ impl Leader {
         }
         let plan = Plan::new(steps, None, &mut self.cache);
         let (position, locks) = (None, Vec::new());
-        let mut reader =
-            Reader { request, plan, round: 0, loads: 0, position, locks, blocked_by: 0 };
+        let mut reader = Reader {
+            request,
+            plan,
+            round: RoundId::NONE,
+            loads: 0,
+            position,
+            locks,
+            blocked_by: 0,
+        };
         if self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked {
             probe::reached("a shard is too busy to read");
             return self.refuse_read(reader, Refusal::Busy);

@@ -27,6 +27,7 @@ use tallyport_model::{
 
 use crate::{
     Effect, Tuning,
+    ids::BatchId,
     outbox::Outbox,
     row_keys::{self, RecordRow},
 };
@@ -123,7 +124,7 @@ pub fn decisions_in(row: &[u8], mut value: &[u8]) -> impl Iterator<Item = (Attem
 struct StoredRecord {
     attempt: Attempt,
     record: Record,
-    batch: u64,
+    batch: BatchId,
 }
 
 /// Where a record is: its page, and its place in that page's `decided`.
@@ -148,8 +149,8 @@ pub struct TxnRecords {
     marks: Marks,
     logged_marks: Marks,
     /// The ceiling before the last raise, the batch that holds it, and the batch with the raise.
-    old_ceiling: (Timestamp, u64),
-    ceiling_batch: u64,
+    old_ceiling: (Timestamp, BatchId),
+    ceiling_batch: BatchId,
     /// The records themselves are in their pages, where those of one batch share cache lines.
     records: HashMap<Attempt, Position>,
     /// The size of the outputs in all the records.
@@ -187,7 +188,7 @@ impl TxnRecords {
             if record.is_some() && self.records.contains_key(&attempt) {
                 return Err(Malformed);
             }
-            self.insert(attempt, record, 0);
+            self.insert(attempt, record, BatchId::NONE);
         }
         self.awaiting_gc.push_back((now, number));
         // The newest are the likeliest to be still blocking somebody.
@@ -239,7 +240,7 @@ impl TxnRecords {
     }
 
     /// The attempt's record, and the batch that must commit before it is revealed.
-    pub fn record(&self, attempt: Attempt) -> Option<(&Record, u64)> {
+    pub fn record(&self, attempt: Attempt) -> Option<(&Record, BatchId)> {
         let Position { page, place } = *self.records.get(&attempt)?;
         let stored = &self.pages[&page].decided[place];
         Some((&stored.record, stored.batch))
@@ -256,11 +257,11 @@ impl TxnRecords {
     pub fn resolve(&mut self, attempt: Attempt) {
         if !self.is_forgotten(attempt) && !self.has_resolved(attempt) {
             codec::encode_into(&(attempt, None::<&Record>), &mut self.lines);
-            self.insert(attempt, None, 0);
+            self.insert(attempt, None, BatchId::NONE);
         }
     }
 
-    fn insert(&mut self, attempt: Attempt, record: Option<Record>, batch: u64) {
+    fn insert(&mut self, attempt: Attempt, record: Option<Record>, batch: BatchId) {
         let page = self.pages.entry(self.open_page).or_default();
         let Some(record) = record else {
             page.resolved.push(attempt);
@@ -299,7 +300,7 @@ impl TxnRecords {
     }
 
     /// Keeps the ceiling above a read at `at`. Returns the batch that the read must wait for.
-    pub fn cover(&mut self, at: Timestamp, tuning: &Tuning, outbox: &mut Outbox) -> u64 {
+    pub fn cover(&mut self, at: Timestamp, tuning: &Tuning, outbox: &mut Outbox) -> BatchId {
         // Raising it early keeps a steady stream of reads from ever waiting for the log.
         if at + tuning.ceiling_lead / 2 > self.marks.ceiling {
             self.old_ceiling = (self.marks.ceiling, self.ceiling_batch);

@@ -20,6 +20,7 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     eval::plan::{Limits, Plan},
+    ids::BatchId,
     locks::{HolderStatus, LockHolder, LockId, LockRequest, Owner},
     mvcc::{
         cache::{BlockedRequest, Stamp},
@@ -40,8 +41,8 @@ pub struct Intent {
     /// Whom to tell if it is wounded. An inherited intent has nobody.
     pub coordinator: Option<Address>,
     pub arrived: Instant,
-    /// The batch that its `Prepared` waits for, or 0 if it was inherited.
-    pub logged_in: u64,
+    /// The batch that its `Prepared` waits for, or none if it was inherited.
+    pub logged_in: BatchId,
     /// The latest commit that took the last field from a hash while this held another of its fields.
     pub emptied: Option<Timestamp>,
     /// When its coordinator is presumed dead.
@@ -108,7 +109,7 @@ impl Leader {
     /// Once an intent's `Prepared` has left, its attempt may commit at any moment, so from then on
     /// readers must wait for it. It will commit above the clock that the `Prepared` reported.
     pub(crate) fn publish_logged_intents(&mut self) {
-        let is_logged = |(batch, ..): &mut (u64, _, _)| self.outbox.has_committed(*batch);
+        let is_logged = |(batch, ..): &mut (BatchId, _, _)| self.outbox.has_committed(*batch);
         while let Some((_, attempt, clock)) = self.unlogged_intents.pop_front_if(is_logged) {
             if let Some(intent) = self.intents.get_mut(&attempt) {
                 let reported = Some(clock.max(self.outbox.highest_read()));
@@ -130,7 +131,14 @@ impl Leader {
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let requests = plan.lock_requests(|_, _| false);
-        self.hold(Contender { attempt, first_birth, anchor }, participant, plan, requests, now, 0);
+        self.hold(
+            Contender { attempt, first_birth, anchor },
+            participant,
+            plan,
+            requests,
+            now,
+            BatchId::NONE,
+        );
         Ok(())
     }
 
@@ -141,10 +149,10 @@ impl Leader {
         plan: Plan,
         requests: Vec<LockRequest>,
         arrived: Instant,
-        logged_in: u64,
+        logged_in: BatchId,
     ) -> &mut Intent {
         let (attempt, priority) = (contender.attempt, contender.priority());
-        let is_inherited = logged_in == 0;
+        let is_inherited = logged_in == BatchId::NONE;
         let commits_above = is_inherited.then_some(Timestamp(0));
         let owner = Owner { priority, attempt };
         let holder =
@@ -223,11 +231,11 @@ impl Leader {
         }
         clock.observe(commit.at);
         self.txn_records.note_commit(commit.at);
-        if intent.logged_in == 0 {
+        if intent.logged_in == BatchId::NONE {
             self.lower_missing_versions(&intent, commit.at);
         }
         let (plan, stamp) =
-            (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: 0 });
+            (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: BatchId::NONE });
         let evaluation = plan.replay(&self.cache);
         plan.commit(evaluation, &intent.requests, stamp, &mut self.cache, &mut self.outbox);
         self.locks.note_resolved(&intent.requests);
@@ -455,7 +463,7 @@ impl Leader {
     }
 
     /// How the attempt ended, if it has, and the batch that makes that so. A record beats the floor.
-    fn final_status(&self, attempt: Attempt, asker: Slot) -> Option<(Status, u64)> {
+    fn final_status(&self, attempt: Attempt, asker: Slot) -> Option<(Status, BatchId)> {
         match self.txn_records.record(attempt) {
             Some((record, batch)) => {
                 Some((record.commit_for(asker).map_or(Status::Aborted, Status::Committed), batch))

@@ -17,10 +17,17 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use crate::{Effect, Leader, backup::pin::Caller, eval::plan::Plan, outbox::Outbox, row_keys};
+use crate::{
+    Effect, Tuning,
+    context::Caller,
+    eval::plan::Plan,
+    ids::{BatchId, LoadFor, LoadId},
+    locks::LockTable,
+    mvcc::cache::Cache,
+    outbox::Outbox,
+    row_keys,
+};
 
-/// The number of the one load that reads receipts.
-pub const RECEIPTS_LOAD: u64 = u64::MAX - 2;
 /// How many receipts are looked at in one sweep, which is what paces their deletion.
 const PAGE: Threshold = Threshold::new(512, 5);
 /// The horizon moves at most this many times as fast as the monotonic clock. A wall clock that
@@ -37,11 +44,12 @@ struct Logged {
     resume: Option<Blob>,
 }
 
+/// Raises the horizon, and deletes the receipts that are behind it.
 #[derive(Default)]
 pub struct ReceiptGc {
     logged: Logged,
     /// The batch that last raised the horizon.
-    raised_in: u64,
+    raised_in: BatchId,
     /// When it was last time to raise it.
     raised: Instant,
     /// When the next page of receipts is due, unless one is being loaded.
@@ -90,84 +98,93 @@ impl ReceiptGc {
     fn has_retired(&self, id: &[u8]) -> bool {
         made_at(id).is_some_and(|made| made < self.logged.horizon)
     }
-}
 
-impl Leader {
     /// Whether the plan's ID is behind the horizon. If an attempt prepared under it just in time,
     /// that ends first, so nothing ever happens under an ID after it was called expired.
     #[inline]
-    pub(crate) fn is_expired(&mut self, plan: &Plan) -> bool {
-        let Some(id) = plan.receipt.filter(|_| self.receipt_gc.horizon() > 0) else { return false };
-        let key = &mut self.cache[id];
-        let is_expired = self.receipt_gc.has_retired(&key.name) && !self.locks.is_held(id);
+    pub fn has_expired(&self, plan: &Plan, cache: &mut Cache, locks: &LockTable) -> bool {
+        let Some(id) = plan.receipt.filter(|_| self.horizon() > 0) else { return false };
+        let key = &mut cache[id];
+        let is_expired = self.has_retired(&key.name) && !locks.is_held(id);
         if is_expired {
             probe::reached("an ID has expired");
             // A successor that lacked this horizon would run the ID after all.
-            key.certain_after = key.certain_after.max(self.receipt_gc.raised_in);
+            key.certain_after = key.certain_after.max(self.raised_in);
         }
         is_expired
     }
 
-    pub(crate) fn retain(&mut self, caller: Caller, new: Option<Retention>, clock: &mut Clock) {
-        let receipt_gc = &mut self.receipt_gc;
-        if let Some(new) = new.filter(|_| caller.call > receipt_gc.logged.set_by) {
-            (receipt_gc.logged.seconds, receipt_gc.logged.set_by) = (new.seconds, caller.call);
-            receipt_gc.raised = clock.now();
-            receipt_gc.next_page = receipt_gc.next_page.map(|_| clock.now());
+    /// Sets the retention period if `new` has one, and tells the caller what it is.
+    pub fn configure(
+        &mut self,
+        caller: Caller,
+        new: Option<Retention>,
+        clock: &mut Clock,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(new) = new.filter(|_| caller.call > self.logged.set_by) {
+            (self.logged.seconds, self.logged.set_by) = (new.seconds, caller.call);
+            self.raised = clock.now();
+            self.next_page = self.next_page.map(|_| clock.now());
             // This is the horizon's one leap, so it heeds the slower of two clocks.
-            let goal =
-                if new.seconds > 0 { receipt_gc.goal(new.wall.min(clock.wall())) } else { 0 };
-            receipt_gc.raise(goal, &mut self.outbox);
+            let goal = if new.seconds > 0 { self.goal(new.wall.min(clock.wall())) } else { 0 };
+            self.raise(goal, outbox);
         }
         // The clock that made the setting may be gone. The reply carries this one, so that a command
         // which seemed earlier is later when it is sent again.
-        clock.observe(receipt_gc.logged.set_by.birth);
-        let report = Report::Retains { seconds: receipt_gc.logged.seconds };
-        self.outbox.send_after(self.outbox.open_batch(), caller.reply(report));
+        clock.observe(self.logged.set_by.birth);
+        let report = Report::Retains { seconds: self.logged.seconds };
+        outbox.send_after(outbox.open_batch(), caller.reply(report));
     }
 
-    pub(crate) fn retire_outcomes(&mut self, clock: &Clock) {
-        let (receipt_gc, now) = (&mut self.receipt_gc, clock.now());
-        if receipt_gc.logged.seconds == 0 {
+    /// Raises the horizon, and asks for the next page of receipts, each if it is due.
+    pub fn tick(&mut self, clock: &Clock, outbox: &mut Outbox) {
+        let now = clock.now();
+        if self.logged.seconds == 0 {
             return;
         }
-        if receipt_gc.raised + receipt_gc.raise_interval() <= now {
-            let elapsed = now - std::mem::replace(&mut receipt_gc.raised, now);
+        if self.raised + self.raise_interval() <= now {
+            let elapsed = now - std::mem::replace(&mut self.raised, now);
             let reach = (elapsed * MAX_SPEEDUP).as_millis() as UnixMillis;
-            let goal =
-                receipt_gc.goal(clock.wall()).min(receipt_gc.horizon().saturating_add(reach));
-            receipt_gc.raise(goal, &mut self.outbox);
+            let goal = self.goal(clock.wall()).min(self.horizon().saturating_add(reach));
+            self.raise(goal, outbox);
         }
-        if receipt_gc.next_page.take_if(|due| *due <= now).is_some() {
+        if self.next_page.take_if(|due| *due <= now).is_some() {
             let prefix = Blob::new(row_keys::TIMED_RECEIPTS);
-            let from = receipt_gc.logged.resume.clone().unwrap_or_else(|| prefix.clone());
+            let from = self.logged.resume.clone().unwrap_or_else(|| prefix.clone());
             let query =
                 Query::Range(Box::new(Range { from, prefix, limit: PAGE.get(), heads: false }));
-            self.outbox.send(Effect::Load { load: RECEIPTS_LOAD, query });
+            outbox.send(Effect::Load { load: LoadId(LoadFor::ReceiptGc), query });
         }
     }
 
+    /// Takes the rows for a [`LoadFor::ReceiptGc`], and deletes the retired ones.
     /// Deletions go past the cache, since nobody will look at a retired ID's receipt again.
-    pub(crate) fn receipts_loaded(&mut self, rows: &[Row], now: Instant) -> Result<(), Malformed> {
-        let is_busy = self.outbox.size() > self.tuning.max_batch_bytes / 2;
-        let receipt_gc = &mut self.receipt_gc;
-        receipt_gc.next_page = Some(now + self.tuning.sweep);
+    pub fn loaded(
+        &mut self,
+        rows: &[Row],
+        now: Instant,
+        tuning: &Tuning,
+        outbox: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        let is_busy = outbox.size() > tuning.max_batch_bytes / 2;
+        self.next_page = Some(now + tuning.sweep);
         if is_busy {
             return Ok(());
         }
         let mut last = rows.last().filter(|_| Range::is_full(PAGE.get(), rows));
         for row in rows {
-            if !receipt_gc.has_retired(row_keys::parse_head(&row.name)?.1) {
+            if !self.has_retired(row_keys::parse_head(&row.name)?.1) {
                 // Receipts are in order of time, so all the rest are young too.
                 last = None;
                 break;
             }
             probe::reached("a receipt is deleted");
-            self.outbox.log(Change::Delete { row: &row.name });
+            outbox.log(Change::Delete { row: &row.name });
         }
-        receipt_gc.logged.resume = last.map(|row| Blob::new(&row_keys::successor(&row.name)));
+        self.logged.resume = last.map(|row| Blob::new(&row_keys::successor(&row.name)));
         if last.is_none() {
-            receipt_gc.next_page = Some(now + receipt_gc.period() / 4);
+            self.next_page = Some(now + self.period() / 4);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tallyport_model::{Blob, Clock, Instant, rows::Row};
-use tallyport_shard::{Effect, Leader, Tuning, Understudy};
+use tallyport_shard::{Effect, Leader, LoadId, Tuning, Understudy};
 
 use crate::shard::{Shard, apply};
 
@@ -13,7 +13,7 @@ pub struct Heir {
     rows: BTreeMap<Blob, Blob>,
     followed: usize,
     unstored: Vec<Bytes>,
-    loads: Vec<(u64, Vec<Row>)>,
+    loads: Vec<(LoadId, Vec<Row>)>,
 }
 
 impl Heir {

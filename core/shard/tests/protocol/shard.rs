@@ -7,7 +7,7 @@ use tallyport_model::{
     Blob, Clock,
     rows::{Changes, Row},
 };
-use tallyport_shard::{Effect, Leader, Tuning};
+use tallyport_shard::{Effect, Leader, LoadId, Tuning};
 
 #[derive(Default)]
 pub struct Stalls {
@@ -32,7 +32,7 @@ pub struct Shard {
     pub committed: usize,
     stored: usize,
     rounds: u64,
-    pub loads: Vec<(u64, Vec<Row>)>,
+    pub loads: Vec<(LoadId, Vec<Row>)>,
     /// The size of all the rows that the leader has been given.
     pub loaded_bytes: usize,
     views: BTreeMap<u64, BTreeMap<Blob, Blob>>,

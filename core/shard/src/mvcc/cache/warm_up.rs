@@ -10,6 +10,7 @@ use tallyport_model::{
 
 use super::{BlockedRequest, Cache, KeyId};
 use crate::{
+    ids::BatchId,
     mvcc::{
         fields::FieldKey,
         header::{self, KeyMeta, Value},
@@ -59,7 +60,7 @@ impl Cache {
     pub fn follow(
         &mut self,
         change: Change,
-        batch: u64,
+        batch: BatchId,
         now: Instant,
     ) -> Result<Option<KeyId>, Malformed> {
         let (row, value) = match change {

@@ -1,0 +1,31 @@
+//! What a leader lends to the parts of it that stand outside the commit protocol.
+
+use tallyport_model::{
+    Address,
+    order::Report,
+    protocol::{Attempt, ToCoordinator},
+};
+
+use crate::{Effect, Tuning, mvcc::cache::Cache, outbox::Outbox};
+
+/// Pins, pinned reads and restores own their state, and reach the rest of the leader through this.
+pub struct Context<'a> {
+    pub tuning: &'a Tuning,
+    pub cache: &'a mut Cache,
+    pub outbox: &'a mut Outbox,
+}
+
+/// Who sent a control request or a scan.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub from: Address,
+    pub call: Attempt,
+}
+
+impl Caller {
+    /// The effect that answers the caller with this report.
+    pub fn reply(self, report: Report) -> Effect {
+        let message = ToCoordinator::Report { call: self.call, report: Box::new(report) };
+        Effect::Reply { to: self.from, message }
+    }
+}

@@ -1,0 +1,149 @@
+//! Hands control requests, scans and loaded rows to the parts of the leader that own them.
+
+use tallyport_model::{
+    Clock, Instant, Slot,
+    codec::Malformed,
+    order::{Order, Pin, Report},
+    rows::Row,
+    survey::Scope,
+};
+
+use super::Leader;
+use crate::{
+    backup::restore::RestoreTarget,
+    context::{Caller, Context},
+    ids::LoadFor,
+};
+
+/// Borrows only these fields of a leader, so that one of its parts can be borrowed beside them.
+macro_rules! context {
+    ($leader:ident) => {
+        &mut Context {
+            tuning: &$leader.tuning,
+            cache: &mut $leader.cache,
+            outbox: &mut $leader.outbox,
+        }
+    };
+}
+
+impl Leader {
+    /// Serves a request about a pin, a restore or the retention of outcomes.
+    pub(super) fn handle_control(&mut self, caller: Caller, order: Order, clock: &mut Clock) {
+        let batch_is_full = self.batch_is_full();
+        let ctx = context!(self);
+        match order {
+            Order::Open(_) if self.restoration.is_under_way() => {
+                ctx.outbox.send(caller.reply(Report::Occupied));
+            }
+            Order::Open(name) => self.pins.open(caller, name, clock, ctx),
+            Order::Fix(pin) => self.fix_pin(caller, pin, |_| true, clock),
+            Order::FixPartial { pin, shards, without } => {
+                self.fix_pin(caller, pin, |anchor| !without.contains(&anchor.shard(shards)), clock);
+            }
+            Order::Renew(name) => {
+                self.pins.renew(name, clock.now());
+                ctx.outbox.send(caller.reply(Report::Done));
+            }
+            Order::Release(name) => {
+                self.pins.release(name, ctx);
+                ctx.outbox.send(caller.reply(Report::Done));
+            }
+            Order::Read(pin, steps) => {
+                self.pinned_reads.read(caller, pin, steps, usize::MAX, &self.pins, ctx);
+            }
+            Order::ReadIfSmall(pin, steps) => {
+                self.pinned_reads.read(caller, pin, steps, self.tuning.bulky, &self.pins, ctx);
+            }
+            Order::Survey(pin, scope) => {
+                self.scans.scan_pinned(caller, pin, scope, &self.pins, ctx.outbox)
+            }
+            Order::Export(pin, bookmark) => {
+                self.pinned_reads.export(caller, pin, bookmark, &self.pins, ctx.outbox);
+            }
+            Order::Restore(backup, stage) => {
+                let target = RestoreTarget {
+                    txn_records: &mut self.txn_records,
+                    receipt_gc: &mut self.receipt_gc,
+                    clock,
+                    disk_is_full: self.disk_is_full,
+                    batch_is_full,
+                };
+                self.restoration.handle(caller, backup, stage, target, ctx);
+            }
+            Order::Retain(retention) => {
+                self.receipt_gc.configure(caller, retention, clock, ctx.outbox)
+            }
+        }
+    }
+
+    /// `is_included` says whether the snapshot has the shard that owns a slot.
+    fn fix_pin(
+        &mut self,
+        caller: Caller,
+        pin: Pin,
+        is_included: impl Fn(Slot) -> bool,
+        clock: &mut Clock,
+    ) {
+        let awaited = self.intents.iter().filter(|(_, intent)| is_included(intent.anchor));
+        if self.pins.fix(caller, pin, awaited.map(|(&attempt, _)| attempt), context!(self)) {
+            clock.observe(pin.at);
+            self.txn_records.cover(pin.at, &self.tuning, &mut self.outbox);
+            self.sweep_pins(clock.now());
+        }
+    }
+
+    pub(super) fn sweep_pins(&mut self, now: Instant) {
+        self.pins.sweep(|attempt| self.intents.contains_key(attempt), now, context!(self));
+    }
+
+    /// The answer to an [`Effect::OpenView`](crate::Effect::OpenView).
+    pub fn view_opened(&mut self, view: u64) {
+        self.pins.view_opened(view, self.receipt_gc.horizon(), context!(self));
+    }
+
+    /// Lists or counts keys. During a restore there is no answer.
+    pub(super) fn scan(&mut self, caller: Caller, scope: Scope) {
+        if !self.restoration.is_under_way() {
+            let requests = self.intents.values().flat_map(|intent| &intent.requests);
+            let locked = requests.filter(|it| it.mode.writes()).map(|it| it.lock.key);
+            self.scans.scan(caller, scope, locked, context!(self));
+        }
+    }
+
+    /// Gives rows to the part that asked for them.
+    pub(super) fn deliver_rows(
+        &mut self,
+        load: LoadFor,
+        rows: Vec<Row>,
+        clock: &mut Clock,
+    ) -> Result<(), Malformed> {
+        match load {
+            LoadFor::Cache(load) => {
+                for request in self.cache.loaded(load, rows)? {
+                    self.wake(request, clock);
+                }
+                Ok(())
+            }
+            LoadFor::Scan(index) => self.scans.loaded(index, rows, &self.pins, &mut self.outbox),
+            LoadFor::PinnedRead(index, load) => {
+                self.pinned_reads.read_loaded(index, load, rows, &self.pins, context!(self))
+            }
+            LoadFor::Export(index) => {
+                self.pinned_reads.export_loaded(index, rows, &self.pins, &mut self.outbox)
+            }
+            LoadFor::ExpiryIndex => self.expiry_index_loaded(&rows, clock),
+            LoadFor::ReceiptGc => {
+                self.receipt_gc.loaded(&rows, clock.now(), &self.tuning, &mut self.outbox)
+            }
+            LoadFor::RestoreInspection => {
+                let is_idle = self.intents.is_empty()
+                    && self.jobs.is_empty()
+                    && self.readers.is_empty()
+                    && self.scans.is_empty()
+                    && self.pins.is_empty();
+                self.restoration.inspected(&rows, is_idle, context!(self));
+                Ok(())
+            }
+        }
+    }
+}
