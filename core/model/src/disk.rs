@@ -304,6 +304,42 @@ impl DiskCondition {
     }
 }
 
+/// Why a node stops. With [`DiskCondition`], this is the state machine that says how it starts again:
+///
+/// ```text
+/// Sound ──OldDisk, Damaged──► Damaged ──OldDisk, Damaged──► Unusable
+///   ▲                            │                             │
+///   └────────────────────────────┴─────────Replaceable─────────┘
+/// ```
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Stop {
+    /// Others lead in this node's place, or it has waited long enough: exit.
+    Drained,
+    /// The node was decommissioned: exit.
+    Removed,
+    /// `tallyport recover` has declared this node lost: exit with an error, and erase nothing.
+    DeclaredLost,
+    /// The disk is old, as this replica or else the cluster has found: discard the evidence for it,
+    /// and start again in a [`worse`](DiskCondition::worse) condition.
+    OldDisk(Option<GroupId>),
+    /// The disk has met this damage and takes no more writes: start again in a worse condition.
+    Damaged(String),
+    /// This cluster has a live majority of every group without the damaged or old files: put them
+    /// in quarantine, and start as a new node.
+    Replaceable(ClusterId),
+    /// The disk failed in this way, which says nothing about its files: exit with an error.
+    Failed(String),
+    /// The node has established who it is at its new address: start again under the disk's name.
+    Relocated,
+    /// The same, in a new cluster that begins with these files: trust them at that start.
+    Separated,
+    /// The files are a copy of a running node's: exit with an error.
+    Duplicate,
+    /// These bytes are intact but make no sense, so another version wrote them: exit with an error,
+    /// and erase nothing. Every replica holds the same, and each would be erased in turn.
+    Foreign(String),
+}
+
 /// What the machine remembers about a disk, in a place that no copy of the disk includes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Evidence {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tallyport_coordinator as coordinator;
 use tallyport_model::{
     Blob, ClusterId, Envelope, GroupId, NodeId, ReplicaId, Timestamp,
+    disk::Stop,
     disk::{DiskEvent, DiskRequest, DiskUsage},
     event::Event,
     placement::{AdminAnswer, AdminRequest, Leading, Participation, ShardMap},
@@ -128,35 +129,6 @@ pub enum Effect {
     Dispose(Box<dyn std::any::Any + Send>),
     /// From any worker: stop them all.
     Stop(Stop),
-}
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Stop {
-    /// Others lead in this node's place, or it has waited long enough: exit.
-    Drained,
-    /// The node was decommissioned: exit.
-    Removed,
-    /// `tallyport recover` has declared this node lost: exit with an error, and erase nothing.
-    DeclaredLost,
-    /// The disk is old, for this reason: discard the evidence for it, and start again in a
-    /// [`worse`](tallyport_model::disk::DiskCondition::worse) condition.
-    OldDisk(String),
-    /// The disk has met this damage and takes no more writes: start again in a worse condition.
-    Damaged(String),
-    /// This cluster has a live majority of every group without the damaged or old files: put them
-    /// in quarantine, and start as a new node.
-    Replaceable(ClusterId),
-    /// The disk failed in this way, which says nothing about its files: exit with an error.
-    Failed(String),
-    /// The node has established who it is at its new address: start again under the disk's name.
-    Relocated,
-    /// The same, in a new cluster that begins with these files: trust them at that start.
-    Separated,
-    /// The files are a copy of a running node's: exit with an error.
-    Duplicate,
-    /// These bytes are intact but make no sense, so another version wrote them: exit with an error,
-    /// and erase nothing. Every replica holds the same, and each would be erased in turn.
-    Foreign(String),
 }
 
 /// Where a key lives, with each node as its client address.

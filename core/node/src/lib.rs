@@ -36,12 +36,11 @@ mod surroundings;
 mod watchdog;
 mod worker;
 
-pub use api::{
-    Config, Counters, Effect, Input, Location, QuickLoad, ReplicaState, Report, Stop, Tuning,
-};
+pub use api::{Config, Counters, Effect, Input, Location, QuickLoad, ReplicaState, Report, Tuning};
 pub use intake::IntakeBudget;
 pub use links::LinkTuning;
 pub use note::Note;
 pub use tallyport_coordinator::Latency;
+pub use tallyport_model::disk::Stop;
 pub use tallyport_shard::Counters as ShardCounters;
 pub use worker::Worker;

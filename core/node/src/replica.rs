@@ -331,8 +331,7 @@ impl Replica {
                 RaftEffect::OldDisk => {
                     // If the disk already waits to be replaced, only this replica stops.
                     if around.disk_condition == DiskCondition::Sound {
-                        let reason = format!("{:?} has lost writes that it had synced", self.group);
-                        around.post.emit(Effect::Stop(Stop::OldDisk(reason)));
+                        around.post.emit(Effect::Stop(Stop::OldDisk(Some(self.group))));
                     }
                 }
             }

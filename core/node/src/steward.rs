@@ -211,7 +211,7 @@ impl Steward {
                     post.emit(Effect::DeleteQuarantined(cluster));
                 }
                 placement::Effect::TrustDisk => post.tell_workers(Directive::TrustDisk),
-                placement::Effect::Stop(why) => post.emit(Effect::Stop(why.into())),
+                placement::Effect::Stop(why) => post.emit(Effect::Stop(why)),
             }
         }
         true
@@ -240,22 +240,6 @@ impl Steward {
 
 fn agent_of(node: NodeId) -> Address {
     Address { node, place: Place::Agent }
-}
-
-impl From<placement::Stop> for Stop {
-    fn from(why: placement::Stop) -> Stop {
-        match why {
-            placement::Stop::Removed => Stop::Removed,
-            placement::Stop::DeclaredLost => Stop::DeclaredLost,
-            placement::Stop::OldDisk => Stop::OldDisk(
-                "the cluster has seen a later state of this disk, or replaced it".into(),
-            ),
-            placement::Stop::Replaceable(cluster) => Stop::Replaceable(cluster),
-            placement::Stop::Relocated => Stop::Relocated,
-            placement::Stop::Separated => Stop::Separated,
-            placement::Stop::Duplicate => Stop::Duplicate,
-        }
-    }
 }
 
 fn all(workers: &[bool]) -> bool {

@@ -446,7 +446,7 @@ impl Agent {
             }
             Message::OldDisk { incarnation } if incarnation == self.reporter.incarnation => {
                 probe::reached("placement: the planner knows that this disk is old");
-                self.stop(Stop::OldDisk);
+                self.stop(Stop::OldDisk(None));
             }
             Message::OldDisk { .. } => {}
             Message::RollCall { call } => {
@@ -510,7 +510,7 @@ impl Agent {
             None if map.version == ShardMap::FIRST_VERSION => {}
             None if map.replicas_on(me).any(|(_, replica)| replica.generation() == 0) => {
                 probe::reached("placement: a founder has forgotten its claim");
-                self.stop(Stop::OldDisk);
+                self.stop(Stop::OldDisk(None));
             }
             None => self.adopt(map, now),
         }
@@ -544,7 +544,7 @@ impl Agent {
             self.keeper.adopt(map, now, &mut self.out);
         } else {
             probe::reached("placement: a forgotten node returns");
-            self.stop(Stop::OldDisk);
+            self.stop(Stop::OldDisk(None));
         }
     }
 

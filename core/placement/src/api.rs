@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyport_model::{
     ClusterId, GroupId, NodeId, ReplicaId,
+    disk::Stop,
     event::Event,
     placement::{AdminAnswer, Message, ShardMap},
     request::Ticket,
@@ -62,25 +63,6 @@ pub enum Effect {
     /// An operator says that the disk is current, so its replicas need wait no longer.
     TrustDisk,
     Stop(Stop),
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Stop {
-    /// The disk is old, or belongs to a node that was replaced. It must not be used again.
-    OldDisk,
-    /// This cluster has a live majority of every group without the node's bad files.
-    Replaceable(ClusterId),
-    /// The node has moved, and may now run under its own name at its new address.
-    Relocated,
-    /// The same, as a node of the cluster that `--new-cluster` names. That cluster begins with these
-    /// files, however old they are, so they are trusted.
-    Separated,
-    /// The files are a copy of those of a node that is running.
-    Duplicate,
-    /// The node was decommissioned and holds nothing: exit.
-    Removed,
-    /// A recovery has declared this node lost: exit, and keep the disk as it is.
-    DeclaredLost,
 }
 
 /// The map, and this node's part in it.

@@ -26,6 +26,7 @@ pub mod slow_nodes;
 mod status;
 
 pub use agent::Agent;
-pub use api::{Duty, Effect, Identity, Stop, Tuning, View};
+pub use api::{Duty, Effect, Identity, Tuning, View};
 pub use planner::ledger_query;
 pub use relocation::has_moved;
+pub use tallyport_model::disk::Stop;

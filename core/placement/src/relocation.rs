@@ -109,7 +109,7 @@ impl Relocation {
 
     /// How the node stops, once a save is durable.
     pub fn outcome(&self) -> Option<Stop> {
-        self.outcome
+        self.outcome.clone()
     }
 
     pub fn receive(&mut self, from: NodeId, message: Message, now: Instant, out: &mut Outbox) {

@@ -9,10 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tallyport_model::{
     ClusterId,
-    disk::{DiskCondition, DiskEvent, Recovered},
+    disk::{DiskCondition, DiskEvent, Recovered, Stop},
 };
 use tallyport_storage::{self as storage, Disk, OpenError, quarantine};
 
@@ -25,12 +25,14 @@ const MAX_REPLACEMENTS: usize = 3;
 const MAX_REPLACEMENTS_WITHIN: Duration = Duration::from_secs(600);
 /// For the engine's cache, which a salvage hardly uses.
 const SALVAGE_MEMORY: usize = 64 << 20;
+const KNOWN_TO_BE_OLD: &str = "the cluster has seen a later state of this disk, or replaced it";
 
 pub struct DataFiles {
     dir: PathBuf,
     run_dir: PathBuf,
     workers: u16,
     condition: DiskCondition,
+    is_separating: bool,
     cluster: Option<ClusterId>,
     replacements: Vec<Instant>,
 }
@@ -43,6 +45,7 @@ impl DataFiles {
             run_dir: config.run_dir.clone().unwrap_or_else(storage::default_run_dir),
             workers: config.threads,
             condition,
+            is_separating: false,
             cluster,
             replacements,
         }
@@ -95,8 +98,51 @@ impl DataFiles {
         self.cluster = cluster.or(self.cluster);
     }
 
+    /// Whether this is the first start in a cluster that `--new-cluster` has made of these files.
+    pub fn is_separating(&self) -> bool {
+        self.is_separating
+    }
+
+    /// Moves to the state that follows `stop`. Returns whether the node starts again.
+    pub fn prepare_restart(&mut self, stop: Stop) -> Result<bool> {
+        let dir = self.dir.display();
+        self.is_separating = stop == Stop::Separated;
+        match stop {
+            Stop::Drained => return Ok(false),
+            Stop::Removed => {
+                tracing::info!("decommissioned; {dir} may be deleted");
+                return Ok(false);
+            }
+            Stop::DeclaredLost => bail!(
+                "`tallyport recover` declared this node lost, so it cannot rejoin; its data in {dir} \
+                 is untouched; to use this machine again, start it on an empty directory; to read \
+                 that data, start it at another peer address with --new-cluster"
+            ),
+            Stop::Foreign(what) => {
+                bail!("this version cannot read {what} in {dir}; run the version that wrote it")
+            }
+            Stop::Failed(reason) => bail!(
+                "the disk under {dir} failed ({reason}); its files are kept, so start the node \
+                 again once the fault has passed"
+            ),
+            Stop::Duplicate => bail!(
+                "{dir} is a copy of the files of a node that was running when it was first started \
+                 here; empty it to add a node, or leave the original cluster out of --join and \
+                 give --new-cluster to start a separate one"
+            ),
+            Stop::Relocated | Stop::Separated => {}
+            Stop::OldDisk(Some(group)) => {
+                self.worsen("old", &format!("{group:?} has lost writes that it had synced"))?;
+            }
+            Stop::OldDisk(None) => self.worsen("old", KNOWN_TO_BE_OLD)?,
+            Stop::Damaged(reason) => self.worsen("damaged", &reason)?,
+            Stop::Replaceable(cluster) => self.set_aside(cluster)?,
+        }
+        Ok(true)
+    }
+
     /// Records that the files have been found `damaged` or `old`.
-    pub fn worsen(&mut self, how: &str, reason: &str) -> Result<()> {
+    fn worsen(&mut self, how: &str, reason: &str) -> Result<()> {
         let dir = self.dir.display();
         if storage::discard_if_unused(&self.dir)
             .with_context(|| format!("cannot use --dir {dir}"))?
@@ -123,7 +169,7 @@ impl DataFiles {
     }
 
     /// Makes room for a new node, now that `cluster` can do without this one.
-    pub fn set_aside(&mut self, cluster: ClusterId) -> Result<()> {
+    fn set_aside(&mut self, cluster: ClusterId) -> Result<()> {
         self.note_replacement()?;
         let set = quarantine::set_aside(&self.dir, cluster)
             .with_context(|| format!("cannot set aside the files in {}", self.dir.display()))?;

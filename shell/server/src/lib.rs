@@ -38,8 +38,7 @@ mod system;
 mod users;
 mod web;
 
-use anyhow::{Result, bail, ensure};
-use tallyport_node::Stop;
+use anyhow::{Result, ensure};
 use tallyport_redis::Hasher;
 
 pub use crate::{
@@ -48,7 +47,7 @@ pub use crate::{
     system::once_released,
     users::new_password,
 };
-use crate::{door::Door, files::DataFiles, life::Ending};
+use crate::{door::Door, files::DataFiles};
 
 /// Runs a node until it is told to stop. If its files prove old or damaged, and the cluster can do
 /// without them, the node sets them aside and carries on, in the same process, as a new member that
@@ -68,40 +67,10 @@ pub fn run(config: &Config) -> Result<()> {
         );
     }
     let mut door = Door::open(config)?;
-    let dir = config.dir.display();
     let mut files = DataFiles::new(config);
-    let mut is_separating = false;
-    while let Ending::Stopped(stop) = life::live(config, is_separating, &mut files, &mut door)? {
-        is_separating = stop == Stop::Separated;
-        match stop {
-            Stop::Drained => break,
-            Stop::Removed => {
-                tracing::info!("decommissioned; {dir} may be deleted");
-                break;
-            }
-            Stop::DeclaredLost => bail!(
-                "`tallyport recover` declared this node lost, so it cannot rejoin; its data in {dir} \
-                 is untouched; to use this machine again, start it on an empty directory; to read \
-                 that data, start it at another peer address with --new-cluster"
-            ),
-            Stop::Foreign(what) => {
-                bail!("this version cannot read {what} in {dir}; run the version that wrote it")
-            }
-            Stop::Failed(reason) => bail!(
-                "the disk under {dir} failed ({reason}); its files are kept, so start the node \
-                 again once the fault has passed"
-            ),
-            Stop::Duplicate => bail!(
-                "{dir} is a copy of the files of a node that was running when it was first started \
-                 here; empty it to add a node, or leave the original cluster out of --join and \
-                 give --new-cluster to start a separate one"
-            ),
-            Stop::Relocated | Stop::Separated => {}
-            Stop::OldDisk(reason) => files.worsen("old", &reason)?,
-            Stop::Damaged(reason) => files.worsen("damaged", &reason)?,
-            Stop::Replaceable(cluster) => files.set_aside(cluster)?,
-        }
-    }
+    while let Some(stop) = life::live(config, &mut files, &mut door)?
+        && files.prepare_restart(stop)?
+    {}
     tracing::info!("stopped");
     Ok(())
 }

@@ -36,19 +36,8 @@ const REDIRECT_FOR: Duration = Duration::from_millis(400);
 /// A little over the time within which every request is answered.
 const ANSWER_WITHIN: Duration = Duration::from_millis(3200);
 
-pub enum Ending {
-    Stopped(Stop),
-    /// A signal that does not wait.
-    Interrupted,
-}
-
-/// `is_separating` is set for the first life in a cluster that `--new-cluster` has made of these files.
-pub fn live(
-    config: &Config,
-    is_separating: bool,
-    files: &mut DataFiles,
-    door: &mut Door,
-) -> Result<Ending> {
+/// Returns why the node stopped, or `None` after a signal that does not wait.
+pub fn live(config: &Config, files: &mut DataFiles, door: &mut Door) -> Result<Option<Stop>> {
     let shares = Shares::of(config.memory);
     let sleepers: Result<Vec<_>, _> = (0..config.threads).map(|_| Sleeper::new()).collect();
     let sleepers = sleepers.context("raise the limit on open files")?;
@@ -82,10 +71,10 @@ pub fn live(
     let mut drivers = Vec::new();
     for (index, sleeper) in (0..).zip(sleepers) {
         let memory = shares.caches / usize::from(config.threads);
-        let worker_config = worker_config(&shared, index, memory, is_separating);
+        let worker_config = worker_config(&shared, index, memory, files.is_separating());
         match Worker::new(worker_config, &recovered, shared.now()) {
             Ok(worker) => drivers.push(Driver::new(shared.clone(), index, worker, sleeper)?),
-            Err(_) => return Ok(Ending::Stopped(Stop::Foreign("the node's record".into()))),
+            Err(_) => return Ok(Some(Stop::Foreign("the node's record".into()))),
         }
     }
     tracing::info!(
@@ -146,7 +135,7 @@ pub fn live(
 }
 
 /// Minds the door until the node should stop, and lets it stop gracefully if it can.
-fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
+fn preside(shared: &Arc<Shared>, door: &mut Door) -> Option<Stop> {
     let (mut draining, mut next_vitals) = (false, Instant::now() + monitor::VITALS_EVERY);
     let (mut lookout, mut next_look) = (Lookout::new(shared.config.memory), next_vitals);
     let mut disk_usage = None;
@@ -158,7 +147,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
                 shared.mailbox(0).post(Mail::Input(Input::Drain));
                 draining = true;
             }
-            Some(Notice::Interrupt) => return Ending::Interrupted,
+            Some(Notice::Interrupt) => return None,
             Some(Notice::Stop(stop @ (Stop::Drained | Stop::Removed))) => break stop,
             Some(Notice::Stop(stop)) => {
                 let recorded = match stop {
@@ -166,15 +155,11 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
                     _ => Ok(()),
                 };
                 if let Err(error) = recorded {
-                    return Ending::Stopped(Stop::Failed(error.to_string()));
+                    return Some(Stop::Failed(error.to_string()));
                 }
                 // The next start will find the same fault, and deal with it.
                 let is_fatal = matches!(stop, Stop::Failed(_) | Stop::Foreign(_));
-                return if draining && !is_fatal {
-                    Ending::Interrupted
-                } else {
-                    Ending::Stopped(stop)
-                };
+                return if draining && !is_fatal { None } else { Some(stop) };
             }
             Some(Notice::DeleteQuarantined(cluster)) => {
                 files::delete_quarantined(&shared.config.dir, cluster);
@@ -199,7 +184,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
     let deadline = Instant::now() + REDIRECT_FOR;
     while let Some(notice) = door.serve(shared, deadline) {
         if matches!(notice, Notice::Interrupt) {
-            return Ending::Interrupted;
+            return None;
         }
     }
 
@@ -214,7 +199,7 @@ fn preside(shared: &Arc<Shared>, door: &mut Door) -> Ending {
             Some(_) => {}
         }
     }
-    Ending::Stopped(stop)
+    Some(stop)
 }
 
 fn deliver_to(mailboxes: Vec<Arc<Mailbox<Mail>>>) -> impl Fn(usize, Vec<DiskEvent>) + Send + Sync {

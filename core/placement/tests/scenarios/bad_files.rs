@@ -106,7 +106,7 @@ fn a_copy_may_take_a_nodes_name_only_if_that_node_is_not_running() {
     rig.start(copy);
     let moved = start_elsewhere(&mut rig, &disk);
     rig.run(seconds(5));
-    assert_eq!(rig.nodes[copy].stops, [Stop::Duplicate; 2]);
+    assert_eq!(rig.nodes[copy].stops, [Stop::Duplicate, Stop::Duplicate]);
     assert_eq!(rig.nodes[moved].stops, [Stop::Relocated]);
 }
 

@@ -91,7 +91,7 @@ fn an_old_disk_is_found_out_even_by_a_later_planner() {
 
     rig.restart_with(node, backup);
     rig.run(seconds(1));
-    assert_eq!(rig.nodes[node].stops, [Stop::OldDisk]);
+    assert_eq!(rig.nodes[node].stops, [Stop::OldDisk(None)]);
     rig.await_rest(seconds(30));
     assert_eq!(rig.nodes[keepers[0]].stops, []);
 }
@@ -117,7 +117,7 @@ fn a_replaced_disk_that_comes_back_late_is_wiped() {
     rig.await_rest(seconds(30));
     rig.restart_with(1, original);
     assert_eq!(rig.await_rest(seconds(30)).nodes.len(), 3);
-    assert_eq!(rig.nodes[1].stops, [Stop::OldDisk]);
+    assert_eq!(rig.nodes[1].stops, [Stop::OldDisk(None)]);
 }
 
 #[test]

@@ -248,8 +248,12 @@ impl Rig {
                     self.nodes[index].disk.quarantined.retain(|&other| other != cluster);
                 }
                 Effect::Stop(why) => {
-                    self.nodes[index].stops.push(why);
-                    return if why == Stop::OldDisk { self.wipe(index) } else { self.kill(index) };
+                    self.nodes[index].stops.push(why.clone());
+                    return if why == Stop::OldDisk(None) {
+                        self.wipe(index)
+                    } else {
+                        self.kill(index)
+                    };
                 }
             }
         }
