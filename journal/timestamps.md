@@ -54,3 +54,5 @@ A further pass cannot notice the fault, because two commits can always fall betw
 The simulator missed this for two reasons. It gave every message the exact time, and `StrictOrder` excused any clocks that differed, whatever had made them differ.
 It now gives messages the time at which the worker woke. `StrictOrder` also counts the leaps of the fastest clock, and allows one for each election in a run with faults and none in a run without.
 The mutants `clock_overtakes` and `transfer_leaps` put two of the causes back.
+
+On three real nodes with no fault, ten seconds of `redis-benchmark incr` put a snapshot's timestamp 663 ms further ahead of the wall clock at `68ee86e`. After the change it gained nothing (-19 ms, on a busy machine).
