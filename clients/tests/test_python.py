@@ -112,3 +112,10 @@ def test_the_example_shop(cluster):
         "48 players race for 5 crowns: serial numbers [1, 2, 3, 4, 5]",
         "the players and the treasury hold 5000 coins",
     ]
+
+
+def test_more_callers_than_a_default_pool_holds_each_get_a_connection(cluster):
+    pool = Client(cluster.hosts).redis.connection_pool
+    connections = [pool.get_connection() for _ in range(150)]
+    pool.disconnect()
+    assert len(set(connections)) == 150

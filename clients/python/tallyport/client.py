@@ -22,6 +22,9 @@ DEFAULTS = {
     "socket_timeout": 5,
     # Left to itself, redis-py resends every command, with or without an ID, to the same node.
     "retry": Retry(NoBackoff(), 0),
+    # Each thread needs a connection to each node. A pool that has run out raises a ConnectionError,
+    # which would make a healthy node look unreachable.
+    "max_connections": 2**31,
 }
 
 
