@@ -11,51 +11,65 @@ use tallyport_model::{
 
 use crate::LoadId;
 
-/// What a leader asks of the world.
+/// What a leader asks its node to do.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Effect {
+    /// Send a message to a coordinator.
     Reply {
+        /// The coordinator that asked, or that holds the intent in question.
         to: Address,
+        /// It is safe to send now: the log has committed all that it reveals.
         message: ToCoordinator,
     },
-    /// For the leader of the shard that owns this slot.
+    /// Send a message to another shard's leader.
     Tell {
+        /// Any slot of that shard.
         to: Slot,
+        /// It may be lost, since the leader sends again whatever it needs answered.
         message: ToShard,
         /// A first `Resolve` or its acknowledgement: nothing yet suggests that the way is lost.
         routine: bool,
     },
-    /// Answer with [`Leader::loaded`].
+    /// Read rows from the engine, and answer with [`Leader::loaded`](crate::Leader::loaded).
     Load {
+        /// To be handed back exactly once, unless the leader is dropped first.
         load: LoadId,
+        /// The rows to read.
         query: Query,
     },
-    /// Freeze a view of all that the engine has stored, and then call [`Leader::view_opened`].
+    /// Take a snapshot of the engine, which is called a *view* here, and then call
+    /// [`Leader::view_opened`](crate::Leader::view_opened).
     OpenView {
+        /// The leader's own number for the view.
         view: u64,
     },
-    /// As `Load`, but of a view.
+    /// As `Load`, but from a view.
     LoadView {
+        /// A view that is open.
         view: u64,
+        /// To be handed back exactly once, unless the leader is dropped first.
         load: LoadId,
+        /// The rows to read.
         query: Query,
     },
-    /// A leader that is dropped leaves its views for its owner to close.
+    /// Release a view. A leader that is dropped leaves its views for its node to close.
     CloseView {
+        /// A view that was asked for, though it may not be open yet.
         view: u64,
     },
-    /// For the node's log.
+    /// Record an event in the node's log.
     Event(Event),
 }
 
-/// None of these bears on safety.
+/// A leader's timers and limits. None bears on safety, unless its comment says so.
 #[derive(Debug, Clone)]
 pub struct Tuning {
     /// How long a write waits for a lock before its coordinator is told, and before it wounds the
     /// younger holders. Every deadlock lasts this long.
     pub wound_grace: Duration,
-    /// For how long from its start a delegation takes new members, and they are safe from wounds.
+    /// For how long from its start a delegation takes new members.
     pub delegation_interval: Duration,
+    /// For how long from its start a delegation's members are safe from wounds.
     pub delegation_grace: Duration,
     /// How long a lock lets its oldest waiter wait, before coordinators send it next to nothing.
     pub lock_delay_target: Duration,
@@ -75,7 +89,7 @@ pub struct Tuning {
     pub floor_lag: Duration,
     /// How far ahead of its reads the logged ceiling runs.
     pub ceiling_lead: Duration,
-    /// How long changes that no client waits for may wait for company.
+    /// How long changes that no client waits for may wait for others to share their log entry.
     pub linger: Duration,
     /// Writes are refused while the open log entry is larger than this.
     pub max_batch_bytes: usize,
@@ -131,9 +145,12 @@ impl Default for Tuning {
     }
 }
 
+/// What a leader holds at one moment, for metrics and `status`.
 #[derive(Debug, Clone, Default)]
 pub struct Report {
+    /// Attempts that have prepared here and are not yet resolved.
     pub open_intents: usize,
+    /// How long this leader has held the oldest of those.
     pub oldest_intent: Duration,
     /// Transaction records and resolved attempts that are not yet collected.
     pub records: usize,
@@ -143,16 +160,22 @@ pub struct Report {
     pub parked_writes: usize,
     /// Whether a reply waits for changes that have not been proposed yet.
     pub has_unproposed: bool,
+    /// Pinned snapshots, including those that are still being made.
     pub pins: usize,
+    /// The memory that keys and their undo log take.
     pub cached_bytes: usize,
+    /// What this leader has done so far.
     pub counters: Counters,
 }
 
 /// Totals since the election.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Counters {
+    /// Intents that were logged.
     pub prepares: u64,
+    /// Transactions that committed with this shard as their anchor.
     pub commits: u64,
+    /// Reads that were admitted. Each pass of a read counts.
     pub reads: u64,
     /// Writes that failed on their own terms, such as a guard.
     pub failed_writes: u64,
@@ -160,8 +183,9 @@ pub struct Counters {
     pub shed_writes: u64,
     /// Writes that had to wait for their keys.
     pub conflicts: u64,
-    /// Pushes and Lookups that this shard sent.
+    /// Requests to abort an attempt that this shard sent to anchors.
     pub pushes: u64,
+    /// Questions about an attempt's outcome that this shard sent to anchors, for readers.
     pub lookups: u64,
 }
 

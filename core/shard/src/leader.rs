@@ -163,6 +163,8 @@ impl Leader {
         Ok(leader)
     }
 
+    /// Takes a message from a coordinator or another shard.
+    ///
     /// A voucher must have been checked, and taken away unless it makes a majority.
     pub fn receive(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
         if !row_keys::can_name_keys_of(&message) || self.batch_is_at_limit() {
@@ -243,6 +245,7 @@ impl Leader {
         }
     }
 
+    /// Does all that is due: wounds, lookups, deferred requests, expiry and the periodic sweep.
     pub fn tick(&mut self, clock: &mut Clock) {
         let now = clock.now();
         self.wound_younger_holders(now);
@@ -348,6 +351,7 @@ impl Leader {
         self.outbox.confirmed(RoundId(round));
     }
 
+    /// Takes what the node must now do, in order. Call it at the end of each turn.
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
         self.outbox.ready.drain(..)
     }
@@ -362,11 +366,12 @@ impl Leader {
         self.cache.budget = bytes;
     }
 
-    /// While the disk is full, writes that add data are refused. Deletes, reads and settling go on.
+    /// While the disk is full, writes that add data are refused. Deletes, reads and resolves go on.
     pub fn refuse_writes(&mut self, disk_is_full: bool) {
         self.disk_is_full = disk_is_full;
     }
 
+    /// Describes the leader for metrics. It takes time in proportion to the open intents.
     pub fn report(&self, now: Instant) -> Report {
         let oldest = self.intents.values().map(|intent| now - intent.arrived).max();
         Report {

@@ -1,4 +1,4 @@
-//! One shard's leader: versions, intents, wait queues and transaction records.
+//! One shard's leader: a participant in two-phase commit, with a lock table and an MVCC cache.
 //!
 //! A [`Leader`] exists from an election until the next. It runs each request against its memory
 //! at once, so that the next request builds on it, logs the rows that changed, and holds back
@@ -12,13 +12,15 @@
 //! | `locks` | the lock table, and how adds share a counter |
 //! | `mvcc` | the keys in memory, and their recent versions |
 //! | `eval` | what steps need in memory, and what they do |
-//! | `keyspace` | scan and counting keys, and expiring them |
+//! | `keyspace` | listing and counting keys, and expiring them |
 //! | `backup` | pinned snapshots, export and restore |
 //! | `limits` | why no log entry is too large, and no turn too long |
 //! | `standby` | the target of a leader transfer, which follows the log |
 //! | `loss_scan` | finding the transactions that a loss-of-quorum recovery affects |
 //! | `context`, `ids` | what the leader lends to its parts, and the numbers that they share |
 //! | `outbox`, `row_keys` | the open log entry, held messages, and the names of rows |
+
+#![warn(missing_docs)]
 
 mod api;
 mod backup;

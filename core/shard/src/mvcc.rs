@@ -4,10 +4,10 @@
 //! versions are rebuilt from an undo log in memory, which reaches back about a second. A read that
 //! needs an older version starts again at a newer timestamp.
 
-pub mod apply_patch;
 pub mod cache;
 pub mod expiry_index;
 pub mod fields;
 pub mod header;
 pub mod key;
+pub mod overlay;
 pub mod undo_log;

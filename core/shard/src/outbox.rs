@@ -1,8 +1,9 @@
 //! The open log entry, and the messages that may not leave yet.
 //!
 //! A message that reveals logged state waits for that *batch* to commit. One that reveals the
-//! absence of something newer also waits for a *round*, begun after it was asked for, in which a
-//! majority confirms that this leader still leads. Both are counted from 1.
+//! absence of something newer also waits for a *round* of Raft's ReadIndex, begun after it was asked
+//! for, in which a majority confirms that this leader still leads.
+//! Both are counted from 1.
 
 use std::collections::VecDeque;
 

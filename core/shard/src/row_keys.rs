@@ -8,7 +8,7 @@
 //! 0 3                          the retention of outcomes, and its horizon
 //! 0 4                          how far a restore has come
 //! 1 cursor length key          a key's head: its version, its string or its size, and its
-//!                              traits if it has any
+//!                              metadata if it has any
 //! 1 cursor length key 0        a string that is too long for its head
 //! 1 cursor length key 0 place field
 //!                              a field of a hash, or a member of a set

@@ -1,4 +1,4 @@
-//! A leader in waiting: a record table and a cache that follow the committed log.
+//! The target of a leader transfer keeps transaction records and a cache that follow the committed log.
 //!
 //! It treats each logged change as a leader treats its own: the key stays in memory until the
 //! engine has it, and no load replaces it. So it can load the keys that the present leader finds
@@ -26,6 +26,7 @@ use crate::{
 /// Reading a busy shard's pages takes milliseconds, so it is spread over the entries that follow.
 const PAGES_PER_ENTRY: usize = 8;
 
+/// A follower's copy of a leader's memory, which [`Leader::succeed`](crate::Leader::succeed) takes over.
 pub struct Understudy {
     pub(crate) tuning: Tuning,
     pub(crate) txn_records: TxnRecords,
@@ -126,11 +127,13 @@ impl Understudy {
         outbox.ready
     }
 
+    /// The answer to a load that [`Understudy::warm`] returned.
     pub fn loaded(&mut self, load: LoadId, rows: Vec<Row>) -> Result<(), Malformed> {
         let LoadId(LoadFor::Cache(load)) = load else { unreachable!("only its cache loads") };
         self.cache.loaded(load, rows).map(drop)
     }
 
+    /// How much memory cached keys may take.
     pub fn set_memory(&mut self, bytes: usize) {
         self.cache.budget = bytes;
     }

@@ -9,10 +9,10 @@ use tallyport_model::{
 };
 
 use crate::mvcc::{
-    apply_patch::{Edited, Overlay},
     fields::{self, Entry, FieldKey},
     header::Value,
     key::Key,
+    overlay::{Edited, Overlay},
 };
 
 /// A slice ends once it holds this much, however many fields were asked for.

@@ -29,9 +29,9 @@ use crate::{
     limits::{entry_size::MAX_CHANGE_BYTES, turn_budget::Cost},
     locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
     mvcc::{
-        apply_patch::{MAX_OUTPUT_BYTES, Overlay},
         cache::{Cache, KeyId, Stamp},
         key::Key,
+        overlay::{MAX_OUTPUT_BYTES, Overlay},
     },
     outbox::Outbox,
     row_keys::Space,
@@ -255,7 +255,7 @@ impl Plan {
         if changed > MAX_CHANGE_BYTES { Err(too_large) } else { Ok(evaluation) }
     }
 
-    /// By how much the trial would shrink the keys' values.
+    /// By how much the evaluation would shrink the keys' values.
     pub fn freed_bytes(&self, evaluation: &Evaluation, cache: &Cache) -> usize {
         let overlays =
             self.keys.iter().zip(&evaluation.overlays).filter(|(_, overlay)| overlay.written);
@@ -265,7 +265,7 @@ impl Plan {
     }
 
     /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail, and
-    /// have kept what it changes as it was, so they log no more than the trial allowed for.
+    /// have kept what it changes as it was, so they log no more than the evaluation allowed for.
     pub fn replay(&self, cache: &Cache) -> Evaluation {
         self.run(cache, |step, _| step.op.writes()).expect("an intent's writes stay possible").0
     }
@@ -358,7 +358,7 @@ impl Plan {
         Some(codec::decode(encoded).expect("receipts are checked as they are loaded"))
     }
 
-    /// Makes a trial real, at timestamp `at`. Its results may be revealed after `certain_after`.
+    /// Makes an evaluation real, at timestamp `at`. Its results may be revealed after `certain_after`.
     pub fn commit(
         &self,
         evaluation: Evaluation,

@@ -5,7 +5,7 @@
 //! Rows are ordered by a hash of their names, so those neighbours are unrelated.
 //!
 //! The pool depends only on the request and on the key's contents, never on what happens to be in
-//! memory. So an intent's replay pops the members that its trial returned, on any leader.
+//! memory. So an intent's replay pops the members that its evaluation returned, on any leader.
 
 use fastrand::Rng;
 use tallyport_model::{
@@ -14,10 +14,10 @@ use tallyport_model::{
 };
 
 use crate::mvcc::{
-    apply_patch::{MAX_OUTPUT_BYTES, Overlay},
     fields::FieldKey,
     header::Value,
     key::Key,
+    overlay::{MAX_OUTPUT_BYTES, Overlay},
 };
 
 /// A pool has this many fields to spare, or fewer if they would take more than these bytes. With

@@ -1,4 +1,4 @@
-//! Scan and counting a shard's keys.
+//! Listing and counting a shard's keys.
 //!
 //! A key that exists is in the engine, or was created in a batch that the engine lacks, or is being
 //! created by an intent. A scan notes the last two kinds first and then reads the engine, so a

@@ -24,7 +24,7 @@ const RECEIPT_BYTES: usize = 1024;
 
 impl Leader {
     /// Whether there is space for the plan's receipt, if it has one. This may take a token.
-    /// A plan that failed has no trial, but its abort is stored too.
+    /// A plan that failed has no evaluation, but its abort is stored too.
     #[inline]
     pub(crate) fn may_store_receipt(
         &mut self,

@@ -68,9 +68,9 @@ pub struct Lock {
     waiters: BTreeSet<(WaiterClass, Owner)>,
     /// Those of them that are woken by this lock. Each waiter sleeps on only one of its locks.
     blocked_requests: BTreeSet<(WaiterClass, Owner)>,
-    /// The sleepers that could be part of a delegation, by their anchors.
+    /// The blocked requests that could be part of a delegation, by their anchors.
     blocked_requests_by_anchor: BTreeSet<(Slot, Owner)>,
-    /// Whether a delegation has begun, and the sleepers with its anchor have yet to be woken.
+    /// Whether a delegation has begun, and the blocked requests with its anchor have yet to be woken.
     has_new_delegation: bool,
     /// How many waiters would go on to hold it exclusively.
     exclusive_waiters: usize,
@@ -306,7 +306,7 @@ impl Lock {
         self.delegation.filter(|_| is_new).map(|delegation| delegation.anchor)
     }
 
-    /// The sleeper that will begin the next delegation, unless an older one comes.
+    /// The blocked request that will begin the next delegation, unless an older one comes.
     pub fn oldest_delegate(&self) -> Option<Attempt> {
         let class = (true, Mode::Delegated);
         let mut blocked_requests =
@@ -314,7 +314,7 @@ impl Lock {
         blocked_requests.next().map(|(_, owner)| owner.attempt)
     }
 
-    /// The sleepers that could be part of a delegation to this anchor.
+    /// The blocked requests that could be part of a delegation to this anchor.
     pub fn delegates_of(&self, anchor: Slot) -> Vec<Attempt> {
         let blocked_requests = self
             .blocked_requests_by_anchor
@@ -334,7 +334,7 @@ impl Lock {
         oldest_of_each_class(&self.waiters).map(|(_, owner)| owner).min()
     }
 
-    /// The oldest sleeper of the first class that comes after `done`.
+    /// The oldest blocked request of the first class that comes after `done`.
     pub fn next_blocked_request(&self, done: Option<WaiterClass>) -> Option<(WaiterClass, Owner)> {
         first_after(&self.blocked_requests, done)
     }
@@ -349,7 +349,7 @@ impl Lock {
         self.waiters.len() + self.readers.len()
     }
 
-    /// The different anchors of the sleepers that could be part of a delegation.
+    /// The different anchors of the blocked requests that could be part of a delegation.
     pub fn waiting_anchors(&self) -> impl Iterator<Item = Slot> {
         let after = |&anchor: &Slot| {
             let mut later =
@@ -503,11 +503,11 @@ impl Lock {
         verify!(self.exclusive_waiters == expected.exclusive_waiters, "it miscounts its waiters");
         verify!(
             self.blocked_requests == expected.blocked_requests,
-            "its sleepers are not the jobs that it wakes"
+            "its blocked requests are not the jobs that it wakes"
         );
         verify!(
             self.blocked_requests_by_anchor == expected.blocked_requests_by_anchor,
-            "it misplaces a sleeper"
+            "it misplaces a blocked request"
         );
         verify!(!self.is_unused(), "it is kept although nobody uses it");
         let first_reader = self.readers.first().filter(|_| !self.is_to_wake);

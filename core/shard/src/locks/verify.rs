@@ -88,7 +88,7 @@ impl Users<'_> {
         Ok(())
     }
 
-    /// A sleeper waits for a holder or an older waiter. Otherwise nothing would ever wake it.
+    /// A blocked request waits for a holder or an older waiter. Otherwise nothing would ever wake it.
     fn verify_blocked_requests_have_cause(&self) -> Consistency {
         let blocked_requests = self.waiters.iter().filter(|(.., is_asleep)| *is_asleep);
         let Some((oldest, request, _)) = blocked_requests.min_by_key(|(waiter, ..)| waiter.owner)

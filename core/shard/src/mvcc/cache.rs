@@ -1,6 +1,7 @@
 //! The keys that are in memory: loading them from the engine, and letting them go.
 //!
-//! A key stays until the engine has its last write, so a load never returns anything stale.
+//! This is a write-back cache with CLOCK eviction. A key stays until the engine has its last write,
+//! so a load never returns anything stale. A request pins its keys for as long as it needs them.
 
 mod index;
 mod reservations;
@@ -28,11 +29,11 @@ use crate::{
     ids::{BatchId, CacheLoad, LoadFor, LoadId},
     limits::turn_budget::Cost,
     mvcc::{
-        apply_patch::Overlay,
         expiry_index::ExpiryIndex,
         fields::{FieldKey, LARGE_BYTES},
         header::{self, KeyMeta, Value},
         key::{Key, Part},
+        overlay::Overlay,
         undo_log::UndoLog,
     },
     outbox::Outbox,
@@ -79,7 +80,7 @@ pub struct Cache {
     receipts: Index,
     loads: Slab<(KeyId, Part)>,
     blocked_requests: HashMap<(KeyId, Part), BlockedRequests>,
-    /// Recent commits, oldest first, each with the entries that it added to the history and the
+    /// Recent commits, oldest first, each with the entries that it added to the undo log and the
     /// bytes that it wrote.
     commits: VecDeque<(Instant, KeyId, usize, usize)>,
     /// Those bytes together. A key stays in memory for as long as its commit is remembered.
@@ -282,7 +283,7 @@ impl Cache {
             }
             Ok(())
         })?;
-        Ok(self.blocked_requests.remove(&(id, part)).expect("every load has a sleeper"))
+        Ok(self.blocked_requests.remove(&(id, part)).expect("every load has a blocked request"))
     }
 
     /// See [`Key::commit`].

@@ -13,7 +13,7 @@ use tallyport_model::{
     step::{self, MAX_SORTED_FIELDS, Pairs},
 };
 
-use crate::{ids::BatchId, mvcc::apply_patch::MAX_OUTPUT_BYTES};
+use crate::{ids::BatchId, mvcc::overlay::MAX_OUTPUT_BYTES};
 
 /// Beyond either of these, searching and rewriting a buffer costs more than a tree does.
 pub const MAX_PACKED_FIELDS: Threshold = Threshold::new(128, 2);

@@ -1,4 +1,4 @@
-//! What a key's own row holds: its version, its string or its size, and its traits.
+//! What a key's own row holds: its version, its string or its size, and its metadata.
 
 use std::{borrow::Cow, num::NonZeroI64};
 
@@ -12,7 +12,7 @@ use crate::row_keys::Space;
 
 /// A longer string has a row of its own, so that heads are cheap to load whatever their keys hold.
 const MAX_INLINE_BYTES: Threshold = Threshold::new(4 << 10, 50);
-/// The most that a head holds besides its string: a version, a size and traits.
+/// The most that a head holds besides its string: a version, a size and metadata.
 pub const MAX_HEAD_BYTES: usize = 44;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

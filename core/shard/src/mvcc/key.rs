@@ -7,9 +7,9 @@ use crate::{
     limits::turn_budget::Cost,
     locks::ContentionRate,
     mvcc::{
-        apply_patch::Overlay,
         fields::{FieldKey, Fields},
         header::{Growth, KeyMeta, Value},
+        overlay::Overlay,
         undo_log::{Chain, Undo, UndoLog, UndoRecord},
     },
     outbox::Outbox,
@@ -250,7 +250,7 @@ impl Key {
         }
     }
 
-    /// The oldest `count` entries of the history are this key's, and are to go.
+    /// The oldest `count` entries of the undo log are this key's, and are to go.
     pub fn forget(&mut self, count: usize, history: &mut UndoLog) {
         for _ in 0..count {
             self.known_from = self.known_from.max(history.forget(&mut self.past));

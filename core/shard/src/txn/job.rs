@@ -1,6 +1,8 @@
 //! Prepare, Decide, Seal and expiry. Each is a *job* that needs all of its keys at once.
 //!
-//! A job loads its keys, [waits](wound_wait) its turn, and runs or is refused.
+//! A job loads its keys, [waits](wound_wait) for its locks, and runs or is refused. A Prepare logs an
+//! intent, which keeps the locks. A Decide is the anchor's part and the decision in one log entry, so
+//! unlike a textbook participant the anchor never prepares, and holds no lock afterwards.
 
 mod wound_wait;
 
@@ -275,6 +277,8 @@ impl Leader {
         let _activity = job.enter(&self.cache);
         Work::ShardAttempt.count();
         self.stop_sleeping(&mut job);
+
+        // Refuse what cannot run, before anything is loaded for it.
         if self.is_too_old(&job) {
             return self.refuse(job, Refusal::TooOld, clock);
         }
@@ -287,6 +291,8 @@ impl Leader {
         if !self.admit_edits(job.attempt, &job.plan) {
             return self.refuse(job, Refusal::Busy, clock);
         }
+
+        // Load its keys. If it must wait for them or for a later turn, it starts again from the top.
         let (blocked_request, limits) = (BlockedRequest::Job(job.attempt), Limits::Write);
         job.loads = match job.task {
             Task::Expire => {
@@ -302,6 +308,8 @@ impl Leader {
             self.jobs.insert(job.attempt, job);
             return;
         }
+
+        // Check its locks, unless its ID already has an outcome or the disk has no room for it.
         self.choose_locks(&mut job, clock.now());
         if let Some(refusal) = self.repeat_receipt(&job.plan) {
             return self.refuse(job, refusal, clock);
@@ -314,7 +322,8 @@ impl Leader {
             Ok(Some(conflict)) => return self.wait(job, conflict, clock),
             Err(refusal) => return self.refuse(job, refusal, clock),
         }
-        // Any number of parked jobs may wake at once.
+
+        // Evaluate it, and log the result if there is room. Any number of jobs may wake at once.
         if self.batch_is_full() {
             probe::reached("a job wakes to a full batch");
             return self.refuse(job, Refusal::Busy, clock);

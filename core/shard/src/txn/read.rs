@@ -84,6 +84,8 @@ impl Leader {
     fn serve(&mut self, mut reader: Reader, clock: &mut Clock) {
         let _activity = reader.plan.enter(Action::Read, reader.request.call, None);
         Work::ShardAttempt.count();
+
+        // Load its keys. If it must wait for them or for a later turn, it starts again from the top.
         let room = if reader.request.bulky { usize::MAX } else { self.tuning.bulky };
         let blocked_request = BlockedRequest::Reader(reader.request.call);
         reader.loads =
@@ -91,6 +93,8 @@ impl Leader {
         if reader.loads == 0 {
             reader.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();
         }
+
+        // Once in each pass, raise the clock and find the intents that could commit below the read.
         if reader.loads == 0 && reader.position.is_none() {
             clock.observe(reader.request.at);
             if matches!(reader.request.pass, Pass::Alone | Pass::GuardCheck) {
@@ -114,6 +118,7 @@ impl Leader {
             return;
         }
 
+        // Find the newest commit on its keys. A read of one shard needs no coordinator to read again.
         let versions = reader.plan.keys().map(|id| self.cache[id].version);
         let mut newest = versions.max().unwrap_or_default();
         match reader.request.pass {
@@ -127,6 +132,7 @@ impl Leader {
             Pass::Alone | Pass::First | Pass::GuardCheck => {}
         }
 
+        // Evaluate the snapshot. The reply waits for its round, and for the log to commit what it saw.
         if let Some(expected) = reader.plan.excess().filter(|&it| it > room) {
             return self.ask_for_room(reader, expected);
         }

@@ -1,4 +1,6 @@
-//! What a shard remembers of finished attempts, and the three marks that let it forget.
+//! The table of transaction records and resolved attempts, and its garbage collection.
+//!
+//! Three logged timestamps, the *marks*, make it safe to forget.
 //!
 //! - An attempt takes effect at most once: the shard remembers every attempt that it decided or
 //!   resolved at or above its **floor**, and refuses any born below.
@@ -35,7 +37,7 @@ use crate::{
 /// In place of a coordinator's incarnation, in the attempt that deletes an expired key.
 pub const EXPIRY_INCARNATION: u64 = 0;
 
-/// The pages that a new leader inherits all ripen at once, and to collect them together would hold
+/// The pages that a new leader inherits all become collectable at once, and to collect them together would hold
 /// up its requests. So a sweep takes this many, and this fraction of those that are waiting.
 const MIN_GC_PAGES: usize = 16;
 const GC_DIVISOR: usize = 64;
@@ -372,7 +374,10 @@ impl TxnRecords {
         let is_collectable = |(closed, _): &mut (Instant, u64)| *closed + tuning.floor_lag <= now;
         for _ in 0..MIN_GC_PAGES + self.awaiting_gc.len() / GC_DIVISOR {
             let Some((_, number)) = self.awaiting_gc.pop_front_if(is_collectable) else { break };
-            self.pages.get_mut(&number).expect("only a ripe page is collected").collectable = true;
+            self.pages
+                .get_mut(&number)
+                .expect("only a collectable page is collected")
+                .collectable = true;
             self.collect(number, outbox);
         }
     }

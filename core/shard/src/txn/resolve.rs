@@ -1,4 +1,4 @@
-//! How an intent ends, with or without its coordinator.
+//! Intent resolution: how a prepared attempt commits or aborts, with or without its coordinator.
 //!
 //! Usually the anchor's Resolve arrives within a round trip. Otherwise this shard asks the anchor:
 //! with a *lookup*, which changes nothing, for a reader; with a *push*, which aborts the attempt

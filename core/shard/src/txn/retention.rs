@@ -1,4 +1,4 @@
-//! Retiring old outcomes.
+//! Garbage collection of receipts, which are the stored outcomes of transactions with IDs.
 //!
 //! Safety rests on one logged number, the **horizon**, which only rises. An ID whose UUIDv7 was
 //! made before it is refused, whether or not its receipt is still there, and only such an ID's

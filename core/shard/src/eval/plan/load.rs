@@ -1,8 +1,8 @@
 //! Bringing what a plan needs into memory, within limits.
 //!
 //! Heads come first. They are small, and say how large the rest is, so a plan that would load or
-//! return too much is refused before it has. The rest is then loaded in *waves*, each bounded in
-//! rows and in bytes, once the cache has set memory aside for it. Other requests run between waves.
+//! return too much is refused before it has. The rest is then loaded in *load batches*, each bounded in
+//! rows and in bytes, once the cache has set memory aside for it. Other requests run between those.
 
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
@@ -20,16 +20,16 @@ use crate::{
         sample::{Draws, MAX_DRAWN},
     },
     mvcc::{
-        apply_patch::MAX_OUTPUT_BYTES,
         cache::{BlockedRequest, Cache, KeyId},
         fields::{FieldKey, MAX_PACKED_BYTES, MAX_PACKED_FIELDS},
         header::Value,
         key::{Key, Part},
+        overlay::MAX_OUTPUT_BYTES,
     },
     outbox::Outbox,
 };
 
-/// A wave ends with this many loads, or when they might return this many bytes.
+/// A load batch ends with this many loads, or when they might return this many bytes.
 const LOAD_BATCH_ROWS: Threshold = Threshold::new(1024, 4);
 const LOAD_BATCH_BYTES: usize = 16 << 20;
 /// The fewest and the most rows that one page of a hash asks for.
@@ -282,7 +282,7 @@ impl Loader<'_> {
         exceeds
     }
 
-    /// The receipt is in the first wave, since even a refusal must know of it.
+    /// The receipt is in the first load batch, since even a refusal must know of it.
     fn missing_heads(&mut self, limits: Limits, cache: &Cache) -> LoadBatch {
         let is_missing = |id: &KeyId| !cache[*id].has(&Part::Head);
         let mut wave: LoadBatch =

@@ -299,7 +299,7 @@ impl Leader {
         self.outbox.send(Effect::Reply { to, message });
     }
 
-    /// Takes each class of sleepers in order of priority, as far as the first that must sleep on.
+    /// Takes each class of blocked requests in order of priority, as far as the first that must sleep on.
     fn wake_blocked_requests(&mut self, id: &LockId, holds: bool, clock: &mut Clock) {
         let mut done = holds.then_some((false, Mode::Exclusive));
         while let Some((class, owner)) =
@@ -307,7 +307,7 @@ impl Leader {
             && class.0 == holds
         {
             let job = &self.jobs[&owner.attempt];
-            let request = &job.requests[job.sleeps_on.expect("it is among the sleepers")];
+            let request = &job.requests[job.sleeps_on.expect("it is among the blocked requests")];
             if self.must_sleep_on(job, request) {
                 done = Some(class);
             } else {
@@ -327,9 +327,9 @@ impl Leader {
     /// Trying a job again costs as much as it has keys, and each of those may have a holder. So a
     /// large job first sleeps on each later lock that it cannot have, and is tried after the last.
     fn wake_job(&mut self, attempt: Attempt, clock: &mut Clock) {
-        let mut job = self.jobs.remove(&attempt).expect("a sleeper is parked");
+        let mut job = self.jobs.remove(&attempt).expect("a blocked request is parked");
         if job.requests.len() > FEW_LOCKS.get() {
-            let mut later = job.sleeps_on.expect("it is a sleeper") + 1..job.requests.len();
+            let mut later = job.sleeps_on.expect("it is a blocked request") + 1..job.requests.len();
             if let Some(next) = later.find(|&it| self.must_sleep_on(&job, &job.requests[it])) {
                 probe::reached("a large job goes on to sleep on a later lock");
                 self.stop_sleeping(&mut job);

@@ -1,4 +1,6 @@
-//! What each step means. An overlay is a key with changes laid over it: a transaction's own writes,
+//! Overlays, and what each step does to one.
+//!
+//! An overlay is a key with uncommitted changes laid over it: a transaction's own writes,
 //! or the undoing of commits that are newer than a snapshot.
 
 use std::collections::BTreeMap;
