@@ -394,6 +394,7 @@ impl Replica {
     }
 
     pub fn verify(&self, now: Instant) -> Consistency {
+        self.raft.verify().map_err(|fault| format!("the replica of {:?}: {fault}", self.group))?;
         let Some(leader) = self.office.leader() else { return Ok(()) };
         leader.verify(now).map_err(|fault| format!("the leader of {:?}: {fault}", self.group))
     }

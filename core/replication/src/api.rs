@@ -1,23 +1,28 @@
-//! What a [`Group`](crate::Group) is told at its start, and what it says.
+//! What a [`Group`](crate::Group) is told at its start, and what it reports.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
-    disk::{DiskRequest, Evidence, Membership},
+    disk::{DiskRequest, Evidence, Membership, Position},
     event::Event,
     replication::{Health, Message},
 };
 
-use crate::Followed;
+/// A committed entry's index, and its changes.
+pub type Followed = (u64, Bytes);
 
 /// Which replica this is.
 #[derive(Debug, Clone, Copy)]
 pub struct Identity {
+    /// The group that the replica belongs to.
     pub group: GroupId,
+    /// The replica's ID, which also names its node.
     pub replica: ReplicaId,
     /// Must differ between replicas, and between one replica's starts.
     pub seed: u64,
+    /// The machine's evidence that its disk is as it was left.
     pub evidence: Evidence,
 }
 
@@ -29,21 +34,25 @@ pub struct Identity {
 pub enum Effect {
     /// For `Place::Group` on that node. It may be lost, delayed or repeated.
     Send {
+        /// The receiver's node.
         to: NodeId,
+        /// The message, which names the receiving replica.
         message: Message,
     },
+    /// Work for the disk, whose result goes to [`disk_done`](crate::Group::disk_done).
     Disk(DiskRequest),
     /// This replica leads, and every change that was ever committed is readable in its engine.
     Elected,
-    /// In place of `Elected`, after a [rehearsal](crate::Group::rehearse): every change that was
+    /// In place of `Elected`, after a [warm-up](crate::Group::rehearse): every change that was
     /// ever committed is in the engine, or has been followed, or is here.
     Succeeded(Vec<Followed>),
     /// Follows either of those. Proposals that were not reported as committed may yet commit.
     Deposed,
+    /// These proposals are durable on a majority.
     Committed(u64),
     /// These proposals are readable in the engine.
     Stored(u64),
-    /// No other replica had been elected when this round began.
+    /// No other replica had been elected when this ReadIndex round began.
     Confirmed(u64),
     /// For the node's log.
     Event(Event),
@@ -55,8 +64,11 @@ pub enum Effect {
 /// One replica's view of its group.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Report {
+    /// The replica that reports.
     pub replica: ReplicaId,
+    /// Its current Raft term.
     pub term: u64,
+    /// The leader of that term, if it knows of one.
     pub leader: Option<ReplicaId>,
     /// Between [`Effect::Elected`] and [`Effect::Deposed`].
     pub elected: bool,
@@ -64,22 +76,47 @@ pub struct Report {
     pub membership: Membership,
     /// On the leader only: the members, itself among them, that answer and are not far behind.
     pub caught_up: Vec<ReplicaId>,
+    /// What it tells its peers of its ability to lead and to take entries.
     pub health: Health,
     /// It has restarted, and does not yet know that its disk is up to date.
     pub silent: bool,
     /// It has made up for anything that its disk may have forgotten. Until then, no evidence
     /// covers it at the next start.
     pub verified: bool,
+    /// The first entry that its log still holds.
     pub first_index: u64,
+    /// The last entry in its log, durable or not.
     pub last_index: u64,
+    /// The last entry that it knows to be committed.
     pub committed: u64,
+    /// The last entry that is readable in its engine.
     pub stored: u64,
 }
 
-/// Durations are measured in whole ticks, except `confirm_patience`.
+/// A replica's durable state, for choosing the survivor and for reading its log.
+#[derive(Debug, Clone, Copy)]
+pub struct LogState {
+    /// The first entry that the disk still holds.
+    pub first_index: u64,
+    /// The last entry that the disk holds.
+    pub last: Position,
+    /// The last of those that is known to be committed.
+    pub committed: u64,
+    /// No lower than `committed`, which after a restart may be far behind. It relies on leaders
+    /// keeping few proposals in flight, which is enough for a report and not for safety.
+    pub presumed_committed: u64,
+    /// Whether the replica has usable rows, which it lacks until a snapshot is complete.
+    pub has_rows: bool,
+    /// Whether the replica has a log, and may vote in an election.
+    pub can_vote: bool,
+}
+
+/// Timers and limits. Durations are measured in whole ticks, except `confirm_patience`.
 #[derive(Debug, Clone)]
 pub struct Tuning {
+    /// The unit of Raft's timers.
     pub tick: Duration,
+    /// The interval between a leader's heartbeats.
     pub heartbeat_ticks: usize,
     /// A follower campaigns after a silence drawn from this range, which must start above
     /// `heartbeat_ticks`. A leader steps down after the shortest.
@@ -89,13 +126,13 @@ pub struct Tuning {
 
     /// Proposals that may be uncommitted at once. Few, so that batches grow under load.
     pub proposals_in_flight: usize,
-    /// Likewise for confirmation rounds.
+    /// ReadIndex rounds that may be open at once.
     pub rounds_in_flight: u64,
     /// How long a round waits for the quickest majority before it asks everyone.
     pub confirm_patience: Duration,
     /// Unanswered appends to one follower; the rest wait in the log.
     pub appends_in_flight: usize,
-    /// The same for appends that are read back from the disk.
+    /// Unanswered appends to one follower that were read back from the disk.
     pub catch_up_in_flight: usize,
     /// With this many bytes of large appends unanswered, a follower is sent no more.
     pub bytes_in_flight: usize,
@@ -108,19 +145,20 @@ pub struct Tuning {
     pub keeps_unapplied: bool,
     /// Entries on their way to the log or the engine. Beyond this a replica takes no new ones.
     pub backlog_bytes: usize,
+    /// How long applied entries are gathered before they go to the engine.
     pub checkpoint_interval: Duration,
     /// A checkpoint of this size does not wait for the interval.
     pub checkpoint_bytes: usize,
 
     /// A log write that takes this long means that the disk has stalled.
     pub log_stall: Duration,
-    /// Likewise for a checkpoint.
+    /// A checkpoint that takes this long means that the disk has stalled.
     pub engine_stall: Duration,
     /// How long a replica declines to lead after a stall or [`hand_over`](crate::Group::hand_over).
     pub rest: Duration,
     /// How long the preferred replica must have been fit before it is given the lead.
     pub settle: Duration,
-    /// How long an heir may take to get ready. A leader that has resigned allows a tenth of it.
+    /// How long a transferee may take to warm up. A leader that has resigned allows a tenth of it.
     pub rehearsal: Duration,
     /// A catch-up that makes no progress for this long gives up its snapshot and its hold on the log.
     pub catch_up_patience: Duration,

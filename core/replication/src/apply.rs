@@ -1,20 +1,21 @@
-//! Committed entries on their way to the engine, and old ones on their way back from the log.
+//! Applying the log: committed entries on their way to the engine, and old entries on their way
+//! back from the disk.
 //!
-//! Entries are gathered, undecoded, into checkpoints. Only what is both committed and in our own
-//! durable log is applied. While the engine is too far behind, entries wait in the log instead.
+//! Only an entry that is both committed and in our own durable log is applied. Unlike the
+//! textbook's state machine, this one decodes nothing: it gathers entries into checkpoints for the
+//! engine. While the engine is too far behind, entries wait in the log instead.
 
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use raft::ProgressState;
 use tallyport_model::{
-    Instant, ReplicaId,
+    Instant,
+    consistency::Consistency,
     disk::{Applied, Entry, EntryKind, Position, Work},
-    probe,
-    replication::Health,
+    verify,
 };
 
-use crate::{Group, warm_up::Rehearsal};
+use crate::{context::Context, warm_up::WarmUp};
 
 /// Bounds a page of entries that are too small to reach its limit in bytes.
 const MAX_PAGE_ENTRIES: u64 = 4096;
@@ -29,22 +30,24 @@ const LEAST_CATCH_UP_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub(crate) struct Applier {
     /// The last entry gathered, or `None` while this replica has no usable rows.
-    pub applied: Option<Position>,
+    applied: Option<Position>,
     /// The next checkpoint, if anything has been gathered for it.
     next: Option<Gathered>,
     pending: VecDeque<Checkpoint>,
-    /// In `next` and `pending` together.
-    pub unstored_bytes: usize,
+    /// The bytes in `next` and `pending` together.
+    unstored_bytes: usize,
     /// How many more bytes have been appended than applied, since there was last nothing to apply.
-    pub unapplied_bytes: usize,
-    pub stored: u64,
-    pub flushed: u64,
+    unapplied_bytes: usize,
+    /// The last entry that is readable in the engine.
+    stored: u64,
+    /// The last entry that is durable in the engine.
+    flushed: u64,
     /// The fetch that is under way. One at a time keeps catching up from crowding the disk.
     fetching: Option<u64>,
     applied_this_tick: usize,
     /// The bytes that may still be fetched for followers in this tick, if they are being paced.
-    ration: Option<usize>,
-    pub rehearsal: Option<Rehearsal>,
+    catch_up_quota: Option<usize>,
+    pub warm_up: Option<WarmUp>,
 }
 
 struct Gathered {
@@ -66,145 +69,185 @@ impl Applier {
         Applier { applied, stored: index, flushed: index, ..Applier::default() }
     }
 
-    pub fn tick(&mut self) {
-        let applied = std::mem::take(&mut self.applied_this_tick);
-        self.ration = (applied > 0).then(|| LEAST_CATCH_UP_BYTES.max(CATCH_UP_PACE * applied));
+    pub fn applied(&self) -> Option<Position> {
+        self.applied
     }
 
-    pub fn fetching_bytes(&self) -> usize {
-        self.fetching.map_or(0, |_| FETCH_CHARGE)
+    pub fn has_rows(&self) -> bool {
+        self.applied.is_some()
+    }
+
+    pub fn stored(&self) -> u64 {
+        self.stored
+    }
+
+    pub fn flushed(&self) -> u64 {
+        self.flushed
+    }
+
+    pub fn unstored_bytes(&self) -> usize {
+        self.unstored_bytes
+    }
+
+    pub fn unapplied_bytes(&self) -> usize {
+        self.unapplied_bytes
+    }
+
+    pub fn memory(&self) -> usize {
+        self.unstored_bytes + self.fetching.map_or(0, |_| FETCH_CHARGE)
     }
 
     pub fn longest_wait(&self, age: Instant) -> Duration {
         self.pending.front().map_or(Duration::ZERO, |oldest| age - oldest.asked)
     }
-}
 
-impl Group {
-    fn next_to_apply(&self) -> Option<u64> {
-        let next = self.applier.applied?.index + 1;
-        let ready = next <= self.committed().min(self.raft.raft_log.persisted);
-        (ready && self.applier.unstored_bytes < self.backlog_limit()).then_some(next)
+    /// Whether the next entry to apply is committed, and only on disk.
+    pub fn is_replaying(&self, ctx: &Context) -> bool {
+        let on_disk = ctx.committed().min(ctx.log().tail_start() - 1);
+        self.applied.is_some_and(|applied| applied.index < on_disk)
     }
 
-    pub(crate) fn apply(&mut self) {
-        while let Some(entry) = self.next_to_apply().and_then(|next| self.log().entry(next)) {
-            let Entry { position, kind, body } = entry.clone();
-            let applier = &mut self.applier;
-            applier.applied = Some(position);
-            applier.unapplied_bytes = match position.index < self.raft.store().last_index {
-                true => applier.unapplied_bytes.saturating_sub(body.len()),
-                false => 0,
-            };
-            let empty = Gathered { bodies: Vec::new(), bytes: 0, since: self.age };
-            let next = applier.next.get_or_insert(empty);
-            match kind {
-                EntryKind::Rows if body.is_empty() => {}
-                EntryKind::Rows => {
-                    next.bytes += body.len();
-                    applier.applied_this_tick += body.len();
-                    applier.unstored_bytes += body.len();
-                    if let Some(rehearsal) = &mut applier.rehearsal {
-                        rehearsal.untaken.push((position.index, body.clone()));
-                    }
-                    next.bodies.push(body);
+    pub fn tick(&mut self) {
+        let applied = std::mem::take(&mut self.applied_this_tick);
+        self.catch_up_quota =
+            (applied > 0).then(|| LEAST_CATCH_UP_BYTES.max(CATCH_UP_PACE * applied));
+    }
+
+    pub fn note_appended(&mut self, bytes: usize) {
+        self.unapplied_bytes += bytes;
+    }
+
+    fn next_to_apply(&self, ctx: &Context, backlog_limit: usize) -> Option<u64> {
+        let next = self.applied?.index + 1;
+        let ready = next <= ctx.committed().min(ctx.raft.raft_log.persisted);
+        (ready && self.unstored_bytes < backlog_limit).then_some(next)
+    }
+
+    /// Applies one entry, if one is ready and in memory. Returns its index, and also its body if it
+    /// is a change of membership, which the caller must carry out.
+    pub fn apply_next(
+        &mut self,
+        ctx: &Context,
+        backlog_limit: usize,
+    ) -> Option<(u64, Option<Bytes>)> {
+        let index = self.next_to_apply(ctx, backlog_limit)?;
+        let Entry { position, kind, body } = ctx.log().entry(index)?.clone();
+        self.applied = Some(position);
+        self.unapplied_bytes = match index < ctx.log().last_index {
+            true => self.unapplied_bytes.saturating_sub(body.len()),
+            false => 0,
+        };
+        let next =
+            self.next.get_or_insert(Gathered { bodies: Vec::new(), bytes: 0, since: ctx.age });
+        match kind {
+            EntryKind::Rows if body.is_empty() => {}
+            EntryKind::Rows => {
+                next.bytes += body.len();
+                self.applied_this_tick += body.len();
+                self.unstored_bytes += body.len();
+                if let Some(warm_up) = &mut self.warm_up {
+                    warm_up.push((index, body.clone()));
                 }
-                EntryKind::Membership => self.change_membership(&body),
+                next.bodies.push(body);
             }
-            self.raft.commit_apply(position.index);
+            EntryKind::Membership => return Some((index, Some(body))),
         }
-        self.succeed_if_rehearsed();
+        Some((index, None))
     }
 
-    fn checkpoint_bytes(&self) -> usize {
-        self.tuning.checkpoint_bytes.min(self.backlog_limit() / 2)
-    }
-
-    pub(crate) fn checkpoint_if_due(&mut self) {
-        let (Some(next), Some(applied)) = (&self.applier.next, self.applier.applied) else {
-            return;
-        };
-        let is_old = self.age - next.since >= self.tuning.checkpoint_interval;
-        let is_awaited =
-            self.lead.as_ref().is_some_and(|lead| !lead.elected && applied.term == lead.term);
-        if next.bytes >= self.checkpoint_bytes()
-            || is_old && self.applier.pending.is_empty()
-            || is_awaited
-        {
-            self.checkpoint();
-        }
-    }
-
-    /// Sends the engine all that has been applied.
-    pub(crate) fn checkpoint(&mut self) {
-        let (Some(next), Some(position)) = (self.applier.next.take(), self.applier.applied) else {
-            return;
-        };
-        let checkpoint = Checkpoint { index: position.index, bytes: next.bytes, asked: self.age };
-        self.applier.pending.push_back(checkpoint);
-        let membership = self.membership.clone();
-        let applied = Applied { replica: self.replica, position, membership };
-        self.ask_disk(Work::Checkpoint { bodies: next.bodies, applied });
-    }
-
-    pub(crate) fn stored(&mut self, index: u64) {
-        let applier = &mut self.applier;
-        while let Some(done) = applier.pending.pop_front_if(|oldest| oldest.index <= index) {
-            applier.unstored_bytes -= done.bytes;
-            applier.stored = done.index;
-        }
-        self.announce_stored();
-    }
-
-    /// The followers that are ready for entries which only the disk has, and the first of those.
-    fn followers_awaiting_disk(&self) -> impl Iterator<Item = (ReplicaId, u64)> {
-        let on_disk = self.log().start().index + 1..self.log().tail_start();
-        self.peers().filter_map(move |(peer, progress)| {
-            let has_room = progress.state == ProgressState::Probe
-                || progress.ins.count() < self.tuning.catch_up_in_flight;
-            let is_ready =
-                peer.answers && peer.health != Health::Empty && has_room && !progress.is_paused();
-            (is_ready && on_disk.contains(&progress.next_idx))
-                .then_some((peer.id, progress.next_idx))
+    /// Whether what has been gathered is large enough or old enough for a checkpoint.
+    pub fn is_checkpoint_due(&self, ctx: &Context, backlog_limit: usize) -> bool {
+        self.next.as_ref().is_some_and(|next| {
+            let is_old = ctx.age - next.since >= ctx.tuning.checkpoint_interval;
+            next.bytes >= checkpoint_bytes(ctx, backlog_limit) || is_old && self.pending.is_empty()
         })
     }
 
-    pub(crate) fn fetch_if_needed(&mut self) {
-        let tail_start = self.log().tail_start();
-        if self.applier.fetching.is_some() || self.memory_share.is_some() {
-            return;
-        }
-        let own = self.next_to_apply().filter(|&next| next < tail_start);
-        let own = own.map(|first| (first, self.checkpoint_bytes()));
-        // The follower that is least behind is the likeliest to be needed for a majority.
-        let nearest = || self.followers_awaiting_disk().map(|(_, first)| first).max();
-        let ration = self.tuning.message_bytes.min(self.applier.ration.unwrap_or(usize::MAX));
-        let Some((first, max_bytes)) =
-            own.or_else(|| Some((nearest().filter(|_| ration > 0)?, ration)))
-        else {
-            return;
-        };
-        let last = tail_start.min(first + MAX_PAGE_ENTRIES) - 1;
-        let fetch = self.rng.u64(..);
-        self.applier.fetching = Some(fetch);
-        self.ask_disk(Work::Fetch { fetch, first, last, max_bytes });
+    /// Sends the engine all that has been applied.
+    pub fn checkpoint(&mut self, ctx: &mut Context) {
+        let (Some(next), Some(position)) = (self.next.take(), self.applied) else { return };
+        self.pending.push_back(Checkpoint {
+            index: position.index,
+            bytes: next.bytes,
+            asked: ctx.age,
+        });
+        let applied =
+            Applied { replica: ctx.replica, position, membership: ctx.membership.clone() };
+        ctx.ask_disk(Work::Checkpoint { bodies: next.bodies, applied });
     }
 
-    pub(crate) fn fetched(&mut self, fetch: u64, mut entries: Vec<Entry>) {
-        if self.applier.fetching.take_if(|awaited| *awaited == fetch).is_none() {
-            return;
+    pub fn on_stored(&mut self, index: u64) {
+        while let Some(done) = self.pending.pop_front_if(|oldest| oldest.index <= index) {
+            self.unstored_bytes -= done.bytes;
+            self.stored = done.index;
         }
-        let bytes = entries.iter().map(|entry| entry.body.len()).sum();
-        self.applier.ration = self.applier.ration.map(|ration| ration.saturating_sub(bytes));
-        // A new leader may have replaced some of them while they were being read.
-        let is_current = |entry: &&Entry| self.position(entry.position.index) == entry.position;
-        entries.truncate(entries.iter().take_while(is_current).count());
-        self.raft.mut_store().page = entries;
-        self.apply();
-        for (follower, _) in self.followers_awaiting_disk().collect::<Vec<_>>() {
-            probe::reached("replication: follower caught up from the disk");
-            self.raft.send_append(follower.0);
-        }
-        self.raft.mut_store().page = Vec::new();
     }
+
+    pub fn on_flushed(&mut self, index: u64) {
+        self.flushed = self.flushed.max(index);
+    }
+
+    /// The first index and the size of the page to read back next. This replica's own need comes
+    /// before that of a follower, whose first missing index `follower_needs` gives.
+    pub fn next_page(
+        &self,
+        ctx: &Context,
+        backlog_limit: usize,
+        follower_needs: impl FnOnce() -> Option<u64>,
+    ) -> Option<(u64, usize)> {
+        if self.fetching.is_some() {
+            return None;
+        }
+        let own = self.next_to_apply(ctx, backlog_limit);
+        if let Some(first) = own.filter(|&next| next < ctx.log().tail_start()) {
+            return Some((first, checkpoint_bytes(ctx, backlog_limit)));
+        }
+        let quota = ctx.tuning.message_bytes.min(self.catch_up_quota.unwrap_or(usize::MAX));
+        Some((follower_needs().filter(|_| quota > 0)?, quota))
+    }
+
+    pub fn fetch(&mut self, ctx: &mut Context, first: u64, max_bytes: usize) {
+        let last = ctx.log().tail_start().min(first + MAX_PAGE_ENTRIES) - 1;
+        let fetch = ctx.rng.u64(..);
+        self.fetching = Some(fetch);
+        ctx.ask_disk(Work::Fetch { fetch, first, last, max_bytes });
+    }
+
+    /// Returns the fetched entries that are still in the log, unless the fetch was abandoned.
+    pub fn on_fetched(
+        &mut self,
+        ctx: &Context,
+        fetch: u64,
+        mut entries: Vec<Entry>,
+    ) -> Option<Vec<Entry>> {
+        self.fetching.take_if(|awaited| *awaited == fetch)?;
+        let bytes = entries.iter().map(|entry| entry.body.len()).sum();
+        self.catch_up_quota = self.catch_up_quota.map(|quota| quota.saturating_sub(bytes));
+        // A new leader may have replaced some of them while they were being read.
+        let is_current = |entry: &&Entry| ctx.position(entry.position.index) == entry.position;
+        entries.truncate(entries.iter().take_while(is_current).count());
+        Some(entries)
+    }
+
+    pub fn verify(&self, ctx: &Context) -> Consistency {
+        let pending: usize = self.pending.iter().map(|checkpoint| checkpoint.bytes).sum();
+        let bytes = pending + self.next.as_ref().map_or(0, |next| next.bytes);
+        verify!(
+            bytes == self.unstored_bytes,
+            "{bytes} bytes are unstored, not {}",
+            self.unstored_bytes
+        );
+        let Some(applied) = self.applied else { return Ok(()) };
+        verify!(applied.index <= ctx.committed(), "{applied:?} is applied but not committed");
+        verify!(
+            ctx.position(applied.index) == applied,
+            "the log does not carry on from {applied:?}"
+        );
+        verify!(self.stored <= applied.index, "{} is stored but not applied", self.stored);
+        Ok(())
+    }
+}
+
+fn checkpoint_bytes(ctx: &Context, backlog_limit: usize) -> usize {
+    ctx.tuning.checkpoint_bytes.min(backlog_limit / 2)
 }

@@ -9,63 +9,59 @@
 
 use tallyport_model::{ReplicaId, replication::Health};
 
-use crate::{Group, leader::Peer, membership};
+use crate::{
+    context::Context,
+    leader::{Leadership, peer::Peer},
+    quorum,
+};
 
 /// A snapshot must be smaller by this fraction to be worth copying to a full disk.
 const WORTHWHILE_DIVISOR: u64 = 16;
-/// After this many heartbeats without a commit, every follower is needed.
-const STALLED_BEATS: u32 = 3;
 
-impl Group {
-    pub fn set_disk_full(&mut self, full: bool) {
-        self.disk_full = full;
-    }
+/// What the owner has said of this replica's disk.
+#[derive(Default)]
+pub(crate) struct DiskSpace {
+    pub is_full: bool,
+    /// Most of the reserve is unused.
+    pub has_spare_reserve: bool,
+    /// About how many bytes this replica's rows take.
+    pub stored_bytes: u64,
+}
 
-    pub fn set_spare_reserve(&mut self, spare: bool) {
-        self.has_spare_reserve = spare;
-    }
-
-    pub fn set_stored_bytes(&mut self, bytes: u64) {
-        self.stored_bytes = bytes;
-    }
-
-    /// Whether new data should be refused for want of space: here, or on a follower that a majority
-    /// cannot do without.
-    pub fn is_full(&self) -> bool {
-        self.disk_full
-            || self.lead.as_ref().is_some_and(|lead| {
-                let is_full = |peer: &Peer| peer.health == Health::Full;
-                let timeout = self.tuning.tick * self.tuning.election_ticks.start as u32;
-                let is_useless = |peer: &Peer| is_full(peer) || self.age - peer.heard_at > timeout;
-                lead.peers.iter().any(|peer| is_full(peer) && peer.answers)
-                    && !membership::is_quorum(&self.membership, |id| {
-                        !lead.peer(id).is_some_and(is_useless)
-                    })
-            })
-    }
-
+impl DiskSpace {
     /// Whether this follower has the space to log entries from a leader that says this of itself.
-    pub(crate) fn has_space_for_entries(&self, leader: Health) -> bool {
-        !self.disk_full || self.has_spare_reserve || leader == Health::Full
-    }
-
-    /// Whether we lead, the follower lags, and a majority commits without it. A follower whose log
-    /// has stopped looks up to date for as long as nothing commits, so that is checked too.
-    pub(crate) fn can_leave_behind(&self, follower: ReplicaId) -> bool {
-        let is_current = |id| {
-            let peer = self.peers().find(|(peer, _)| peer.id == id);
-            peer.is_some_and(|(peer, progress)| {
-                peer.caught_up || peer.answers && progress.matched >= self.committed()
-            })
-        };
-        self.lead.as_ref().is_some_and(|lead| lead.beats_without_commit < STALLED_BEATS)
-            && !is_current(follower)
-            && membership::is_quorum(&self.membership, |id| id == self.replica || is_current(id))
+    pub fn has_room_for_entries(&self, leader: Health) -> bool {
+        !self.is_full || self.has_spare_reserve || leader == Health::Full
     }
 
     /// Whether a snapshot of this size would leave a full disk with more space than it has.
-    pub(crate) fn would_free_space(&self, snapshot_bytes: Option<u64>) -> bool {
+    pub fn would_gain_from(&self, snapshot_bytes: Option<u64>) -> bool {
         let worthwhile = self.stored_bytes - self.stored_bytes / WORTHWHILE_DIVISOR;
-        self.disk_full && snapshot_bytes.is_some_and(|bytes| bytes < worthwhile)
+        self.is_full && snapshot_bytes.is_some_and(|bytes| bytes < worthwhile)
     }
+}
+
+/// Whether a quorum cannot do without a follower whose disk is full.
+pub(crate) fn needs_full_follower(ctx: &Context, leadership: &Leadership) -> bool {
+    let is_full = |peer: &Peer| peer.health == Health::Full;
+    let is_useless =
+        |peer: &Peer| is_full(peer) || ctx.age - peer.heard_at > ctx.min_election_timeout();
+    leadership.peers.iter().any(|peer| is_full(peer) && peer.is_responsive)
+        && !quorum::is_quorum(&ctx.membership, |id| !leadership.peer(id).is_some_and(is_useless))
+}
+
+/// Whether the follower lags, and a quorum commits without it. A follower whose log has stopped
+/// looks up to date for as long as nothing commits, so that is checked too.
+pub(crate) fn can_leave_behind(
+    ctx: &Context,
+    leadership: &Leadership,
+    follower: ReplicaId,
+) -> bool {
+    let is_current = |id| {
+        let peer = leadership.followers(ctx).find(|(peer, _)| peer.id == id);
+        peer.is_some_and(|(peer, progress)| {
+            peer.caught_up || peer.is_responsive && progress.matched >= ctx.committed()
+        })
+    };
+    !leadership.is_stalled() && !is_current(follower) && ctx.is_quorum_with(is_current)
 }

@@ -4,63 +4,55 @@
 //! replica that notices may have the only copy of acknowledged writes. It stops, and its record says
 //! why, so that no restart and no change of the shard map deletes its data.
 
-use tallyport_model::{
-    disk::{Discard, Position},
-    event::Event,
-    probe,
-    replication::Body,
-};
+use tallyport_model::{disk::Position, replication::Body};
 
-use crate::{Effect, Group, recovery::Verification};
+use crate::context::Context;
 
-impl Group {
-    /// A trial election can tell us of a commit without raising our term. A late message from an
-    /// earlier leader may then rightly contradict that commit, and is only ignored.
-    pub(crate) fn note_commit_source(&mut self, term: u64, body: &Body) {
+/// Tells a real contradiction from a late message. A pre-vote can tell us of a commit without
+/// raising our term, and a message from an earlier leader may then rightly contradict that commit.
+#[derive(Default)]
+pub(crate) struct CommitSource {
+    /// The highest term of a replica whose part in an election may have raised our commit index.
+    term: u64,
+}
+
+impl CommitSource {
+    pub fn note(&mut self, term: u64, body: &Body) {
         let senders_term = match *body {
             Body::Canvass { trial, .. } => term - u64::from(trial),
             Body::Vote { granted: false, .. } => term,
             _ => return,
         };
-        self.commit_heard_in = self.commit_heard_in.max(senders_term);
+        self.term = self.term.max(senders_term);
     }
 
-    /// Whether a message from the leader of `term` shows a log that lacks one of our committed entries.
-    pub(crate) fn is_contradicted(&self, term: u64, body: &Body) -> bool {
-        let contradicts = |position| self.is_contradicted_by(term, position);
-        match body {
-            Body::Append { previous, entries, .. } => {
-                contradicts(*previous) || entries.iter().any(|entry| contradicts(entry.position))
-            }
-            Body::Heartbeat { commit } => contradicts(*commit),
-            Body::Offer { applied, .. } => contradicts(applied.position),
-            _ => false,
+    /// Whether the leader of `term` must have every entry that we know to be committed.
+    pub fn binds(&self, term: u64) -> bool {
+        term >= self.term
+    }
+}
+
+/// Whether a message from the leader of `term` shows a log that lacks one of our committed entries.
+pub(crate) fn is_contradicted(ctx: &Context, term: u64, body: &Body) -> bool {
+    let contradicts = |position| is_contradicted_by(ctx, term, position);
+    match body {
+        Body::Append { previous, entries, .. } => {
+            contradicts(*previous) || entries.iter().any(|entry| contradicts(entry.position))
         }
+        Body::Heartbeat { commit } => contradicts(*commit),
+        Body::Offer { applied, .. } => contradicts(applied.position),
+        _ => false,
     }
+}
 
-    /// The same for one of that leader's entries. Its term is zero if the leader has forgotten it.
-    pub(crate) fn is_contradicted_by(&self, term: u64, theirs: Position) -> bool {
-        if theirs.index > self.committed() || theirs.term == 0 || term < self.raft.term {
-            return false;
-        }
-        match self.position(theirs.index).term {
-            // The entry has been trimmed, but its term was no higher than those that follow it.
-            0 => theirs.term > self.log().start().term,
-            ours => ours != theirs.term,
-        }
+/// Whether we have committed another entry in place of one of that leader's entries. Its term is zero if the leader has forgotten it.
+pub(crate) fn is_contradicted_by(ctx: &Context, term: u64, theirs: Position) -> bool {
+    if theirs.index > ctx.committed() || theirs.term == 0 || term < ctx.raft.term {
+        return false;
     }
-
-    pub(crate) fn diverge(&mut self) {
-        probe::reached("replication: a committed entry is contradicted");
-        self.step_down();
-        self.stop_as_diverged();
-        self.writer.is_record_stale = true;
-        self.write(Discard::Nothing);
-    }
-
-    pub(crate) fn stop_as_diverged(&mut self) {
-        self.verification = Verification::Diverged;
-        let event = Event::ReplicaDiverged { group: self.group, committed: self.committed() };
-        self.effects.push(Effect::Event(event));
+    match ctx.position(theirs.index).term {
+        // The entry has been trimmed, but its term was no higher than those that follow it.
+        0 => theirs.term > ctx.log().start().term,
+        ours => ours != theirs.term,
     }
 }

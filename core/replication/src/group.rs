@@ -1,269 +1,120 @@
-//! One replica: how it starts, what it is told, and the order of work in a turn.
+//! One replica: the parts that it is made of, and the order of work in a turn.
+//!
+//! The submodules hold no state. Each connects the parts for one kind of activity.
+
+mod campaigning;
+mod forced_reconfiguration;
+mod leading;
+mod persisting;
+mod receiving;
+mod recovering;
+mod snapshotting;
+mod startup;
 
 use std::{time::Duration, vec::Drain};
 
-use raft::{Raft, eraftpb::HardState};
+use raft::{Progress, StateRole};
 use tallyport_model::{
-    GroupId, Instant, ReplicaId,
-    disk::{
-        Applied, Discard, DiskRequest, Done, Evidence, Membership, Position, RecoveredReplica,
-        ReplicaRecord, Standing, Work,
-    },
+    Instant, ReplicaId,
+    consistency::Consistency,
+    disk::{Done, Evidence, LogPressure},
     replication::{Body, Health, Message},
+    verify,
 };
 
 use crate::{
-    Effect, Identity, Report, Tuning,
+    api::{Effect, Report, Tuning},
     apply::Applier,
-    election::Elector,
+    context::Context,
+    disk_space::{self, DiskSpace},
+    divergence::CommitSource,
+    election::ElectionTimer,
     incarnation::Incarnations,
-    leader::Leadership,
-    log::{Log, ORIGIN},
-    membership,
-    recovery::Verification,
+    leader::{Leadership, peer::Peer},
+    leader_transfer::LeaderTransfer,
+    membership::MembershipTarget,
+    memory::MemoryLimit,
+    quorum,
+    recovery::DiskStatus,
     slow_nodes::SlowNodes,
-    snapshot::Incoming,
-    wire::start_raft,
-    write::Writer,
+    snapshot::receiver::SnapshotReceiver,
+    write::{LogWriter, WriteId},
 };
 
 /// One replica of a Raft group. Give it its inputs, then a [`turn`](Group::turn), then take its
 /// [`effects`](Group::effects).
 pub struct Group {
-    pub(crate) group: GroupId,
-    pub(crate) replica: ReplicaId,
-    pub(crate) tuning: Tuning,
-    pub(crate) rng: fastrand::Rng,
-    pub(crate) effects: Vec<Effect>,
-
-    /// Time as counted in ticks, so that a pause of this process times nothing out.
-    pub(crate) age: Instant,
-    /// In milliseconds. It only orders the terms of disks that are trusted.
-    pub(crate) wall_at_start: u64,
+    ctx: Context,
     next_tick: Instant,
-    pub(crate) last_beat: u64,
-    pub(crate) wants_turn: bool,
+    /// The number of the heartbeat interval in which this replica last sent heartbeats.
+    last_heartbeat: u64,
+    wants_turn: bool,
 
-    pub(crate) raft: Raft<Log>,
-    /// As of the last applied entry.
-    pub(crate) membership: Membership,
-    /// The voters that placement wants.
-    pub(crate) target: Vec<ReplicaId>,
-    pub(crate) defers_promotion: bool,
-    pub(crate) writer: Writer,
-    pub(crate) applier: Applier,
-    pub(crate) elector: Elector,
-    pub(crate) lead: Option<Leadership>,
-    pub(crate) incoming: Option<Incoming>,
-    pub(crate) verification: Verification,
-    /// The highest term of a replica whose part in an election may have raised our commit index.
-    pub(crate) commit_heard_in: u64,
-    pub(crate) evidence: Evidence,
-    pub(crate) incarnations: Incarnations,
-    /// Set while the worker is short of memory for entries.
-    pub(crate) memory_share: Option<usize>,
-    pub(crate) disk_full: bool,
-    pub(crate) has_spare_reserve: bool,
-    /// About how many bytes this replica's rows take.
-    pub(crate) stored_bytes: u64,
-    pub(crate) slow: SlowNodes,
+    writer: LogWriter,
+    applier: Applier,
+    /// The index through which the disk would like the log discarded, and how urgently.
+    trim_request: (u64, LogPressure),
+    snapshot_receiver: SnapshotReceiver,
+
+    election_timer: ElectionTimer,
+    leadership: Option<Leadership>,
+    transfer: LeaderTransfer,
+    target: MembershipTarget,
+
+    disk_status: DiskStatus,
+    evidence: Evidence,
+    /// In milliseconds. It only orders the terms of disks that are trusted.
+    wall_at_start: u64,
+    incarnations: Incarnations,
+    commit_source: CommitSource,
+
+    memory_limit: MemoryLimit,
+    disk_space: DiskSpace,
+    slow_nodes: SlowNodes,
 }
 
 impl Group {
-    /// One of a new group's first voters. All are given the same list, whose first campaigns at
-    /// once. A replica that has ever had a record must not be founded again.
-    pub fn found(
-        identity: Identity,
-        founders: &[ReplicaId],
-        tuning: Tuning,
-        now: Instant,
-    ) -> Group {
-        assert!(founders.contains(&identity.replica));
-        let voters = membership::sorted(founders.iter().copied());
-        let mut group = Group::create(identity, ORIGIN, voters, tuning, now);
-        group.write(Discard::Everything);
-        if founders[0] == identity.replica {
-            group.elector.campaign_at_once();
-        }
-        group
-    }
-
-    /// The same, on a disk that may be from before this replica ran. It asks the others first.
-    pub fn found_late(
-        identity: Identity,
-        founders: &[ReplicaId],
-        tuning: Tuning,
-        now: Instant,
-    ) -> Group {
-        let voters = membership::sorted(founders.iter().copied());
-        Group::create(identity, ORIGIN, voters, tuning, now).unverified()
-    }
-
-    /// A blank replica, which waits to be added as a learner and sent a snapshot. It is verified
-    /// like any other, since its disk may be from before it ran.
-    pub fn join(identity: Identity, tuning: Tuning, now: Instant) -> Group {
-        Group::create(identity, Position::default(), Vec::new(), tuning, now).unverified()
-    }
-
-    fn unverified(mut self) -> Group {
-        self.begin_verification(false, self.tuning.prefer_availability);
-        self.write(Discard::Everything);
-        self
-    }
-
-    /// A replica found on disk. It is silent until it has evidence that the disk is current.
-    pub fn recover(
-        found: RecoveredReplica,
-        evidence: Evidence,
-        seed: u64,
-        tuning: Tuning,
-        now: Instant,
-    ) -> Group {
-        let Standing { evidence: verified_under, is_diverged, .. } = found.record.standing;
-        let (mut group, is_log_replaced) = Group::open(found, evidence, seed, tuning, now);
-        if is_diverged {
-            group.stop_as_diverged();
-        } else {
-            let has_evidence = verified_under == Some(evidence.id);
-            // Evidence that has once failed to cover the replica must never do so again.
-            group.writer.is_record_stale = verified_under.is_some() && !has_evidence;
-            let is_trusted = group.tuning.prefer_availability || group.tuning.is_separating;
-            group.begin_verification(has_evidence, is_trusted);
-        }
-        if is_log_replaced {
-            tallyport_model::probe::reached("replication: crashed while replacing its log");
-            group.write(Discard::Everything);
-        }
-        group
-    }
-
-    fn create(
-        Identity { group, replica, seed, evidence }: Identity,
-        start: Position,
-        founders: Vec<ReplicaId>,
-        tuning: Tuning,
-        now: Instant,
-    ) -> Group {
-        let Position { term, index: commit } = start;
-        let record = ReplicaRecord {
-            replica,
-            term,
-            vote: None,
-            commit,
-            terms: vec![start],
-            founders,
-            standing: Standing::default(),
-        };
-        let found = RecoveredReplica { group, record, last_index: None, applied: None };
-        Group::open(found, evidence, seed, tuning, now).0
-    }
-
-    /// Also returns whether the log on the disk has been replaced by a snapshot, and must be discarded.
-    fn open(
-        found: RecoveredReplica,
-        evidence: Evidence,
-        seed: u64,
-        tuning: Tuning,
-        now: Instant,
-    ) -> (Group, bool) {
-        let RecoveredReplica { group, record, last_index, applied } = found;
-        let replica = record.replica;
-        let writer = Writer::new(&record);
-        let mut log = Log::new(record.terms, last_index);
-        // A crash can undo the deletion of an earlier replica's rows, and a founder starts with none.
-        let has_stale_rows =
-            !record.founders.is_empty() && applied.as_ref().is_some_and(|it| it.replica != replica);
-        let (applied, membership) = match applied {
-            Some(applied) if applied.replica == replica => (applied.position, applied.membership),
-            None if !record.founders.is_empty() => {
-                (ORIGIN, Membership { voters: record.founders, ..Membership::default() })
-            }
-            _ => Default::default(),
-        };
-        // The rows are of use only if the log carries on from them.
-        let applied = Some(applied).filter(|rows| rows.index >= log.start().index.max(1));
-        // A crash can come between installing a snapshot and discarding the log that it replaces.
-        let replaced = applied.filter(|&rows| log.position(rows.index) != Some(rows));
-        if let Some(rows) = replaced {
-            log = Log::starting_after(rows);
-        }
-        let mut hard_state = HardState { commit: record.commit, ..HardState::default() };
-        hard_state.term = record.term.max(applied.map_or(0, |rows| rows.term));
-        if hard_state.term == record.term {
-            hard_state.vote = record.vote.map_or(raft::INVALID_ID, |vote| vote.0);
-        }
-        let mut rng = fastrand::Rng::with_seed(seed);
-        let mut group = Group {
-            group,
-            replica,
-            effects: Vec::new(),
-            age: Instant(0),
-            next_tick: tick_after(now, &tuning),
-            wall_at_start: 0,
-            last_beat: 0,
-            wants_turn: true,
-            raft: start_raft(replica, log, hard_state, &membership, applied, &tuning),
-            membership,
-            target: Vec::new(),
-            defers_promotion: false,
-            writer,
-            applier: Applier::new(applied),
-            elector: Elector::new(&tuning, &mut rng),
-            lead: None,
-            incoming: None,
-            verification: Verification::Done,
-            commit_heard_in: 0,
-            evidence,
-            incarnations: Incarnations::new(record.standing.incarnation, record.standing.known),
-            memory_share: None,
-            disk_full: false,
-            has_spare_reserve: false,
-            stored_bytes: 0,
-            slow: SlowNodes::default(),
-            tuning,
-            rng,
-        };
-        if has_stale_rows {
-            let applied =
-                Applied { replica, position: ORIGIN, membership: group.membership.clone() };
-            group.ask_disk(Work::Wipe { applied });
-        }
-        (group, replaced.is_some())
-    }
-
+    /// Takes the result of disk work. A result for an earlier replica of this group is ignored.
     pub fn disk_done(&mut self, replica: ReplicaId, done: Done) {
-        if replica != self.replica {
+        if replica != self.ctx.replica {
             return;
         }
         self.wants_turn = true;
         match done {
-            Done::Appended { write, .. } => self.appended(write),
-            Done::Fetched { fetch, entries } => self.fetched(fetch, entries),
-            Done::Stored { index } => self.stored(index),
-            Done::Flushed { index } => self.applier.flushed = self.applier.flushed.max(index),
-            Done::Trim { through, pressure } => {
-                self.writer.trim_wanted = through;
-                self.writer.pressure = pressure;
+            Done::Appended { write, .. } => {
+                self.writer.on_durable(&mut self.ctx, WriteId(write));
+                self.observe_raft();
             }
-            Done::SnapshotOpened { snapshot, applied } => self.snapshot_opened(snapshot, applied),
-            Done::SnapshotRead { snapshot, rows, last } => self.snapshot_read(snapshot, rows, last),
-            Done::Ingested { chunk } => self.ingested(chunk),
-            Done::Installed { index } => self.installed(index),
+            Done::Fetched { fetch, entries } => self.on_fetched(fetch, entries),
+            Done::Stored { index } => self.on_stored(index),
+            Done::Flushed { index } => self.applier.on_flushed(index),
+            Done::Trim { through, pressure } => self.trim_request = (through, pressure),
+            Done::SnapshotOpened { snapshot, applied } => {
+                self.on_snapshot_opened(snapshot, applied)
+            }
+            Done::SnapshotRead { snapshot, rows, last } => {
+                self.on_snapshot_read(snapshot, rows, last)
+            }
+            Done::Ingested { chunk } => {
+                self.snapshot_receiver.on_ingested(chunk);
+                self.fetch_chunk_if_due();
+            }
+            Done::Installed { index } => self.on_snapshot_installed(index),
             Done::Loaded { .. } => {}
         }
     }
 
     /// Does all that the inputs since the last turn call for, and whatever has fallen due.
     pub fn turn(&mut self, now: Instant) {
-        if now < self.deadline() || self.is_stopped() {
+        if now < self.deadline() || self.disk_status.is_stopped() {
             return;
         }
         if now >= self.next_tick {
-            self.next_tick = tick_after(now, &self.tuning);
+            self.next_tick = tick_after(now, &self.ctx.tuning);
             self.tick(now);
         }
         self.campaign_if_due();
-        self.widen_round_if_due(now);
+        self.widen_read_index_if_due(now);
         self.apply();
         self.checkpoint_if_due();
         self.flush();
@@ -274,55 +125,76 @@ impl Group {
 
     /// When the next turn is due. It is already past while inputs await one.
     pub fn deadline(&self) -> Instant {
-        match &self.lead {
-            _ if self.is_stopped() => Instant(u64::MAX),
+        match self.leadership.as_ref().and_then(|leadership| leadership.read_index.deadline()) {
+            _ if self.disk_status.is_stopped() => Instant(u64::MAX),
             _ if self.wants_turn => Instant(0),
-            Some(Leadership { widen_round_at: Some(due), .. }) => self.next_tick.min(*due),
-            _ => self.next_tick,
+            Some(due) => self.next_tick.min(due),
+            None => self.next_tick,
         }
     }
 
     fn tick(&mut self, now: Instant) {
-        self.age = self.age + self.tuning.tick;
+        self.ctx.age = self.ctx.age + self.ctx.tuning.tick;
         self.applier.tick();
-        self.tick_verification();
+        self.tick_recovery();
         self.announce_incarnations();
         self.tick_election();
-        self.pull();
+        self.fetch_chunk_if_due();
         self.tick_leadership(now);
         self.trim();
     }
 
+    /// Takes the effects so far, which the owner must carry out in order.
     pub fn effects(&mut self) -> Drain<'_, Effect> {
-        self.effects.drain(..)
+        self.ctx.effects.drain(..)
     }
 
+    /// This replica's own ID.
     pub fn replica(&self) -> ReplicaId {
-        self.replica
+        self.ctx.replica
     }
 
+    /// The leader of the current term, if this replica knows of one. It may have been deposed since.
     pub fn leader(&self) -> Option<ReplicaId> {
-        (self.raft.leader_id != raft::INVALID_ID).then_some(ReplicaId(self.raft.leader_id))
+        self.ctx.leader()
+    }
+
+    /// The index of the last entry that this replica knows to be committed.
+    pub fn committed(&self) -> u64 {
+        self.ctx.committed()
     }
 
     /// How long the oldest unfinished write to the log has waited, and the oldest to the engine.
     pub fn disk_waits(&self) -> (Duration, Duration) {
-        (self.writer.longest_wait(self.age), self.applier.longest_wait(self.age))
+        (self.writer.longest_wait(self.ctx.age), self.applier.longest_wait(self.ctx.age))
     }
 
-    pub(crate) fn health(&self) -> Health {
-        let Some(applied) = self.applier.applied else { return Health::Empty };
-        // Under a steady load it answers each append before it has read back what that commits.
-        let usual_lag = self.tuning.proposals_in_flight as u64;
+    /// Whether new data should be refused for want of space: here, or on a follower that a majority
+    /// cannot do without.
+    pub fn is_full(&self) -> bool {
+        let needs_full_follower =
+            |leadership| disk_space::needs_full_follower(&self.ctx, leadership);
+        self.disk_space.is_full || self.leadership.as_ref().is_some_and(needs_full_follower)
+    }
+
+    fn can_leave_behind(&self, follower: ReplicaId) -> bool {
+        let can = |leadership| disk_space::can_leave_behind(&self.ctx, leadership, follower);
+        self.leadership.as_ref().is_some_and(can)
+    }
+
+    fn health(&self) -> Health {
+        let Some(applied) = self.applier.applied() else { return Health::Empty };
+        // Under a steady load a follower answers each append before it has read back what that commits.
+        let usual_lag = self.ctx.tuning.proposals_in_flight as u64;
         let replaying =
-            applied.index + usual_lag < self.committed().min(self.log().tail_start() - 1);
+            applied.index + usual_lag < self.committed().min(self.ctx.log().tail_start() - 1);
         if self.is_full() {
             Health::Full
         } else if replaying
             || !self.is_keeping_up()
-            || self.is_silent()
-            || self.is_resting()
-            || self.is_slow()
+            || self.disk_status.is_silent()
+            || self.transfer.declines_to_lead(&self.ctx)
+            || self.slow_nodes.hosts(self.ctx.replica)
         {
             Health::Busy
         } else {
@@ -330,71 +202,67 @@ impl Group {
         }
     }
 
+    /// This replica's view of its group.
     pub fn report(&self) -> Report {
-        let caught_up = self.lead.iter().flat_map(|lead| {
-            let peers = lead.peers.iter().filter(|peer| peer.caught_up);
-            peers.map(|peer| peer.id).chain([self.replica])
+        let ctx = &self.ctx;
+        let leadership = self.leadership.as_ref();
+        let caught_up = leadership.into_iter().flat_map(|leadership| {
+            let peers = leadership.peers.iter().filter(|peer| peer.caught_up);
+            peers.map(|peer| peer.id).chain([ctx.replica])
         });
-        let mut caught_up: Vec<_> = caught_up.collect();
-        caught_up.sort();
-        let left_joint = self.lead.as_ref().and_then(|lead| lead.left_joint.as_ref());
+        let left_joint = leadership.and_then(|leadership| leadership.left_joint.as_ref());
         Report {
-            replica: self.replica,
-            term: self.raft.term,
-            leader: self.leader(),
-            elected: self.lead.as_ref().is_some_and(|lead| lead.elected),
-            membership: left_joint.unwrap_or(&self.membership).clone(),
-            caught_up,
+            replica: ctx.replica,
+            term: ctx.raft.term,
+            leader: ctx.leader(),
+            elected: leadership.is_some_and(Leadership::is_ready),
+            membership: left_joint.unwrap_or(&ctx.membership).clone(),
+            caught_up: quorum::sorted(caught_up),
             health: self.health(),
-            silent: self.is_silent(),
-            verified: matches!(self.verification, Verification::Done),
-            first_index: self.log().start().index + 1,
-            last_index: self.raft.raft_log.last_index(),
-            committed: self.committed(),
-            stored: self.applier.stored,
+            silent: self.disk_status.is_silent(),
+            verified: matches!(self.disk_status, DiskStatus::Verified),
+            first_index: ctx.log().start().index + 1,
+            last_index: ctx.last_index(),
+            committed: ctx.committed(),
+            stored: self.applier.stored(),
         }
     }
 
-    pub(crate) fn log(&self) -> &Log {
-        self.raft.store()
+    /// Checks that the parts agree with each other. It is too slow for a server.
+    pub fn verify(&self) -> Consistency {
+        let leads = self.leadership.is_some();
+        verify!(leads == (self.ctx.raft.state == StateRole::Leader), "raft-rs has another role");
+        verify!(!(leads && self.disk_status.is_silent()), "it leads on an unverified disk");
+        verify!(leads || self.transfer.transferee().is_none(), "a follower has a transferee");
+        verify!(
+            !(self.snapshot_receiver.is_active() && self.applier.has_rows()),
+            "it uses rows that a snapshot is replacing"
+        );
+        self.ctx.log().verify()?;
+        self.writer.verify()?;
+        self.applier.verify(&self.ctx)?;
+        self.leadership.as_ref().map_or(Ok(()), |leadership| leadership.verify(&self.ctx))
     }
 
-    /// The index of the last entry that this replica knows to be committed.
-    pub fn committed(&self) -> u64 {
-        self.raft.raft_log.committed
-    }
-
-    /// The position of an entry, written or not. Its term is zero if the log does not know it.
-    pub(crate) fn position(&self, index: u64) -> Position {
-        Position { term: self.raft.raft_log.term(index).unwrap_or(0), index }
-    }
-
-    pub(crate) fn last(&self) -> Position {
-        self.position(self.raft.raft_log.last_index())
+    /// The followers, if this replica leads.
+    fn followers(&self) -> impl Iterator<Item = (&Peer, &Progress)> {
+        self.leadership.iter().flat_map(|leadership| leadership.followers(&self.ctx))
     }
 
     /// Sends something that promises nothing about our disk, and so need not wait for it.
-    pub(crate) fn send(&mut self, to: ReplicaId, body: Body) {
-        let message = self.message(to, self.raft.term, body);
-        self.post(message);
+    fn send(&mut self, to: ReplicaId, body: Body) {
+        let message = self.message(to, self.ctx.raft.term, body);
+        self.ctx.post(message);
     }
 
-    pub(crate) fn message(&self, to: ReplicaId, term: u64, body: Body) -> Message {
+    fn message(&self, to: ReplicaId, term: u64, body: Body) -> Message {
         let health = match self.health() {
             Health::Full if self.can_leave_behind(to) => Health::Busy,
             health => health,
         };
-        let (incarnation, known) = (self.incarnations.own, self.incarnations.to_send_with(&body));
-        Message { from: self.replica, to, term, health, incarnation, known, body }
-    }
-
-    pub(crate) fn post(&mut self, message: Message) {
-        self.effects.push(Effect::Send { to: message.to.node(), message });
-    }
-
-    pub(crate) fn ask_disk(&mut self, work: Work) {
-        let request = DiskRequest::Replica { group: self.group, replica: self.replica, work };
-        self.effects.push(Effect::Disk(request));
+        let incarnation = self.incarnations.own();
+        let known = self.incarnations.to_send_with(&body);
+        Message { from: self.ctx.replica, to, term, health, incarnation, known, body }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Fencing off the copies of a replica that it has left behind.
+//! Incarnation numbers, which fence off the copies of a replica that it has left behind.
 //!
 //! A disk that is moved or cloned leaves an original, which may still run, or may start again with
 //! evidence that it is untouched. So a replica that starts without evidence claims a higher
@@ -17,11 +17,10 @@ use std::collections::BTreeMap;
 use tallyport_model::{
     ReplicaId,
     disk::EntryKind,
-    probe,
-    replication::{Body, KnownIncarnations, Message},
+    replication::{Body, KnownIncarnations},
 };
 
-use crate::{Group, membership};
+use crate::context::Context;
 
 /// With this many numbers known, those of replicas that are no longer members are forgotten.
 const MAX_KNOWN: usize = 32;
@@ -29,9 +28,9 @@ const MAX_KNOWN: usize = 32;
 #[derive(Default)]
 pub(crate) struct Incarnations {
     /// The number under which this replica speaks.
-    pub own: u64,
+    own: u64,
     /// The highest number heard of for each replica, this one included. Zero is left out.
-    pub highest: KnownIncarnations,
+    highest: KnownIncarnations,
     /// The request to which each replica's highest number was granted. A restart forgets these, and
     /// a request that is repeated is then refused, and replaced by a higher one.
     granted_to: BTreeMap<ReplicaId, u64>,
@@ -43,6 +42,19 @@ pub(crate) struct Incarnations {
 impl Incarnations {
     pub fn new(own: u64, highest: KnownIncarnations) -> Incarnations {
         Incarnations { own, highest, ..Incarnations::default() }
+    }
+
+    pub fn own(&self) -> u64 {
+        self.own
+    }
+
+    pub fn highest(&self) -> &KnownIncarnations {
+        &self.highest
+    }
+
+    /// Speaks under `number` from now on. Returns whether that is a change, which must be recorded.
+    pub fn adopt(&mut self, number: u64) -> bool {
+        std::mem::replace(&mut self.own, number) != number
     }
 
     pub fn note_announced(&mut self, from: ReplicaId, nonce: u64) {
@@ -75,82 +87,42 @@ impl Incarnations {
         };
         is_needed.then(|| Box::new(self.highest.clone()))
     }
-}
 
-impl Group {
-    pub(crate) fn begin_announcing_incarnations(&mut self) {
-        let incarnations = &mut self.incarnations;
-        if incarnations.own > 0 || !incarnations.highest.0.is_empty() {
-            incarnations.announcement = self.rng.u64(..);
-            incarnations.uninformed = membership::others(&self.membership, self.replica).collect();
-        }
-    }
-
-    pub(crate) fn announce_incarnations(&mut self) {
-        if self.incarnations.uninformed.is_empty() || self.is_silent() {
-            return;
-        }
-        let Incarnations { announcement, uninformed, .. } = &mut self.incarnations;
-        uninformed
-            .retain(|&id| membership::others(&self.membership, self.replica).any(|it| it == id));
-        let nonce = *announcement;
-        for member in uninformed.clone() {
-            self.send(member, Body::Announce { nonce });
-        }
-    }
-
-    /// Learns the numbers in a message, and returns whether the rest of it may be heeded.
-    pub(crate) fn check_incarnations(&mut self, message: &Message) -> bool {
-        if let Some(known) = &message.known {
-            known.0.iter().for_each(|(&replica, &number)| self.raise_incarnation(replica, number));
-            if self.incarnations.known(self.replica) > self.incarnations.own {
-                self.verify_again();
-            }
-        }
-        // Replicas that have yet to claim a number must be able to ask each other.
-        let is_recovery = matches!(
-            message.body,
-            Body::RecoveryRequest { .. } | Body::RecoveryResponse { .. } | Body::Superseded
-        );
-        if !is_recovery && message.incarnation < self.incarnations.known(message.from) {
-            probe::reached("replication: an earlier incarnation is refused");
-            self.send(message.from, Body::Superseded);
+    /// Learns of a number. Returns whether it is the highest yet, and so must be recorded.
+    pub fn raise(&mut self, ctx: &Context, replica: ReplicaId, number: u64) -> bool {
+        if number <= self.known(replica) {
             return false;
         }
-        if message.incarnation > self.incarnations.known(message.from) {
-            self.raise_incarnation(message.from, message.incarnation);
-            self.begin_announcing_incarnations();
+        if self.highest.0.len() >= MAX_KNOWN {
+            let others: Vec<_> = ctx.other_members().collect();
+            self.highest.0.retain(|id, _| *id == ctx.replica || others.contains(id));
+            self.granted_to.retain(|id, _| self.highest.0.contains_key(id));
         }
+        self.highest.0.insert(replica, number);
+        self.granted_to.remove(&replica);
         true
     }
 
-    /// Each number is granted to one request only, so two copies cannot both have it.
-    pub(crate) fn grant_incarnation(&mut self, asker: ReplicaId, claim: u64, nonce: u64) -> bool {
-        if claim > self.incarnations.known(asker) {
-            self.raise_incarnation(asker, claim);
-            if self.incarnations.known(asker) == claim {
-                self.incarnations.granted_to.insert(asker, nonce);
-            }
-        }
-        self.incarnations.granted_to.get(&asker) == Some(&nonce)
+    /// Grants the number that has just been raised to the request with this nonce. Each number is
+    /// granted to one request only, so two copies cannot both have it.
+    pub fn grant(&mut self, asker: ReplicaId, nonce: u64) {
+        self.granted_to.insert(asker, nonce);
     }
 
-    fn raise_incarnation(&mut self, replica: ReplicaId, number: u64) {
-        if number == 0 || number <= self.incarnations.known(replica) {
-            return;
+    pub fn is_granted(&self, asker: ReplicaId, nonce: u64) -> bool {
+        self.granted_to.get(&asker) == Some(&nonce)
+    }
+
+    pub fn begin_announcing(&mut self, ctx: &mut Context) {
+        if self.own > 0 || !self.highest.0.is_empty() {
+            self.announcement = ctx.rng.u64(..);
+            self.uninformed = ctx.other_members().collect();
         }
-        let Incarnations { highest, granted_to, .. } = &mut self.incarnations;
-        if highest.0.len() >= MAX_KNOWN {
-            let others: Vec<_> = membership::others(&self.membership, self.replica).collect();
-            highest.0.retain(|id, _| *id == self.replica || others.contains(id));
-            granted_to.retain(|id, _| highest.0.contains_key(id));
-        }
-        highest.0.insert(replica, number);
-        granted_to.remove(&replica);
-        self.writer.is_record_stale = true;
-        // Our word for a leader confirms its reads, and must not go to one that has been superseded.
-        if replica != self.replica && self.leader() == Some(replica) {
-            self.step_down();
-        }
+    }
+
+    /// The latest announcement, and the members that have yet to confirm it.
+    pub fn pending_announcement(&mut self, ctx: &Context) -> (Body, Vec<ReplicaId>) {
+        self.uninformed.retain(|&id| ctx.other_members().any(|member| member == id));
+        (Body::Announce { nonce: self.announcement }, self.uninformed.clone())
     }
 }

@@ -1,39 +1,42 @@
 //! A Raft group that replicates rows, and knows nothing of what they mean.
 //!
-//! A [`Group`] is one replica. Messages, time and news of the disk go in, and [`Effect`]s come out.
-//! raft-rs decides elections and what is committed; the modules here do everything around that:
+//! A [`Group`] is one replica. Messages, time and the disk's results go in, and [`Effect`]s come
+//! out. Its *owner* is the worker that does this. raft-rs decides elections and what is committed,
+//! and the modules here do everything around that.
 //!
-//! | module | its story |
+//! Each part below keeps its own state, is lent a `Context`, and knows nothing of `Group`. The
+//! files under `group/` connect the parts: they route each input, and send what a part asks for.
+//!
+//! | module | what it holds |
 //! |---|---|
-//! | `group` | starting a replica, and the order of work in a turn |
-//! | `log` | the log as raft-rs sees it: a short tail in memory, the rest on disk |
+//! | `election` | the timer that decides when to campaign |
+//! | `leader` | one term's peers, heartbeats, proposals, ReadIndex rounds and flow control |
+//! | `leader_transfer`, `warm_up` | when and to whom to give the leadership, and how the transferee prepares |
+//! | `membership`, `quorum` | moving the group to other nodes by joint consensus |
+//! | `snapshot` | copying rows to a replica that the log cannot help |
+//! | `recovery`, `incarnation`, `divergence` | finding out whether a disk is old, cloned or contradicted |
+//! | `log` | the log as raft-rs sees it: a short tail in memory, and the rest on disk |
 //! | `write` | one synced write a turn, and the messages that wait for it |
 //! | `apply` | committed entries on their way to the engine |
-//! | `memory` | how many entries stay in memory, and when to take no more |
-//! | `space` | what to do about full disks |
+//! | `memory`, `disk_space`, `slow_nodes` | what to do when memory or space is short, or a node is slow |
 //! | `wire` | checking what peers send, and translating for raft-rs |
-//! | `elect` | when to campaign, and when to give the lead away |
-//! | `slow` | keeping the leadership away from a slow node |
-//! | `rehearse` | following the log, so as to lead without waiting for the engine |
-//! | `lead` | proposals, heartbeats, and proving that we still lead |
-//! | `snapshot` | copying rows to a replica that the log cannot help |
-//! | `members` | moving the group to other nodes |
-//! | `force` | making one survivor the only voter, when the majority is gone for good |
-//! | `restart` | finding out whether our own disk is old |
+
+#![warn(missing_docs)]
 
 mod api;
 mod apply;
+mod context;
 mod disk_space;
 mod divergence;
 mod election;
-mod flow_control;
-mod forced_reconfiguration;
 mod group;
 mod incarnation;
 mod leader;
+mod leader_transfer;
 mod log;
 mod membership;
 mod memory;
+mod quorum;
 mod recovery;
 mod slow_nodes;
 mod snapshot;
@@ -41,7 +44,5 @@ mod warm_up;
 mod wire;
 mod write;
 
-pub use api::{Effect, Identity, Report, Tuning};
-pub use forced_reconfiguration::LogState;
+pub use api::{Effect, Followed, Identity, LogState, Report, Tuning};
 pub use group::Group;
-pub use warm_up::Followed;

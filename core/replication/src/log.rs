@@ -4,7 +4,11 @@
 use std::collections::VecDeque;
 
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
-use tallyport_model::disk::{Entry, EntryKind, Position};
+use tallyport_model::{
+    consistency::Consistency,
+    disk::{Entry, EntryKind, Position},
+    verify,
+};
 
 /// Where a new group's log starts. It is past a blank replica's, so those always take a snapshot.
 pub(crate) const ORIGIN: Position = Position { term: 1, index: 1 };
@@ -111,6 +115,21 @@ impl Log {
         self.terms.retain(|run| run.index > index);
         self.terms.insert(0, start);
         self.shorten_tail(index, index, usize::MAX);
+    }
+
+    pub fn verify(&self) -> Consistency {
+        let bytes: usize = self.tail.iter().map(weight).sum();
+        verify!(bytes == self.tail_bytes, "the tail takes {bytes} bytes, not {}", self.tail_bytes);
+        for (entry, index) in self.tail.iter().zip(self.tail_start()..) {
+            let position = entry.position;
+            verify!(self.position(index) == Some(position), "{position:?} is at index {index}");
+        }
+        verify!(
+            self.terms.is_sorted_by(|a, b| a.index < b.index && a.term < b.term),
+            "the log's terms are out of order: {:?}",
+            self.terms
+        );
+        Ok(())
     }
 }
 

@@ -1,5 +1,6 @@
-//! Moving a group to other nodes: add learners, let them catch up, swap the voters in one joint
-//! change, leave it, and only then remove the old voters, which have become learners.
+//! Membership changes, by joint consensus. To move a group to other nodes, its leader adds
+//! learners, lets them catch up, swaps the voters in one joint change, and leaves it. Only then
+//! does it remove the old voters, which have become learners.
 //!
 //! Whoever logs a step also saves a commit index past the one before. So the joint change is left
 //! twice, the second time to no effect, and only then is it reported to be over: a majority will never
@@ -10,19 +11,16 @@
 
 use raft::{
     StateRole,
-    eraftpb::{self, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState},
+    eraftpb::{self, ConfChangeTransition, ConfChangeType, ConfChangeV2},
 };
 use serde::{Deserialize, Serialize};
 use tallyport_model::{ReplicaId, codec, disk::Membership, probe};
 
-use crate::Group;
-
-/// Far more than any group needs; it only bounds what a peer can claim.
-const MAX_MEMBERS: usize = 64;
+use crate::{context::Context, leader::Leadership, quorum};
 
 /// The body of a membership entry.
 #[derive(Debug, Serialize, Deserialize)]
-enum Step {
+pub(crate) enum ConfChange {
     AddLearner(ReplicaId),
     RemoveLearner(ReplicaId),
     EnterJoint {
@@ -34,8 +32,42 @@ enum Step {
     Reset(ReplicaId),
 }
 
-impl Step {
-    fn to_entry(&self) -> eraftpb::Entry {
+impl ConfChange {
+    /// The ordinary steps that a committed entry stands for. Every replica alike skips an entry that
+    /// makes no sense.
+    pub fn decode(ctx: &Context, body: &[u8]) -> Vec<ConfChange> {
+        let survivor = match codec::decode(body) {
+            Ok(ConfChange::Reset(survivor)) => survivor,
+            Ok(step) => return vec![step],
+            Err(_) => return Vec::new(),
+        };
+        // raft-rs knows only ordinary steps, but does not mind taking several with no commit between.
+        let demote = ctx.membership.voters.iter().copied().filter(|&id| id != survivor).collect();
+        let swap = ConfChange::EnterJoint { promote: vec![survivor], demote };
+        let mut steps = vec![ConfChange::LeaveJoint, swap, ConfChange::LeaveJoint];
+        steps.extend(quorum::others(&ctx.membership, survivor).map(ConfChange::RemoveLearner));
+        steps
+    }
+
+    /// Changes the membership, here and in raft-rs. Returns whether raft-rs accepted the step.
+    pub fn apply(&self, ctx: &mut Context) -> bool {
+        let Ok(state) = ctx.raft.apply_conf_change(&self.to_raft()) else { return false };
+        probe::reached("replication: membership changed");
+        let replicas = |ids: Vec<u64>| quorum::sorted(ids.into_iter().map(ReplicaId));
+        ctx.membership = Membership {
+            voters: replicas(state.voters),
+            outgoing: replicas(state.voters_outgoing),
+            learners: replicas(state.learners),
+        };
+        if !ctx.raft.promotable() && ctx.raft.state != StateRole::Follower {
+            // It inherited its own removal from an earlier leader. raft-rs would carry on and panic.
+            probe::reached("replication: removed while leading or campaigning");
+            ctx.become_follower(ctx.raft.term);
+        }
+        true
+    }
+
+    pub fn to_entry(&self) -> eraftpb::Entry {
         let entry_type = eraftpb::EntryType::EntryConfChangeV2;
         eraftpb::Entry { entry_type, data: codec::encode(self).into(), ..Default::default() }
     }
@@ -48,176 +80,85 @@ impl Step {
         };
         let mut whole = ConfChangeV2::default();
         match self {
-            Step::AddLearner(id) => whole.changes.push(change(ConfChangeType::AddLearnerNode, id)),
-            Step::RemoveLearner(id) => whole.changes.push(change(ConfChangeType::RemoveNode, id)),
-            Step::EnterJoint { promote, demote } => {
+            ConfChange::AddLearner(id) => {
+                whole.changes.push(change(ConfChangeType::AddLearnerNode, id))
+            }
+            ConfChange::RemoveLearner(id) => {
+                whole.changes.push(change(ConfChangeType::RemoveNode, id))
+            }
+            ConfChange::EnterJoint { promote, demote } => {
                 let promote = promote.iter().map(|id| change(ConfChangeType::AddNode, id));
                 let demote = demote.iter().map(|id| change(ConfChangeType::AddLearnerNode, id));
                 whole.changes = promote.chain(demote).collect();
                 whole.transition = ConfChangeTransition::Explicit;
             }
-            Step::LeaveJoint => {}
-            Step::Reset(_) => unreachable!("a reset is applied as several ordinary steps"),
+            ConfChange::LeaveJoint => {}
+            ConfChange::Reset(_) => unreachable!("a reset is applied as several ordinary steps"),
         }
         whole
     }
 }
 
-/// The entry that makes `survivor` its group's only member.
-pub(crate) fn reset_entry(survivor: ReplicaId) -> eraftpb::Entry {
-    Step::Reset(survivor).to_entry()
+/// The membership that placement wants, which a leader moves toward one step at a time.
+#[derive(Default)]
+pub(crate) struct MembershipTarget {
+    /// Empty until placement has said.
+    voters: Vec<ReplicaId>,
+    /// New replicas are filled as learners, but the voters stay as they are.
+    defers_promotion: bool,
 }
 
-/// Whether those who `agree` are a majority of the voters, and of the outgoing ones if any.
-pub(crate) fn is_quorum(membership: &Membership, agree: impl Fn(ReplicaId) -> bool) -> bool {
-    is_majority(&membership.voters, &agree)
-        && (membership.outgoing.is_empty() || is_majority(&membership.outgoing, &agree))
-}
-
-fn is_majority(voters: &[ReplicaId], agree: impl Fn(ReplicaId) -> bool) -> bool {
-    2 * voters.iter().filter(|&&id| agree(id)).count() > voters.len()
-}
-
-/// Every voter, old or new, once.
-pub(crate) fn voters(membership: &Membership) -> impl Iterator<Item = ReplicaId> {
-    let leaving = membership.outgoing.iter().filter(|id| !membership.voters.contains(id));
-    membership.voters.iter().chain(leaving).copied()
-}
-
-/// Every member but `own`, once.
-pub(crate) fn others(membership: &Membership, own: ReplicaId) -> impl Iterator<Item = ReplicaId> {
-    voters(membership).chain(membership.learners.iter().copied()).filter(move |&id| id != own)
-}
-
-pub(crate) fn is_well_formed(membership: &Membership) -> bool {
-    let Membership { voters, outgoing, learners } = membership;
-    let is_list = |ids: &&Vec<ReplicaId>| {
-        ids.len() <= MAX_MEMBERS && ids.is_sorted_by(|a, b| a < b) && !ids.contains(&ReplicaId(0))
-    };
-    !voters.is_empty()
-        && [voters, outgoing, learners].iter().all(is_list)
-        && !learners.iter().any(|id| voters.contains(id) || outgoing.contains(id))
-}
-
-pub(crate) fn to_raft(membership: &Membership) -> ConfState {
-    let ids = |replicas: &[ReplicaId]| replicas.iter().map(|id| id.0).collect();
-    let demoted = membership.outgoing.iter().filter(|id| !membership.voters.contains(id));
-    ConfState {
-        learners_next: demoted.map(|id| id.0).collect(),
-        voters: ids(&membership.voters),
-        voters_outgoing: ids(&membership.outgoing),
-        learners: ids(&membership.learners),
-        ..ConfState::default()
-    }
-}
-
-pub(crate) fn sorted(replicas: impl IntoIterator<Item = ReplicaId>) -> Vec<ReplicaId> {
-    let mut replicas: Vec<_> = replicas.into_iter().collect();
-    replicas.sort();
-    replicas.dedup();
-    replicas
-}
-
-impl Group {
-    /// Says which voters the group should have, and which of them should lead. It takes effect
-    /// while this replica leads, and is not kept across a restart.
-    pub fn set_target(&mut self, voters: &[ReplicaId], preferred: Option<ReplicaId>) {
-        self.target = sorted(voters.iter().copied());
-        self.elector.prefer(preferred);
+impl MembershipTarget {
+    pub fn voters(&self) -> &[ReplicaId] {
+        &self.voters
     }
 
-    /// While this is set, the target's new replicas are filled as learners, and the voters stay.
+    pub fn set_voters(&mut self, voters: &[ReplicaId]) {
+        self.voters = quorum::sorted(voters.iter().copied());
+    }
+
     pub fn defer_promotion(&mut self, defers: bool) {
         self.defers_promotion = defers;
     }
 
-    pub(crate) fn move_toward_target(&mut self) {
-        // Until then the owner cannot tell whether its target is older than the membership.
-        let is_elected = self.lead.as_ref().is_some_and(|lead| lead.elected);
-        let is_free = !self.raft.has_pending_conf() && self.raft.lead_transferee.is_none();
-        if let Some(step) = (is_free && is_elected).then(|| self.next_step()).flatten() {
-            let index = self.append(step.to_entry());
-            self.raft.pending_conf_index = index;
-        }
-    }
-
-    fn next_step(&self) -> Option<Step> {
-        let Membership { voters, outgoing, learners } = &self.membership;
-        let lead = self.lead.as_ref()?;
-        if !outgoing.is_empty() || lead.left_joint.is_some() {
-            // A leader that is leaving hands over first, and its heir takes this step.
-            return voters.contains(&self.replica).then_some(Step::LeaveJoint);
-        }
-        if self.target.is_empty() {
+    /// The step that the leader should log now, if any.
+    pub fn next_step(&self, ctx: &Context, leadership: &Leadership) -> Option<ConfChange> {
+        // Until the leader is ready, the owner cannot tell whether its target is out of date.
+        if !leadership.is_ready()
+            || ctx.raft.has_pending_conf()
+            || ctx.raft.lead_transferee.is_some()
+        {
             return None;
         }
-        if let Some(&unwanted) = learners.iter().find(|id| !self.target.contains(id)) {
-            return Some(Step::RemoveLearner(unwanted));
+
+        // Finish a joint change. A leader that is leaving lets its transferee take this step.
+        let Membership { voters, outgoing, learners } = &ctx.membership;
+        if !outgoing.is_empty() || leadership.left_joint.is_some() {
+            return voters.contains(&ctx.replica).then_some(ConfChange::LeaveJoint);
+        }
+
+        // Make the learners exactly the replicas that are to be promoted.
+        let target = &self.voters;
+        if target.is_empty() {
+            return None;
+        }
+        if let Some(&unwanted) = learners.iter().find(|id| !target.contains(id)) {
+            return Some(ConfChange::RemoveLearner(unwanted));
         }
         let missing = |these: &[ReplicaId], from: &[ReplicaId]| -> Vec<ReplicaId> {
             these.iter().copied().filter(|id| !from.contains(id)).collect()
         };
-        let (promote, demote) = (missing(&self.target, voters), missing(voters, &self.target));
-        if let Some(&stranger) = promote.iter().find(|id| !learners.contains(id)) {
-            return Some(Step::AddLearner(stranger));
+        let promote = missing(target, voters);
+        if let Some(&new) = promote.iter().find(|id| !learners.contains(id)) {
+            return Some(ConfChange::AddLearner(new));
         }
-        let is_ready = |id| id == self.replica || lead.peer(id).is_some_and(|peer| peer.caught_up);
-        let is_safe = promote.iter().all(|&id| is_ready(id)) && is_majority(&self.target, is_ready);
-        (self.target != *voters && is_safe && !self.defers_promotion)
-            .then_some(Step::EnterJoint { promote, demote })
-    }
 
-    /// Applies a committed step. Every replica skips alike one that makes no sense.
-    pub(crate) fn change_membership(&mut self, body: &[u8]) {
-        match codec::decode(body) {
-            Ok(Step::Reset(survivor)) => self.reset_membership(survivor),
-            Ok(step) => self.take_step(step),
-            Err(_) => {}
-        }
-    }
-
-    /// raft-rs knows only ordinary steps, but does not mind taking several with no commit between.
-    fn reset_membership(&mut self, survivor: ReplicaId) {
-        let demote = self.membership.voters.iter().copied().filter(|&id| id != survivor).collect();
-        let removed: Vec<_> = others(&self.membership, survivor).collect();
-        self.take_step(Step::LeaveJoint);
-        self.take_step(Step::EnterJoint { promote: vec![survivor], demote });
-        self.take_step(Step::LeaveJoint);
-        removed.into_iter().for_each(|id| self.take_step(Step::RemoveLearner(id)));
-    }
-
-    fn take_step(&mut self, step: Step) {
-        if let Some(lead) = &mut self.lead {
-            lead.left_joint = Some(self.membership.clone()).filter(|it| !it.outgoing.is_empty());
-        }
-        let Ok(state) = self.raft.apply_conf_change(&step.to_raft()) else { return };
-        probe::reached("replication: membership changed");
-        let replicas = |ids: Vec<u64>| sorted(ids.into_iter().map(ReplicaId));
-        self.membership = Membership {
-            voters: replicas(state.voters),
-            outgoing: replicas(state.voters_outgoing),
-            learners: replicas(state.learners),
-        };
-        if !self.raft.promotable() && self.raft.state != StateRole::Follower {
-            // It inherited its own removal from an earlier leader. raft-rs would carry on and panic.
-            probe::reached("replication: removed while leading or campaigning");
-            let term = self.raft.term;
-            self.raft.become_follower(term, raft::INVALID_ID);
-        }
-        self.observe_raft();
-        self.track_members();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn those_who_are_leaving_are_still_voters() {
-        let ids = |ids: [u64; 3]| ids.map(ReplicaId).to_vec();
-        let joint =
-            Membership { voters: ids([2, 3, 4]), outgoing: ids([1, 2, 3]), learners: vec![] };
-        assert!(voters(&joint).eq([2, 3, 4, 1].map(ReplicaId)));
+        // Swap the voters, once the new ones and a majority of the target have caught up.
+        let is_ready =
+            |id| id == ctx.replica || leadership.peer(id).is_some_and(|peer| peer.caught_up);
+        let is_safe =
+            promote.iter().all(|&id| is_ready(id)) && quorum::is_majority(target, is_ready);
+        (target != voters && is_safe && !self.defers_promotion)
+            .then(|| ConfChange::EnterJoint { promote, demote: missing(voters, target) })
     }
 }

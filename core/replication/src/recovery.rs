@@ -1,4 +1,4 @@
-//! Finding out whether our own disk is current, before we vote or accept anything.
+//! Recovery: finding out whether our own disk is current, before we vote or accept anything.
 //!
 //! Raft is safe only if no replica forgets, and a restored or copied disk looks like any other. So
 //! a replica that starts is silent until it has evidence, which is one of two things.
@@ -7,8 +7,11 @@
 //!   here, and the disk is still as it was left.
 //! - The other voters have answered: all of them, or a leader and a majority without us. A leader
 //!   may prove that we have forgotten entries, and then we never take part again. Otherwise we
-//!   claim a new incarnation from them (see `incarnation.rs`), and make up for whatever we may
+//!   claim a new incarnation from them (see [`incarnation`](crate::incarnation)), and make up for whatever we may
 //!   have forgotten: we vote in no term that has begun, nor for a log worse than the best of theirs.
+//!
+//! This is the recovery protocol of Viewstamped Replication, which textbook Raft lacks. A *witness*
+//! is a replica that is asked, and a *silent* replica neither votes nor accepts entries.
 //!
 //! The passing of time is not evidence, unless an operator has said to trust the disk.
 
@@ -19,13 +22,10 @@ use tallyport_model::{
     disk::{Membership, Position},
     event::Event,
     placement::Participation,
-    probe,
-    replication::TERMS_PER_GENERATION,
-    replication::{Body, Health, RecoveryState},
-    step::UnixMillis,
+    replication::{Body, Health, RecoveryState, TERMS_PER_GENERATION},
 };
 
-use crate::{Effect, Group, membership};
+use crate::{context::Context, incarnation::Incarnations, quorum};
 
 /// Replicas outside the membership that we remember having heard from; any more are not asked.
 const MAX_WITNESSES: usize = 64;
@@ -40,12 +40,13 @@ const TERMS_PER_MILLISECOND: u64 = 2;
 /// The random part of that term, which is worth about four seconds.
 const TERM_JITTER: u64 = 1 << 13;
 
-pub(crate) enum Verification {
-    Running(Recovery),
-    Done,
+/// What is known of this replica's disk.
+pub(crate) enum DiskStatus {
+    Recovering(Recovery),
+    Verified,
     /// The disk has forgotten entries that it had accepted.
     Old,
-    /// A leader has contradicted an entry that we know to be committed. See `divergence.rs`.
+    /// A leader has contradicted a committed entry. See [`divergence`](crate::divergence).
     Diverged,
 }
 
@@ -78,41 +79,194 @@ struct Response {
     heard_at: Instant,
 }
 
-impl Recovery {
-    fn responses(&self) -> impl Iterator<Item = &Response> {
-        self.witnesses.values().flatten()
+/// What a silent replica should do next, given the responses so far.
+pub(crate) enum NextStep {
+    Wait,
+    /// The machine's evidence covers the disk, so the recovery is over.
+    FinishOnEvidence,
+    /// Enough witnesses respond, so the replica may ask them for a new incarnation.
+    Claim,
+    /// Enough witnesses have granted this incarnation.
+    ResumeAs(u64),
+    /// Too few witnesses respond, but an operator has said to trust the disk.
+    ResumeOnTrust,
+}
+
+impl DiskStatus {
+    pub fn recovery(&self) -> Option<&Recovery> {
+        if let DiskStatus::Recovering(recovery) = self { Some(recovery) } else { None }
     }
 
-    fn has_answered(&self, replica: ReplicaId) -> bool {
-        self.witnesses.get(&replica).is_some_and(Option::is_some)
+    pub fn recovery_mut(&mut self) -> Option<&mut Recovery> {
+        if let DiskStatus::Recovering(recovery) = self { Some(recovery) } else { None }
+    }
+
+    pub fn is_silent(&self) -> bool {
+        match self {
+            DiskStatus::Recovering(recovery) => recovery.silent,
+            DiskStatus::Verified => false,
+            DiskStatus::Old | DiskStatus::Diverged => true,
+        }
+    }
+
+    /// Whether the replica will never take part again, whatever it is sent.
+    pub fn is_stopped(&self) -> bool {
+        matches!(self, DiskStatus::Old | DiskStatus::Diverged)
+    }
+
+    /// Whether the replica's record may name the machine's evidence, so that the next start need not ask.
+    pub fn is_current(&self) -> bool {
+        match self {
+            DiskStatus::Recovering(recovery) => recovery.has_evidence,
+            DiskStatus::Verified => true,
+            DiskStatus::Old | DiskStatus::Diverged => false,
+        }
+    }
+
+    /// Whether we may help to elect a log that ends at `last`, our own included.
+    pub fn may_support(&self, ctx: &Context, last: Position) -> bool {
+        let best_witnessed = self.recovery().and_then(|recovery| recovery.best_witnessed(ctx));
+        !self.is_silent() && !ctx.is_blank() && last >= best_witnessed.unwrap_or_default()
+    }
+
+    pub fn participation(&self, ctx: &Context) -> Participation {
+        // A replica that may not campaign never forgets its last leader, so that alone says nothing.
+        let hears_a_leader =
+            ctx.leader().is_some() && ctx.raft.election_elapsed < ctx.tuning.election_ticks.end;
+        match self {
+            DiskStatus::Diverged => Participation::Diverged,
+            DiskStatus::Recovering(recovery)
+                if !recovery.is_trusted
+                    && !ctx.is_blank()
+                    && !self.may_support(ctx, ctx.last())
+                    && !hears_a_leader
+                    && ctx.age - recovery.began
+                        > ctx.tuning.restart_patience * REPORT_WAIT_AFTER =>
+            {
+                Participation::Waiting
+            }
+            DiskStatus::Recovering(_) | DiskStatus::Old => Participation::Verifying,
+            DiskStatus::Verified => Participation::Normal,
+        }
     }
 }
 
-impl Group {
-    pub(crate) fn begin_verification(&mut self, has_evidence: bool, is_trusted: bool) {
-        self.verification = Verification::Running(Recovery {
-            nonce: self.rng.u64(..),
-            began: self.age,
+impl Recovery {
+    pub fn new(ctx: &mut Context, has_evidence: bool, is_trusted: bool) -> Recovery {
+        Recovery {
+            nonce: ctx.rng.u64(..),
+            began: ctx.age,
             has_evidence,
             is_trusted,
             claim: None,
             silent: true,
             has_reported_wait: false,
             witnesses: BTreeMap::new(),
+        }
+    }
+
+    pub fn trust(&mut self) {
+        self.is_trusted = true;
+    }
+
+    /// Whether nothing has yet spoken for the disk.
+    pub fn is_unverified(&self) -> bool {
+        self.silent && !self.has_evidence
+    }
+
+    /// Logs that the replica waits for witnesses, unless that has been logged already.
+    pub fn report_wait(&mut self, ctx: &mut Context) {
+        if !std::mem::replace(&mut self.has_reported_wait, true) {
+            ctx.log_event(Event::ReplicaWaiting { group: ctx.group });
+        }
+    }
+
+    pub fn request(&self) -> Body {
+        Body::RecoveryRequest { nonce: self.nonce, claim: self.claim }
+    }
+
+    pub fn witnesses(&self) -> Vec<ReplicaId> {
+        self.witnesses.keys().copied().collect()
+    }
+
+    /// Returns whether `witness` is new, and so must be sent the request.
+    pub fn add_witness(&mut self, ctx: &Context, witness: ReplicaId) -> bool {
+        let is_new = self.witnesses.len() < MAX_WITNESSES
+            && !self.witnesses.contains_key(&witness)
+            && witness != ctx.replica;
+        if is_new {
+            self.witnesses.insert(witness, None);
+        }
+        is_new
+    }
+
+    /// Whether a response with this nonce answers the current request.
+    pub fn expects(&self, witness: ReplicaId, nonce: u64) -> bool {
+        nonce == self.nonce && self.witnesses.contains_key(&witness)
+    }
+
+    pub fn is_claiming(&self) -> bool {
+        self.silent && self.claim.is_some()
+    }
+
+    /// Starts to ask for `incarnation`. Every response is discarded, since an earlier incarnation
+    /// may be at work until the claim is granted.
+    pub fn claim(&mut self, ctx: &mut Context, incarnation: u64) {
+        self.claim = Some(incarnation);
+        self.nonce = ctx.rng.u64(..);
+        self.witnesses.values_mut().for_each(|response| *response = None);
+    }
+
+    /// Keeps a response that was [expected](Self::expects), and returns the voters that it names.
+    pub fn record_response(
+        &mut self,
+        ctx: &Context,
+        witness: ReplicaId,
+        term: u64,
+        health: Health,
+        RecoveryState { last, electable, accepted, membership, .. }: RecoveryState,
+    ) -> Vec<ReplicaId> {
+        let slot = self.witnesses.get_mut(&witness).expect("the response was expected");
+        let membership = membership.filter(|membership| quorum::is_well_formed(membership));
+        let voters = membership.iter().flat_map(|named| quorum::voters(named)).collect();
+        *slot = Some(Response {
+            term,
+            last: slot.as_ref().map_or(last, |earlier| earlier.last.min(last)),
+            electable,
+            fit: health == Health::Fit,
+            leads: accepted.is_some(),
+            membership,
+            heard_at: ctx.age,
         });
-        self.ask_witnesses();
+        voters
     }
 
-    /// Tells the wall time at which this replica started.
-    pub fn set_start_time(&mut self, wall: UnixMillis) {
-        self.wall_at_start = wall.try_into().unwrap_or(0);
-    }
-
-    /// An operator's word that the disk is current: stop waiting for replicas that do not answer.
-    /// If the disk is old after all, the group may lose commits.
-    pub fn trust_disk(&mut self) {
-        if let Verification::Running(recovery) = &mut self.verification {
-            recovery.is_trusted = true;
+    /// Decides whether the silence may end. `knows_voters` says whether our own membership is at
+    /// most one change behind our log.
+    pub fn next_step(
+        &self,
+        ctx: &Context,
+        incarnations: &Incarnations,
+        knows_voters: bool,
+    ) -> NextStep {
+        if !self.silent {
+            return NextStep::Wait;
+        }
+        let has_timed_out = ctx.age - self.began >= ctx.tuning.restart_patience;
+        let all_answered = self.have_all_answered(ctx, knows_voters);
+        let leader_answered = self.has_leader_answered(ctx);
+        if self.has_evidence {
+            match has_timed_out || ctx.is_quorum_with(|id| self.has_answered(id)) {
+                true => NextStep::FinishOnEvidence,
+                false => NextStep::Wait,
+            }
+        } else if all_answered || leader_answered {
+            let claim = self.claim.filter(|&claim| claim >= incarnations.known(ctx.replica));
+            claim.map_or(NextStep::Claim, NextStep::ResumeAs)
+        } else if self.is_trusted && has_timed_out {
+            NextStep::ResumeOnTrust
+        } else {
+            NextStep::Wait
         }
     }
 
@@ -122,307 +276,96 @@ impl Group {
     ///
     /// If one old copy is trusted twice, only wall time can tell which was later. The later should
     /// have the higher term, so that it prevails. A wrong clock loses only that preference.
-    fn skip_forgotten_terms(&mut self, highest: u64) {
-        let wall = self.wall_at_start + self.age.0 / 1_000_000;
+    pub fn skip_forgotten_terms(&self, ctx: &mut Context, wall_at_start: u64) {
+        let highest = self.highest_term(ctx);
+        let wall = wall_at_start + ctx.age.0 / 1_000_000;
         let by_time = highest - highest % TERMS_PER_GENERATION
             + wall.saturating_mul(TERMS_PER_MILLISECOND).min(TERMS_PER_GENERATION / 2)
-            + self.rng.u64(..TERM_JITTER);
-        let term = by_time.max(highest + self.rng.u64(SKIPPED_TERMS..2 * SKIPPED_TERMS));
-        self.raft.become_follower(term, raft::INVALID_ID);
-        self.observe_raft();
+            + ctx.rng.u64(..TERM_JITTER);
+        let term = by_time.max(highest + ctx.rng.u64(SKIPPED_TERMS..2 * SKIPPED_TERMS));
+        ctx.become_follower(term);
     }
 
-    pub(crate) fn is_silent(&self) -> bool {
-        match &self.verification {
-            Verification::Running(recovery) => recovery.silent,
-            Verification::Done => false,
-            Verification::Old | Verification::Diverged => true,
+    /// Whether a witness is fit to lead, and has a log that is as good as ours.
+    pub fn has_other_candidate(&self, ctx: &Context) -> bool {
+        self.responses()
+            .any(|witness| witness.fit && witness.electable && witness.last >= ctx.last())
+    }
+
+    /// Takes part again, but votes in no term that a witness knows to have begun.
+    pub fn end_silence(&mut self, ctx: &mut Context) {
+        self.silent = false;
+        let term = self.highest_term(ctx);
+        if term > ctx.raft.term {
+            ctx.become_follower(term);
         }
-    }
-
-    /// Whether the replica will never take part again, whatever it is sent.
-    pub(crate) fn is_stopped(&self) -> bool {
-        matches!(self.verification, Verification::Old | Verification::Diverged)
-    }
-
-    pub fn participation(&self) -> Participation {
-        match &self.verification {
-            Verification::Diverged => Participation::Diverged,
-            Verification::Running(recovery)
-                if !recovery.is_trusted
-                    && !self.is_blank()
-                    && !self.may_support(self.last())
-                    && !self.hears_a_leader()
-                    && self.age - recovery.began
-                        > self.tuning.restart_patience * REPORT_WAIT_AFTER =>
-            {
-                Participation::Waiting
-            }
-            Verification::Running(_) | Verification::Old => Participation::Verifying,
-            Verification::Done => Participation::Normal,
+        // We may have voted in this term and forgotten. A vote for ourselves elects nobody.
+        if ctx.raft.vote == raft::INVALID_ID && term > 0 {
+            ctx.raft.vote = ctx.replica.0;
         }
+        ctx.raft.election_elapsed = 0;
     }
 
-    /// A replica that may not campaign never forgets its last leader, so that alone says nothing.
-    fn hears_a_leader(&self) -> bool {
-        self.leader().is_some() && self.raft.election_elapsed < self.tuning.election_ticks.end
-    }
-
-    /// The evidence that the replica's record may name, so that the next start need not ask.
-    pub(crate) fn evidence_to_record(&self) -> Option<u64> {
-        let is_current = match &self.verification {
-            Verification::Running(recovery) => recovery.has_evidence,
-            Verification::Done => true,
-            Verification::Old | Verification::Diverged => false,
-        };
-        is_current.then_some(self.evidence.id)
-    }
-
-    /// It has never had a log, so it cannot tell a good candidate from a bad one.
-    pub(crate) fn is_blank(&self) -> bool {
-        self.raft.raft_log.last_index() == 0
-    }
-
-    /// Whether we may help to elect a log that ends at `last`, our own included.
-    pub(crate) fn may_support(&self, last: Position) -> bool {
-        !self.is_silent() && !self.is_blank() && last >= self.best_witnessed()
+    /// Whether a current leader has made our log as good as every witness's.
+    pub fn is_complete(&self, ctx: &Context) -> bool {
+        let last = ctx.last();
+        let has_leader = ctx.leader().is_some() && last.term == ctx.raft.term;
+        !self.silent && has_leader && self.responses().all(|witness| last >= witness.last)
     }
 
     /// The best log among the witnesses that could be elected instead.
-    fn best_witnessed(&self) -> Position {
-        let Verification::Running(recovery) = &self.verification else {
-            return Position::default();
-        };
+    fn best_witnessed(&self, ctx: &Context) -> Option<Position> {
         let counts = |response: &&Response| {
-            let is_reachable = self.age - response.heard_at <= self.tuning.restart_patience;
-            response.electable && (is_reachable || !recovery.is_trusted)
+            let is_reachable = ctx.age - response.heard_at <= ctx.tuning.restart_patience;
+            response.electable && (is_reachable || !self.is_trusted)
         };
-        recovery.responses().filter(counts).map(|response| response.last).max().unwrap_or_default()
+        self.responses().filter(counts).map(|response| response.last).max()
     }
 
-    /// Whether the leader of `term` has seen us accept an entry that we no longer have. An earlier
-    /// leader proves nothing, since a later one may rightly have replaced that entry.
-    pub(crate) fn has_forgotten(&self, term: u64, accepted: Position) -> bool {
-        let ours = self.position(accepted.index).term;
-        let differs = ours != 0 && accepted.term != 0 && ours != accepted.term;
-        term >= self.raft.term && (accepted.index > self.raft.raft_log.last_index() || differs)
-    }
-
-    pub(crate) fn condemn_disk(&mut self) {
-        probe::reached("replication: old disk proved");
-        self.step_down();
-        self.verification = Verification::Old;
-        self.effects.push(Effect::OldDisk);
-    }
-
-    /// Stops leading, campaigning or following, in the same term.
-    pub(crate) fn step_down(&mut self) {
-        let term = self.raft.term;
-        self.raft.become_follower(term, raft::INVALID_ID);
-        self.observe_raft();
-    }
-
-    /// Another process has claimed this replica's name, so whatever evidence we had is void. So is
-    /// any word that an operator gave for the disk before that was known.
-    pub(crate) fn verify_again(&mut self) {
-        let is_unverified = matches!(&self.verification,
-            Verification::Running(recovery) if recovery.silent && !recovery.has_evidence);
-        if !is_unverified {
-            probe::reached("replication: superseded by a later incarnation");
-            self.step_down();
-            self.writer.is_record_stale = true;
-            self.begin_verification(false, false);
-        }
-    }
-
-    /// The membership on our disk may be out of date, so whoever speaks to us is asked too.
-    pub(crate) fn note_witness(&mut self, witness: ReplicaId) {
-        if let Verification::Running(recovery) = &mut self.verification
-            && recovery.witnesses.len() < MAX_WITNESSES
-            && !recovery.witnesses.contains_key(&witness)
-            && witness != self.replica
-        {
-            recovery.witnesses.insert(witness, None);
-            let request = Body::RecoveryRequest { nonce: recovery.nonce, claim: recovery.claim };
-            self.send(witness, request);
-        }
-    }
-
-    pub(crate) fn tick_verification(&mut self) {
-        if !matches!(self.verification, Verification::Running(_)) {
-            return;
-        }
-        let (last, is_waiting) = (self.last(), self.participation() == Participation::Waiting);
-        let has_leader = self.leader().is_some() && last.term == self.raft.term;
-        let Verification::Running(recovery) = &mut self.verification else { return };
-        if is_waiting && !std::mem::replace(&mut recovery.has_reported_wait, true) {
-            self.effects.push(Effect::Event(Event::ReplicaWaiting { group: self.group }));
-        }
-        if !recovery.silent && has_leader && recovery.responses().all(|it| last >= it.last) {
-            self.verification = Verification::Done;
-            self.writer.is_record_stale = true;
-        } else {
-            self.ask_witnesses();
-        }
-    }
-
-    fn ask_witnesses(&mut self) {
-        let Verification::Running(recovery) = &self.verification else { return };
-        let request = Body::RecoveryRequest { nonce: recovery.nonce, claim: recovery.claim };
-        for witness in recovery.witnesses.keys().copied().collect::<Vec<_>>() {
-            self.send(witness, request.clone());
-        }
-        let mut known: Vec<_> = membership::voters(&self.membership).collect();
-        if known == [self.replica] {
-            known.clone_from(&self.target);
-        }
-        known.into_iter().for_each(|replica| self.note_witness(replica));
-        self.end_silence_if_verified();
-    }
-
-    pub(crate) fn answer_recovery(&mut self, asker: ReplicaId, nonce: u64, claim: Option<u64>) {
-        let granted = claim.is_some_and(|claim| self.grant_incarnation(asker, claim, nonce));
-        let progress = self.peers().find(|(peer, _)| peer.id == asker);
-        let accepted = progress.map(|(_, progress)| self.position(progress.matched));
-        let knows_voters = self.knows_voters();
-        let membership = knows_voters.then(|| Box::new(self.membership.clone()));
-        // What it has yet to apply may be its own promotion.
-        let electable = !self.is_stopped() && (self.is_electable() || !knows_voters);
-        let state = RecoveryState { last: self.last(), electable, granted, accepted, membership };
-        let response = Body::RecoveryResponse { nonce, state };
-        if granted { self.send_once_recorded(asker, response) } else { self.send(asker, response) }
-    }
-
-    /// Whether our membership is at most one change behind our log. That is enough: whatever was
-    /// committed under the next one was also accepted by a majority of the voters in ours.
-    fn knows_voters(&self) -> bool {
-        let is_applied = |applied: Position| applied.index >= self.committed();
-        self.lead.is_some() || self.applier.applied.is_none_or(is_applied)
-    }
-
-    pub(crate) fn hear_witness(
-        &mut self,
-        witness: ReplicaId,
-        term: u64,
-        health: Health,
-        nonce: u64,
-        RecoveryState { last, electable, granted, accepted, membership }: RecoveryState,
-    ) {
-        let is_contradicted = accepted.is_some_and(|it| self.is_contradicted_by(term, it));
-        let is_old = accepted.is_some_and(|accepted| self.has_forgotten(term, accepted));
-        let Verification::Running(recovery) = &mut self.verification else { return };
-        let Some(slot) = recovery.witnesses.get_mut(&witness).filter(|_| nonce == recovery.nonce)
-        else {
-            return;
-        };
-        if is_contradicted {
-            return self.diverge();
-        }
-        if is_old {
-            return self.condemn_disk();
-        }
-        if recovery.silent && recovery.claim.is_some() && !granted {
-            probe::reached("replication: an incarnation was taken already");
-            return self.claim_incarnation();
-        }
-        let last = slot.as_ref().map_or(last, |earlier| earlier.last.min(last));
-        let membership = membership.filter(|membership| membership::is_well_formed(membership));
-        let voters: Vec<_> = membership.iter().flat_map(|it| membership::voters(it)).collect();
-        let (fit, leads) = (health == Health::Fit, accepted.is_some());
-        *slot =
-            Some(Response { term, last, electable, fit, leads, membership, heard_at: self.age });
-        voters.into_iter().for_each(|voter| self.note_witness(voter));
-        self.end_silence_if_verified();
-    }
-
-    /// Asks everything again, since an earlier incarnation may be at work until the claim is granted.
-    fn claim_incarnation(&mut self) {
-        let Verification::Running(recovery) = &mut self.verification else { return };
-        recovery.claim = Some(self.incarnations.next(self.replica));
-        recovery.nonce = self.rng.u64(..);
-        recovery.witnesses.values_mut().for_each(|response| *response = None);
-        self.ask_witnesses();
-    }
-
-    fn end_silence_if_verified(&mut self) {
-        let Verification::Running(recovery @ Recovery { silent: true, .. }) = &self.verification
-        else {
-            return;
-        };
-        let is_patience_over = self.age - recovery.began >= self.tuning.restart_patience;
-        let all_answered = self.have_all_answered(recovery);
-        let leader_answered = self.has_leader_answered(recovery);
-        if recovery.has_evidence {
-            let is_present = |id| id == self.replica || recovery.has_answered(id);
-            if is_patience_over || membership::is_quorum(&self.membership, is_present) {
-                self.end_silence(self.incarnations.own);
-                self.verification = Verification::Done;
-            }
-        } else if all_answered || leader_answered {
-            match recovery.claim.filter(|&it| it >= self.incarnations.known(self.replica)) {
-                Some(claim) => self.end_silence(claim),
-                None => self.claim_incarnation(),
-            }
-        } else if recovery.is_trusted && is_patience_over {
-            probe::reached("replication: took part on an operator's word");
-            self.skip_forgotten_terms(self.highest_term(recovery));
-            self.end_silence(self.incarnations.next(self.replica));
-        }
-    }
-
-    fn have_all_answered(&self, recovery: &Recovery) -> bool {
+    fn have_all_answered(&self, ctx: &Context, knows_voters: bool) -> bool {
         let have_answered = |membership: &Membership| {
-            membership::voters(membership).all(|id| id == self.replica || recovery.has_answered(id))
+            quorum::voters(membership).all(|id| id == ctx.replica || self.has_answered(id))
         };
         // Our only witness may have joined in the time that our disk has forgotten.
-        let better = recovery.responses().filter(|it| it.last > self.last());
-        let best_informed = better.max_by_key(|it| (it.last, it.membership.is_some()));
+        let better = self.responses().filter(|witness| witness.last > ctx.last());
+        let best_informed =
+            better.max_by_key(|witness| (witness.last, witness.membership.is_some()));
         let lists = [
-            self.knows_voters().then_some(&self.membership),
-            best_informed.map_or(Some(&self.membership), |it| it.membership.as_deref()),
+            knows_voters.then_some(&ctx.membership),
+            best_informed.map_or(Some(&ctx.membership), |witness| witness.membership.as_deref()),
         ];
         // A sole voter may be from before its group grew. Nor can anyone refuse its original, which
         // is a majority by itself. So only an operator can speak for it.
-        let mut voters = lists.into_iter().flatten().flat_map(membership::voters);
+        let mut voters = lists.into_iter().flatten().flat_map(quorum::voters);
         lists.iter().all(|list| list.is_some_and(have_answered))
-            && voters.any(|id| id != self.replica)
+            && voters.any(|id| id != ctx.replica)
     }
 
     /// A leader is known to be current only if a majority without us knows of no later term.
-    fn has_leader_answered(&self, recovery: &Recovery) -> bool {
-        let term = self.highest_term(recovery);
-        let leaders = recovery.responses().filter(|it| it.term == term && it.leads);
-        let mut memberships = leaders.flat_map(|it| &it.membership);
-        memberships
-            .any(|membership| membership::is_quorum(membership, |id| recovery.has_answered(id)))
+    fn has_leader_answered(&self, ctx: &Context) -> bool {
+        let term = self.highest_term(ctx);
+        let leaders = self.responses().filter(|witness| witness.term == term && witness.leads);
+        let mut memberships = leaders.flat_map(|witness| &witness.membership);
+        memberships.any(|membership| quorum::is_quorum(membership, |id| self.has_answered(id)))
     }
 
-    fn highest_term(&self, recovery: &Recovery) -> u64 {
-        recovery.responses().map(|response| response.term).fold(self.raft.term, u64::max)
+    fn highest_term(&self, ctx: &Context) -> u64 {
+        self.responses().map(|response| response.term).fold(ctx.raft.term, u64::max)
     }
 
-    fn end_silence(&mut self, incarnation: u64) {
-        let Verification::Running(recovery) = &self.verification else { return };
-        let (term, last) = (self.highest_term(recovery), self.last());
-        // One that has just crashed may crash again, so it lets any other that could lead go first.
-        if recovery.responses().any(|it| it.fit && it.electable && it.last >= last) {
-            self.elector.campaign_last(&self.tuning);
-        } else {
-            self.elector.campaign_soon();
-        }
-        if let Verification::Running(recovery) = &mut self.verification {
-            recovery.silent = false;
-        }
-        self.writer.is_record_stale |= self.incarnations.own != incarnation;
-        self.incarnations.own = incarnation;
-        self.begin_announcing_incarnations();
-        if term > self.raft.term {
-            self.raft.become_follower(term, raft::INVALID_ID);
-        }
-        // We may have voted in this term and forgotten. A vote for ourselves elects nobody.
-        if self.raft.vote == raft::INVALID_ID && term > 0 {
-            self.raft.vote = self.replica.0;
-        }
-        self.raft.election_elapsed = 0;
+    fn responses(&self) -> impl Iterator<Item = &Response> {
+        self.witnesses.values().flatten()
     }
+
+    fn has_answered(&self, replica: ReplicaId) -> bool {
+        self.witnesses.get(&replica).is_some_and(Option::is_some)
+    }
+}
+
+/// Whether the leader of `term` has seen us accept an entry that we no longer have. An earlier
+/// leader proves nothing, since a later one may rightly have replaced that entry.
+pub(crate) fn has_forgotten(ctx: &Context, term: u64, accepted: Position) -> bool {
+    let ours = ctx.position(accepted.index).term;
+    let differs = ours != 0 && accepted.term != 0 && ours != accepted.term;
+    term >= ctx.raft.term && (accepted.index > ctx.last_index() || differs)
 }

@@ -266,6 +266,7 @@ impl Rig {
                 group.pass_lead();
             }
             group.turn(self.now);
+            group.verify().expect("a replica is consistent after each turn");
             for effect in group.effects().collect::<Vec<_>>() {
                 self.perform(index, effect);
             }

@@ -1,0 +1,146 @@
+//! How a [`Group`] gains its leadership and gives it away: campaigns, leader transfers and warm-ups.
+
+use raft::{StateRole, eraftpb::MessageType};
+use tallyport_model::{NodeId, ReplicaId, probe};
+
+use super::Group;
+use crate::{
+    api::Followed,
+    leader_transfer::{self, NodeConditions},
+    warm_up::WarmUp,
+    wire,
+};
+
+impl Group {
+    /// The process on `node` seems to have ended. If it led, this replica does not wait out the
+    /// election timeout. That only moves a timer, so a false alarm costs an election at worst, and
+    /// none unless a majority has the same alarm before the leader's next message.
+    ///
+    /// The other voters campaign one after another. `turn` says which is first, so that the owner
+    /// can share out a node's leaderships evenly.
+    pub fn note_exit(&mut self, node: NodeId, turn: usize) {
+        if self.leadership.is_none() && self.leader().is_some_and(|leader| leader.node() == node) {
+            probe::reached("replication: the leader's process has ended");
+            self.election_timer.note_leader_exit(&mut self.ctx, node, turn);
+        }
+    }
+
+    /// Says which nodes are slow, perhaps this one among them. It replaces the last list.
+    pub fn set_slow_nodes(&mut self, nodes: &[NodeId]) {
+        self.slow_nodes.replace(&self.ctx, nodes);
+        self.wants_turn = true;
+        self.transfer_if_due();
+    }
+
+    /// A replica without rows could not serve, however good its log.
+    pub(super) fn is_electable(&self) -> bool {
+        self.ctx.raft.promotable() && self.applier.has_rows()
+    }
+
+    pub(super) fn may_campaign(&self) -> bool {
+        self.is_electable()
+            && self.writer.is_all_written(&self.ctx)
+            && self.disk_status.may_support(&self.ctx, self.ctx.last())
+    }
+
+    /// Whether this replica is asking for votes, or has won them.
+    pub fn is_about_to_lead(&self) -> bool {
+        matches!(self.ctx.raft.state, StateRole::Candidate | StateRole::Leader)
+    }
+
+    pub(super) fn tick_election(&mut self) {
+        let (log_wait, engine_wait) = self.disk_waits();
+        if log_wait >= self.ctx.tuning.log_stall || engine_wait >= self.ctx.tuning.engine_stall {
+            probe::reached("replication: disk stalled");
+            self.transfer.note_disk_stall(&self.ctx);
+        }
+        if self.leader().is_some() {
+            self.election_timer.note_leader();
+        }
+        match self.ctx.raft.state {
+            StateRole::Leader => {
+                // The leader steps down if no majority has answered for a whole timeout.
+                self.ctx.raft.tick();
+                self.observe_raft();
+                leader_transfer::repeat_timeout_now(&mut self.ctx);
+            }
+            // The candidate's requests for votes have not even left yet.
+            StateRole::Candidate if !self.writer.is_all_written(&self.ctx) => {}
+            _ => self.ctx.raft.election_elapsed += 1,
+        }
+    }
+
+    pub(super) fn campaign_if_due(&mut self) {
+        let is_due = self.election_timer.is_due(&self.ctx, self.slow_nodes.hosts(self.ctx.replica))
+            || self.slow_nodes.is_time_to_depose(&mut self.ctx);
+        if is_due && self.leadership.is_none() && self.may_campaign() {
+            self.election_timer.restart(&mut self.ctx);
+            self.step(wire::addressed(MessageType::MsgHup, self.ctx.replica, 0));
+        }
+    }
+
+    /// Transfers the leadership if a fit replica can take it, and declines to lead for a while.
+    pub fn hand_over(&mut self) {
+        self.transfer.resign(&self.ctx);
+        self.wants_turn = true;
+        self.transfer_if_due();
+    }
+
+    pub(super) fn transfer_if_due(&mut self) {
+        let Some(leadership) = &self.leadership else { return };
+        let node =
+            NodeConditions { is_disk_full: self.disk_space.is_full, slow_nodes: &self.slow_nodes };
+        if self.transfer.poll(&mut self.ctx, leadership, node) {
+            self.pass_lead();
+        }
+    }
+
+    /// The replica that will be given the leadership, when the owner says so or has taken too long.
+    pub fn heir(&self) -> Option<ReplicaId> {
+        self.transfer.transferee()
+    }
+
+    /// Whether the owner has only until the next tick to propose a last entry and start the transfer.
+    pub fn is_transfer_due(&self) -> bool {
+        self.transfer.is_due()
+    }
+
+    /// Starts the leader transfer, if a transferee has been chosen.
+    pub fn pass_lead(&mut self) {
+        let node =
+            NodeConditions { is_disk_full: self.disk_space.is_full, slow_nodes: &self.slow_nodes };
+        if let Some(transferee) = self.transfer.start(&mut self.ctx, node) {
+            self.wants_turn = true;
+            self.step(wire::addressed(MessageType::MsgTransferLeader, transferee, 0));
+        }
+    }
+
+    /// Whether a leader transfer has started. No proposal is taken meanwhile.
+    pub fn is_passing_lead(&self) -> bool {
+        self.ctx.raft.lead_transferee.is_some()
+    }
+
+    /// Begins a warm-up, unless there are no rows. Once the effects so far have been carried out,
+    /// a view of the engine holds exactly the entries before those that will be followed.
+    pub fn rehearse(&mut self) -> bool {
+        self.applier.checkpoint(&mut self.ctx);
+        self.applier.warm_up = self.applier.has_rows().then(WarmUp::default);
+        self.is_rehearsing()
+    }
+
+    /// Whether a warm-up is under way. An election or a snapshot ends it.
+    pub fn is_rehearsing(&self) -> bool {
+        self.applier.warm_up.is_some()
+    }
+
+    /// Abandons the warm-up, and drops the entries that the owner has not taken.
+    pub fn end_rehearsal(&mut self) {
+        self.applier.warm_up = None;
+    }
+
+    /// The entries committed since the last call. From the first call on, an election is reported
+    /// as [`Effect::Succeeded`](crate::Effect::Succeeded).
+    pub fn follow(&mut self) -> Vec<Followed> {
+        self.applier.warm_up.as_mut().map(WarmUp::take).unwrap_or_default()
+    }
+}

@@ -1,0 +1,66 @@
+//! Forced reconfiguration, for a group whose majority is gone for good.
+//!
+//! This is outside Raft and can lose committed entries, so only an operator's `tallyport recover`
+//! causes it. As in etcd's `--force-new-cluster`, one replica appends a change that makes it the
+//! only voter, and declares its log committed up to there. Unlike etcd, it keeps the entries that
+//! it did not know to be committed, since a client may have been told that they were.
+
+use raft::eraftpb;
+use tallyport_model::{disk::Discard, event::Event, probe};
+
+use super::Group;
+use crate::{api::LogState, membership::ConfChange, recovery::DiskStatus};
+
+/// Besides proposals, an uncommitted tail may hold this many entries from elections and moves.
+const EMPTY_ENTRIES: u64 = 16;
+
+impl Group {
+    /// The durable state. It is missing just after a restart, while
+    /// it is too early to say whether this replica will vote.
+    pub fn log_state(&self) -> Option<LogState> {
+        let is_starting = self.ctx.age.0 < 2 * self.ctx.tuning.restart_patience.as_nanos() as u64;
+        if self.disk_status.is_silent() && is_starting && !self.disk_status.is_stopped() {
+            return None;
+        }
+        let written = self.ctx.raft.raft_log.persisted;
+        let committed = self.committed().min(written);
+        let in_flight = self.ctx.tuning.proposals_in_flight as u64 + EMPTY_ENTRIES;
+        Some(LogState {
+            first_index: self.ctx.log().start().index + 1,
+            last: self.ctx.position(written),
+            committed,
+            presumed_committed: committed.max(written.saturating_sub(in_flight)),
+            has_rows: self.applier.has_rows(),
+            can_vote: !self.disk_status.is_silent() && !self.ctx.is_blank(),
+        })
+    }
+
+    /// Makes this replica the only voter, from `term` on. The term must be above every one that the
+    /// old group can reach, so that nothing which the old group says is heeded again.
+    ///
+    /// The term, the entry and the commit index go to the disk in one write, and a replica that has
+    /// reached the term does nothing. So the call may be repeated, across crashes too.
+    pub fn force_sole_voter(&mut self, term: u64) {
+        let is_usable = self.applier.has_rows() && !matches!(self.disk_status, DiskStatus::Old);
+        if self.ctx.raft.term >= term || !is_usable {
+            return;
+        }
+        probe::reached("replication: forced to be the only voter");
+        // The operator has accepted that this disk may be old, and no witness is left to ask.
+        self.disk_status = DiskStatus::Verified;
+        self.incarnations.adopt(self.incarnations.next(self.ctx.replica));
+        self.ctx.become_follower(term);
+        self.observe_raft();
+
+        let last_index = self.ctx.raft.raft_log.last_index();
+        self.ctx.log_event(Event::Rebuilt { group: self.ctx.group, last_index });
+        let index = last_index + 1;
+        let entry =
+            eraftpb::Entry { term, index, ..ConfChange::Reset(self.ctx.replica).to_entry() };
+        self.ctx.raft.raft_log.append(&[entry]);
+        self.ctx.raft.raft_log.commit_to(index);
+        self.write(Discard::Nothing);
+        self.election_timer.campaign_soon();
+        self.wants_turn = true;
+    }
+}

@@ -1,0 +1,251 @@
+//! What a [`Group`] does while it leads: proposals, ReadIndex rounds, heartbeats and membership changes.
+
+use bytes::Bytes;
+use raft::{
+    StateRole,
+    eraftpb::{self, MessageType},
+};
+use tallyport_model::{
+    Instant, ReplicaId,
+    disk::Position,
+    protocol::Voucher,
+    replication::{Body, Message},
+};
+
+use super::Group;
+use crate::{
+    leader::{Leadership, flow_control},
+    wire,
+};
+
+impl Group {
+    /// Follows raft-rs into and out of leadership, and passes on what it has committed.
+    pub(super) fn observe_raft(&mut self) {
+        let term = (self.ctx.raft.state == StateRole::Leader).then_some(self.ctx.raft.term);
+        if let Some(ended) = self.leadership.take_if(|leadership| Some(leadership.term()) != term) {
+            self.transfer.cancel();
+            ended.end(&mut self.ctx);
+        }
+        match &mut self.leadership {
+            Some(leadership) => leadership.proposals.report_committed(&mut self.ctx),
+            None if term.is_some() => self.leadership = Some(Leadership::begin(&mut self.ctx)),
+            None => {}
+        }
+    }
+
+    fn ready_leadership(&self) -> Option<&Leadership> {
+        self.leadership.as_ref().filter(|leadership| leadership.is_ready())
+    }
+
+    fn leads_in(&self, term: u64) -> bool {
+        self.leadership.is_some() && term == self.ctx.raft.term
+    }
+
+    /// Whether this replica leads, and has room for another proposal.
+    pub fn can_propose(&self) -> bool {
+        self.ready_leadership().is_some_and(|leadership| {
+            leadership.proposals.in_flight() < self.ctx.tuning.proposals_in_flight as u64
+                && self.ctx.raft.lead_transferee.is_none()
+                && self.is_keeping_up()
+        })
+    }
+
+    /// Appends one [`Changes`](tallyport_model::rows::Changes) to the log.
+    ///
+    /// # Panics
+    /// Unless [`can_propose`](Group::can_propose).
+    pub fn propose(&mut self, changes: Bytes) {
+        assert!(self.can_propose());
+        let index = self.append(eraftpb::Entry { data: changes, ..Default::default() });
+        self.leadership.as_mut().expect("only a leader can propose").proposals.push(index);
+        self.flush();
+    }
+
+    fn append(&mut self, entry: eraftpb::Entry) -> u64 {
+        assert!(self.ctx.raft.append_entry(&mut [entry]), "raft-rs is given no limit of its own");
+        self.ctx.raft.bcast_append();
+        self.ctx.last_index()
+    }
+
+    /// Whether this replica leads, and has room for another ReadIndex round.
+    pub fn can_confirm(&self) -> bool {
+        self.ready_leadership().is_some_and(|leadership| {
+            leadership.read_index.in_flight() < self.ctx.tuning.rounds_in_flight
+        })
+    }
+
+    /// Starts a ReadIndex round, which proves that this replica still leads.
+    ///
+    /// # Panics
+    /// Unless elected.
+    pub fn confirm(&mut self, now: Instant) {
+        let leadership = self.leadership.as_mut().filter(|leadership| leadership.is_ready());
+        let Leadership { read_index, peers, .. } = leadership.expect("only a leader confirms");
+        let count = read_index.begin(&self.ctx, peers, now);
+        self.send_read_index_requests(count);
+    }
+
+    pub(super) fn widen_read_index_if_due(&mut self, now: Instant) {
+        if let Some(Leadership { read_index, peers, .. }) = &mut self.leadership
+            && read_index.widen_if_due(&self.ctx, now)
+        {
+            let count = peers.len();
+            self.send_read_index_requests(count);
+        }
+    }
+
+    /// Asks the first `count` peers about the latest round.
+    fn send_read_index_requests(&mut self, count: usize) {
+        let Some(Leadership { read_index, peers, .. }) = &self.leadership else { return };
+        for peer in &peers[..count] {
+            let request = Body::Confirm { round: read_index.latest() };
+            self.ctx.post(self.message(peer.id, self.ctx.raft.term, request));
+        }
+        // This replica may be the only voter, or the voters may now be ones that have answered.
+        if let Some(Leadership { read_index, peers, .. }) = &mut self.leadership {
+            read_index.report_confirmed(&mut self.ctx, peers);
+        }
+    }
+
+    pub(super) fn on_read_index_response(&mut self, from: ReplicaId, term: u64, round: u64) {
+        let leadership = self.leadership.as_mut().filter(|leadership| leadership.term() == term);
+        if let Some(Leadership { read_index, peers, .. }) = leadership {
+            read_index.on_response(&mut self.ctx, peers, from, round, self.slow_nodes.hosts(from));
+        }
+    }
+
+    /// What this replica would answer to a ReadIndex round that began now.
+    pub fn voucher(&self) -> Option<Voucher> {
+        let ctx = &self.ctx;
+        let ack = Voucher {
+            replica: ctx.replica,
+            incarnation: self.incarnations.own(),
+            term: ctx.raft.term,
+        };
+        (!self.disk_status.is_silent() && !ctx.is_blank() && ctx.leader().is_some()).then_some(ack)
+    }
+
+    /// Whether `ack` proves that no other replica had been elected when it was given.
+    pub fn is_confirmed_by(&self, ack: Voucher) -> bool {
+        self.ready_leadership().is_some_and(|leadership| leadership.term() == ack.term)
+            && ack.incarnation >= self.incarnations.known(ack.replica)
+            && self.ctx.is_quorum_with(|id| id == ack.replica)
+    }
+
+    /// Notes that a follower hears us and that we hear it.
+    pub(super) fn note_response(&mut self, message: &Message) {
+        let is_response = matches!(
+            message.body,
+            Body::Accepted { .. }
+                | Body::Rejected { .. }
+                | Body::Alive
+                | Body::Confirmed { .. }
+                | Body::Pull { .. }
+        );
+        if is_response
+            && message.term == self.ctx.raft.term
+            && let Some(leadership) = &mut self.leadership
+            && let Some(peer) = leadership.peer_mut(message.from)
+        {
+            peer.note_response(message.health, self.ctx.age);
+        }
+    }
+
+    /// Takes a follower's acceptance of an append, or its rejection, which comes with a `hint`.
+    pub(super) fn on_append_response(
+        &mut self,
+        from: ReplicaId,
+        term: u64,
+        index: u64,
+        hint: Option<Position>,
+    ) {
+        if term <= self.ctx.raft.term && index > self.ctx.last_index() {
+            return;
+        }
+        let mut response = wire::addressed(MessageType::MsgAppendResponse, from, term);
+        response.index = index;
+        if let Some(hint) = hint {
+            (response.reject, response.log_term, response.reject_hint) =
+                (true, hint.term, hint.index);
+        }
+
+        // The window opens first, so that raft-rs can fill it as it takes the response.
+        let is_current = self.leads_in(term);
+        if is_current && hint.is_none() {
+            self.release_window(from, index);
+        }
+        self.step(response);
+        if is_current && hint.is_none() {
+            flow_control::end_empty_probe(&mut self.ctx, from, index);
+        } else if is_current && flow_control::is_probing(&self.ctx, from) {
+            // After a rejection that raft-rs believed, nothing that was sent before it will be accepted.
+            self.release_window(from, u64::MAX);
+        }
+
+        // After a late rejection raft-rs 0.7 can probe below what it knows to match, for ever.
+        if self.ctx.raft.state == StateRole::Leader
+            && let Some(progress) = self.ctx.raft.mut_prs().get_mut(from.0)
+        {
+            progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        }
+    }
+
+    fn release_window(&mut self, follower: ReplicaId, index: u64) {
+        if let Some(peer) =
+            self.leadership.as_mut().and_then(|leadership| leadership.peer_mut(follower))
+        {
+            peer.window.release(&mut self.ctx, follower, index);
+        }
+    }
+
+    /// Takes a heartbeat's response. Appends that are still on their way may be slow or lost, and
+    /// the answer to an empty append behind them tells which.
+    pub(super) fn on_heartbeat_response(&mut self, from: ReplicaId, term: u64) {
+        if self.leads_in(term)
+            && let Some(last_sent) = flow_control::intercept_heartbeat_response(&mut self.ctx, from)
+        {
+            let previous = self.ctx.position(last_sent);
+            // The term is unknown once the log is trimmed that far, and then a snapshot is offered.
+            if previous.term > 0 {
+                let commit = self.committed();
+                self.send(from, Body::Append { previous, entries: Vec::new(), commit });
+            }
+        } else {
+            self.step(wire::addressed(MessageType::MsgHeartbeatResponse, from, term));
+        }
+    }
+
+    pub(super) fn tick_leadership(&mut self, now: Instant) {
+        let Some(leadership) = &mut self.leadership else { return };
+        // Going by the clock makes all of a node's groups send heartbeats together, and so share packets.
+        let tick = now.0 / self.ctx.tuning.tick.as_nanos() as u64;
+        let heartbeat = tick / self.ctx.tuning.heartbeat_ticks as u64;
+        if std::mem::replace(&mut self.last_heartbeat, heartbeat) != heartbeat {
+            for (follower, commit) in leadership.on_heartbeat_interval(&self.ctx) {
+                self.send(follower, Body::Heartbeat { commit: self.ctx.position(commit) });
+            }
+            self.update_snapshots();
+        }
+        self.move_toward_target();
+        self.transfer_if_due();
+    }
+
+    /// Says which voters the group should have, and which of them should lead. It takes effect
+    /// while this replica leads, and is not kept across a restart.
+    pub fn set_target(&mut self, voters: &[ReplicaId], preferred: Option<ReplicaId>) {
+        self.target.set_voters(voters);
+        self.transfer.prefer(preferred);
+    }
+
+    /// While this is set, the target's new replicas are filled as learners, and the voters stay.
+    pub fn defer_promotion(&mut self, defers: bool) {
+        self.target.defer_promotion(defers);
+    }
+
+    fn move_toward_target(&mut self) {
+        let Some(leadership) = &self.leadership else { return };
+        if let Some(step) = self.target.next_step(&self.ctx, leadership) {
+            self.ctx.raft.pending_conf_index = self.append(step.to_entry());
+        }
+    }
+}

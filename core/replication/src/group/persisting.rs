@@ -1,0 +1,228 @@
+//! How a [`Group`] moves entries into its log, from there to the engine, and out of the log again.
+
+use std::mem;
+
+use raft::ProgressState;
+use tallyport_model::{
+    ReplicaId,
+    disk::{Discard, Entry, LogPressure, Standing},
+    probe,
+    replication::{Body, Health},
+};
+
+use super::Group;
+use crate::{
+    api::{Effect, Tuning},
+    leader::flow_control,
+    membership::ConfChange,
+    recovery::DiskStatus,
+    wire,
+};
+
+impl Group {
+    /// Writes and sends whatever raft-rs has produced.
+    pub(super) fn flush(&mut self) {
+        self.write(Discard::Nothing);
+        let mut messages = mem::take(&mut self.ctx.raft.msgs);
+        for (to, term, mut body) in messages.drain(..).filter_map(wire::from_raft) {
+            if let Body::Append { entries, .. } = &mut body
+                && let Some(large) = flow_control::screen_append(&self.ctx, to, entries)
+                && let Some(leadership) = &mut self.leadership
+                && let Some(peer) = leadership.peer_mut(to)
+            {
+                peer.window.occupy(&mut self.ctx, to, large);
+            }
+            let awaited = self.writer.prerequisite(&body);
+            let message = self.message(to, term, body);
+            self.writer.post_after(&mut self.ctx, awaited, message);
+        }
+        self.ctx.raft.msgs = messages;
+    }
+
+    /// Sends something that depends on the replica's record, once that is durable.
+    pub(super) fn send_once_recorded(&mut self, to: ReplicaId, body: Body) {
+        self.write(Discard::Nothing);
+        let message = self.message(to, self.ctx.raft.term, body);
+        self.writer.post_after(&mut self.ctx, self.writer.record_write(), message);
+    }
+
+    /// Asks for one write of all that has changed, if anything has.
+    pub(super) fn write(&mut self, discard: Discard) {
+        let standing = || Standing {
+            evidence: self.disk_status.is_current().then_some(self.evidence.id),
+            incarnation: self.incarnations.own(),
+            known: self.incarnations.highest().clone(),
+            is_diverged: matches!(self.disk_status, DiskStatus::Diverged),
+        };
+        let bytes = self.writer.write(&mut self.ctx, discard, standing);
+        self.applier.note_appended(bytes);
+    }
+
+    pub(super) fn apply(&mut self) {
+        let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
+        while let Some((index, change)) = self.applier.apply_next(&self.ctx, backlog_limit) {
+            if let Some(body) = change {
+                self.change_membership(&body);
+            }
+            self.ctx.raft.commit_apply(index);
+        }
+        // An owner that has followed the log need not wait for the engine.
+        if self.is_waiting_for_engine()
+            && let Some(leadership) = &mut self.leadership
+            && let Some(mut warm_up) = self.applier.warm_up.take_if(|warm_up| warm_up.is_followed())
+        {
+            leadership.become_ready(&mut self.ctx, Effect::Succeeded(warm_up.take()));
+        }
+    }
+
+    fn change_membership(&mut self, body: &[u8]) {
+        for step in ConfChange::decode(&self.ctx, body) {
+            if let Some(leadership) = &mut self.leadership {
+                let before = self.ctx.membership.clone();
+                leadership.left_joint = Some(before).filter(|before| !before.outgoing.is_empty());
+            }
+            if step.apply(&mut self.ctx) {
+                self.observe_raft();
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.track_members(&mut self.ctx);
+                }
+            }
+        }
+    }
+
+    /// Whether this is a new leader that has applied an entry of its own term, but does not yet serve.
+    fn is_waiting_for_engine(&self) -> bool {
+        let leadership = self.leadership.as_ref().filter(|leadership| !leadership.is_ready());
+        let both = leadership.zip(self.applier.applied());
+        both.is_some_and(|(leadership, applied)| applied.term == leadership.term())
+    }
+
+    pub(super) fn checkpoint_if_due(&mut self) {
+        let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
+        if self.applier.is_checkpoint_due(&self.ctx, backlog_limit) || self.is_waiting_for_engine()
+        {
+            self.applier.checkpoint(&mut self.ctx);
+        }
+    }
+
+    pub(super) fn on_stored(&mut self, index: u64) {
+        self.applier.on_stored(index);
+        let Some(leadership) = &mut self.leadership else { return };
+        let stored = self.applier.stored();
+        if !leadership.is_ready() && leadership.is_ready_at(stored) {
+            self.applier.warm_up = None;
+            leadership.become_ready(&mut self.ctx, Effect::Elected);
+        }
+        leadership.proposals.report_stored(&mut self.ctx, stored);
+    }
+
+    /// The last entry that is readable in the engine.
+    pub fn last_stored(&self) -> u64 {
+        self.applier.stored()
+    }
+
+    /// The followers that are ready for entries which only the disk has, and the first of those.
+    fn followers_awaiting_disk(&self) -> impl Iterator<Item = (ReplicaId, u64)> {
+        let on_disk = self.ctx.log().start().index + 1..self.ctx.log().tail_start();
+        self.followers().filter_map(move |(peer, progress)| {
+            let has_room = progress.state == ProgressState::Probe
+                || progress.ins.count() < self.ctx.tuning.catch_up_in_flight;
+            let is_ready = peer.is_responsive
+                && peer.health != Health::Empty
+                && has_room
+                && !progress.is_paused();
+            (is_ready && on_disk.contains(&progress.next_idx))
+                .then_some((peer.id, progress.next_idx))
+        })
+    }
+
+    pub(super) fn fetch_if_needed(&mut self) {
+        if self.memory_limit.is_constrained() {
+            return;
+        }
+        // The follower that is least behind is the likeliest to be needed for a majority.
+        let nearest = || self.followers_awaiting_disk().map(|(_, first)| first).max();
+        let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
+        if let Some((first, max_bytes)) = self.applier.next_page(&self.ctx, backlog_limit, nearest)
+        {
+            self.applier.fetch(&mut self.ctx, first, max_bytes);
+        }
+    }
+
+    pub(super) fn on_fetched(&mut self, fetch: u64, entries: Vec<Entry>) {
+        let Some(page) = self.applier.on_fetched(&self.ctx, fetch, entries) else { return };
+        self.ctx.raft.mut_store().page = page;
+        self.apply();
+        for (follower, _) in self.followers_awaiting_disk().collect::<Vec<_>>() {
+            probe::reached("replication: follower caught up from the disk");
+            self.ctx.raft.send_append(follower.0);
+        }
+        self.ctx.raft.mut_store().page = Vec::new();
+    }
+
+    /// Discards what the disk wants gone, as far as the engine has flushed and nobody needs it.
+    pub(super) fn trim(&mut self) {
+        let Some(applied) = self.applier.applied() else { return };
+        let (wanted, pressure) = self.trim_request;
+        let mut through = wanted.min(self.applier.flushed()).min(applied.index);
+        if !self.disk_space.is_full
+            && pressure != LogPressure::Critical
+            && let Some(leadership) = &self.leadership
+            && let Some(needed) = leadership.needed_for_catch_up(&self.ctx, pressure)
+        {
+            through = through.min(needed);
+        }
+        if through > self.ctx.log().start().index {
+            probe::reached("replication: log trimmed");
+            self.ctx.raft.mut_store().discard_through(through);
+            self.write(Discard::Through(through));
+        }
+    }
+
+    /// Keeps in memory only what is yet to be applied, or sent to a responsive follower.
+    pub(super) fn shorten_tail(&mut self) {
+        let responsive = self.followers().filter(|(peer, _)| peer.is_responsive);
+        let replicated = responsive.map(|(_, progress)| progress.matched).fold(u64::MAX, u64::min);
+        self.memory_limit.shorten_tail(&mut self.ctx, &self.applier, replicated);
+    }
+
+    /// Keeps the entries held in memory within about `bytes`, and within what `most` allows.
+    pub fn set_memory(&mut self, bytes: usize, most: &Tuning) {
+        let tuning = &mut self.ctx.tuning;
+        tuning.tail_bytes = most.tail_bytes.min(bytes / 4);
+        tuning.backlog_bytes = most.backlog_bytes.min(bytes - bytes / 4);
+        // A follower that has stopped reading leaves this much in the queue of its link.
+        tuning.bytes_in_flight = most.bytes_in_flight.min(bytes / 2);
+    }
+
+    /// Gives this replica's even share while the worker's budget is spent, and otherwise `None`.
+    pub fn constrain(&mut self, share: Option<usize>) {
+        self.memory_limit.constrain(share);
+    }
+
+    /// The bytes of entries in memory, and of those being read back.
+    pub fn memory(&self) -> usize {
+        let unstable = self.ctx.raft.raft_log.unstable.entries_size;
+        unstable + self.ctx.log().tail_bytes() + self.applier.memory()
+    }
+
+    /// Whether the entries on their way to this replica's disk are within their bound.
+    pub fn is_keeping_up(&self) -> bool {
+        self.memory_limit.is_keeping_up(&self.ctx, &self.writer, &self.applier)
+    }
+
+    /// Says whether the disk has only its reserve left.
+    pub fn set_disk_full(&mut self, full: bool) {
+        self.disk_space.is_full = full;
+    }
+
+    /// Says whether most of a full disk's reserve is unused.
+    pub fn set_spare_reserve(&mut self, spare: bool) {
+        self.disk_space.has_spare_reserve = spare;
+    }
+
+    /// Says about how many bytes this replica's rows take.
+    pub fn set_stored_bytes(&mut self, bytes: u64) {
+        self.disk_space.stored_bytes = bytes;
+    }
+}

@@ -1,0 +1,178 @@
+//! How a [`Group`] screens each message from a peer, and routes it to raft-rs or to one of its parts.
+
+use raft::eraftpb::{self, MessageType as Type};
+use tallyport_model::{
+    NodeId, ReplicaId,
+    disk::{Entry, Position},
+    probe,
+    replication::{Body, Health, Message},
+};
+
+use super::Group;
+use crate::{
+    divergence, log,
+    recovery::{self, DiskStatus},
+    wire::{self, addressed},
+};
+
+impl Group {
+    /// Takes a message that came from the node `sender`.
+    pub fn receive(&mut self, sender: NodeId, message: Message) {
+        // Drop what is misaddressed, malformed or from an earlier incarnation.
+        let is_ours = message.to == self.ctx.replica && message.from != self.ctx.replica;
+        if !is_ours || message.from.node() != sender || !wire::is_well_formed(&message) {
+            return probe::reached("replication: message fenced off");
+        }
+        if self.disk_status.is_stopped() {
+            // A replica that has rebooted waits for every other's answer, even an old disk's.
+            if let (DiskStatus::Old, Body::RecoveryRequest { nonce, claim }) =
+                (&self.disk_status, message.body)
+            {
+                self.on_recovery_request(message.from, nonce, claim);
+            }
+            return;
+        }
+        self.wants_turn = true;
+        if !self.check_incarnations(&message) {
+            return;
+        }
+
+        self.note_response(&message);
+        let Message { from, term, health, body, .. } = message;
+        self.commit_source.note(term, &body);
+        match body {
+            // Recovery goes on even while this replica is silent.
+            Body::RecoveryRequest { nonce, claim } => self.on_recovery_request(from, nonce, claim),
+            Body::RecoveryResponse { nonce, state } => {
+                self.on_recovery_response(from, term, health, nonce, state)
+            }
+            Body::Superseded => {}
+            Body::Announce { nonce } => self.send_once_recorded(from, Body::Announced { nonce }),
+            Body::Announced { nonce } => self.incarnations.note_announced(from, nonce),
+
+            // A leader may prove our disk wrong. A silent replica goes no further.
+            _ if divergence::is_contradicted(&self.ctx, term, &body) => {
+                if self.commit_source.binds(term) {
+                    self.diverge();
+                }
+            }
+            Body::Heartbeat { commit } if recovery::has_forgotten(&self.ctx, term, commit) => {
+                self.stop_as_old()
+            }
+            _ if self.disk_status.is_silent() => self.note_witness(from),
+
+            // Log replication.
+            Body::Append { previous, entries, commit } if self.takes_entries(health, &entries) => {
+                self.step_append(from, term, previous, entries, commit);
+            }
+            Body::Append { .. } => self.decline_entries(from, term),
+            Body::Heartbeat { commit } => {
+                let is_known = commit.term > 0 && self.ctx.position(commit.index) == commit;
+                self.step_heartbeat(from, term, if is_known { commit.index } else { 0 });
+            }
+            Body::Accepted { index } => self.on_append_response(from, term, index, None),
+            Body::Rejected { index, hint } => {
+                self.on_append_response(from, term, index, Some(hint))
+            }
+            Body::Alive => self.on_heartbeat_response(from, term),
+
+            // Elections.
+            Body::Canvass { trial, invited, last, commit }
+                if self.disk_status.may_support(&self.ctx, last) =>
+            {
+                let kind = if trial { Type::MsgRequestPreVote } else { Type::MsgRequestVote };
+                let mut request = addressed(kind, from, term);
+                (request.log_term, request.index) = (last.term, last.index);
+                (request.commit_term, request.commit) = (commit.term, commit.index);
+                // This makes raft-rs consider the request although its leader is alive.
+                if invited || self.slow_nodes.hosts_leader(&self.ctx) {
+                    request.context = raft::CAMPAIGN_TRANSFER.into();
+                }
+                self.step(request);
+            }
+            Body::Vote { trial, granted, commit } if self.may_count_vote(trial, granted, term) => {
+                let kind = match trial {
+                    true => Type::MsgRequestPreVoteResponse,
+                    false => Type::MsgRequestVoteResponse,
+                };
+                let mut vote = addressed(kind, from, term);
+                vote.reject = !granted;
+                (vote.commit_term, vote.commit) = (commit.term, commit.index);
+                self.step(vote);
+            }
+            Body::Canvass { .. } | Body::Vote { .. } => {}
+            Body::TakeOver => {
+                self.apply();
+                if self.may_campaign() {
+                    self.step(addressed(Type::MsgTimeoutNow, from, term));
+                }
+            }
+
+            // ReadIndex.
+            Body::Confirm { round } if term >= self.ctx.raft.term && !self.ctx.is_blank() => {
+                self.ctx.post(self.message(from, term, Body::Confirmed { round }));
+            }
+            Body::Confirm { .. } => {}
+            Body::Confirmed { round } => self.on_read_index_response(from, term, round),
+
+            // Snapshots.
+            Body::Offer { applied, log_start, bytes } => {
+                self.on_snapshot_offer(from, term, *applied, log_start, bytes)
+            }
+            Body::Outdated { commit } => self.on_snapshot_outdated(from, commit),
+            Body::Pull { index, after } => self.on_snapshot_fetch(from, index, after),
+            Body::Chunk { index, after, rows, last } => {
+                if self.snapshot_receiver.expects(from, index, &after) {
+                    self.snapshot_receiver.ingest(&mut self.ctx, rows, last);
+                    self.fetch_chunk_if_due();
+                }
+            }
+        }
+    }
+
+    fn takes_entries(&self, leader: Health, entries: &[Entry]) -> bool {
+        let bytes = entries.iter().map(|entry| entry.body.len()).sum();
+        let has_room =
+            self.disk_space.has_room_for_entries(leader) && self.memory_limit.has_room_for(bytes);
+        has_room && self.applier.has_rows() && self.is_keeping_up()
+    }
+
+    fn decline_entries(&mut self, leader: ReplicaId, term: u64) {
+        probe::reached("replication: entries declined");
+        self.step_heartbeat(leader, term, 0);
+        // An answer would draw the same entries again at once. The next heartbeat is soon enough.
+        self.ctx.raft.msgs.pop_if(|answer| answer.msg_type == Type::MsgHeartbeatResponse);
+    }
+
+    /// A winner's log must be durable, and a pre-vote counts only for the term that it was asked for.
+    fn may_count_vote(&self, trial: bool, granted: bool, term: u64) -> bool {
+        let raft_log = &self.ctx.raft.raft_log;
+        !granted
+            || raft_log.persisted == raft_log.last_index()
+                && (!trial || term == self.ctx.raft.term + 1)
+    }
+
+    pub(super) fn step(&mut self, message: eraftpb::Message) {
+        // Only proposals can be refused, and they do not come this way.
+        let _ = self.ctx.raft.step(message);
+        self.observe_raft();
+    }
+
+    pub(super) fn step_append(
+        &mut self,
+        leader: ReplicaId,
+        term: u64,
+        previous: Position,
+        entries: Vec<Entry>,
+        commit: u64,
+    ) {
+        let mut append = addressed(Type::MsgAppend, leader, term);
+        (append.log_term, append.index, append.commit) = (previous.term, previous.index, commit);
+        append.entries = entries.into_iter().map(log::to_raft).collect();
+        self.step(append);
+    }
+
+    pub(super) fn step_heartbeat(&mut self, leader: ReplicaId, term: u64, commit: u64) {
+        self.step(eraftpb::Message { commit, ..addressed(Type::MsgHeartbeat, leader, term) });
+    }
+}

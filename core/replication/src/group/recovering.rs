@@ -1,0 +1,273 @@
+//! How a [`Group`] exchanges the messages of [`recovery`] and of
+//! [incarnations](crate::incarnation), and how it stops when its disk is proved wrong.
+
+use tallyport_model::{
+    ReplicaId,
+    disk::{Discard, Position},
+    event::Event,
+    placement::Participation,
+    probe,
+    replication::{Body, Health, Message, RecoveryState},
+    step::UnixMillis,
+};
+
+use super::Group;
+use crate::{
+    api::Effect,
+    divergence, quorum,
+    recovery::{self, DiskStatus, NextStep, Recovery},
+};
+
+/// The recovering replica's side.
+impl Group {
+    pub(super) fn begin_recovery(&mut self, has_evidence: bool, is_trusted: bool) {
+        self.disk_status =
+            DiskStatus::Recovering(Recovery::new(&mut self.ctx, has_evidence, is_trusted));
+        self.ask_witnesses();
+    }
+
+    /// Tells the wall time at which this replica started.
+    pub fn set_start_time(&mut self, wall: UnixMillis) {
+        self.wall_at_start = wall.try_into().unwrap_or(0);
+    }
+
+    /// An operator's word that the disk is current: stop waiting for replicas that do not answer.
+    /// If the disk is old after all, the group may lose commits.
+    pub fn trust_disk(&mut self) {
+        if let Some(recovery) = self.disk_status.recovery_mut() {
+            recovery.trust();
+        }
+    }
+
+    /// Whether this replica takes part in its group, and if not, why.
+    pub fn participation(&self) -> Participation {
+        self.disk_status.participation(&self.ctx)
+    }
+
+    pub(super) fn tick_recovery(&mut self) {
+        let is_waiting = self.participation() == Participation::Waiting;
+        let Some(recovery) = self.disk_status.recovery_mut() else { return };
+        if is_waiting {
+            recovery.report_wait(&mut self.ctx);
+        }
+        if recovery.is_complete(&self.ctx) {
+            self.disk_status = DiskStatus::Verified;
+            self.writer.mark_record_stale();
+        } else {
+            self.ask_witnesses();
+        }
+    }
+
+    fn ask_witnesses(&mut self) {
+        let Some(recovery) = self.disk_status.recovery() else { return };
+        let request = recovery.request();
+        for witness in recovery.witnesses() {
+            self.send(witness, request.clone());
+        }
+        let mut known: Vec<_> = quorum::voters(&self.ctx.membership).collect();
+        if known == [self.ctx.replica] {
+            known = self.target.voters().to_vec();
+        }
+        known.into_iter().for_each(|replica| self.note_witness(replica));
+        self.advance_recovery();
+    }
+
+    /// The membership on our disk may be out of date, so whoever speaks to us is asked too.
+    pub(super) fn note_witness(&mut self, witness: ReplicaId) {
+        if let Some(recovery) = self.disk_status.recovery_mut()
+            && recovery.add_witness(&self.ctx, witness)
+        {
+            let request = recovery.request();
+            self.send(witness, request);
+        }
+    }
+
+    pub(super) fn on_recovery_response(
+        &mut self,
+        witness: ReplicaId,
+        term: u64,
+        health: Health,
+        nonce: u64,
+        state: RecoveryState,
+    ) {
+        let recovery = self.disk_status.recovery_mut();
+        let Some(recovery) = recovery.filter(|recovery| recovery.expects(witness, nonce)) else {
+            return;
+        };
+
+        // A leader says what it has seen us accept, which may prove our disk wrong.
+        if let Some(accepted) = state.accepted {
+            if divergence::is_contradicted_by(&self.ctx, term, accepted) {
+                return self.diverge();
+            }
+            if recovery::has_forgotten(&self.ctx, term, accepted) {
+                return self.stop_as_old();
+            }
+        }
+        if recovery.is_claiming() && !state.granted {
+            probe::reached("replication: an incarnation was taken already");
+            return self.claim_incarnation();
+        }
+
+        let voters = recovery.record_response(&self.ctx, witness, term, health, state);
+        voters.into_iter().for_each(|voter| self.note_witness(voter));
+        self.advance_recovery();
+    }
+
+    fn advance_recovery(&mut self) {
+        let Some(recovery) = self.disk_status.recovery() else { return };
+        match recovery.next_step(&self.ctx, &self.incarnations, self.knows_voters()) {
+            NextStep::Wait => {}
+            NextStep::FinishOnEvidence => {
+                self.end_silence(self.incarnations.own());
+                self.disk_status = DiskStatus::Verified;
+            }
+            NextStep::Claim => self.claim_incarnation(),
+            NextStep::ResumeAs(incarnation) => self.end_silence(incarnation),
+            NextStep::ResumeOnTrust => {
+                probe::reached("replication: took part on an operator's word");
+                recovery.skip_forgotten_terms(&mut self.ctx, self.wall_at_start);
+                self.observe_raft();
+                self.end_silence(self.incarnations.next(self.ctx.replica));
+            }
+        }
+    }
+
+    fn claim_incarnation(&mut self) {
+        let Some(recovery) = self.disk_status.recovery_mut() else { return };
+        let incarnation = self.incarnations.next(self.ctx.replica);
+        recovery.claim(&mut self.ctx, incarnation);
+        self.ask_witnesses();
+    }
+
+    fn end_silence(&mut self, incarnation: u64) {
+        let Some(recovery) = self.disk_status.recovery_mut() else { return };
+        // A replica that has just crashed may crash again, so it lets any other candidate go first.
+        if recovery.has_other_candidate(&self.ctx) {
+            self.election_timer.campaign_last(&self.ctx.tuning);
+        } else {
+            self.election_timer.campaign_soon();
+        }
+        if self.incarnations.adopt(incarnation) {
+            self.writer.mark_record_stale();
+        }
+        self.incarnations.begin_announcing(&mut self.ctx);
+        recovery.end_silence(&mut self.ctx);
+    }
+
+    /// Stops for good, because the disk has forgotten entries that it had accepted.
+    pub(super) fn stop_as_old(&mut self) {
+        probe::reached("replication: old disk proved");
+        self.step_down();
+        self.disk_status = DiskStatus::Old;
+        self.ctx.effects.push(Effect::OldDisk);
+    }
+
+    /// Stops for good, and records why, because a leader has contradicted a committed entry.
+    pub(super) fn diverge(&mut self) {
+        probe::reached("replication: a committed entry is contradicted");
+        self.step_down();
+        self.stop_as_diverged();
+        self.writer.mark_record_stale();
+        self.write(Discard::Nothing);
+    }
+
+    pub(super) fn stop_as_diverged(&mut self) {
+        self.disk_status = DiskStatus::Diverged;
+        let event = Event::ReplicaDiverged { group: self.ctx.group, committed: self.committed() };
+        self.ctx.log_event(event);
+    }
+
+    /// Stops leading, campaigning or following, in the same term.
+    fn step_down(&mut self) {
+        self.ctx.become_follower(self.ctx.raft.term);
+        self.observe_raft();
+    }
+}
+
+/// The witness's side.
+impl Group {
+    pub(super) fn on_recovery_request(&mut self, asker: ReplicaId, nonce: u64, claim: Option<u64>) {
+        if claim.is_some_and(|claim| self.raise_incarnation(asker, claim)) {
+            self.incarnations.grant(asker, nonce);
+        }
+        let granted = claim.is_some() && self.incarnations.is_granted(asker, nonce);
+        let progress = self.followers().find(|(peer, _)| peer.id == asker);
+        let accepted = progress.map(|(_, progress)| self.ctx.position(progress.matched));
+        let knows_voters = self.knows_voters();
+        let membership = knows_voters.then(|| Box::new(self.ctx.membership.clone()));
+        // What this replica has yet to apply may be its own promotion.
+        let electable = !self.disk_status.is_stopped() && (self.is_electable() || !knows_voters);
+        let state =
+            RecoveryState { last: self.ctx.last(), electable, granted, accepted, membership };
+        let response = Body::RecoveryResponse { nonce, state };
+        if granted { self.send_once_recorded(asker, response) } else { self.send(asker, response) }
+    }
+
+    /// Whether our membership is at most one change behind our log. That is enough: whatever was
+    /// committed under the next one was also accepted by a majority of the voters in ours.
+    fn knows_voters(&self) -> bool {
+        let is_applied = |applied: Position| applied.index >= self.committed();
+        self.leadership.is_some() || self.applier.applied().is_none_or(is_applied)
+    }
+}
+
+/// Incarnations.
+impl Group {
+    pub(super) fn announce_incarnations(&mut self) {
+        if !self.disk_status.is_silent() {
+            let (announcement, members) = self.incarnations.pending_announcement(&self.ctx);
+            members.into_iter().for_each(|member| self.send(member, announcement.clone()));
+        }
+    }
+
+    /// Learns the numbers in a message, and returns whether the rest of it may be heeded.
+    pub(super) fn check_incarnations(&mut self, message: &Message) -> bool {
+        if let Some(known) = &message.known {
+            for (&replica, &number) in &known.0 {
+                self.raise_incarnation(replica, number);
+            }
+            if self.incarnations.known(self.ctx.replica) > self.incarnations.own() {
+                self.recover_again();
+            }
+        }
+        // Replicas that have yet to claim a number must be able to ask each other.
+        let is_recovery = matches!(
+            message.body,
+            Body::RecoveryRequest { .. } | Body::RecoveryResponse { .. } | Body::Superseded
+        );
+        if !is_recovery && message.incarnation < self.incarnations.known(message.from) {
+            probe::reached("replication: an earlier incarnation is refused");
+            self.send(message.from, Body::Superseded);
+            return false;
+        }
+        if self.raise_incarnation(message.from, message.incarnation) {
+            self.incarnations.begin_announcing(&mut self.ctx);
+        }
+        true
+    }
+
+    /// Returns whether `number` is the highest yet heard of for `replica`.
+    fn raise_incarnation(&mut self, replica: ReplicaId, number: u64) -> bool {
+        if !self.incarnations.raise(&self.ctx, replica, number) {
+            return false;
+        }
+        self.writer.mark_record_stale();
+        // Our word for a leader confirms its reads, and must not go to one that has been superseded.
+        if replica != self.ctx.replica && self.leader() == Some(replica) {
+            self.step_down();
+        }
+        true
+    }
+
+    /// Another process has claimed this replica's name, so whatever evidence we had is void. So is
+    /// any word that an operator gave for the disk before that was known.
+    fn recover_again(&mut self) {
+        if !self.disk_status.recovery().is_some_and(Recovery::is_unverified) {
+            probe::reached("replication: superseded by a later incarnation");
+            self.step_down();
+            self.writer.mark_record_stale();
+            self.begin_recovery(false, false);
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! When a [`Group`] sends or accepts a [snapshot](crate::snapshot), and how it restarts on one.
+
+use std::mem;
+
+use tallyport_model::{
+    Blob, ReplicaId,
+    disk::{Applied, Discard, Position, Work},
+    probe,
+    replication::{Body, Health},
+    rows::Row,
+};
+
+use super::Group;
+use crate::{
+    apply::Applier,
+    leader::{Leadership, peer::Peer},
+    log::{Log, ORIGIN},
+    wire::start_raft,
+};
+
+fn peer_mut(leadership: &mut Option<Leadership>, id: ReplicaId) -> Option<&mut Peer> {
+    leadership.as_mut()?.peer_mut(id)
+}
+
+/// The leader's side.
+impl Group {
+    /// Opens, offers and closes snapshots, as the followers' needs change.
+    pub(super) fn update_snapshots(&mut self) {
+        let log_start = self.ctx.log().start().index;
+        let needs = self.followers().map(|(peer, progress)| {
+            let needs_snapshot = peer.health == Health::Empty
+                || progress.next_idx <= log_start
+                || peer.health == Health::Full && self.can_leave_behind(peer.id);
+            (peer.id, needs_snapshot, self.ctx.log().last_index.saturating_sub(progress.matched))
+        });
+        for (id, needs_snapshot, lag) in needs.collect::<Vec<_>>() {
+            let Some(peer) = peer_mut(&mut self.leadership, id) else { continue };
+            peer.note_lag(lag, self.ctx.age);
+            match peer.snapshot.index() {
+                None if needs_snapshot && peer.is_responsive => self.open_snapshot(id),
+                None => {}
+                Some(index)
+                    if !needs_snapshot
+                        || index < log_start
+                        || !peer.has_progressed_lately(&self.ctx) =>
+                {
+                    peer.snapshot.close(&mut self.ctx);
+                }
+                Some(_) => self.offer_snapshot(id),
+            }
+        }
+    }
+
+    fn open_snapshot(&mut self, follower: ReplicaId) {
+        let ctx = &mut self.ctx;
+        let Some(applied) = self.applier.applied() else { return };
+        let Some(peer) = peer_mut(&mut self.leadership, follower) else { return };
+        if applied == ORIGIN {
+            // The engine has never been written, and a view must say what it holds.
+            probe::reached("replication: snapshot of the origin");
+            let membership = ctx.membership.clone();
+            let applied = Applied { replica: ctx.replica, position: ORIGIN, membership };
+            ctx.ask_disk(Work::Checkpoint { bodies: Vec::new(), applied });
+        }
+        self.applier.checkpoint(ctx);
+        peer.snapshot.open(ctx, applied.index, self.disk_space.stored_bytes);
+        peer.progressed_at = ctx.age;
+    }
+
+    fn peer_with_view(&mut self, view: u64) -> Option<&mut Peer> {
+        self.leadership.as_mut()?.peers.iter_mut().find(|peer| peer.snapshot.has_view(view))
+    }
+
+    pub(super) fn on_snapshot_opened(&mut self, view: u64, applied: Option<Applied>) {
+        let Some(peer) = self.peer_with_view(view) else { return };
+        peer.snapshot.on_opened(applied);
+        let follower = peer.id;
+        self.offer_snapshot(follower);
+    }
+
+    fn offer_snapshot(&mut self, follower: ReplicaId) {
+        if let Some(leadership) = &self.leadership
+            && let Some(peer) = leadership.peer(follower)
+            && let Some(offer) = peer.snapshot.offer(&self.ctx, self.can_leave_behind(follower))
+        {
+            self.send(follower, offer);
+        }
+    }
+
+    /// A new leader may need this very follower to commit anything, and so to have newer rows to
+    /// offer. What the follower knows to be committed breaks the circle.
+    pub(super) fn on_snapshot_outdated(&mut self, follower: ReplicaId, commit: Position) {
+        let Some(peer) = peer_mut(&mut self.leadership, follower) else { return };
+        probe::reached("replication: snapshot outdated");
+        if peer.snapshot.index().is_some_and(|index| index < commit.index) {
+            peer.snapshot.close(&mut self.ctx);
+        }
+        self.ctx.raft.raft_log.maybe_commit(commit.index, commit.term);
+        self.observe_raft();
+    }
+
+    pub(super) fn on_snapshot_fetch(
+        &mut self,
+        follower: ReplicaId,
+        index: u64,
+        after: Option<Blob>,
+    ) {
+        if let Some(peer) = peer_mut(&mut self.leadership, follower)
+            && peer.snapshot.on_fetch(&mut self.ctx, index, after)
+        {
+            peer.progressed_at = self.ctx.age;
+        }
+    }
+
+    pub(super) fn on_snapshot_read(&mut self, view: u64, rows: Vec<Row>, last: bool) {
+        let Some(peer) = self.peer_with_view(view) else { return };
+        let follower = peer.id;
+        if let Some(chunk) = peer.snapshot.on_read(rows, last) {
+            self.send(follower, chunk);
+        }
+    }
+}
+
+/// The follower's side.
+impl Group {
+    pub(super) fn on_snapshot_offer(
+        &mut self,
+        leader: ReplicaId,
+        term: u64,
+        applied: Applied,
+        log_start: Position,
+        bytes: Option<u64>,
+    ) {
+        // Prefer the log. An empty append draws the acceptance that tells the leader so.
+        let frees_space = self.disk_space.would_gain_from(bytes);
+        let can_follow =
+            self.committed() >= log_start.index || self.ctx.position(log_start.index) == log_start;
+        let prefers_snapshot = frees_space && !self.disk_space.has_spare_reserve;
+        if can_follow && self.applier.has_rows() && !prefers_snapshot {
+            return self.step_append(leader, term, log_start, Vec::new(), 0);
+        }
+
+        // Heed only the current leader, and only an offer that is better than any under way.
+        self.step_heartbeat(leader, term, 0);
+        let at = applied.position;
+        let is_current = self.leader() == Some(leader) && term == self.ctx.raft.term;
+        if !is_current || !self.snapshot_receiver.is_newer(term, at) {
+            return;
+        }
+
+        // Nothing committed may be lost: our log must carry on from the rows, or end before them.
+        if at.index <= self.committed() && self.ctx.position(at.index) != at {
+            return self
+                .send(leader, Body::Outdated { commit: self.ctx.position(self.committed()) });
+        }
+        if self.disk_space.is_full && !frees_space {
+            return probe::reached("replication: no room for a snapshot");
+        }
+
+        probe::reached("replication: snapshot begun");
+        self.applier = Applier::new(None);
+        self.snapshot_receiver.begin(&mut self.ctx, leader, term, applied);
+        self.fetch_chunk_if_due();
+    }
+
+    pub(super) fn fetch_chunk_if_due(&mut self) {
+        if let Some((source, fetch)) =
+            self.snapshot_receiver.poll(&self.ctx, self.disk_space.is_full)
+        {
+            self.send(source, fetch);
+        }
+    }
+
+    /// The rows are durable, so the log that they replace can go. raft-rs starts afresh on them.
+    pub(super) fn on_snapshot_installed(&mut self, index: u64) {
+        let Some(applied) = self.snapshot_receiver.on_installed(index) else { return };
+        let Applied { position, membership, .. } = applied;
+        probe::reached("replication: snapshot installed");
+        self.flush();
+
+        // Restart raft-rs with the same term and vote. The log stays if it carries on from the rows.
+        let ctx = &mut self.ctx;
+        let leader = ctx.leader();
+        let hard_state = ctx.raft.hard_state();
+        let keeps_log = ctx.position(index) == position;
+        let (log, written) = match keeps_log {
+            true => (mem::take(ctx.raft.mut_store()), ctx.raft.raft_log.persisted.max(index)),
+            false => (Log::starting_after(position), index),
+        };
+        ctx.raft =
+            start_raft(ctx.replica, log, hard_state, &membership, Some(position), &ctx.tuning);
+        ctx.raft.raft_log.persisted = written;
+        ctx.membership = membership;
+        self.applier = Applier::new(Some(position));
+        if !keeps_log {
+            self.write(Discard::Everything);
+        }
+
+        // An empty append draws the acceptance that tells the leader where to go on.
+        if let Some(leader) = leader {
+            self.step_append(leader, self.ctx.raft.term, position, Vec::new(), 0);
+        }
+    }
+}

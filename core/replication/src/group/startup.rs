@@ -1,0 +1,191 @@
+//! The ways in which a [`Group`] starts: as a founder, as a blank replica, or from its disk.
+
+use raft::eraftpb::HardState;
+use tallyport_model::{
+    Instant, ReplicaId,
+    disk::{
+        Applied, Discard, Evidence, LogPressure, Membership, Position, RecoveredReplica,
+        ReplicaRecord, Standing, Work,
+    },
+};
+
+use super::{Group, tick_after};
+use crate::{
+    api::{Identity, Tuning},
+    apply::Applier,
+    context::Context,
+    election::ElectionTimer,
+    incarnation::Incarnations,
+    log::{Log, ORIGIN},
+    quorum,
+    recovery::DiskStatus,
+    wire::start_raft,
+    write::LogWriter,
+};
+
+impl Group {
+    /// One of a new group's first voters. All are given the same list, whose first campaigns at
+    /// once. A replica that has ever had a record must not be founded again.
+    pub fn found(
+        identity: Identity,
+        founders: &[ReplicaId],
+        tuning: Tuning,
+        now: Instant,
+    ) -> Group {
+        assert!(founders.contains(&identity.replica));
+        let voters = quorum::sorted(founders.iter().copied());
+        let mut group = Group::create(identity, ORIGIN, voters, tuning, now);
+        group.write(Discard::Everything);
+        if founders[0] == identity.replica {
+            group.election_timer.campaign_at_once();
+        }
+        group
+    }
+
+    /// Like [`found`](Group::found), on a disk that may be from before this replica ran.
+    /// It asks the others first.
+    pub fn found_late(
+        identity: Identity,
+        founders: &[ReplicaId],
+        tuning: Tuning,
+        now: Instant,
+    ) -> Group {
+        let voters = quorum::sorted(founders.iter().copied());
+        Group::create(identity, ORIGIN, voters, tuning, now).unverified()
+    }
+
+    /// A blank replica, which waits to be added as a learner and sent a snapshot. It is verified
+    /// like any other, since its disk may be from before it ran.
+    pub fn join(identity: Identity, tuning: Tuning, now: Instant) -> Group {
+        Group::create(identity, Position::default(), Vec::new(), tuning, now).unverified()
+    }
+
+    fn unverified(mut self) -> Group {
+        self.begin_recovery(false, self.ctx.tuning.prefer_availability);
+        self.write(Discard::Everything);
+        self
+    }
+
+    /// A replica found on disk. It is silent until it has evidence that the disk is current.
+    pub fn recover(
+        found: RecoveredReplica,
+        evidence: Evidence,
+        seed: u64,
+        tuning: Tuning,
+        now: Instant,
+    ) -> Group {
+        let Standing { evidence: verified_under, is_diverged, .. } = found.record.standing;
+        let (mut group, is_log_replaced) = Group::open(found, evidence, seed, tuning, now);
+        if is_diverged {
+            group.stop_as_diverged();
+        } else {
+            let has_evidence = verified_under == Some(evidence.id);
+            // Evidence that has once failed to cover the replica must never do so again.
+            if verified_under.is_some() && !has_evidence {
+                group.writer.mark_record_stale();
+            }
+            let is_trusted = group.ctx.tuning.prefer_availability || group.ctx.tuning.is_separating;
+            group.begin_recovery(has_evidence, is_trusted);
+        }
+        if is_log_replaced {
+            tallyport_model::probe::reached("replication: crashed while replacing its log");
+            group.write(Discard::Everything);
+        }
+        group
+    }
+
+    fn create(
+        Identity { group, replica, seed, evidence }: Identity,
+        start: Position,
+        founders: Vec<ReplicaId>,
+        tuning: Tuning,
+        now: Instant,
+    ) -> Group {
+        let Position { term, index: commit } = start;
+        let record = ReplicaRecord {
+            replica,
+            term,
+            vote: None,
+            commit,
+            terms: vec![start],
+            founders,
+            standing: Standing::default(),
+        };
+        let found = RecoveredReplica { group, record, last_index: None, applied: None };
+        Group::open(found, evidence, seed, tuning, now).0
+    }
+
+    /// Also returns whether the log on the disk has been replaced by a snapshot, and must be discarded.
+    fn open(
+        found: RecoveredReplica,
+        evidence: Evidence,
+        seed: u64,
+        tuning: Tuning,
+        now: Instant,
+    ) -> (Group, bool) {
+        let RecoveredReplica { group, record, last_index, applied } = found;
+        let replica = record.replica;
+        let writer = LogWriter::new(&record);
+        let mut log = Log::new(record.terms, last_index);
+
+        // A crash can undo the deletion of an earlier replica's rows, and a founder starts with none.
+        let has_stale_rows = !record.founders.is_empty()
+            && applied.as_ref().is_some_and(|rows| rows.replica != replica);
+        let (applied, membership) = match applied {
+            Some(applied) if applied.replica == replica => (applied.position, applied.membership),
+            None if !record.founders.is_empty() => {
+                (ORIGIN, Membership { voters: record.founders, ..Membership::default() })
+            }
+            _ => Default::default(),
+        };
+        // The rows are of use only if the log carries on from them.
+        let applied = Some(applied).filter(|rows| rows.index >= log.start().index.max(1));
+        // A crash can come between installing a snapshot and discarding the log that it replaces.
+        let replaced = applied.filter(|&rows| log.position(rows.index) != Some(rows));
+        if let Some(rows) = replaced {
+            log = Log::starting_after(rows);
+        }
+
+        // A vote counts only in the term in which it was cast.
+        let mut hard_state = HardState { commit: record.commit, ..HardState::default() };
+        hard_state.term = record.term.max(applied.map_or(0, |rows| rows.term));
+        if hard_state.term == record.term {
+            hard_state.vote = record.vote.map_or(raft::INVALID_ID, |vote| vote.0);
+        }
+
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let election_timer = ElectionTimer::new(&tuning, &mut rng);
+        let next_tick = tick_after(now, &tuning);
+        let raft = start_raft(replica, log, hard_state, &membership, applied, &tuning);
+        let age = Instant(0);
+        let mut ctx =
+            Context { group, replica, tuning, rng, effects: Vec::new(), age, raft, membership };
+        if has_stale_rows {
+            let applied = Applied { replica, position: ORIGIN, membership: ctx.membership.clone() };
+            ctx.ask_disk(Work::Wipe { applied });
+        }
+        let group = Group {
+            ctx,
+            next_tick,
+            last_heartbeat: 0,
+            wants_turn: true,
+            writer,
+            applier: Applier::new(applied),
+            trim_request: (0, LogPressure::Low),
+            snapshot_receiver: Default::default(),
+            election_timer,
+            leadership: None,
+            transfer: Default::default(),
+            target: Default::default(),
+            disk_status: DiskStatus::Verified,
+            evidence,
+            wall_at_start: 0,
+            incarnations: Incarnations::new(record.standing.incarnation, record.standing.known),
+            commit_source: Default::default(),
+            memory_limit: Default::default(),
+            disk_space: Default::default(),
+            slow_nodes: Default::default(),
+        };
+        (group, replaced.is_some())
+    }
+}

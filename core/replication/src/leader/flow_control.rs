@@ -1,0 +1,92 @@
+//! Flow control for appends: how much a leader sends to a follower, and when it sends it again.
+//!
+//! raft-rs counts appends and not their bytes, and it answers a heartbeat's response by sending
+//! entries again. On a slow link, that repeats a large entry faster than the link can carry it. So
+//! here no timer ever sends a large entry twice. The leader sends an append without entries, which
+//! travels behind the others, and resends only if the follower rejects that.
+
+use std::collections::VecDeque;
+
+use raft::ProgressState;
+use tallyport_model::{ReplicaId, disk::Entry, probe};
+
+use crate::context::Context;
+
+/// An append is large if it takes more than this fraction of `bytes_in_flight`.
+const LARGE_APPEND_DIVISOR: usize = 64;
+
+/// The large appends that one follower has not yet accepted.
+#[derive(Default)]
+pub(crate) struct AppendWindow {
+    /// The last index and the bytes of each, the oldest first.
+    unaccepted: VecDeque<(u64, usize)>,
+}
+
+impl AppendWindow {
+    /// Accounts for a large append that is about to be sent.
+    pub fn occupy(&mut self, ctx: &mut Context, follower: ReplicaId, append: (u64, usize)) {
+        self.unaccepted.push_back(append);
+        self.resize(ctx, follower);
+    }
+
+    /// Frees the room that the large appends through `index` had taken.
+    pub fn release(&mut self, ctx: &mut Context, follower: ReplicaId, index: u64) {
+        if !self.unaccepted.is_empty() {
+            self.unaccepted.retain(|&(last, _)| last > index);
+            self.resize(ctx, follower);
+        }
+    }
+
+    fn resize(&self, ctx: &mut Context, follower: ReplicaId) {
+        let bytes: usize = self.unaccepted.iter().map(|(_, bytes)| bytes).sum();
+        let is_full = bytes >= ctx.tuning.bytes_in_flight;
+        let appends = if is_full { 1 } else { ctx.tuning.appends_in_flight };
+        ctx.raft.adjust_max_inflight_msgs(follower.0, appends);
+    }
+}
+
+/// Examines an append that raft-rs wants sent, and empties it if it is a large probe. For any other
+/// large append, returns the last index and the bytes with which it must occupy the window.
+pub(crate) fn screen_append(
+    ctx: &Context,
+    follower: ReplicaId,
+    entries: &mut Vec<Entry>,
+) -> Option<(u64, usize)> {
+    let bytes: usize = entries.iter().map(|entry| entry.body.len()).sum();
+    // Smaller appends are bounded well enough by their number.
+    if bytes <= ctx.tuning.bytes_in_flight / LARGE_APPEND_DIVISOR {
+        return None;
+    }
+    if is_probing(ctx, follower) {
+        probe::reached("replication: a probe leaves out its large entries");
+        entries.clear();
+    }
+    Some((entries.last()?.position.index, bytes))
+}
+
+/// Whether raft-rs is still looking for the place at which `follower`'s log matches ours.
+pub(crate) fn is_probing(ctx: &Context, follower: ReplicaId) -> bool {
+    ctx.progress(follower).is_some_and(|progress| progress.state == ProgressState::Probe)
+}
+
+/// Starts to send entries if `follower` has accepted a probe that had none. raft-rs does so only
+/// when an acceptance covers new entries.
+pub(crate) fn end_empty_probe(ctx: &mut Context, follower: ReplicaId, index: u64) {
+    if let Some(progress) = ctx.raft.mut_prs().get_mut(follower.0)
+        && progress.state == ProgressState::Probe
+        && progress.matched == index
+    {
+        progress.become_replicate();
+        ctx.raft.send_append(follower.0);
+    }
+}
+
+/// Takes a heartbeat's response in place of raft-rs, if appends are on their way to `follower`.
+/// Returns the last index that was sent.
+pub(crate) fn intercept_heartbeat_response(ctx: &mut Context, follower: ReplicaId) -> Option<u64> {
+    let progress = ctx.raft.mut_prs().get_mut(follower.0).filter(|progress| {
+        progress.state == ProgressState::Replicate && progress.next_idx > progress.matched + 1
+    })?;
+    progress.recent_active = true;
+    Some(progress.next_idx - 1)
+}

@@ -1,0 +1,96 @@
+//! What a leader knows of another member, beyond the `Progress` that raft-rs keeps.
+
+use tallyport_model::{Instant, ReplicaId, disk::LogPressure, replication::Health};
+
+use super::flow_control::AppendWindow;
+use crate::{context::Context, snapshot::sender::SnapshotSender};
+
+/// A follower that has let this many heartbeats go by no longer counts as responsive.
+const MISSED_HEARTBEATS: u32 = 3;
+/// A follower is gaining if its lag has reached a new low within this fraction of the catch-up timeout.
+const GAINING_DIVISOR: u32 = 3;
+
+pub(crate) struct Peer {
+    pub id: ReplicaId,
+    /// What its last response said of it.
+    pub health: Health,
+    pub heard_at: Instant,
+    /// It has responded within the last few heartbeats.
+    pub is_responsive: bool,
+    /// It is responsive, and has all that was committed a heartbeat ago.
+    pub caught_up: bool,
+    /// When it was last seen not to be both caught up and fit.
+    pub unfit_at: Instant,
+    /// When its log or its snapshot last grew.
+    pub progressed_at: Instant,
+    /// How long its log was at the last heartbeat.
+    matched: u64,
+    /// The fewest entries that it has lacked since it came back or took a snapshot, and when.
+    least_lag: (u64, Instant),
+    /// The latest ReadIndex round that it has answered.
+    pub(super) acked_round: u64,
+    pub window: AppendWindow,
+    pub snapshot: SnapshotSender,
+}
+
+impl Peer {
+    pub fn new(id: ReplicaId, age: Instant) -> Peer {
+        Peer {
+            id,
+            health: Health::Busy,
+            heard_at: age,
+            is_responsive: false,
+            caught_up: false,
+            unfit_at: age,
+            progressed_at: age,
+            matched: 0,
+            least_lag: (u64::MAX, age),
+            acked_round: 0,
+            window: AppendWindow::default(),
+            snapshot: SnapshotSender::default(),
+        }
+    }
+
+    /// Notes that the follower hears the leader, and that the leader hears it.
+    pub fn note_response(&mut self, health: Health, age: Instant) {
+        self.health = health;
+        self.heard_at = age;
+        self.is_responsive = true;
+    }
+
+    /// Runs once a heartbeat. `committed` is the commit index as of the heartbeat before.
+    pub fn update_status(&mut self, ctx: &Context, matched: u64, committed: u64) {
+        if matched > self.matched {
+            self.matched = matched;
+            self.progressed_at = ctx.age;
+        }
+        self.is_responsive &=
+            ctx.age - self.heard_at <= ctx.heartbeat_interval() * MISSED_HEARTBEATS;
+        self.caught_up = self.is_responsive && self.health != Health::Empty && matched >= committed;
+        if !self.caught_up || self.health != Health::Fit {
+            self.unfit_at = ctx.age;
+        }
+    }
+
+    /// Notes how many entries the follower lacks.
+    pub fn note_lag(&mut self, lag: u64, age: Instant) {
+        if self.snapshot.is_open() || !self.is_responsive {
+            self.least_lag = (u64::MAX, age);
+        } else if lag < self.least_lag.0 {
+            self.least_lag = (lag, age);
+        }
+    }
+
+    pub fn has_progressed_lately(&self, ctx: &Context) -> bool {
+        ctx.age - self.progressed_at <= ctx.tuning.catch_up_patience
+    }
+
+    /// Whether the log is worth keeping for this follower. Under pressure, it must also be gaining.
+    pub fn is_catching_up(&self, ctx: &Context, pressure: LogPressure) -> bool {
+        let is_gaining =
+            ctx.age - self.least_lag.1 <= ctx.tuning.catch_up_patience / GAINING_DIVISOR;
+        self.is_responsive
+            && self.has_progressed_lately(ctx)
+            && (pressure == LogPressure::Low || is_gaining || self.snapshot.is_open())
+    }
+}

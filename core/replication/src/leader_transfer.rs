@@ -1,0 +1,227 @@
+//! Leader transfer: when a leader gives up its leadership, and to which follower.
+//!
+//! raft-rs carries out the transfer, with `TimeoutNow`. This module picks the transferee, which must
+//! be caught up and report itself fit. Unlike in the textbook, the transferee is named some time
+//! before the transfer starts, so that it can [warm up](crate::warm_up) while the leader still serves.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Instant, ReplicaId,
+    event::{Event, TransferReason},
+    probe,
+    replication::Health,
+};
+
+use crate::{
+    context::Context,
+    leader::{Leadership, peer::Peer},
+    slow_nodes::SlowNodes,
+};
+
+/// The wait between attempts to transfer to the preferred replica doubles this many times.
+const MAX_DOUBLINGS: u32 = 6;
+/// A node that is fit again gets its leaderships back in this many turns. Being prime, it shares no
+/// pattern with the way that groups are dealt out.
+const RETURN_TURNS: u32 = 17;
+const TURNS_PER_SETTLE: u32 = 4;
+
+/// The facts about this node and its peers that may call for a transfer.
+#[derive(Clone, Copy)]
+pub(crate) struct NodeConditions<'a> {
+    pub is_disk_full: bool,
+    pub slow_nodes: &'a SlowNodes,
+}
+
+#[derive(Default)]
+pub(crate) struct LeaderTransfer {
+    /// This replica declines to lead until then.
+    declines_until: Instant,
+    /// It declines because it was asked to, and not because its disk has stalled.
+    has_resigned: bool,
+
+    /// The replica that placement wants as the leader.
+    preferred: Option<ReplicaId>,
+    /// The number of recent attempts to transfer to the preferred replica.
+    attempts: u32,
+    /// The target and the time of the last attempt to transfer to any replica.
+    last_attempt: Option<(ReplicaId, Instant)>,
+
+    /// The follower that is warming up to lead, and since when. Only a leader has one.
+    chosen: Option<(ReplicaId, Instant)>,
+    /// Whether that follower's time for warming up has run out.
+    is_due: bool,
+}
+
+impl LeaderTransfer {
+    pub fn prefer(&mut self, preferred: Option<ReplicaId>) {
+        if preferred != self.preferred {
+            self.preferred = preferred;
+            self.attempts = 0;
+        }
+    }
+
+    /// Declines to lead for a while, at the owner's request.
+    pub fn resign(&mut self, ctx: &Context) {
+        self.declines_until = ctx.age + ctx.tuning.rest;
+        self.has_resigned = true;
+    }
+
+    /// Declines to lead for a while, because the disk has stalled.
+    pub fn note_disk_stall(&mut self, ctx: &Context) {
+        self.declines_until = ctx.age + ctx.tuning.rest;
+        self.has_resigned = false;
+    }
+
+    pub fn declines_to_lead(&self, ctx: &Context) -> bool {
+        ctx.age < self.declines_until
+    }
+
+    pub fn transferee(&self) -> Option<ReplicaId> {
+        self.chosen.map(|(transferee, _)| transferee)
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.chosen.is_some() && self.is_due
+    }
+
+    /// Forgets the transferee, because the leadership has ended.
+    pub fn cancel(&mut self) {
+        self.chosen = None;
+        self.is_due = false;
+    }
+
+    /// Reconsiders the transferee, and returns whether the transfer must [start](Self::start) now.
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        leadership: &Leadership,
+        node: NodeConditions,
+    ) -> bool {
+        // Proposals wait during a transfer, so a transfer that is not working must not go on.
+        let since_attempt = self.last_attempt.map_or(Duration::MAX, |(_, at)| ctx.age - at);
+        if ctx.raft.lead_transferee.is_some() && since_attempt > 2 * ctx.heartbeat_interval() {
+            probe::reached("replication: hand-over given up");
+            ctx.raft.abort_leader_transfer();
+        }
+
+        // The warm-up starts again whenever the choice changes.
+        let transferee = self.choose(ctx, leadership, node, since_attempt);
+        if transferee != self.transferee() {
+            self.chosen = transferee.map(|transferee| (transferee, ctx.age));
+        }
+
+        // After a warm-up, the owner has until the next poll to start the transfer itself.
+        let timeout = self.warm_up_timeout(ctx, node);
+        let is_due = self.chosen.is_some_and(|(_, since)| Some(ctx.age - since) >= timeout);
+        let was_due = std::mem::replace(&mut self.is_due, is_due);
+        is_due && (was_due || timeout.is_none())
+    }
+
+    /// Records an attempt, and returns the transferee that raft-rs must be told of.
+    pub fn start(&mut self, ctx: &mut Context, node: NodeConditions) -> Option<ReplicaId> {
+        let (transferee, _) = self.chosen.take()?;
+        probe::reached("replication: lead handed over");
+        let reason = self.reason(ctx, node);
+        ctx.log_event(Event::LeaderTransfer { group: ctx.group, to: transferee.node(), reason });
+        let is_preferred = Some(transferee) == self.preferred;
+        self.attempts = (self.attempts + u32::from(is_preferred)).min(MAX_DOUBLINGS);
+        self.last_attempt = Some((transferee, ctx.age));
+        Some(transferee)
+    }
+
+    /// How long the transferee may take to warm up, or `None` if this leader is too unwell to wait.
+    fn warm_up_timeout(&self, ctx: &Context, node: NodeConditions) -> Option<Duration> {
+        match (self.declines_to_lead(ctx), self.has_resigned) {
+            _ if node.is_disk_full || node.slow_nodes.hosts(ctx.replica) => None,
+            (true, false) => None,
+            (true, true) => Some(ctx.tuning.rehearsal / 10),
+            (false, _) => Some(ctx.tuning.rehearsal),
+        }
+    }
+
+    /// Why this leader would give up its leadership now.
+    fn reason(&self, ctx: &Context, node: NodeConditions) -> TransferReason {
+        if !ctx.membership.voters.contains(&ctx.replica) {
+            TransferReason::ReplicaLeaving
+        } else if node.is_disk_full {
+            TransferReason::DiskFull
+        } else if self.declines_to_lead(ctx) && self.has_resigned {
+            TransferReason::ShuttingDown
+        } else if self.declines_to_lead(ctx) {
+            TransferReason::DiskStalled
+        } else if node.slow_nodes.hosts(ctx.replica) {
+            TransferReason::NodeSlow
+        } else {
+            TransferReason::Preferred
+        }
+    }
+
+    fn choose(
+        &mut self,
+        ctx: &Context,
+        leadership: &Leadership,
+        node: NodeConditions,
+        since_attempt: Duration,
+    ) -> Option<ReplicaId> {
+        // Half the time or more goes to serving, whatever the transferees do.
+        if since_attempt <= 5 * ctx.heartbeat_interval()
+            || ctx.raft.has_pending_conf() && !self.declines_to_lead(ctx)
+        {
+            return None;
+        }
+        let mut eligible = leadership.followers(ctx).map(|(peer, _)| peer).filter(|peer| {
+            peer.caught_up && peer.health == Health::Fit && ctx.membership.voters.contains(&peer.id)
+        });
+        if self.reason(ctx, node) != TransferReason::Preferred {
+            return self.choose_best(ctx, eligible, node.slow_nodes);
+        }
+        let preferred = self.preferred.filter(|&replica| !node.slow_nodes.hosts(replica))?;
+        let peer = eligible.find(|peer| peer.id == preferred)?;
+        self.is_time_to_return(ctx, peer, since_attempt).then_some(preferred)
+    }
+
+    /// The best eligible follower, but not the one that was tried last if there is another.
+    fn choose_best<'a>(
+        &self,
+        ctx: &Context,
+        eligible: impl Iterator<Item = &'a Peer>,
+        slow_nodes: &SlowNodes,
+    ) -> Option<ReplicaId> {
+        let tried = self.last_attempt.map(|(transferee, _)| transferee);
+        // Ties fall differently in each group, so that a node's leaderships are shared out.
+        let tie_breaker =
+            |id: ReplicaId| fastrand::Rng::with_seed(id.0 ^ u64::from(ctx.group.0)).u64(..);
+        eligible.map(|peer| peer.id).max_by_key(|&id| {
+            (!slow_nodes.hosts(id), Some(id) != tried, Some(id) == self.preferred, tie_breaker(id))
+        })
+    }
+
+    /// Whether to try the preferred replica. Attempts back off if the leadership keeps coming back.
+    fn is_time_to_return(
+        &mut self,
+        ctx: &Context,
+        preferred: &Peer,
+        since_attempt: Duration,
+    ) -> bool {
+        let settle = ctx.tuning.settle;
+        if since_attempt > settle * (2 << MAX_DOUBLINGS) {
+            self.attempts = 0;
+        }
+        // Each transfer is a short pause, so a node's groups return in turn.
+        let turn = settle * (u32::from(ctx.group.0) % RETURN_TURNS) / TURNS_PER_SETTLE;
+        ctx.age - preferred.unfit_at >= settle + turn
+            && since_attempt >= settle * (1 << self.attempts)
+    }
+}
+
+/// Sends `TimeoutNow` again. A transferee ignores it while it is still writing or applying entries,
+/// and every proposal waits until the transferee does campaign.
+pub(crate) fn repeat_timeout_now(ctx: &mut Context) {
+    let has_everything = |&id: &u64| {
+        ctx.progress(ReplicaId(id)).is_some_and(|peer| peer.matched == ctx.last_index())
+    };
+    if let Some(transferee) = ctx.raft.lead_transferee.filter(has_everything) {
+        ctx.raft.send_timeout_now(transferee);
+    }
+}

@@ -1,0 +1,70 @@
+//! Quorum arithmetic over a [`Membership`], which may be a joint configuration.
+
+use raft::eraftpb::ConfState;
+use tallyport_model::{ReplicaId, disk::Membership};
+
+/// Far more than any group needs; it only bounds what a peer can claim.
+const MAX_MEMBERS: usize = 64;
+
+/// Whether those who `agree` are a majority of the voters, and of the outgoing ones if any.
+pub(crate) fn is_quorum(membership: &Membership, agree: impl Fn(ReplicaId) -> bool) -> bool {
+    is_majority(&membership.voters, &agree)
+        && (membership.outgoing.is_empty() || is_majority(&membership.outgoing, &agree))
+}
+
+pub(crate) fn is_majority(voters: &[ReplicaId], agree: impl Fn(ReplicaId) -> bool) -> bool {
+    2 * voters.iter().filter(|&&id| agree(id)).count() > voters.len()
+}
+
+/// Every voter, old or new, once.
+pub(crate) fn voters(membership: &Membership) -> impl Iterator<Item = ReplicaId> {
+    let leaving = membership.outgoing.iter().filter(|id| !membership.voters.contains(id));
+    membership.voters.iter().chain(leaving).copied()
+}
+
+/// Every member but `own`, once.
+pub(crate) fn others(membership: &Membership, own: ReplicaId) -> impl Iterator<Item = ReplicaId> {
+    voters(membership).chain(membership.learners.iter().copied()).filter(move |&id| id != own)
+}
+
+pub(crate) fn is_well_formed(membership: &Membership) -> bool {
+    let Membership { voters, outgoing, learners } = membership;
+    let is_list = |ids: &&Vec<ReplicaId>| {
+        ids.len() <= MAX_MEMBERS && ids.is_sorted_by(|a, b| a < b) && !ids.contains(&ReplicaId(0))
+    };
+    !voters.is_empty()
+        && [voters, outgoing, learners].iter().all(is_list)
+        && !learners.iter().any(|id| voters.contains(id) || outgoing.contains(id))
+}
+
+pub(crate) fn to_raft(membership: &Membership) -> ConfState {
+    let ids = |replicas: &[ReplicaId]| replicas.iter().map(|id| id.0).collect();
+    let demoted = membership.outgoing.iter().filter(|id| !membership.voters.contains(id));
+    ConfState {
+        learners_next: demoted.map(|id| id.0).collect(),
+        voters: ids(&membership.voters),
+        voters_outgoing: ids(&membership.outgoing),
+        learners: ids(&membership.learners),
+        ..ConfState::default()
+    }
+}
+
+pub(crate) fn sorted(replicas: impl IntoIterator<Item = ReplicaId>) -> Vec<ReplicaId> {
+    let mut replicas: Vec<_> = replicas.into_iter().collect();
+    replicas.sort();
+    replicas.dedup();
+    replicas
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn those_who_are_leaving_are_still_voters() {
+        let ids = |ids: [u64; 3]| ids.map(ReplicaId).to_vec();
+        let joint =
+            Membership { voters: ids([2, 3, 4]), outgoing: ids([1, 2, 3]), learners: vec![] };
+        assert!(voters(&joint).eq([2, 3, 4, 1].map(ReplicaId)));
+    }
+}

@@ -1,0 +1,127 @@
+//! The follower's side of a snapshot: fetching chunks, and giving them to the engine in order.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Blob, Instant, ReplicaId,
+    disk::{Applied, Position, Work},
+    replication::Body,
+    rows::Row,
+};
+
+use crate::context::Context;
+
+/// Chunks that may wait for the engine before the next is fetched.
+const MAX_INGESTING: u64 = 2;
+
+#[derive(Default)]
+pub(crate) struct SnapshotReceiver {
+    download: Option<Download>,
+}
+
+struct Download {
+    source: ReplicaId,
+    /// The term of the offer.
+    term: u64,
+    applied: Applied,
+    /// The last row received.
+    after: Option<Blob>,
+    /// How many chunks the engine has been given.
+    chunks: u64,
+    /// How many chunks the engine has taken.
+    ingested: u64,
+    /// When the chunk that is awaited was last asked for.
+    requested_at: Option<Instant>,
+    /// How long to wait for a chunk before asking again. It grows with the time that chunks take,
+    /// so that a slow link is not filled with copies of one.
+    retry_timeout: Duration,
+    /// The last chunk has arrived, and the engine is making the rows durable.
+    is_installing: bool,
+}
+
+impl SnapshotReceiver {
+    pub fn is_active(&self) -> bool {
+        self.download.is_some()
+    }
+
+    /// Whether a snapshot at `position`, offered in `term`, should replace any that is under way.
+    pub fn is_newer(&self, term: u64, position: Position) -> bool {
+        self.download.as_ref().is_none_or(|download| {
+            !download.is_installing && (term, position) > (download.term, download.applied.position)
+        })
+    }
+
+    /// Deletes this replica's rows, in order to replace them with those that `source` has offered.
+    pub fn begin(&mut self, ctx: &mut Context, source: ReplicaId, term: u64, applied: Applied) {
+        let applied = Applied { replica: ctx.replica, ..applied };
+        let empty = Applied { position: Position::default(), ..applied.clone() };
+        ctx.ask_disk(Work::Wipe { applied: empty });
+        // The engine may still hold chunks of an abandoned snapshot, so the counts carry on.
+        let (chunks, ingested) =
+            self.download.take().map_or((0, 0), |old| (old.chunks, old.ingested));
+        self.download = Some(Download {
+            source,
+            term,
+            applied,
+            after: None,
+            chunks,
+            ingested,
+            requested_at: None,
+            retry_timeout: Duration::ZERO,
+            is_installing: false,
+        });
+    }
+
+    /// The request for the next chunk, if there is room for it and it has not lately been asked for.
+    pub fn poll(&mut self, ctx: &Context, is_disk_full: bool) -> Option<(ReplicaId, Body)> {
+        let download = self.download.as_mut()?;
+        let least = ctx.min_election_timeout();
+        let timeout = download.retry_timeout.min(ctx.tuning.catch_up_patience / 2).max(least);
+        let has_room = download.chunks < download.ingested + MAX_INGESTING && !is_disk_full;
+        let is_due = download.requested_at.is_none_or(|at| ctx.age - at >= timeout);
+        if !has_room || !is_due || download.is_installing {
+            return None;
+        }
+        if download.requested_at.replace(ctx.age).is_some() {
+            download.retry_timeout = timeout * 2;
+        }
+        let index = download.applied.position.index;
+        Some((download.source, Body::Pull { index, after: download.after.clone() }))
+    }
+
+    /// Whether this is the chunk that was asked for last.
+    pub fn expects(&self, source: ReplicaId, index: u64, after: &Option<Blob>) -> bool {
+        self.download.as_ref().is_some_and(|download| {
+            download.requested_at.is_some()
+                && (source, index, after)
+                    == (download.source, download.applied.position.index, &download.after)
+        })
+    }
+
+    /// Gives the engine the chunk that was [expected](Self::expects).
+    pub fn ingest(&mut self, ctx: &mut Context, rows: Vec<Row>, last: bool) {
+        let download = self.download.as_mut().expect("the chunk was expected");
+        let took = ctx.age - download.requested_at.take().expect("the chunk was expected");
+        download.retry_timeout = (download.retry_timeout * 3 / 4).max(took * 2);
+        if let Some(row) = rows.last() {
+            download.after = Some(row.name.clone());
+        }
+        download.chunks += 1;
+        download.is_installing = last;
+        ctx.ask_disk(Work::Ingest { chunk: download.chunks, rows });
+        if last {
+            ctx.ask_disk(Work::Install { applied: download.applied.clone() });
+        }
+    }
+
+    pub fn on_ingested(&mut self, chunk: u64) {
+        if let Some(download) = &mut self.download {
+            download.ingested = chunk;
+        }
+    }
+
+    /// Ends the download whose rows are now durable at `index`, and returns what they hold.
+    pub fn on_installed(&mut self, index: u64) -> Option<Applied> {
+        Some(self.download.take_if(|download| download.applied.position.index == index)?.applied)
+    }
+}

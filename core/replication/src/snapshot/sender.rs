@@ -1,0 +1,91 @@
+//! The leader's side of a snapshot: a frozen view of the engine, which one follower reads in chunks.
+
+use tallyport_model::{
+    Blob,
+    disk::{Applied, Work},
+    replication::Body,
+    rows::Row,
+};
+
+use crate::context::Context;
+
+/// Sends at most one snapshot at a time to one follower.
+#[derive(Default)]
+pub(crate) struct SnapshotSender {
+    view: Option<View>,
+}
+
+struct View {
+    /// The name by which the disk knows the view.
+    id: u64,
+    /// The last entry in the view. The log after it is kept for the follower.
+    index: u64,
+    /// What the view holds, once the disk has opened it.
+    applied: Option<Applied>,
+    bytes: u64,
+    /// The `after` of the chunk that is being read.
+    reading: Option<Option<Blob>>,
+}
+
+impl SnapshotSender {
+    pub fn is_open(&self) -> bool {
+        self.view.is_some()
+    }
+
+    pub fn has_view(&self, id: u64) -> bool {
+        self.view.as_ref().is_some_and(|view| view.id == id)
+    }
+
+    pub fn index(&self) -> Option<u64> {
+        self.view.as_ref().map(|view| view.index)
+    }
+
+    /// Asks the disk for a view. The engine must have been sent exactly the entries through `index`.
+    pub fn open(&mut self, ctx: &mut Context, index: u64, bytes: u64) {
+        assert!(!self.is_open(), "a view would never be closed");
+        let id = ctx.rng.u64(..);
+        self.view = Some(View { id, index, applied: None, bytes, reading: None });
+        ctx.ask_disk(Work::OpenSnapshot { snapshot: id });
+    }
+
+    pub fn close(&mut self, ctx: &mut Context) {
+        if let Some(view) = self.view.take() {
+            ctx.ask_disk(Work::CloseSnapshot { snapshot: view.id });
+        }
+    }
+
+    pub fn on_opened(&mut self, applied: Option<Applied>) {
+        let Some(view) = &mut self.view else { return };
+        assert_eq!(applied.as_ref().map(|applied| applied.position.index), Some(view.index));
+        view.applied = applied;
+    }
+
+    /// The offer, once the view is open. Stating its size lets a full follower give up its rows.
+    pub fn offer(&self, ctx: &Context, states_size: bool) -> Option<Body> {
+        let view = self.view.as_ref()?;
+        Some(Body::Offer {
+            applied: Box::new(view.applied.clone()?),
+            log_start: ctx.log().start(),
+            bytes: states_size.then_some(view.bytes),
+        })
+    }
+
+    /// Reads the chunk that the follower asks for. Returns whether it asks about the open view.
+    pub fn on_fetch(&mut self, ctx: &mut Context, index: u64, after: Option<Blob>) -> bool {
+        let Some(view) = self.view.as_mut().filter(|view| view.index == index) else {
+            return false;
+        };
+        if view.applied.is_some() && view.reading.is_none() {
+            view.reading = Some(after.clone());
+            let max_bytes = ctx.tuning.message_bytes;
+            ctx.ask_disk(Work::ReadSnapshot { snapshot: view.id, after, max_bytes });
+        }
+        true
+    }
+
+    /// The chunk to send, now that the disk has read its rows.
+    pub fn on_read(&mut self, rows: Vec<Row>, last: bool) -> Option<Body> {
+        let view = self.view.as_mut()?;
+        Some(Body::Chunk { index: view.index, after: view.reading.take()?, rows, last })
+    }
+}
