@@ -73,9 +73,3 @@ The price is that a node whose link really is narrow is not found out while it s
 
 Its links now have a bandwidth and the server's queue limits, from the same rules in [`transport.rs`](../core/model/src/transport.rs). A fifth of storms slow every link,
 with the limits scaled down so that small workloads fill the queues. A run fails if the core produces a message over 64 MiB.
-
-## One prober for links and slow nodes
-
-Merging this detector's pings and peer table with the link monitor's was considered, and not built. The two share only a timestamp that the answer repeats.
-The link monitor pings any member, only while it is silent, through relays, on a connection that nothing can delay. This detector pings a few neighbours all the time, behind their requests, so as to measure the queue.
-Their tables have no field in common, so one prober would have to keep both sets of rules, or lose one of those properties.

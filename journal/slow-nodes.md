@@ -163,3 +163,9 @@ The generator fell behind in both runs, so these times are rough.
 
 Only the confirmation of reads. A leader asks the follower that answered last, so a stuttering one could win that place, and then cost a round 10 ms or more. A slow
 follower is no longer promoted. Commits need only a majority, and the log that is kept in memory for a follower has a bound.
+
+## One prober for links and slow nodes
+
+Merging this detector's pings and peer table with the link monitor's was considered, and not built. The two share only a timestamp that the answer repeats.
+The link monitor pings any member, only while it is silent, through relays, on a connection that nothing can delay. This detector pings a few neighbours all the time, behind their requests, so as to measure the queue.
+Their tables have no field in common, so one prober would have to keep both sets of rules, or lose one of those properties.
