@@ -1,5 +1,6 @@
 //! Scripted faults on a whole simulated cluster, for behaviour that random storms do not check.
 
+mod clocks;
 mod full_disks;
 mod links;
 mod memory;
