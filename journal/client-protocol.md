@@ -101,4 +101,4 @@ Forced inlining was within the noise, and was dropped.
 
 A new command is one entry in its family's table and one function. `SETNX` and its kind look like a guard and a write, and were left out on purpose:
 inside `MULTI` a failed guard would abort the block, where Redis answers 0. They need a conditional step, or a read followed by a watched write,
-which would be one more kind of `Run` and of `Awaited`. New shapes go at the end of `Shape`, since receipts name them by number.
+which would be one more kind of `Run` and of `Awaited`. New reply formats go at the end of `ReplyFormat`, since receipts name them by number.

@@ -18,7 +18,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    Call, SlowLogCall,
+    api::{Call, SlowLogCall},
     error::{Error, Result, quote},
     glob::Pattern,
 };
@@ -31,6 +31,7 @@ const NO_ID: &str = "ERR this server refuses writes that have no ID; use TXN, or
 /// What a node demands of its clients.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Policy {
+    /// The cluster's users, with their passwords and rights.
     pub users: Users,
     /// The node has yet to learn the cluster's users. Those above may only administer it.
     pub provisional: bool,

@@ -11,14 +11,15 @@ use tallyport_model::{
 };
 
 use crate::{
-    Call,
     acl::Access,
-    client::multi::{Block, Exec},
-    client::read_modify_write::Errand,
+    api::Call,
+    client::{
+        multi::{Block, Exec},
+        read_modify_write::{Ending, ReadModifyWrite},
+    },
     error::Result,
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
-    reply::Shape,
-    reply::outcome,
+    reply::{ReplyFormat, outcome},
     resp::{Protocol, Replies},
 };
 
@@ -45,20 +46,21 @@ pub struct Client {
     /// A call that the node has yet to collect.
     pub call: Option<Call>,
     pub awaited: Option<Awaited>,
-    pub overlap: Overlap,
+    pub async_requests: AsyncRequests,
 }
 
 /// What the call in flight was made for.
 pub enum Awaited {
     /// One command, outside any block.
-    Lone(Shape),
-    /// The same, for an intersection or difference, with the errand to run if its sets are too large.
-    WholeSets(Shape, Box<Block>),
+    Single(ReplyFormat),
+    /// The same, for an intersection or difference, with the read-modify-write to run if its sets
+    /// are too large.
+    WholeSets(ReplyFormat, Box<Block>),
     /// `TXN`, `OUTCOME` or `PEEK`.
     Outcome,
     Watch(Vec<Blob>),
-    Exec(Vec<Shape>),
-    Errand(Box<Errand>),
+    Exec(Vec<ReplyFormat>),
+    ReadModifyWrite(Box<ReadModifyWrite>),
     Locate,
     Admin,
     /// `INFO`, with the sections asked for.
@@ -78,9 +80,18 @@ pub enum Awaited {
     Retention(Option<u32>),
 }
 
+impl From<Ending> for Awaited {
+    fn from(ending: Ending) -> Awaited {
+        match ending {
+            Ending::Single(reply_format) => Awaited::Single(reply_format),
+            Ending::Exec(reply_formats) => Awaited::Exec(reply_formats),
+        }
+    }
+}
+
 /// A connection's `ASYNC` commands.
 #[derive(Default)]
-pub struct Overlap {
+pub struct AsyncRequests {
     /// The client's number for each unanswered command, and what it waits for.
     pub unanswered: Slab<(i64, Awaited)>,
     /// A request that the node has yet to collect, with its place. No further command is compiled
@@ -90,7 +101,7 @@ pub struct Overlap {
     reply_bytes: Option<usize>,
 }
 
-impl Overlap {
+impl AsyncRequests {
     const FIRST_GUESS: usize = 32 << 10;
 
     pub fn len(&self) -> usize {
@@ -141,8 +152,12 @@ impl Client {
         self.call(Call::Request(request), awaited)
     }
 
+    pub fn start_read_modify_write(&mut self, block: Block) -> Result {
+        self.call(Call::Moment, Awaited::ReadModifyWrite(Box::new(ReadModifyWrite::new(block))))
+    }
+
     /// The call as this connection's user and snapshot allow it, if they do.
-    pub fn vet(&self, call: Call) -> Result<Call> {
+    pub fn authorize(&self, call: Call) -> Result<Call> {
         self.access.permit(&call)?;
         match (self.pin, call) {
             (Some(pin), Call::Request(request)) => confine(request, pin).map(Call::Request),
@@ -157,10 +172,12 @@ impl Client {
 
     pub fn exec(&mut self, exec: Exec) -> Result {
         match exec {
-            Exec::Ask(request, shapes) => self.request(request, Awaited::Exec(shapes)),
-            Exec::Trivial(shapes) => {
+            Exec::Ask(request, reply_formats) => {
+                self.request(request, Awaited::Exec(reply_formats))
+            }
+            Exec::Trivial(reply_formats) => {
                 let outcome = Outcome::Committed { outputs: Vec::new(), memo: Default::default() };
-                outcome::reply_to_exec(&shapes, &outcome, &mut self.replies)
+                outcome::reply_to_exec(&reply_formats, &outcome, &mut self.replies)
             }
             Exec::WatchFailed => {
                 self.replies.nil_array();

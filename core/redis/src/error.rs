@@ -7,9 +7,15 @@ use crate::limits::{
     MAX_LISTED_KEYS, MAX_REQUEST_BYTES, MAX_SEARCHED_WILDCARD_BYTES, MAX_VALUE_BYTES,
 };
 
-/// The text of an error reply, prefix included.
+/// Why a command did not go on.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Error(pub Cow<'static, str>);
+pub enum Error {
+    /// The text of an error reply, prefix included.
+    Reply(Cow<'static, str>),
+    /// The command needs a [read phase](crate::plan::read_phase) before it can say what its steps
+    /// are. This is never sent to a client.
+    Deferred,
+}
 
 pub type Result<T = ()> = std::result::Result<T, Error>;
 
@@ -19,6 +25,13 @@ pub const SYNTAX: &str = "ERR syntax error";
 const OUT_OF_MEMORY: &str = "OVERLOADED too many large requests are under way; this one had no effect, so back off and send it again";
 
 impl Error {
+    pub fn into_text(self) -> Cow<'static, str> {
+        match self {
+            Error::Reply(text) => text,
+            Error::Deferred => "ERR the command must wait for an answer".into(),
+        }
+    }
+
     pub fn arity(command: &str) -> Error {
         format!("ERR wrong number of arguments for '{command}' command").into()
     }
@@ -26,7 +39,12 @@ impl Error {
     /// `EXEC`'s reply when this error, perhaps in a known command, ends its block.
     pub fn aborting(self, command: Option<u32>) -> Error {
         let culprit = command.map(|number| format!(" because of command {number}"));
-        format!("EXECABORT Transaction discarded{}: {}", culprit.unwrap_or_default(), self.0).into()
+        format!(
+            "EXECABORT Transaction discarded{}: {}",
+            culprit.unwrap_or_default(),
+            self.into_text()
+        )
+        .into()
     }
 
     pub fn unknown_command(name: &[u8]) -> Error {
@@ -42,13 +60,13 @@ impl Error {
 
 impl From<&'static str> for Error {
     fn from(text: &'static str) -> Error {
-        Error(text.into())
+        Error::Reply(text.into())
     }
 }
 
 impl From<String> for Error {
     fn from(text: String) -> Error {
-        Error(text.into())
+        Error::Reply(text.into())
     }
 }
 

@@ -4,22 +4,24 @@
 //! ```text
 //! bytes -> resp::Parser -> commands -> steps ---------> the node
 //!                             |                            |
-//! bytes <- resp::Replies <- Shape <------- outputs <-------+
+//! bytes <- resp::Replies <- ReplyFormat <- outputs <-------+
 //! ```
 //!
 //! Start with [`Session`], which is all that a server needs.
 //!
-//! | module | story |
+//! Each module uses only those below it.
+//!
+//! | module | what it holds |
 //! |---|---|
-//! | `session`, `resume` | commands in order; a response becomes its reply |
-//! | `pipeline` | which commands may be in flight together |
-//! | `arrivals` | when each command's time began to run |
-//! | `commands` | the table, a file for each family |
-//! | `client`, `access`, `rules` | a connection's state; what its user may do; `ACL SETUSER` |
-//! | `errand`, `inquiry` | commands that must read before they know their steps |
-//! | `block`, `plan` | what `MULTI` gathers; steps, IDs and fingerprints |
-//! | `outcome`, `shape` | how a transaction's end, and a step's output, are told |
+//! | `session` | one connection's commands in order: pipelining, batching and deadlines |
+//! | `commands` | the command table, and the handlers of each family |
+//! | `client` | a connection's state: its `MULTI` block, and commands that read before they write |
+//! | `plan` | a request's steps, ID and fingerprint, and a command's read phase |
+//! | `reply` | how a step's output, and a transaction's outcome, become a reply |
+//! | `acl`, `api` | what a user may do; the calls that a session makes to its node |
 //! | `resp` | the wire format |
+
+#![warn(missing_docs)]
 
 mod acl;
 mod api;
@@ -33,10 +35,13 @@ mod reply;
 mod resp;
 mod session;
 
-pub use acl::Policy;
-pub use acl::rules::{Hasher, Password, Rule, UserEdit};
-pub use api::{Call, CallId, Fact, Location, Moment, Response};
-pub use commands::async_requests::LoadShedder;
-pub use commands::slowlog::{RequestSummary, SlowLogCall, SlowLogResponse, SlowRequest};
+pub use acl::{
+    Policy,
+    rules::{Hasher, Password, Rule, UserEdit},
+};
+pub use api::{
+    Call, CallId, Fact, LoadShedder, Location, Moment, RequestSummary, Response, SlowLogCall,
+    SlowLogResponse, SlowRequest,
+};
 pub use reply::outcome::explain;
 pub use session::Session;

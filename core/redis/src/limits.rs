@@ -34,16 +34,19 @@ pub const MAX_INLINE_BYTES: usize = 64 << 10;
 
 /// A longer user name, password or key pattern is refused.
 pub const MAX_CREDENTIAL_BYTES: usize = 256;
-/// An `ACL SETUSER` that has more rules, or leads to more of the others, is refused.
+/// An `ACL SETUSER` that has more rules is refused.
 pub const MAX_RULES: usize = 64;
+/// A cluster has at most this many users.
 pub const MAX_USERS: usize = 256;
+/// A user has at most this many passwords.
 pub const MAX_PASSWORDS: usize = 4;
+/// A user has at most this many key patterns.
 pub const MAX_PATTERNS: usize = 32;
 /// A connection is closed when it has failed to log in this often.
 pub const MAX_FAILED_LOGINS: u8 = 3;
 /// One that has not logged in is closed if it begins a longer command. This also bounds how much of
 /// its input is read ahead, and how much of its output may be unsent.
-pub const MAX_STRANGER_BYTES: usize = 16 << 10;
+pub const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 
 /// The most that a connection may have in queued commands and held replies. No further request
 /// starts while the replies in flight would come to this much, judging by the last few.
@@ -61,8 +64,8 @@ pub const MAX_ASYNC: usize = 16_384;
 /// The unit in which a connection is served. It is the most that is read at once, that is read ahead,
 /// that is run between two writes, that goes in one batch, and that may be unsent before commands stop.
 pub const BUFFER_BYTES: usize = 64 << 10;
-/// How much is read ahead while output is stuck. Many clients send a whole pipeline before they read any
-/// reply, and would wait for us while we waited for them.
+/// How much is read ahead while output is stuck. Many clients send a whole pipeline before they
+/// read any reply, and would wait for us while we waited for them.
 pub const MAX_STALLED_INPUT_BYTES: usize = 32 << 20;
 /// A command of this size or more is large: the node reads it only when it has the memory.
 pub const LARGE_COMMAND_BYTES: Threshold = Threshold::new(32 << 10, 250);

@@ -1,5 +1,6 @@
 //! The makings of a request: its steps, its ID and its fingerprint, each checked against its limit.
 
+mod questions;
 pub mod read_phase;
 
 use tallyport_model::{
@@ -11,14 +12,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{
     error::{Limit, Result},
     limits::{MAX_ID_BYTES, MAX_KEY_BYTES, MAX_REQUEST_BYTES},
-    plan::read_phase::Inquiry,
-    reply::Shape,
+    plan::read_phase::ReadPhase,
+    reply::ReplyFormat,
     resp::Arguments,
 };
 
 /// Adds a command's steps to a plan, and says how their outputs make its reply. It checks its
 /// arguments before it [asks](crate::plan::read_phase) anything, so that `MULTI` can refuse it at once.
-pub type Compile = fn(Arguments, &mut Plan) -> Result<Shape>;
+pub type Compile = fn(Arguments, &mut Plan) -> Result<ReplyFormat>;
 
 /// Steps being collected from one or more commands or clauses.
 #[derive(Default)]
@@ -30,8 +31,8 @@ pub struct Plan {
     pub key_bytes: usize,
     /// How many `LCS` commands there are.
     pub comparisons: usize,
-    /// Only while an errand compiles.
-    pub inquiry: Option<Box<Inquiry>>,
+    /// Only while a read-modify-write compiles.
+    pub read_phase: Option<Box<ReadPhase>>,
 }
 
 impl Plan {

@@ -1,7 +1,7 @@
 //! How a command's reply is made from the outputs of its steps.
 //!
-//! A shape is data rather than code so that it can be stored with a block's receipt: any node can
-//! then give the same reply again, in either protocol, without seeing the commands.
+//! A reply format is data rather than code so that it can be stored with a block's receipt: any
+//! node can then give the same reply again, in either protocol, without seeing the commands.
 
 mod algebra;
 mod lcs;
@@ -14,7 +14,10 @@ use tallyport_model::{
     step::{self, Kind, Output, Reason, UnixMillis},
 };
 
-pub use self::{algebra::Algebra, lcs::Lcs};
+pub use self::{
+    algebra::{Algebra, pairs},
+    lcs::Lcs,
+};
 use crate::{
     error::{Error, NOT_FLOAT, NOT_INTEGER},
     glob::Pattern,
@@ -27,7 +30,7 @@ pub const KIND_NAMES: [&str; 4] = ["none", "string", "hash", "set"];
 
 /// Receipts name these by number, so new ones go at the end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Shape {
+pub enum ReplyFormat {
     Ok,
     Pong,
     Echo(Blob),
@@ -106,131 +109,138 @@ pub enum Shape {
     Members(Vec<Blob>),
 }
 
-impl Shape {
+impl ReplyFormat {
     /// Whether its command has a way to do without reading all of its sets.
     pub fn can_probe(&self) -> bool {
         matches!(
             self,
-            Shape::Combined(Algebra::Inter | Algebra::Diff, 2..) | Shape::Shared { sets: 2.., .. }
+            ReplyFormat::Combined(Algebra::Inter | Algebra::Diff, 2..)
+                | ReplyFormat::Shared { sets: 2.., .. }
         )
     }
 
     /// How many outputs it takes.
     pub fn width(&self) -> usize {
         match self {
-            Shape::Ok | Shape::Pong | Shape::Echo(_) => 0,
-            Shape::Nil | Shape::Integer(_) | Shape::Time(_) | Shape::Members(_) => 0,
-            Shape::Values(count)
-            | Shape::Total(count)
-            | Shape::Combined(_, count)
-            | Shape::Shared { sets: count, .. }
-            | Shape::Population { read: count, .. } => *count,
-            Shape::Keys { names, .. } => names.len(),
-            Shape::Lcs(_) | Shape::Slice { .. } | Shape::Page { .. } => 2,
+            ReplyFormat::Ok | ReplyFormat::Pong | ReplyFormat::Echo(_) => 0,
+            ReplyFormat::Nil
+            | ReplyFormat::Integer(_)
+            | ReplyFormat::Time(_)
+            | ReplyFormat::Members(_) => 0,
+            ReplyFormat::Values(count)
+            | ReplyFormat::Total(count)
+            | ReplyFormat::Combined(_, count)
+            | ReplyFormat::Shared { sets: count, .. }
+            | ReplyFormat::Population { read: count, .. } => *count,
+            ReplyFormat::Keys { names, .. } => names.len(),
+            ReplyFormat::Lcs(_) | ReplyFormat::Slice { .. } | ReplyFormat::Page { .. } => 2,
             _ => 1,
         }
     }
 
-    /// Writes one reply from exactly [`Shape::width`] outputs.
+    /// Writes one reply from exactly [`ReplyFormat::width`] outputs.
     pub fn reply(&self, outputs: &[Output], replies: &mut Replies) {
         if let Some(reason) = failure(outputs) {
             return replies.error(self.error(reason));
         }
         match self {
-            Shape::Ok => replies.ok(),
-            Shape::Pong => replies.status("PONG"),
-            Shape::Echo(text) => replies.bulk(&**text),
-            Shape::Value | Shape::FieldSum | Shape::FloatSum { .. } | Shape::Fields => {
-                value(&outputs[0], replies)
-            }
-            Shape::Values(count) => {
+            ReplyFormat::Ok => replies.ok(),
+            ReplyFormat::Pong => replies.status("PONG"),
+            ReplyFormat::Echo(text) => replies.bulk(&**text),
+            ReplyFormat::Value
+            | ReplyFormat::FieldSum
+            | ReplyFormat::FloatSum { .. }
+            | ReplyFormat::Fields => value(&outputs[0], replies),
+            ReplyFormat::Values(count) => {
                 replies.array(*count);
                 outputs.iter().for_each(|output| value(output, replies));
             }
-            Shape::Total(_) => replies.integer(ones(outputs)),
-            Shape::Length => replies.integer(text(&outputs[0]).len() as i64),
-            Shape::Substring(first, last) => {
+            ReplyFormat::Total(_) => replies.integer(ones(outputs)),
+            ReplyFormat::Length => replies.integer(text(&outputs[0]).len() as i64),
+            ReplyFormat::Substring(first, last) => {
                 replies.bulk(step::substring(text(&outputs[0]), *first, *last));
             }
-            Shape::Type => {
+            ReplyFormat::Type => {
                 replies.status(KIND_NAMES.get(integer(&outputs[0]) as usize).unwrap_or(&"none"))
             }
-            Shape::FieldNames => list(pairs(&outputs[0]).map(|(name, _)| name), replies),
-            Shape::FieldValues => list(pairs(&outputs[0]).map(|(_, value)| value), replies),
-            Shape::Nil => replies.nil(),
-            Shape::Integer(integer) => replies.integer(*integer),
-            Shape::Time(micros) => {
+            ReplyFormat::FieldNames => list(pairs(&outputs[0]).map(|(name, _)| name), replies),
+            ReplyFormat::FieldValues => list(pairs(&outputs[0]).map(|(_, value)| value), replies),
+            ReplyFormat::Nil => replies.nil(),
+            ReplyFormat::Integer(integer) => replies.integer(*integer),
+            ReplyFormat::Time(micros) => {
                 list([micros / 1_000_000, micros % 1_000_000].iter().map(u64::to_string), replies);
             }
-            Shape::Stored if integer(&outputs[0]) == 1 => replies.ok(),
-            Shape::Stored => replies.nil(),
-            Shape::Bit(offset) => {
+            ReplyFormat::Stored if integer(&outputs[0]) == 1 => replies.ok(),
+            ReplyFormat::Stored => replies.nil(),
+            ReplyFormat::Bit(offset) => {
                 let byte = text(&outputs[0]).get(*offset as usize / 8).unwrap_or(&0);
                 replies.integer((byte >> (7 - offset % 8) & 1).into());
             }
-            Shape::Lcs(lcs) => lcs.reply(text(&outputs[0]), text(&outputs[1]), replies),
-            Shape::Expiry { origin, unit } => replies.integer(match integer(&outputs[0]) {
+            ReplyFormat::Lcs(lcs) => lcs.reply(text(&outputs[0]), text(&outputs[1]), replies),
+            ReplyFormat::Expiry { origin, unit } => replies.integer(match integer(&outputs[0]) {
                 none @ ..0 => none,
                 at => (((at - origin).max(0) as u64 + *unit as u64 / 2) / *unit as u64) as i64,
             }),
-            Shape::FieldName => {
+            ReplyFormat::FieldName => {
                 replies.bulk_or_nil(pairs(&outputs[0]).next().map(|(name, _)| name))
             }
-            Shape::FieldPairs if replies.protocol == Protocol::Resp2 => value(&outputs[0], replies),
-            Shape::FieldPairs => {
+            ReplyFormat::FieldPairs if replies.protocol == Protocol::Resp2 => {
+                value(&outputs[0], replies)
+            }
+            ReplyFormat::FieldPairs => {
                 replies.array(pairs(&outputs[0]).count());
                 pairs(&outputs[0]).for_each(|(name, value)| list([name, value], replies));
             }
-            Shape::Combined(algebra, _) => {
+            ReplyFormat::Combined(algebra, _) => {
                 let members = algebra.of(outputs);
                 replies.set(members.len());
                 members.iter().for_each(|member| replies.bulk(member));
             }
-            Shape::Members(members) => {
+            ReplyFormat::Members(members) => {
                 replies.set(members.len());
                 members.iter().for_each(|member| replies.bulk(&**member));
             }
-            Shape::Shared { limit, .. } => {
+            ReplyFormat::Shared { limit, .. } => {
                 replies.integer((Algebra::Inter.of(outputs).len() as u64).min(*limit) as i64);
             }
-            Shape::Slice { kind, from, count, pattern } => {
+            ReplyFormat::Slice { kind, from, count, pattern } => {
                 let next = end_of_range(*from, *count, integer(&outputs[0]) as u64);
                 page(next, *kind, pattern, &outputs[1], replies);
             }
-            Shape::Page { kind, pattern } => {
+            ReplyFormat::Page { kind, pattern } => {
                 page(integer(&outputs[0]) as u32, *kind, pattern, &outputs[1], replies);
             }
-            Shape::Keys { names, kind, next } => {
+            ReplyFormat::Keys { names, kind, next } => {
                 next.iter().for_each(|&next| cursor(next, replies));
                 let is_wanted =
                     |held| held != Kind::Missing as i64 && kind.is_none_or(|it| it == held);
                 let found = names.iter().zip(outputs).filter(|(_, held)| is_wanted(integer(held)));
                 list(found.map(|(name, _)| &**name), replies);
             }
-            Shape::Population { others, .. } => {
+            ReplyFormat::Population { others, .. } => {
                 replies.integer(ones(outputs).saturating_add_unsigned(*others));
             }
         }
     }
 
-    /// What Redis says when a command of this shape fails for this reason.
+    /// What Redis says when a command of this reply format fails for this reason.
     pub fn error(&self, reason: Reason) -> Error {
         match reason {
-            Reason::WrongType if matches!(self, Shape::Lcs(_)) => {
+            Reason::WrongType if matches!(self, ReplyFormat::Lcs(_)) => {
                 "ERR The specified keys must contain string values".into()
             }
             Reason::WrongType => {
                 "WRONGTYPE Operation against a key holding the wrong kind of value".into()
             }
-            Reason::NotInteger if *self == Shape::FieldSum => {
+            Reason::NotInteger if *self == ReplyFormat::FieldSum => {
                 "ERR hash value is not an integer".into()
             }
             Reason::NotInteger => NOT_INTEGER.into(),
-            Reason::NotFloat if matches!(self, Shape::FloatSum { of_field: true }) => {
+            Reason::NotFloat if matches!(self, ReplyFormat::FloatSum { of_field: true }) => {
                 "ERR hash value is not a float".into()
             }
             Reason::NotFloat => NOT_FLOAT.into(),
-            Reason::Overflow if matches!(self, Shape::FloatSum { .. }) => {
+            Reason::Overflow if matches!(self, ReplyFormat::FloatSum { .. }) => {
                 "ERR increment would produce NaN or Infinity".into()
             }
             Reason::TooLong => {
@@ -258,14 +268,14 @@ impl Shape {
     }
 }
 
-/// Deals the outputs out to the shapes, in order.
+/// Deals the outputs out to the reply formats, in order.
 pub fn deal<'a>(
-    shapes: &'a [Shape],
+    reply_formats: &'a [ReplyFormat],
     mut outputs: &'a [Output],
-) -> impl Iterator<Item = (&'a Shape, &'a [Output])> {
-    shapes.iter().map(move |shape| {
-        let own = outputs.split_off(..shape.width());
-        (shape, own.expect("there is an output for each answered step"))
+) -> impl Iterator<Item = (&'a ReplyFormat, &'a [Output])> {
+    reply_formats.iter().map(move |reply_format| {
+        let own = outputs.split_off(..reply_format.width());
+        (reply_format, own.expect("there is an output for each answered step"))
     })
 }
 
@@ -322,17 +332,13 @@ pub fn integer(output: &Output) -> i64 {
     if let Output::Integer(integer) = output { *integer } else { 0 }
 }
 
-pub fn pairs(output: &Output) -> impl Iterator<Item = (&[u8], &[u8])> {
-    let pairs = if let Output::Fields(pairs) = output { Some(pairs) } else { None };
-    pairs.into_iter().flat_map(|pairs| pairs.iter())
-}
-
 /// A missing string counts as an empty one.
 fn text(output: &Output) -> &[u8] {
     if let Output::Text(text) = output { text } else { &[] }
 }
 
-/// Where the scan that a [`Shape::Slice`] belongs to went on: it cut a hash into at most 64 ranges.
+/// Where the scan that a [`ReplyFormat::Slice`] belongs to went on: it cut a hash into at most 64
+/// ranges.
 fn end_of_range(from: u32, count: u32, size: u64) -> u32 {
     let ranges = size.div_ceil(count.max(512).into()).clamp(1, 64);
     u32::try_from(u64::from(from) + (1u64 << 32).div_ceil(ranges)).unwrap_or(0)

@@ -5,6 +5,6 @@ mod inline;
 mod parser;
 mod replies;
 
-pub use arguments::{Arguments, KeptArguments, Size, integer, is};
+pub use arguments::{Arguments, KeptArguments, Size, integer, is, natural};
 pub use parser::{Frame, Parser};
 pub use replies::{Protocol, Replies};

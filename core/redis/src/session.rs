@@ -5,7 +5,7 @@
 //! wants its replies in any order says so with [`ASYNC`](crate::commands::async_requests).
 
 mod arrivals;
-pub(crate) mod pipeline;
+mod pipeline;
 mod resume;
 
 use std::{net::SocketAddr, sync::Arc};
@@ -16,23 +16,26 @@ use tallyport_model::{
 };
 
 use crate::{
-    Call, CallId, LoadShedder, Moment, Policy, RequestSummary, Response,
-    acl::{Access, NOT_LOGGED_IN},
-    api::Caller,
-    client::multi::Block,
-    client::read_modify_write::Errand,
-    client::{Awaited, Client},
-    commands::{self, Command, Run, async_requests, connection::FOR_STRANGERS},
+    acl::{Access, NOT_LOGGED_IN, Policy},
+    api::{Call, CallId, Caller, LoadShedder, Moment, RequestSummary, Response},
+    client::{Awaited, Client, multi::Block, read_modify_write::ReadModifyWrite},
+    commands::{
+        async_requests,
+        command::{Command, Run},
+        connection::BEFORE_LOGIN,
+        table::TABLE,
+    },
     error::{Error, Limit, Result},
     limits::{
         BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_QUEUE_WAIT, MAX_STALLED_INPUT_BYTES,
-        MAX_STRANGER_BYTES,
+        MAX_UNAUTHENTICATED_BYTES,
     },
     plan::Plan,
-    plan::read_phase::DEFERRED,
     resp::{Arguments, Frame, Parser, is},
-    session::arrivals::Arrivals,
-    session::pipeline::{Pipeline, Source, has_succeeded},
+    session::{
+        arrivals::Arrivals,
+        pipeline::{Pipeline, Source, has_succeeded},
+    },
 };
 
 /// The commands besides reads, writes and constants that may be compiled while earlier ones are
@@ -128,9 +131,9 @@ impl Session {
     pub fn poll(&mut self, now: Instant) -> Option<(CallId, Call)> {
         self.note_progress(now);
         while let Some((id, call)) = self.next_call(now) {
-            // An `ASYNC` command was vetted as it was compiled, and the pipeline acts for no user.
-            let is_vetted = matches!(id, Caller::Async(_) | Caller::Clock);
-            match if is_vetted { Ok(call) } else { self.client.vet(call) } {
+            // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
+            let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock);
+            match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
                 Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
                     self.respond(CallId(id), Response::Answer(Answer::Overloaded));
                 }
@@ -142,14 +145,16 @@ impl Session {
                     return Some((CallId(id), Call::Request(self.qualify(id, request, now))));
                 }
                 Ok(call) => return Some((CallId(id), call)),
-                Err(error) => self.respond(CallId(id), Response::Refused(error.0.into_owned())),
+                Err(error) => {
+                    self.respond(CallId(id), Response::Refused(error.into_text().into_owned()))
+                }
             }
         }
         self.needs_poll = false;
         // The length that a command announces counts, so no memory is ever set aside for this one.
         self.client.closing |= !self.is_logged_in()
             && self.parser.is_starved()
-            && self.parser.announced_bytes() > MAX_STRANGER_BYTES;
+            && self.parser.announced_bytes() > MAX_UNAUTHENTICATED_BYTES;
         None
     }
 
@@ -180,7 +185,7 @@ impl Session {
 
     fn next_call(&mut self, now: Instant) -> Option<(Caller, Call)> {
         while self.client.awaited.is_none() && self.may_run() && self.run_next().is_some() {}
-        if let Some((place, request)) = self.client.overlap.uncollected.take() {
+        if let Some((place, request)) = self.client.async_requests.uncollected.take() {
             return Some((Caller::Async(place), Call::Request(request)));
         }
         // A command that needs only the time is told it early, so that its keys can be known.
@@ -228,13 +233,13 @@ impl Session {
             Frame::Oversized { name, number: Some(_), limit: Limit::Memory } => is(name, "async"),
             _ => false,
         };
-        if client.overlap.holds_back(is_async) {
+        if client.async_requests.holds_back(is_async) {
             return None;
         }
         let mut bytes = client.block.memory();
         match frame {
             Frame::Command(words) => {
-                let command = commands::resolve(words);
+                let command = TABLE.resolve(words);
                 if is_behind_others
                     && !command.as_ref().is_ok_and(|it| may_compile_ahead(it, words))
                 {
@@ -308,13 +313,19 @@ impl Session {
     fn finish_current(&mut self, response: Response) {
         let awaited = self.client.awaited.take().expect("a response follows a call");
         let awaited = match (awaited, &response) {
-            (Awaited::Errand(errand), &Response::Moment(moment)) if !self.is_current_alone => {
-                let Some(errand) = self.enqueue_errand(errand, moment) else { return };
-                Awaited::Errand(errand)
+            (Awaited::ReadModifyWrite(read_modify_write), &Response::Moment(moment))
+                if !self.is_current_alone =>
+            {
+                let Some(read_modify_write) =
+                    self.enqueue_read_modify_write(read_modify_write, moment)
+                else {
+                    return;
+                };
+                Awaited::ReadModifyWrite(read_modify_write)
             }
             (awaited, _) => awaited,
         };
-        let shows_read_size = matches!(awaited, Awaited::Lone(_) | Awaited::WholeSets(..))
+        let shows_read_size = matches!(awaited, Awaited::Single(_) | Awaited::WholeSets(..))
             && matches!(response, Response::Answer(Answer::Snapshot { .. }))
             && has_succeeded(&response);
         let unsent = self.output().len();
@@ -328,19 +339,24 @@ impl Session {
 
     /// Queues a command that needed only the time. Any other runs alone, and is given back if it
     /// may do so now. If it may not, it asks the time again when the pipeline is empty.
-    fn enqueue_errand(&mut self, mut errand: Box<Errand>, moment: Moment) -> Option<Box<Errand>> {
+    fn enqueue_read_modify_write(
+        &mut self,
+        mut read_modify_write: Box<ReadModifyWrite>,
+        moment: Moment,
+    ) -> Option<Box<ReadModifyWrite>> {
         let client = &mut self.client;
-        if let Some((request, awaited)) = errand.compile_at(moment) {
-            (client.call, client.awaited) = (Some(Call::Request(request)), Some(awaited));
+        if let Some((request, ending)) = read_modify_write.compile_at(moment) {
+            (client.call, client.awaited) = (Some(Call::Request(request)), Some(ending.into()));
             self.pipeline.enqueue(client, self.current);
-            self.pipeline.attach_errand(errand);
+            self.pipeline.attach_read_modify_write(read_modify_write);
             return None;
         }
         self.is_current_alone = true;
         if self.pipeline.is_empty() {
-            return Some(errand);
+            return Some(read_modify_write);
         }
-        (client.call, client.awaited) = (Some(Call::Moment), Some(Awaited::Errand(errand)));
+        (client.call, client.awaited) =
+            (Some(Call::Moment), Some(Awaited::ReadModifyWrite(read_modify_write)));
         None
     }
 
@@ -357,7 +373,12 @@ impl Session {
             && !self.is_output_full()
             && let Some(Frame::Command(words)) = self.parser.peek()
             && is(&words[0], "async")
-            && async_requests::refuse_if_overloaded(&mut self.client, words.skip(1), refuses)
+            && async_requests::refuse_if_overloaded(
+                &TABLE,
+                &mut self.client,
+                words.skip(1),
+                refuses,
+            )
         {
             self.parser.consume();
             refused += 1;
@@ -383,7 +404,7 @@ impl Session {
     /// Whether to read from the client. Ask again after each [`Session::poll`].
     pub fn wants_input(&self) -> bool {
         let room = match self.is_logged_in() {
-            false => MAX_STRANGER_BYTES,
+            false => MAX_UNAUTHENTICATED_BYTES,
             true if self.is_output_full() => MAX_STALLED_INPUT_BYTES,
             true => BUFFER_BYTES,
         };
@@ -427,8 +448,8 @@ impl Session {
     /// Answers the arriving large command `OVERLOADED` without keeping it, and says whether it could.
     /// It cannot while the reply would have to wait for those of earlier commands.
     pub fn shed_large_command(&mut self) -> bool {
-        let can =
-            !self.is_waiting() || self.client.overlap.len() > 0 && is(self.parser.name(), "async");
+        let can = !self.is_waiting()
+            || self.client.async_requests.len() > 0 && is(self.parser.name(), "async");
         if can {
             self.parser.refuse(Limit::Memory);
             self.needs_poll = true;
@@ -443,7 +464,9 @@ impl Session {
 
     /// Whether any command has been run or queued, and has yet to be answered.
     pub fn is_waiting(&self) -> bool {
-        self.client.awaited.is_some() || self.client.overlap.len() > 0 || !self.pipeline.is_empty()
+        self.client.awaited.is_some()
+            || self.client.async_requests.len() > 0
+            || !self.pipeline.is_empty()
     }
 
     /// Whether it holds more than one command, and so uses the memory for compiling ahead.
@@ -466,12 +489,13 @@ impl Session {
 
     /// The memory held for input, output and the next `EXEC`.
     pub fn buffered_bytes(&self) -> usize {
-        let errand = match &self.client.awaited {
-            Some(Awaited::Errand(errand)) => errand.memory(),
+        let read_modify_write = match &self.client.awaited {
+            Some(Awaited::ReadModifyWrite(read_modify_write)) => read_modify_write.memory(),
             _ => 0,
         };
-        let Client { replies, block, overlap, .. } = &self.client;
-        let commands = self.pipeline.memory() + block.memory() + overlap.memory() + errand;
+        let Client { replies, block, async_requests, .. } = &self.client;
+        let commands =
+            self.pipeline.memory() + block.memory() + async_requests.memory() + read_modify_write;
         self.parser.memory() + self.arrivals.memory() + replies.memory() + commands
     }
 
@@ -484,7 +508,7 @@ impl Session {
     }
 
     fn is_output_full(&self) -> bool {
-        let limit = if self.is_logged_in() { BUFFER_BYTES } else { MAX_STRANGER_BYTES };
+        let limit = if self.is_logged_in() { BUFFER_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
         self.output().len() >= limit
     }
 }
@@ -497,18 +521,19 @@ fn may_compile_ahead(command: &Command, words: Arguments) -> bool {
 
 /// Writes the command's reply, or leaves its call with the client, or adds it to the open block.
 fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
-    if client.access.user_name().is_none() && !FOR_STRANGERS.contains(&command.name) {
+    if client.access.user_name().is_none() && !BEFORE_LOGIN.contains(&command.name) {
         return Err(NOT_LOGGED_IN.into());
     }
     client.command = command.name;
     let arguments = words.skip(1);
     let _activity = activity::enter_command(command.name, arguments.len());
-    dispatch(client, command, arguments).or_else(|error| match command.run {
-        Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if error == DEFERRED => {
-            Errand::start(Block::of_one(compile, arguments), client)
-        }
-        _ => Err(error),
-    })
+    match (dispatch(client, command, arguments), command.run) {
+        (
+            Err(Error::Deferred),
+            Run::Read(compile) | Run::Write(compile) | Run::Constant(compile),
+        ) => client.start_read_modify_write(Block::of_one(compile, arguments)),
+        (result, _) => result,
+    }
 }
 
 fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Result {
@@ -516,7 +541,9 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
     match command.run {
         Run::Control(handle) => handle(client, arguments)?,
         Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if client.block.open => {
-            client.block.queue(command, compile, arguments)?;
+            client
+                .block
+                .queue(command.name, compile, arguments, || command.normalize(arguments))?;
             client.replies.status("QUEUED");
         }
         Run::Alone(_) if client.block.open => {
@@ -526,15 +553,17 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
         Run::Alone(handle) => handle(client, arguments)?,
         Run::Constant(compile) => compile(arguments, &mut plan)?.reply(&[], &mut client.replies),
         Run::Write(compile) => {
-            let shape = compile(arguments, &mut plan)?;
+            let reply_format = compile(arguments, &mut plan)?;
             let request = Request::Write { steps: plan.steps, label: None };
-            client.request(request, Awaited::Lone(shape))?;
+            client.request(request, Awaited::Single(reply_format))?;
         }
         Run::Read(compile) => {
-            let shape = compile(arguments, &mut plan)?;
-            let awaited = match shape.can_probe() {
-                true => Awaited::WholeSets(shape, Box::new(Block::of_one(compile, arguments))),
-                false => Awaited::Lone(shape),
+            let reply_format = compile(arguments, &mut plan)?;
+            let awaited = match reply_format.can_probe() {
+                true => {
+                    Awaited::WholeSets(reply_format, Box::new(Block::of_one(compile, arguments)))
+                }
+                false => Awaited::Single(reply_format),
             };
             client.request(Request::Read(plan.steps), awaited)?;
         }

@@ -31,8 +31,19 @@ macro_rules! transcripts {
 }
 
 transcripts!(
-    batches, blocks, callers, commands, errands, handshakes, ids, overlap, pipelines, sharing,
-    snapshots, txn, watches
+    batches,
+    blocks,
+    callers,
+    commands,
+    read_modify_writes,
+    handshakes,
+    ids,
+    async_requests,
+    pipelines,
+    sharing,
+    snapshots,
+    txn,
+    watches
 );
 
 /// Time stands still unless a test says otherwise.

@@ -114,7 +114,8 @@ impl DiskStatus {
         matches!(self, DiskStatus::Old | DiskStatus::Diverged)
     }
 
-    /// Whether the replica's record may name the machine's evidence, so that the next start need not ask.
+    /// Whether the replica's record may name the machine's evidence, so that the next start need
+    /// not ask.
     pub fn is_current(&self) -> bool {
         match self {
             DiskStatus::Recovering(recovery) => recovery.has_evidence,

@@ -1,4 +1,5 @@
-//! Warm-up: following the log on the owner's behalf, so that it can lead without waiting for the engine.
+//! Warm-up: following the log on the owner's behalf, so that it can lead without waiting for the
+//! engine.
 //!
 //! From the moment that a warm-up begins, the owner is given every committed entry, once and in
 //! order. If this replica is then elected, the owner already has all that the engine lacks.

@@ -26,7 +26,9 @@ impl fmt::Debug for Password {
 
 /// Hashing is slow and needs entropy, so it is the node's.
 pub trait Hasher {
+    /// Makes a salted hash, which is what the cluster stores.
     fn hash(&self, password: &Password) -> String;
+    /// Whether `hash` was made from `password`.
     fn verify(&self, password: &Password, hash: &str) -> bool;
     /// Whether `text` has the form of what [`Hasher::hash`] makes.
     fn is_hash(&self, text: &str) -> bool;
@@ -35,30 +37,46 @@ pub trait Hasher {
 /// A change to the table. Making it twice is the same as making it once.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum UserEdit {
+    /// `ACL SETUSER`: applies the rules in order, to a user that is created if need be.
     Set(String, Vec<Rule>),
+    /// `ACL DELUSER`: removes those of these users that exist.
     Delete(Vec<String>),
 }
 
+/// One rule of `ACL SETUSER`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Rule {
+    /// `on` or `off`.
     Enabled(bool),
+    /// `>password`.
     AddPassword(Password),
+    /// `<password`.
     RemovePassword(Password),
+    /// Adds a password that has been hashed already.
     AddHash(String),
+    /// Removes the password that has this hash.
     RemoveHash(String),
     /// Forgets all passwords, and says whether any will now do.
     ResetPasswords {
+        /// True for `nopass`, and false for `resetpass`.
         needs_none: bool,
     },
+    /// Allows the keys that match a pattern.
     AddKeys(KeyPattern),
+    /// `resetkeys`: allows no keys.
     ResetKeys,
     /// Gives or takes those of the three rights that are named.
     Rights {
+        /// Whether the named rights are given or taken.
         given: bool,
+        /// Names the right to read keys.
         read: bool,
+        /// Names the right to write keys.
         write: bool,
+        /// Names the right to administer the cluster.
         admin: bool,
     },
+    /// `reset`: returns the user to the state of a new one.
     Reset,
 }
 
@@ -188,6 +206,6 @@ fn keys(glob: &[u8], read: bool, write: bool) -> std::result::Result<Rule, Strin
     if !glob.iter().all(|letter| letter.is_ascii_graphic() && !b"[\\".contains(letter)) {
         return Err("a key pattern is printable, and has only the wildcards * and ?".into());
     }
-    Pattern::new(glob).map_err(|error| error.0.trim_start_matches("ERR ").to_owned())?;
+    Pattern::new(glob).map_err(|error| error.into_text().trim_start_matches("ERR ").to_owned())?;
     Ok(Rule::AddKeys(KeyPattern { glob: glob.into(), read, write }))
 }

@@ -1,8 +1,8 @@
-//! What a connection gathers for its next `EXEC`: watches, and the commands queued since `MULTI`.
+//! `MULTI` blocks: what a connection gathers for its next `EXEC`, which is watches and commands.
 //!
 //! Commands are compiled as they are queued, so a malformed one is refused at once and spoils the
 //! block before its ID is used. One that must ask something first is only checked then, and is
-//! compiled by an errand after `EXEC`.
+//! compiled by a read-modify-write after `EXEC`.
 
 use tallyport_model::{
     Blob, Timestamp, codec,
@@ -11,13 +11,10 @@ use tallyport_model::{
 };
 
 use crate::{
-    commands::Command,
-    error::{Limit, Result},
+    error::{Error, Limit, Result},
     limits::MAX_CLAUSES,
-    plan::read_phase::DEFERRED,
     plan::{Compile, Fingerprint, Plan},
-    reply::Shape,
-    reply::outcome::BLOCK_POSITIONS,
+    reply::{ReplyFormat, outcome::BLOCK_POSITIONS},
     resp::{Arguments, KeptArguments, Size},
 };
 
@@ -34,7 +31,7 @@ pub struct Block {
     pub watch_failed: bool,
     /// The watches, and then the commands.
     pub plan: Plan,
-    pub shapes: Vec<Shape>,
+    pub reply_formats: Vec<ReplyFormat>,
     pub deferred: Vec<Deferred>,
     id: Option<Blob>,
     /// Of the commands alone: a client that reconnects to resend a block has lost its watches.
@@ -42,7 +39,7 @@ pub struct Block {
     size: Size,
 }
 
-/// A command whose steps and shape are not yet known.
+/// A command whose steps and reply format are not yet known.
 pub struct Deferred {
     /// Counted from 1.
     pub number: usize,
@@ -54,18 +51,18 @@ pub struct Deferred {
 
 /// What `EXEC` comes to.
 pub enum Exec {
-    Ask(Request, Vec<Shape>),
+    Ask(Request, Vec<ReplyFormat>),
     /// No command touches a key, and nothing need be remembered.
-    Trivial(Vec<Shape>),
+    Trivial(Vec<ReplyFormat>),
     WatchFailed,
 }
 
 impl Block {
-    /// For the errand of a command outside `MULTI`.
+    /// For the read-modify-write of a command outside `MULTI`.
     pub fn of_one(compile: Compile, arguments: Arguments) -> Block {
-        let mut lone = Block::default();
-        lone.defer(compile, arguments);
-        lone
+        let mut single = Block::default();
+        single.defer(compile, arguments);
+        single
     }
 
     /// Makes room for a command, or for the keys of a `WATCH`.
@@ -80,65 +77,72 @@ impl Block {
     }
 
     pub fn identify(&mut self, id: Blob) -> Result {
-        if !self.open || !self.shapes.is_empty() {
+        if !self.open || !self.reply_formats.is_empty() {
             return Err("ERR TXID must be the first command after MULTI".into());
         }
         self.id = Some(id);
-        self.shapes.push(Shape::Ok);
+        self.reply_formats.push(ReplyFormat::Ok);
         self.fingerprint.add("multi");
         Ok(())
     }
 
-    pub fn queue(&mut self, command: &Command, compile: Compile, arguments: Arguments) -> Result {
-        if self.shapes.len() == MAX_CLAUSES {
+    /// Compiles a command into the block. `normalize` gives its arguments as they are fingerprinted.
+    pub fn queue<'a, Words: Iterator<Item = &'a [u8]>>(
+        &mut self,
+        name: &str,
+        compile: Compile,
+        arguments: Arguments,
+        normalize: impl FnOnce() -> Words,
+    ) -> Result {
+        if self.reply_formats.len() == MAX_CLAUSES {
             return Err(Limit::Commands.into());
         }
         self.admit(arguments)?;
-        self.plan.position = BLOCK_POSITIONS + self.shapes.len() as u32 + 1;
+        self.plan.position = BLOCK_POSITIONS + self.reply_formats.len() as u32 + 1;
         let place = self.plan.steps.len();
         match compile(arguments, &mut self.plan) {
-            Err(error) if error == DEFERRED => {
+            Err(Error::Deferred) => {
                 self.plan.steps.truncate(place);
                 self.defer(compile, arguments);
             }
-            shape => self.shapes.push(shape?),
+            reply_format => self.reply_formats.push(reply_format?),
         }
         if self.id.is_some() {
-            self.fingerprint.add(command.name);
+            self.fingerprint.add(name);
             // Without the count, an argument could pass for the name of the next command.
             self.fingerprint.add((arguments.len() as u64).to_le_bytes());
-            command.normalize(arguments).for_each(|argument| self.fingerprint.add(argument));
+            normalize().for_each(|argument| self.fingerprint.add(argument));
         }
         Ok(())
     }
 
     pub fn defer(&mut self, compile: Compile, arguments: Arguments) {
-        self.shapes.push(Shape::Ok);
-        let (number, place) = (self.shapes.len(), self.plan.steps.len());
+        self.reply_formats.push(ReplyFormat::Ok);
+        let (number, place) = (self.reply_formats.len(), self.plan.steps.len());
         self.deferred.push(Deferred { number, place, compile, arguments: arguments.keep() });
     }
 
-    pub fn label(&self, shapes: &[Shape]) -> Option<Label> {
+    pub fn label(&self, reply_formats: &[ReplyFormat]) -> Option<Label> {
         let (id, fingerprint) = (self.id.clone()?, self.fingerprint.0);
-        Some(Label { id, fingerprint, memo: Blob::new(&codec::encode(shapes)) })
+        Some(Label { id, fingerprint, memo: Blob::new(&codec::encode(reply_formats)) })
     }
 
-    /// The block, now that all of its steps and shapes are known.
-    pub fn conclude(&self, steps: Vec<Step>, shapes: Vec<Shape>) -> Exec {
+    /// The block, now that all of its steps and reply formats are known.
+    pub fn conclude(&self, steps: Vec<Step>, reply_formats: Vec<ReplyFormat>) -> Exec {
         let abort = |label, reason| Request::Abort { label, fault: Fault { reason, position: 0 } };
         let only_reads = |step: &Step| {
             !step.op.writes() && !matches!(step.op, Op::Watch { .. } | Op::Unchanged { .. })
         };
-        let request = match self.label(&shapes) {
+        let request = match self.label(&reply_formats) {
             // Only the receipt can say whether an earlier copy committed, so even these must ask.
             Some(label) if self.watch_failed => abort(label, Reason::Watch),
             Some(label) if label.memo.len() > MAX_RECEIPT_BYTES => abort(label, Reason::TooLarge),
             None if self.watch_failed => return Exec::WatchFailed,
-            None if steps.is_empty() => return Exec::Trivial(shapes),
+            None if steps.is_empty() => return Exec::Trivial(reply_formats),
             None if steps.iter().all(only_reads) => Request::Read(steps),
             label => Request::Write { steps, label },
         };
-        Exec::Ask(request, shapes)
+        Exec::Ask(request, reply_formats)
     }
 
     pub fn memory(&self) -> usize {

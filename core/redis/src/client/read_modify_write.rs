@@ -1,9 +1,10 @@
-//! Runs a command, or a block, whose steps cannot be known from its arguments alone.
+//! Optimistic concurrency for a command, or a block, whose steps depend on what it reads.
 //!
-//! The commands are compiled in order, and whatever one [asks](crate::plan::read_phase) is found out before
-//! the next begins. Then all the steps go as one request, which commits only if no key that was
-//! consulted has changed. If one has, nothing happened and the errand starts again. All of its
-//! requests share the command's deadline, which is what ends an errand that keeps starting again.
+//! The commands are compiled in order, and whatever one [asks](crate::plan::read_phase) is found
+//! out before the next begins. Then all the steps go as one request, which commits only if no key
+//! that was consulted has changed. If one has, nothing happened and the read-modify-write starts
+//! again. All of its requests share the command's deadline, which is what ends a read-modify-write
+//! that keeps starting again.
 
 use tallyport_model::{
     Timestamp, probe,
@@ -12,17 +13,38 @@ use tallyport_model::{
 };
 
 use crate::{
-    Call, Moment, Response,
+    api::{Moment, Response},
     client::multi::{Block, Exec},
-    client::{Awaited, Client},
     error::{Error, Result},
-    plan::Plan,
-    plan::read_phase::Inquiry,
-    reply::Shape,
-    reply::outcome::{BLOCK_POSITIONS, settled},
+    plan::{Plan, read_phase::ReadPhase},
+    reply::{
+        ReplyFormat,
+        outcome::{BLOCK_POSITIONS, settled},
+    },
 };
 
-pub struct Errand {
+/// How the answer to the last request becomes a reply.
+pub enum Ending {
+    /// One command, outside any block.
+    Single(ReplyFormat),
+    Exec(Vec<ReplyFormat>),
+}
+
+/// What the connection must do next for a read-modify-write.
+pub enum Next {
+    /// Ask for the time, and resume with it.
+    AskTime(Box<ReadModifyWrite>),
+    /// Make this request, and resume with its answer.
+    Ask(Request, Box<ReadModifyWrite>),
+    /// Reply with the last request's response.
+    Finish(Ending, Response),
+    /// Reply to a command that turned out to have no steps.
+    Reply(ReplyFormat),
+    /// Finish a block that needs no request.
+    Exec(Exec),
+}
+
+pub struct ReadModifyWrite {
     /// A command outside `MULTI` is a block that is not open.
     block: Block,
     plan: Plan,
@@ -30,89 +52,91 @@ pub struct Errand {
     done: usize,
     copied: usize,
     /// Once the last request has been made, what its answer is for.
-    ending: Option<Awaited>,
+    ending: Option<Ending>,
     /// A command's number and its error, while it is checked that what led to it still holds.
     unproven_failure: Option<(usize, Error)>,
 }
 
-impl Errand {
-    pub fn start(block: Block, client: &mut Client) -> Result {
-        let errand = Errand {
+impl ReadModifyWrite {
+    /// It must first be resumed with the time.
+    pub fn new(block: Block) -> ReadModifyWrite {
+        ReadModifyWrite {
             block,
             plan: Plan::default(),
             done: 0,
             copied: 0,
             ending: None,
             unproven_failure: None,
-        };
-        client.call(Call::Moment, Awaited::Errand(Box::new(errand)))
+        }
     }
 
-    pub fn resume(mut self: Box<Self>, response: Response, client: &mut Client) -> Result {
+    pub fn resume(mut self: Box<Self>, response: Response) -> Result<Next> {
         match (response, self.ending.take()) {
             (Response::Moment(moment), _) => self.restart(moment),
             (Response::Answer(Answer::Outdated), _) => {
-                probe::reached("an errand starts again");
-                return client.call(Call::Moment, Awaited::Errand(self));
+                probe::reached("a read-modify-write starts again");
+                return Ok(Next::AskTime(self));
             }
             (Response::Answer(Answer::Snapshot { outputs, .. }), None)
                 if let Some((number, error)) = self.unproven_failure.take() =>
             {
                 return match outputs.iter().all(|output| *output == Output::Nil) {
-                    true => self.fail(number, error, client),
-                    false => client.call(Call::Moment, Awaited::Errand(self)),
+                    true => self.fail(number, error),
+                    false => Ok(Next::AskTime(self)),
                 };
             }
-            (response, Some(ending)) => return client.resume(ending, response),
+            (response, Some(ending)) => return Ok(Next::Finish(ending, response)),
             (Response::Answer(answer @ (Answer::Snapshot { .. } | Answer::Survey(_))), None) => {
-                self.inquiry().tell(answer);
+                self.read_phase().tell(answer);
             }
-            (Response::Answer(refusal), None) => return settled(refusal).map(drop),
-            (response, None) => panic!("{response:?} does not answer an errand"),
+            (Response::Answer(refusal), None) => {
+                return Err(settled(refusal).expect_err("a read has no outcome"));
+            }
+            (response, None) => panic!("{response:?} does not answer a read-modify-write"),
         }
-        self.proceed(client)
+        self.proceed()
     }
 
     pub fn memory(&self) -> usize {
         self.block.memory() + self.plan.memory()
     }
 
-    /// The errand's one request, if the time is all that it needs to know. Such a command may join
-    /// the pipeline, which compiles it again as it starts, so that a lifetime counts from then.
-    pub fn compile_at(&mut self, moment: Moment) -> Option<(Request, Awaited)> {
+    /// The read-modify-write's one request, if the time is all that it needs to know. Such a
+    /// command may join the pipeline, which compiles it again as it starts, so that a lifetime
+    /// counts from then.
+    pub fn compile_at(&mut self, moment: Moment) -> Option<(Request, Ending)> {
         self.restart(moment);
         match self.compile() {
-            Ok(Exec::Ask(request, shapes)) => Some((request, self.awaited(shapes))),
+            Ok(Exec::Ask(request, reply_formats)) => Some((request, self.ending(reply_formats))),
             _ => None,
         }
     }
 
     /// The same at a later time, unless it would make no difference. Random draws stay independent
-    /// of other commands', because the errand keeps its own serial number.
-    pub fn recompile_at(&mut self, wall: Timestamp) -> Option<(Request, Awaited)> {
+    /// of other commands', because the read-modify-write keeps its own serial number.
+    pub fn recompile_at(&mut self, wall: Timestamp) -> Option<(Request, Ending)> {
         let earlier = self.plan.moment().ok().filter(|moment| moment.wall != wall)?;
         self.compile_at(Moment { wall, ..earlier })
     }
 
     fn restart(&mut self, moment: Moment) {
-        let inquiry = Some(Box::new(Inquiry::new(moment, self.block.open)));
-        (self.plan, self.done, self.copied) = (Plan { inquiry, ..Plan::default() }, 0, 0);
+        let read_phase = Some(Box::new(ReadPhase::new(moment, self.block.open)));
+        (self.plan, self.done, self.copied) = (Plan { read_phase, ..Plan::default() }, 0, 0);
     }
 
-    fn proceed(mut self: Box<Self>, client: &mut Client) -> Result {
+    fn proceed(mut self: Box<Self>) -> Result<Next> {
         match self.compile() {
-            Ok(Exec::Ask(request, shapes)) => {
-                let ending = self.awaited(shapes);
-                self.ask(request, Some(ending), client)
+            Ok(Exec::Ask(request, reply_formats)) => {
+                let ending = self.ending(reply_formats);
+                self.ask(request, Some(ending))
             }
-            Ok(Exec::Trivial(shapes)) if !self.block.open => {
-                shapes[0].reply(&[], &mut client.replies);
-                Ok(())
+            Ok(Exec::Trivial(mut reply_formats)) if !self.block.open => {
+                Ok(Next::Reply(reply_formats.remove(0)))
             }
-            Ok(exec) => client.exec(exec),
-            Err((number, error)) => match self.inquiry().take_question() {
-                Some(question) => self.ask(question, None, client),
-                None => self.fail_unless_outdated(number, error, client),
+            Ok(exec) => Ok(Next::Exec(exec)),
+            Err((number, error)) => match self.read_phase().take_question() {
+                Some(question) => self.ask(question, None),
+                None => self.fail_unless_outdated(number, error),
             },
         }
     }
@@ -125,14 +149,14 @@ impl Errand {
             (self.copied, self.plan.position) = (command.place, BLOCK_POSITIONS + number as u32);
             let key_bytes = self.plan.key_bytes;
             match (command.compile)(command.arguments.borrow(), &mut self.plan) {
-                Ok(shape) => self.block.shapes[number - 1] = shape,
+                Ok(reply_format) => self.block.reply_formats[number - 1] = reply_format,
                 Err(error) => {
                     self.plan.steps.truncate(before);
                     self.plan.key_bytes = key_bytes;
                     return Err((number, error));
                 }
             }
-            self.inquiry().next_command();
+            self.read_phase().next_command();
             self.done += 1;
         }
         let mut steps = std::mem::take(&mut self.plan.steps);
@@ -141,54 +165,48 @@ impl Errand {
         if !self.block.open && steps.iter().all(|step| matches!(step.op, Op::Unchanged { .. })) {
             steps.clear();
         }
-        Ok(self.block.conclude(steps, self.block.shapes.clone()))
+        Ok(self.block.conclude(steps, self.block.reply_formats.clone()))
     }
 
-    fn awaited(&self, mut shapes: Vec<Shape>) -> Awaited {
-        if self.block.open { Awaited::Exec(shapes) } else { Awaited::Lone(shapes.remove(0)) }
+    fn ending(&self, mut reply_formats: Vec<ReplyFormat>) -> Ending {
+        if self.block.open {
+            Ending::Exec(reply_formats)
+        } else {
+            Ending::Single(reply_formats.remove(0))
+        }
     }
 
     /// A command may have failed only because the earlier commands' steps were worked out from keys
     /// that have changed since. If so, the block starts again.
-    fn fail_unless_outdated(
-        mut self: Box<Self>,
-        number: usize,
-        error: Error,
-        client: &mut Client,
-    ) -> Result {
+    fn fail_unless_outdated(mut self: Box<Self>, number: usize, error: Error) -> Result<Next> {
         let consulted = self.plan.steps.iter().filter(|it| matches!(it.op, Op::Unchanged { .. }));
         let consulted: Vec<_> = consulted.map(|it| Step { answered: true, ..it.clone() }).collect();
         if consulted.is_empty() {
-            return self.fail(number, error, client);
+            return self.fail(number, error);
         }
         self.unproven_failure = Some((number, error));
-        self.ask(Request::Read(consulted), None, client)
+        self.ask(Request::Read(consulted), None)
     }
 
     /// A command has refused to go on. Under an ID, that must be made final.
-    fn fail(self: Box<Self>, number: usize, error: Error, client: &mut Client) -> Result {
+    fn fail(self: Box<Self>, number: usize, error: Error) -> Result<Next> {
         let fault = Fault { reason: Reason::Error, position: self.plan.position };
         match self.block.label(&[]) {
             Some(label) => {
-                let ending = Awaited::Exec(Vec::new());
-                self.ask(Request::Abort { label, fault }, Some(ending), client)
+                let ending = Ending::Exec(Vec::new());
+                self.ask(Request::Abort { label, fault }, Some(ending))
             }
             None if self.block.open => Err(error.aborting(Some(number as u32))),
             None => Err(error),
         }
     }
 
-    fn ask(
-        mut self: Box<Self>,
-        request: Request,
-        ending: Option<Awaited>,
-        client: &mut Client,
-    ) -> Result {
+    fn ask(mut self: Box<Self>, request: Request, ending: Option<Ending>) -> Result<Next> {
         self.ending = ending;
-        client.request(request, Awaited::Errand(self))
+        Ok(Next::Ask(request, self))
     }
 
-    fn inquiry(&mut self) -> &mut Inquiry {
-        self.plan.inquiry.as_mut().expect("the moment is asked first")
+    fn read_phase(&mut self) -> &mut ReadPhase {
+        self.plan.read_phase.as_mut().expect("the moment is asked first")
     }
 }

@@ -2,9 +2,10 @@
 
 use tallyport_model::users::{KeyPattern, User};
 
-use super::{Command, Keys, Run::Alone, subcommand};
+use super::command::{Command, Keys, Run::Alone, subcommand};
 use crate::{
-    Call, UserEdit,
+    acl::rules::UserEdit,
+    api::Call,
     client::{Awaited, Client},
     error::{Error, Result},
     resp::{Arguments, Replies},

@@ -1,19 +1,21 @@
 //! `ASYNC n command`: many requests in flight on one connection, each answered when it is ready.
 //!
-//! In an ordinary [pipeline](crate::session::pipeline), one slow command holds back the replies behind it,
-//! and commands that share a key run one at a time. Each `ASYNC` command instead gets one
-//! reply, `[n, reply]`, and is ordered against the others only as if it had a connection of its own.
-//! Any other command waits until they have all been answered.
+//! In an ordinary pipeline, one slow command holds back the replies
+//! behind it, and commands that share a key run one at a time. Each `ASYNC` command instead gets
+//! one reply, `[n, reply]`, and is ordered against the others only as if it had a connection of its
+//! own. Any other command waits until they have all been answered.
 
 use tallyport_model::request::Request;
 
-use super::{Keys, Run, resolve, txn};
+use super::{
+    command::{CommandTable, Keys, Run},
+    txn,
+};
 use crate::{
-    Call, Response,
+    api::{Call, LoadShedder, Response},
     client::{Awaited, Client},
     error::{Error, Result},
     plan::Plan,
-    plan::read_phase::DEFERRED,
     reply::outcome::OVERLOADED,
     resp::{Arguments, integer},
 };
@@ -22,14 +24,15 @@ use crate::{
 const SELF_CONTAINED: [&str; 3] = ["txn", "outcome", "peek"];
 const UNFIT: &str = "ERR this command cannot be ASYNC";
 
-pub fn begin(client: &mut Client, arguments: Arguments) -> Result {
+pub fn begin(table: &CommandTable, client: &mut Client, arguments: Arguments) -> Result {
     let number = integer(&arguments[0])?;
-    match compile(client, arguments.skip(1)) {
+    match compile(table, client, arguments.skip(1)) {
         Ok((request, awaited)) => {
-            let place = client.overlap.unanswered.insert((number, awaited));
-            client.overlap.uncollected = Some((place, request));
+            let place = client.async_requests.unanswered.insert((number, awaited));
+            client.async_requests.uncollected = Some((place, request));
         }
-        Err(error) => refuse(client, number, if error == DEFERRED { UNFIT.into() } else { error }),
+        Err(Error::Deferred) => refuse(client, number, UNFIT.into()),
+        Err(error) => refuse(client, number, error),
     }
     Ok(())
 }
@@ -43,11 +46,12 @@ pub fn refuse(client: &mut Client, number: i64, error: Error) {
 /// Answers `OVERLOADED` if the node would, without the cost of compiling the command. `arguments`
 /// are those of `ASYNC`. Returns whether it did; if not, the command must be run as usual.
 pub fn refuse_if_overloaded(
+    table: &CommandTable,
     client: &mut Client,
     arguments: Arguments,
     refuses: &mut LoadShedder,
 ) -> bool {
-    let is_refused = arguments.len() > 2 && would_be_refused(arguments.skip(1), refuses);
+    let is_refused = arguments.len() > 2 && would_be_refused(table, arguments.skip(1), refuses);
     let Some(number) = is_refused.then(|| integer(&arguments[0]).ok()).flatten() else {
         return false;
     };
@@ -56,11 +60,8 @@ pub fn refuse_if_overloaded(
     true
 }
 
-/// Given a request's keys and whether it only reads, says whether the node has no room for it.
-pub type LoadShedder<'a> = dyn FnMut(&[&[u8]], bool) -> bool + 'a;
-
-fn would_be_refused(words: Arguments, refuses: &mut LoadShedder) -> bool {
-    let (Ok(command), arguments) = (resolve(words), words.skip(1)) else { return false };
+fn would_be_refused(table: &CommandTable, words: Arguments, refuses: &mut LoadShedder) -> bool {
+    let (Ok(command), arguments) = (table.resolve(words), words.skip(1)) else { return false };
     let is_read = matches!(command.run, Run::Read(_));
     if command.keys == Keys::First {
         return refuses(&[&arguments[0]], is_read);
@@ -76,27 +77,34 @@ fn would_be_refused(words: Arguments, refuses: &mut LoadShedder) -> bool {
 }
 
 pub fn finish(client: &mut Client, place: usize, response: Response) {
-    let (number, awaited) = client.overlap.unanswered.remove(place);
+    let (number, awaited) = client.async_requests.unanswered.remove(place);
     head_reply(client, number);
     let before = client.replies.unsent().len();
     match client.resume(awaited, response) {
-        Ok(()) => client.overlap.note_reply(client.replies.unsent().len() - before),
+        Ok(()) => client.async_requests.note_reply(client.replies.unsent().len() - before),
         Err(error) => client.replies.error(error),
     }
 }
 
-fn compile(client: &mut Client, words: Arguments) -> Result<(Request, Awaited)> {
-    let (command, arguments) = (resolve(words)?, words.skip(1));
+fn compile(
+    table: &CommandTable,
+    client: &mut Client,
+    words: Arguments,
+) -> Result<(Request, Awaited)> {
+    let (command, arguments) = (table.resolve(words)?, words.skip(1));
     client.command = command.name;
     let mut plan = Plan { position: 1, ..Plan::default() };
     let (call, awaited) = match command.run {
         Run::Read(compile) => {
-            let shape = compile(arguments, &mut plan)?;
-            (Call::Request(Request::Read(plan.steps)), Awaited::Lone(shape))
+            let reply_format = compile(arguments, &mut plan)?;
+            (Call::Request(Request::Read(plan.steps)), Awaited::Single(reply_format))
         }
         Run::Write(compile) => {
-            let shape = compile(arguments, &mut plan)?;
-            (Call::Request(Request::Write { steps: plan.steps, label: None }), Awaited::Lone(shape))
+            let reply_format = compile(arguments, &mut plan)?;
+            (
+                Call::Request(Request::Write { steps: plan.steps, label: None }),
+                Awaited::Single(reply_format),
+            )
         }
         Run::Alone(handle) if SELF_CONTAINED.contains(&command.name) => {
             handle(client, arguments)?;
@@ -104,7 +112,9 @@ fn compile(client: &mut Client, words: Arguments) -> Result<(Request, Awaited)> 
         }
         _ => return Err(UNFIT.into()),
     };
-    let Call::Request(request) = client.vet(call)? else { unreachable!("all three are requests") };
+    let Call::Request(request) = client.authorize(call)? else {
+        unreachable!("all three are requests")
+    };
     Ok((request, awaited))
 }
 

@@ -3,20 +3,22 @@
 use tallyport_model::{Blob, users::DEFAULT_USER};
 
 use super::{
-    Command, Keys,
-    Run::{Alone, Constant, Control},
+    command::{
+        Command, Keys,
+        Run::{Alone, Constant, Control},
+        subcommand,
+    },
     server::REDIS_VERSION,
-    snapshots, subcommand,
+    snapshots,
 };
 use crate::{
-    Call, Password,
-    acl::{Access, NOT_LOGGED_IN},
-    client::multi::Block,
-    client::{Awaited, Client, Greeting, Login},
+    acl::{Access, NOT_LOGGED_IN, rules::Password},
+    api::Call,
+    client::{Awaited, Client, Greeting, Login, multi::Block},
     error::{Error, Limit, Result, SYNTAX, quote},
     limits::{MAX_CREDENTIAL_BYTES, MAX_FAILED_LOGINS, MAX_KEY_BYTES},
     plan::Plan,
-    reply::Shape,
+    reply::ReplyFormat,
     resp::{Arguments, Protocol, integer, is},
 };
 
@@ -41,19 +43,19 @@ pub const COMMANDS: &[Command] = &[
 ];
 
 /// The commands that need no user.
-pub const FOR_STRANGERS: [&str; 4] = ["auth", "hello", "quit", "reset"];
+pub const BEFORE_LOGIN: [&str; 4] = ["auth", "hello", "quit", "reset"];
 
-fn ping(arguments: Arguments, _: &mut Plan) -> Result<Shape> {
+fn ping(arguments: Arguments, _: &mut Plan) -> Result<ReplyFormat> {
     match arguments.len() {
-        0 => Ok(Shape::Pong),
-        1 => Ok(Shape::Echo(arguments[0].into())),
+        0 => Ok(ReplyFormat::Pong),
+        1 => Ok(ReplyFormat::Echo(arguments[0].into())),
         _ => Err(Error::arity("ping")),
     }
 }
 
-fn select(arguments: Arguments, _: &mut Plan) -> Result<Shape> {
+fn select(arguments: Arguments, _: &mut Plan) -> Result<ReplyFormat> {
     match integer(&arguments[0])? {
-        0 => Ok(Shape::Ok),
+        0 => Ok(ReplyFormat::Ok),
         _ => Err("ERR DB index is out of range".into()),
     }
 }

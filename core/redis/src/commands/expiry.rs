@@ -2,14 +2,14 @@
 
 use tallyport_model::step::{Conditions, Edit, Lifetime, Look, Op, UnixMillis};
 
-use super::{
+use super::command::{
     Command, Keys,
     Run::{Read, Write},
 };
 use crate::{
     error::{Error, Result},
     plan::Plan,
-    reply::Shape,
+    reply::ReplyFormat,
     resp::{Arguments, integer, is},
 };
 
@@ -101,7 +101,7 @@ fn invalid(command: &str) -> Error {
     format!("ERR invalid expire time in '{command}' command").into()
 }
 
-fn expire(command: &str, unit: Unit, arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn expire(command: &str, unit: Unit, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (options, names) = (arguments.skip(2), ["NX", "XX", "GT", "LT"]);
     if let Some(odd) = options.iter().find(|option| !names.iter().any(|name| is(option, name))) {
         let odd = odd[..odd.len().min(128)].escape_ascii();
@@ -117,15 +117,15 @@ fn expire(command: &str, unit: Unit, arguments: Arguments, plan: &mut Plan) -> R
     let only = Conditions { expiring: (nx || xx).then_some(xx), later: (gt || lt).then_some(gt) };
     let lifetime = unit.lifetime(command, integer(&arguments[1])?, plan)?;
     plan.ask(&arguments[0], change(lifetime, only))?;
-    Ok(Shape::Value)
+    Ok(ReplyFormat::Value)
 }
 
-fn persist(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn persist(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     plan.ask(&arguments[0], removal())?;
-    Ok(Shape::Value)
+    Ok(ReplyFormat::Value)
 }
 
-fn tell(unit: Unit, arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn tell(unit: Unit, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     plan.ask(&arguments[0], Op::Look(Look::Expiry))?;
-    Ok(Shape::Expiry { origin: unit.origin(plan)?, unit: unit.millis })
+    Ok(ReplyFormat::Expiry { origin: unit.origin(plan)?, unit: unit.millis })
 }

@@ -6,20 +6,27 @@ use tallyport_model::{
 };
 
 use super::{
-    Command, Keys,
-    Run::{Read, Write},
+    command::{
+        Command, Keys,
+        Run::{Read, Write},
+    },
     scans, sets,
 };
 use crate::{
     error::{Error, NOT_FLOAT, Result, SYNTAX},
     plan::Plan,
-    reply::Shape,
+    reply::ReplyFormat,
     resp::{Arguments, integer, is},
 };
 
 pub const COMMANDS: &[Command] = &[
-    Command::new("hgetall", 2, Keys::First, Read(|key, plan| whole(key, Shape::Fields, plan)))
-        .doc("key", "Returns all of a hash's fields and values."),
+    Command::new(
+        "hgetall",
+        2,
+        Keys::First,
+        Read(|key, plan| whole(key, ReplyFormat::Fields, plan)),
+    )
+    .doc("key", "Returns all of a hash's fields and values."),
     Command::new("hget", 3, Keys::First, Read(hget)).doc("key field", "Returns a field's value."),
     Command::new("hmget", -3, Keys::First, Read(hmget))
         .doc("key field...", "Returns several fields' values."),
@@ -36,10 +43,20 @@ pub const COMMANDS: &[Command] = &[
         .doc("key field", "Says whether a field exists."),
     Command::new("hstrlen", 3, Keys::First, Read(hstrlen))
         .doc("key field", "Returns the length of a field's value."),
-    Command::new("hkeys", 2, Keys::First, Read(|key, plan| whole(key, Shape::FieldNames, plan)))
-        .doc("key", "Returns a hash's fields."),
-    Command::new("hvals", 2, Keys::First, Read(|key, plan| whole(key, Shape::FieldValues, plan)))
-        .doc("key", "Returns a hash's values."),
+    Command::new(
+        "hkeys",
+        2,
+        Keys::First,
+        Read(|key, plan| whole(key, ReplyFormat::FieldNames, plan)),
+    )
+    .doc("key", "Returns a hash's fields."),
+    Command::new(
+        "hvals",
+        2,
+        Keys::First,
+        Read(|key, plan| whole(key, ReplyFormat::FieldValues, plan)),
+    )
+    .doc("key", "Returns a hash's values."),
     Command::new("hsetnx", 4, Keys::First, Write(hsetnx))
         .doc("key field value", "Sets a field that does not exist."),
     Command::new("hincrbyfloat", 4, Keys::First, Write(hincrbyfloat))
@@ -55,72 +72,72 @@ pub const COMMANDS: &[Command] = &[
     .doc(scans::SLICE_SYNTAX, "Returns some of a hash's fields and values, and where to go on."),
 ];
 
-fn whole(arguments: Arguments, shape: Shape, plan: &mut Plan) -> Result<Shape> {
+fn whole(arguments: Arguments, reply_format: ReplyFormat, plan: &mut Plan) -> Result<ReplyFormat> {
     plan.ask(&arguments[0], Op::Fields)?;
-    Ok(shape)
+    Ok(reply_format)
 }
 
-fn hlen(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn hlen(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     plan.ask(&arguments[0], Op::Count)?;
-    Ok(Shape::Value)
+    Ok(ReplyFormat::Value)
 }
 
-fn hget(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    hmget(arguments, plan).map(|_| Shape::Value)
+fn hget(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    hmget(arguments, plan).map(|_| ReplyFormat::Value)
 }
 
-fn hstrlen(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    hmget(arguments, plan).map(|_| Shape::Length)
+fn hstrlen(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    hmget(arguments, plan).map(|_| ReplyFormat::Length)
 }
 
-fn hmget(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    each_field(arguments, plan, |field| Op::Get { field }).map(Shape::Values)
+fn hmget(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    each_field(arguments, plan, |field| Op::Get { field }).map(ReplyFormat::Values)
 }
 
-fn hexists(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    each_field(arguments, plan, |field| Op::Exists { field }).map(Shape::Total)
+fn hexists(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    each_field(arguments, plan, |field| Op::Exists { field }).map(ReplyFormat::Total)
 }
 
-fn hdel(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    each_field(arguments, plan, |field| Op::Delete { field }).map(Shape::Total)
+fn hdel(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    each_field(arguments, plan, |field| Op::Delete { field }).map(ReplyFormat::Total)
 }
 
-fn hset(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn hset(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     stores("hset", arguments)?.try_for_each(|op| plan.ask(&arguments[0], op))?;
-    Ok(Shape::Total(arguments.len() / 2))
+    Ok(ReplyFormat::Total(arguments.len() / 2))
 }
 
-fn hmset(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn hmset(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     stores("hmset", arguments)?.try_for_each(|op| plan.apply(&arguments[0], op))?;
-    Ok(Shape::Ok)
+    Ok(ReplyFormat::Ok)
 }
 
-fn hincrby(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn hincrby(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (field, amount) = (Some(Blob::new(&arguments[1])), integer(&arguments[2])?);
     plan.ask(&arguments[0], Op::Add { field, amount })?;
-    Ok(Shape::FieldSum)
+    Ok(ReplyFormat::FieldSum)
 }
 
-fn hsetnx(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn hsetnx(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (value, lifetime) = (arguments[2].into(), Lifetime::Unchanged);
     edit(arguments, Edit::Store { value, if_exists: Some(false), lifetime }, plan)?;
-    Ok(Shape::Value)
+    Ok(ReplyFormat::Value)
 }
 
-fn hincrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn hincrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let amount = step::float(&arguments[2]).ok_or(NOT_FLOAT)?;
     if amount.is_infinite() {
         return Err("ERR value is NaN or Infinity".into());
     }
     edit(arguments, Edit::AddFloat { amount: amount.to_bits() }, plan)?;
-    Ok(Shape::FloatSum { of_field: true })
+    Ok(ReplyFormat::FloatSum { of_field: true })
 }
 
-fn hrandfield(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn hrandfield(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     match arguments.get(2) {
         None => sets::sample(Kind::Hash, arguments, plan),
         Some(option) if is(option, "WITHVALUES") && arguments.len() == 3 => {
-            sets::sample(Kind::Hash, arguments, plan).map(|_| Shape::FieldPairs)
+            sets::sample(Kind::Hash, arguments, plan).map(|_| ReplyFormat::FieldPairs)
         }
         Some(_) => Err(SYNTAX.into()),
     }

@@ -2,29 +2,32 @@
 
 use tallyport_model::HashSet;
 
-use super::{Command, Keys, Run, all, find, resolve, sets, subcommand, syntax, txn};
+use super::{
+    command::{Command, CommandTable, Keys, Run, counted, subcommand},
+    syntax, txn,
+};
 use crate::{
     client::Client,
     error::{Error, Result},
     resp::{Arguments, Replies},
 };
 
-pub fn command(client: &mut Client, arguments: Arguments) -> Result {
+pub fn command(table: &CommandTable, client: &mut Client, arguments: Arguments) -> Result {
     let replies = &mut client.replies;
     if arguments.is_empty() {
-        info(arguments, replies);
+        info(table, arguments, replies);
         return Ok(());
     }
     let (verb, rest) = subcommand(arguments);
     match (&verb[..], rest.len()) {
-        (b"count", 0) => replies.integer(all().count() as i64),
+        (b"count", 0) => replies.integer(table.all().count() as i64),
         (b"list", 0) => {
-            replies.array(all().count());
-            all().for_each(|(_, command)| replies.bulk(command.name));
+            replies.array(table.all().count());
+            table.all().for_each(|(_, command)| replies.bulk(command.name));
         }
-        (b"info", _) => info(rest, replies),
-        (b"docs", _) => docs(rest, replies),
-        (b"getkeys", 1..) => getkeys(rest, replies)?,
+        (b"info", _) => info(table, rest, replies),
+        (b"docs", _) => docs(table, rest, replies),
+        (b"getkeys", 1..) => getkeys(table, rest, replies)?,
         (b"count" | b"list" | b"getkeys", _) => {
             return Err(Error::arity(&format!("command|{}", verb.escape_ascii())));
         }
@@ -33,10 +36,10 @@ pub fn command(client: &mut Client, arguments: Arguments) -> Result {
     Ok(())
 }
 
-fn info(names: Arguments, replies: &mut Replies) {
+fn info(table: &CommandTable, names: Arguments, replies: &mut Replies) {
     let commands: Vec<_> = match names.len() {
-        0 => all().map(Some).collect(),
-        _ => names.iter().map(find).collect(),
+        0 => table.all().map(Some).collect(),
+        _ => names.iter().map(|name| table.find(name)).collect(),
     };
     replies.array(commands.len());
     for found in commands {
@@ -72,10 +75,11 @@ fn describe(command: &Command, replies: &mut Replies) {
     (0..4).for_each(|_| replies.array(0));
 }
 
-fn docs(names: Arguments, replies: &mut Replies) {
-    let wanted: HashSet<_> = names.iter().filter_map(find).map(|(_, found)| found.name).collect();
+fn docs(table: &CommandTable, names: Arguments, replies: &mut Replies) {
+    let wanted: HashSet<_> =
+        names.iter().filter_map(|name| table.find(name)).map(|(_, found)| found.name).collect();
     let is_wanted = |name| names.is_empty() || wanted.contains(name);
-    let commands: Vec<_> = all().filter(|(_, command)| is_wanted(command.name)).collect();
+    let commands: Vec<_> = table.all().filter(|(_, command)| is_wanted(command.name)).collect();
     replies.map(commands.len());
     for (group, command) in commands {
         replies.bulk(command.name);
@@ -87,10 +91,11 @@ fn docs(names: Arguments, replies: &mut Replies) {
     }
 }
 
-fn getkeys(words: Arguments, replies: &mut Replies) -> Result {
-    find(&words[0]).ok_or("ERR Invalid command specified")?;
-    let command =
-        resolve(words).map_err(|_| "ERR Invalid number of arguments specified for command")?;
+fn getkeys(table: &CommandTable, words: Arguments, replies: &mut Replies) -> Result {
+    table.find(&words[0]).ok_or("ERR Invalid command specified")?;
+    let command = table
+        .resolve(words)
+        .map_err(|_| "ERR Invalid number of arguments specified for command")?;
     let arguments = words.skip(1);
     let steps;
     let keys: Vec<&[u8]> = match command.keys {
@@ -98,7 +103,7 @@ fn getkeys(words: Arguments, replies: &mut Replies) -> Result {
         Keys::First => vec![&arguments[0]],
         Keys::Second => arguments.get(1).into_iter().collect(),
         Keys::FirstTwo => arguments.first(2).iter().collect(),
-        Keys::Counted => sets::counted(arguments)?.0.iter().collect(),
+        Keys::Counted => counted(arguments)?.0.iter().collect(),
         Keys::All => arguments.iter().collect(),
         Keys::EveryOther => arguments.iter().step_by(2).collect(),
         Keys::Clauses => {

@@ -3,14 +3,16 @@
 use tallyport_model::step::{Conditions, Kind, Lifetime, Look, Op, Output, Test};
 
 use super::{
-    Command, Keys,
-    Run::{Read, Write},
+    command::{
+        Command, Keys,
+        Run::{Read, Write},
+    },
     expiry, sets,
 };
 use crate::{
     error::{Error, Result, SYNTAX},
     plan::Plan,
-    reply::{self, Shape},
+    reply::{self, ReplyFormat},
     resp::{Arguments, integer, is},
 };
 
@@ -26,7 +28,7 @@ pub const COMMANDS: &[Command] = &[
         "rename",
         3,
         Keys::FirstTwo,
-        Write(|keys, plan| rename(true, keys, plan).map(|_| Shape::Ok)),
+        Write(|keys, plan| rename(true, keys, plan).map(|_| ReplyFormat::Ok)),
     )
     .doc("source destination", "Moves a key, with its expiry, over whatever was there."),
     Command::new("renamenx", 3, Keys::FirstTwo, Write(|keys, plan| rename(false, keys, plan)))
@@ -37,22 +39,22 @@ pub const COMMANDS: &[Command] = &[
         .doc("USAGE key [SAMPLES count]", "Returns the bytes of a key's name and contents."),
 ];
 
-fn del(keys: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn del(keys: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     keys.iter().try_for_each(|key| plan.ask(key, Op::Delete { field: None }))?;
-    Ok(Shape::Total(keys.len()))
+    Ok(ReplyFormat::Total(keys.len()))
 }
 
-pub fn exists(keys: Arguments, plan: &mut Plan) -> Result<Shape> {
+pub fn exists(keys: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     keys.iter().try_for_each(|key| plan.ask(key, Op::Exists { field: None }))?;
-    Ok(Shape::Total(keys.len()))
+    Ok(ReplyFormat::Total(keys.len()))
 }
 
-fn type_of(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn type_of(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     plan.ask(&arguments[0], Op::Look(Look::Kind))?;
-    Ok(Shape::Type)
+    Ok(ReplyFormat::Type)
 }
 
-fn memory(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn memory(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     if !is(&arguments[0], "USAGE") {
         return Err(Error::unknown_subcommand("MEMORY", &arguments[0]));
     }
@@ -64,20 +66,20 @@ fn memory(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
         _ => return Err(SYNTAX.into()),
     }
     plan.ask(&arguments[1], Op::Look(Look::Weight))?;
-    Ok(Shape::Value)
+    Ok(ReplyFormat::Value)
 }
 
-fn rename(replace: bool, keys: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn rename(replace: bool, keys: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (source, destination) = (&keys[0], &keys[1]);
     let moved = duplicate(source, destination, replace && source != destination, plan)?;
     plan.apply(source, Op::Guard { field: None, test: Test::Exists })?;
     if moved {
         plan.apply(source, Op::Delete { field: None })?;
     }
-    Ok(Shape::Integer(moved.into()))
+    Ok(ReplyFormat::Integer(moved.into()))
 }
 
-fn copy(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn copy(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (mut options, mut replace) = (arguments.skip(2).iter(), false);
     while let Some(option) = options.next() {
         if is(option, "REPLACE") {
@@ -89,7 +91,7 @@ fn copy(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     if arguments[0] == arguments[1] {
         return Err("ERR source and destination objects are the same".into());
     }
-    Ok(Shape::Integer(duplicate(&arguments[0], &arguments[1], replace, plan)?.into()))
+    Ok(ReplyFormat::Integer(duplicate(&arguments[0], &arguments[1], replace, plan)?.into()))
 }
 
 /// Returns whether there was something to copy, and room for it.

@@ -9,7 +9,7 @@ use tallyport_model::{
     survey::{Cursor, Scope},
 };
 
-use super::{
+use super::command::{
     Command, Keys,
     Run::{Read, Write},
 };
@@ -18,7 +18,7 @@ use crate::{
     glob::Pattern,
     limits::{MAX_LISTED_KEYS, MAX_SCAN_COUNT},
     plan::Plan,
-    reply::{KIND_NAMES, Shape},
+    reply::{KIND_NAMES, ReplyFormat},
     resp::{Arguments, integer, is},
 };
 
@@ -71,14 +71,14 @@ impl Options<'_> {
 }
 
 /// `HSCAN` and `SSCAN`.
-pub fn slice(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+pub fn slice(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let Options { cursor, pattern, count, kind: None } = Options::parse(arguments.skip(1))? else {
         return Err(SYNTAX.into());
     };
     let (key, from) = (&arguments[0], cursor.unwrap_or(u32::MAX));
     plan.ask(key, Op::Look(Look::SliceEnd { kind, from, count }))?;
     plan.ask(key, Op::Look(Look::Slice { kind, from, count }))?;
-    Ok(Shape::Page { kind, pattern: pattern.into() })
+    Ok(ReplyFormat::Page { kind, pattern: pattern.into() })
 }
 
 /// The keys that may exist from `from` on, after the steps so far, and where to go on.
@@ -108,24 +108,28 @@ fn verify(mut names: Vec<Blob>, pattern: &[u8], plan: &mut Plan) -> Result<Vec<B
     Ok(names)
 }
 
-fn scan(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn scan(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let Options { cursor, pattern, count, kind } = Options::parse(arguments)?;
     let from = cursor.unwrap_or(u32::MAX).min(Cursor::LIMIT - 1);
     let (names, next) = candidates(Cursor(from), count, plan)?;
     // No key has a type that Tallyport lacks.
     let number = |kind| KIND_NAMES.iter().position(|name| is(kind, name)).unwrap_or(0) as i64;
     let (names, next) = (verify(names, pattern, plan)?, next.map_or(0, |next| next.0));
-    Ok(Shape::Keys { names, kind: kind.map(number), next: Some(next) })
+    Ok(ReplyFormat::Keys { names, kind: kind.map(number), next: Some(next) })
 }
 
-fn keys(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn keys(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let pattern = &arguments[0];
     Pattern::new(pattern)?;
-    Ok(Shape::Keys { names: verify(everything(plan)?, pattern, plan)?, kind: None, next: None })
+    Ok(ReplyFormat::Keys {
+        names: verify(everything(plan)?, pattern, plan)?,
+        kind: None,
+        next: None,
+    })
 }
 
 /// One of the first few keys after a random place, or failing that after the start.
-fn randomkey(_: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn randomkey(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let seed = plan.seed()?;
     for start in [seed as u32 % Cursor::LIMIT, 0] {
         let (mut next, mut count) = (Some(Cursor(start)), RANDOM_CHOICE);
@@ -138,17 +142,19 @@ fn randomkey(_: Arguments, plan: &mut Plan) -> Result<Shape> {
                 names.retain(|_| found.next() == Some(Output::Integer(1)));
             }
             if !names.is_empty() {
-                return Ok(Shape::Echo(names.swap_remove((seed >> 32) as usize % names.len())));
+                return Ok(ReplyFormat::Echo(
+                    names.swap_remove((seed >> 32) as usize % names.len()),
+                ));
             }
             // These were all deleted a moment ago, and many more may have been.
             count = MAX_SCAN_COUNT.min(count * 8);
         }
     }
-    Ok(Shape::Nil)
+    Ok(ReplyFormat::Nil)
 }
 
 /// Keys that are being written, by others or by this block, are read and not taken on trust.
-fn dbsize(_: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn dbsize(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let survey = plan.survey(Scope::Count)?;
     let (mut doubtful, mut written) = (survey.names, plan.written_keys());
     doubtful.sort_unstable();
@@ -159,15 +165,15 @@ fn dbsize(_: Arguments, plan: &mut Plan) -> Result<Shape> {
         .iter()
         .chain(&written)
         .try_for_each(|key| plan.ask(key, Op::Exists { field: None }))?;
-    Ok(Shape::Population { others, read })
+    Ok(ReplyFormat::Population { others, read })
 }
 
-fn flushall(options: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn flushall(options: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     if options.len() > 1 || options.iter().any(|mode| !is(mode, "ASYNC") && !is(mode, "SYNC")) {
         return Err(SYNTAX.into());
     }
     let names = everything(plan)?;
     plan.afford(names.len(), names.iter().map(|name| name.len()).sum())?;
     names.iter().try_for_each(|name| plan.apply(name, Op::Delete { field: None }))?;
-    Ok(Shape::Ok)
+    Ok(ReplyFormat::Ok)
 }

@@ -5,18 +5,21 @@ use std::fmt::Write;
 use tallyport_model::Blob;
 
 use super::{
-    Command, Keys,
-    Run::{Alone, Constant},
-    introspection, slowlog, subcommand,
+    command::{
+        Command, Keys,
+        Run::{Alone, Constant},
+        subcommand,
+    },
+    slowlog,
 };
 use crate::{
-    Call, Fact, Location, SlowLogCall,
+    api::{Call, Fact, Location, SlowLogCall},
     client::{Awaited, Client},
     error::{Error, Limit, Result, quote},
     glob::Pattern,
     limits::{MAX_CONFIG_PATTERNS, MAX_KEY_BYTES},
     plan::Plan,
-    reply::Shape,
+    reply::ReplyFormat,
     resp::{Arguments, Replies, is},
 };
 
@@ -31,13 +34,10 @@ pub const COMMANDS: &[Command] = &[
     Command::new("time", 1, Keys::None, Constant(time)).doc("", "Returns this node's wall time."),
     Command::new("function", -2, Keys::None, Constant(function))
         .doc("FLUSH [ASYNC | SYNC]", "Leaves no functions, since none can be loaded."),
-    Command::new("command", -1, Keys::None, Alone(introspection::command)).doc(
-        "[COUNT | LIST | INFO [name...] | DOCS [name...] | GETKEYS command [argument...]]",
-        "Describes commands.",
-    ),
-    Command::new("tallyport", -2, Keys::None, Alone(admin))
-        .doc("verb [argument...]", "Carries the tallyport program's administrative requests."),
 ];
+
+pub const ADMIN_COMMANDS: &[Command] = &[Command::new("tallyport", -2, Keys::None, Alone(admin))
+    .doc("verb [argument...]", "Carries the tallyport program's administrative requests.")];
 
 /// The Redis whose behaviour is followed. Clients choose features by it.
 pub const REDIS_VERSION: &str = "7.0.15";
@@ -73,13 +73,13 @@ const LAYOUT_HINTS: [&str; 5] = [
     "set-max-intset-entries",
 ];
 
-fn time(_: Arguments, plan: &mut Plan) -> Result<Shape> {
-    Ok(Shape::Time(plan.moment()?.wall.0 / 1000))
+fn time(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    Ok(ReplyFormat::Time(plan.moment()?.wall.0 / 1000))
 }
 
-fn function(arguments: Arguments, _: &mut Plan) -> Result<Shape> {
+fn function(arguments: Arguments, _: &mut Plan) -> Result<ReplyFormat> {
     match is(&arguments[0], "FLUSH") {
-        true => Ok(Shape::Ok),
+        true => Ok(ReplyFormat::Ok),
         false => Err(Error::unknown_subcommand("FUNCTION", &arguments[0])),
     }
 }

@@ -8,16 +8,19 @@ use tallyport_model::{
 };
 
 use super::{
-    Command, Keys,
-    Run::{Read, Write},
+    command::{
+        Command, Keys,
+        Run::{Read, Write},
+        counted,
+    },
     scans,
 };
 use crate::{
     error::{Limit, Result, SYNTAX},
     limits::MAX_KEY_BYTES,
     plan::Plan,
-    reply::{self, Algebra, Shape},
-    resp::{Arguments, integer, is},
+    reply::{self, Algebra, ReplyFormat},
+    resp::{Arguments, integer, is, natural},
 };
 
 const STORE: &str = "destination key...";
@@ -27,28 +30,28 @@ pub const COMMANDS: &[Command] = &[
         "sadd",
         -3,
         Keys::First,
-        Write(|words, plan| each(insert, words, plan).map(Shape::Total)),
+        Write(|words, plan| each(insert, words, plan).map(ReplyFormat::Total)),
     )
     .doc("key member...", "Adds members, and counts the new ones."),
     Command::new(
         "srem",
         -3,
         Keys::First,
-        Write(|words, plan| each(remove, words, plan).map(Shape::Total)),
+        Write(|words, plan| each(remove, words, plan).map(ReplyFormat::Total)),
     )
     .doc("key member...", "Removes members, and counts those that were there."),
     Command::new(
         "sismember",
         3,
         Keys::First,
-        Read(|words, plan| each(test, words, plan).map(Shape::Total)),
+        Read(|words, plan| each(test, words, plan).map(ReplyFormat::Total)),
     )
     .doc("key member", "Says whether a set has a member."),
     Command::new(
         "smismember",
         -3,
         Keys::First,
-        Read(|words, plan| each(test, words, plan).map(Shape::Values)),
+        Read(|words, plan| each(test, words, plan).map(ReplyFormat::Values)),
     )
     .doc("key member...", "Says which of several members a set has."),
     Command::new("scard", 2, Keys::First, Read(scard)).doc("key", "Counts a set's members."),
@@ -116,12 +119,12 @@ fn each(op: fn(Blob) -> Op, arguments: Arguments, plan: &mut Plan) -> Result<usi
     Ok(members.len())
 }
 
-fn scard(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn scard(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     plan.ask(&arguments[0], Op::Look(Look::Cardinality))?;
-    Ok(Shape::Value)
+    Ok(ReplyFormat::Value)
 }
 
-fn srandmember(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn srandmember(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     if arguments.len() > 2 {
         return Err(SYNTAX.into());
     }
@@ -129,32 +132,32 @@ fn srandmember(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
 }
 
 /// From a key and perhaps a count, for a set or a hash.
-pub fn sample(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+pub fn sample(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let count = arguments.get(1).map(integer).transpose()?;
     if count.is_some_and(|count| count < -i64::from(i32::MAX)) {
         return Err("ERR value is out of range".into());
     }
     let look = Look::Sample { kind, count: count.unwrap_or(1), seed: plan.seed()? };
     plan.ask(&arguments[0], Op::Look(look))?;
-    Ok(if count.is_some() { Shape::FieldNames } else { Shape::FieldName })
+    Ok(if count.is_some() { ReplyFormat::FieldNames } else { ReplyFormat::FieldName })
 }
 
-fn spop(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    let (count, shape) = match arguments.len() {
-        1 => (1, Shape::FieldName),
+fn spop(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    let (count, reply_format) = match arguments.len() {
+        1 => (1, ReplyFormat::FieldName),
         2 => {
             let count =
                 natural(&arguments[1]).ok_or("ERR value is out of range, must be positive")?;
-            (count, Shape::Combined(Algebra::Union, 1))
+            (count, ReplyFormat::Combined(Algebra::Union, 1))
         }
         _ => return Err(SYNTAX.into()),
     };
     let edit = Box::new(Edit::Pop { count, seed: plan.seed()? });
     plan.ask(&arguments[0], Op::Edit { field: None, edit })?;
-    Ok(shape)
+    Ok(reply_format)
 }
 
-fn smove(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn smove(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (source, destination, member) = (&arguments[0], &arguments[1], member(&arguments[2])?);
     let exists = Op::Exists { field: None };
     let found = plan.consult(vec![(source, exists), (source, test(member.clone()))])?;
@@ -172,31 +175,21 @@ fn smove(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
         // Nothing moves, but a destination of the wrong type is still an error.
         plan.apply(destination, Op::Look(Look::Cardinality))?;
     }
-    Ok(Shape::Integer(is_member.into()))
+    Ok(ReplyFormat::Integer(is_member.into()))
 }
 
-fn combine(algebra: Algebra, keys: Arguments, plan: &mut Plan) -> Result<Shape> {
-    // A session sends this on an errand only after the sets have turned out to be large.
-    if plan.inquiry.is_some()
+fn combine(algebra: Algebra, keys: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    // A session sends this on a read-modify-write only after the sets have turned out to be large.
+    if plan.read_phase.is_some()
         && let Some(members) = probe::combine(algebra, keys, plan)?
     {
-        return Ok(Shape::Members(members));
+        return Ok(ReplyFormat::Members(members));
     }
     keys.iter().try_for_each(|key| plan.ask(key, Op::Look(Look::Members)))?;
-    Ok(Shape::Combined(algebra, keys.len()))
+    Ok(ReplyFormat::Combined(algebra, keys.len()))
 }
 
-/// The keys after `numkeys`, and what follows them.
-pub fn counted(arguments: Arguments) -> Result<(Arguments, Arguments)> {
-    let count = natural(&arguments[0]).filter(|&count| count > 0);
-    let count = count.ok_or("ERR numkeys should be greater than 0")? as usize;
-    if count >= arguments.len() {
-        return Err("ERR Number of keys can't be greater than number of args".into());
-    }
-    Ok((arguments.skip(1).first(count), arguments.skip(1 + count)))
-}
-
-fn sintercard(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn sintercard(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let ((keys, options), mut limit) = (counted(arguments)?, 0);
     for (option, value) in options.pairs().ok_or(SYNTAX)? {
         if !is(option, "LIMIT") {
@@ -206,26 +199,24 @@ fn sintercard(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     }
     let limit = if limit == 0 { u64::MAX } else { limit };
     Ok(match combine(Algebra::Inter, keys, plan)? {
-        Shape::Members(members) => Shape::Integer(limit.min(members.len() as u64) as i64),
-        _ => Shape::Shared { sets: keys.len(), limit },
+        ReplyFormat::Members(members) => {
+            ReplyFormat::Integer(limit.min(members.len() as u64) as i64)
+        }
+        _ => ReplyFormat::Shared { sets: keys.len(), limit },
     })
 }
 
-fn store(algebra: Algebra, arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn store(algebra: Algebra, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (destination, sources) = (&arguments[0], arguments.skip(1));
     let sets = plan.consult(sources.iter().map(|key| (key, Op::Look(Look::Members))).collect())?;
     if reply::failure(&sets).is_some() {
         // The request will fail. Writes would be seen by a block's later commands, and get them blamed.
-        return Ok(Shape::Integer(0));
+        return Ok(ReplyFormat::Integer(0));
     }
     let members = algebra.of(&sets);
     let bytes = members.iter().map(|member| destination.len() + member.len()).sum();
     plan.afford(members.len(), bytes)?;
     plan.apply(destination, Op::Delete { field: None })?;
     members.iter().try_for_each(|&member| plan.apply(destination, insert(member.into())))?;
-    Ok(Shape::Integer(members.len() as i64))
-}
-
-fn natural(argument: &[u8]) -> Option<u64> {
-    integer(argument).ok()?.try_into().ok()
+    Ok(ReplyFormat::Integer(members.len() as i64))
 }

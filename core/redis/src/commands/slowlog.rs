@@ -4,17 +4,13 @@
 //! command's arguments, as the last one. An entry has no values in it, only IDs and keys, and a
 //! user sees only those of them that it may read.
 
-use std::{fmt::Write, net::SocketAddr, time::Duration};
+use std::{fmt::Write, net::SocketAddr};
 
-use tallyport_model::{
-    Blob,
-    request::Request,
-    stages::{Stage, StageTimes},
-};
+use tallyport_model::{Blob, request::Request, stages::Stage};
 
-use super::{Command, Keys, Run::Alone, subcommand};
+use super::command::{Command, Keys, Run::Alone, subcommand};
 use crate::{
-    Call,
+    api::{Call, RequestSummary, SlowLogCall, SlowLogResponse, SlowRequest},
     client::{Awaited, Client},
     error::{Error, Result, quote},
     limits::MAX_SLOW_LOG_ENTRIES,
@@ -45,57 +41,6 @@ const HELP: [&str; 11] = [
     "HELP",
     "    Print this help.",
 ];
-
-/// What a session asks of the node's slow log.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum SlowLogCall {
-    /// Wants this many [`SlowLogResponse::Entries`] at most, the newest first.
-    Get(usize),
-    /// Wants [`SlowLogResponse::Len`].
-    Len,
-    /// Wants [`SlowLogResponse::Done`].
-    Reset,
-    /// Wants [`SlowLogResponse::Settings`].
-    Settings,
-    /// Changes the settings that are given. Wants [`SlowLogResponse::Done`].
-    Configure { threshold_micros: Option<i64>, max_len: Option<usize> },
-}
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum SlowLogResponse {
-    Entries(Vec<SlowRequest>),
-    Len(usize),
-    /// A negative threshold turns the log off.
-    Settings {
-        threshold_micros: i64,
-        max_len: usize,
-    },
-    Done,
-}
-
-/// Who asked for what, without any values.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct RequestSummary {
-    /// In lower case.
-    pub command: &'static str,
-    /// The request's ID if it has one, and then its first few distinct keys.
-    pub names: [Option<Blob>; 4],
-    /// Whether it has keys that are not among `names`.
-    pub has_more_keys: bool,
-    pub client_address: Option<SocketAddr>,
-    pub client_name: Blob,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct SlowRequest {
-    pub id: u64,
-    pub unix_seconds: u64,
-    pub duration: Duration,
-    pub summary: RequestSummary,
-    /// Such as `committed` or `OVERLOADED`.
-    pub result: &'static str,
-    pub stages: StageTimes,
-}
 
 impl RequestSummary {
     pub(crate) fn new(client: &Client, request: &Request, address: Option<SocketAddr>) -> Self {

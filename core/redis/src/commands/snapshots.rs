@@ -6,9 +6,9 @@ use tallyport_model::{
     request::{Answer, Request},
 };
 
-use super::{Command, Keys, Run::Alone};
+use super::command::{Command, Keys, Run::Alone};
 use crate::{
-    Call, Moment,
+    api::{Call, Moment},
     client::{Awaited, Client},
     error::{Error, Result},
     reply::outcome::settled,

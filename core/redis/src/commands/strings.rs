@@ -3,16 +3,17 @@
 use tallyport_model::step::{self, Conditions, Edit, Lifetime, Look, Op, Output};
 
 use super::{
-    Command, Keys,
-    Run::{Read, Write},
+    command::{
+        Command, Keys,
+        Run::{Read, Write},
+    },
     expiry::{self, EX, PX, Unit},
 };
 use crate::{
     error::{Error, Limit, NOT_FLOAT, Result, SYNTAX},
     limits::MAX_COMPARISONS,
     plan::Plan,
-    reply::outcome::BLOCK_POSITIONS,
-    reply::{Lcs, Shape},
+    reply::{Lcs, ReplyFormat, outcome::BLOCK_POSITIONS},
     resp::{Arguments, integer, is},
 };
 
@@ -103,20 +104,20 @@ impl<'a> Options<'a> {
     }
 }
 
-fn get(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn get(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     plan.ask(&arguments[0], Op::Get { field: None })?;
-    Ok(Shape::Value)
+    Ok(ReplyFormat::Value)
 }
 
-fn mget(keys: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn mget(keys: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     keys.iter().try_for_each(|key| plan.ask(key, Op::GetIfText))?;
-    Ok(Shape::Values(keys.len()))
+    Ok(ReplyFormat::Values(keys.len()))
 }
 
-fn set(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn set(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (key, value) = (&arguments[0], &arguments[1]);
     if arguments.len() == 2 {
-        return store(key, value, plan).map(|()| Shape::Ok);
+        return store(key, value, plan).map(|()| ReplyFormat::Ok);
     }
     let options = Options::parse(arguments.skip(2), "KEEPTTL")?;
     let lifetime = match options.time {
@@ -127,99 +128,99 @@ fn set(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     let op = edit(Edit::Store { value: value.into(), if_exists: options.if_exists, lifetime });
     if options.get {
         get(arguments, plan)?;
-        return plan.apply(key, op).map(|()| Shape::Value);
+        return plan.apply(key, op).map(|()| ReplyFormat::Value);
     }
-    plan.ask(key, op).map(|()| Shape::Stored)
+    plan.ask(key, op).map(|()| ReplyFormat::Stored)
 }
 
-fn setnx(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn setnx(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (value, lifetime) = (arguments[1].into(), Lifetime::Forever);
     change(arguments, Edit::Store { value, if_exists: Some(false), lifetime }, plan)
 }
 
-fn setex(command: &str, unit: Unit, arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn setex(command: &str, unit: Unit, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (value, lifetime) = (arguments[2].into(), unit.positive(command, &arguments[1], plan)?);
     plan.apply(&arguments[0], edit(Edit::Store { value, if_exists: None, lifetime }))?;
-    Ok(Shape::Ok)
+    Ok(ReplyFormat::Ok)
 }
 
-fn getex(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn getex(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let options = Options::parse(arguments.skip(1), "PERSIST")?;
     if options.get || options.if_exists.is_some() {
         return Err(SYNTAX.into());
     }
-    let shape = get(arguments, plan)?;
+    let reply_format = get(arguments, plan)?;
     if let Some((unit, amount)) = options.time {
         let lifetime = unit.positive("getex", amount, plan)?;
         plan.apply(&arguments[0], expiry::change(lifetime, Conditions::default()))?;
     } else if options.timeless {
         plan.apply(&arguments[0], expiry::removal())?;
     }
-    Ok(shape)
+    Ok(reply_format)
 }
 
-fn msetnx(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn msetnx(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let pairs = arguments.pairs().ok_or_else(|| Error::arity("msetnx"))?;
     let found = plan.consult(pairs.map(|(key, _)| (key, Op::Exists { field: None })).collect())?;
     let all_new = !found.contains(&Output::Integer(1));
     if all_new {
         mset(arguments, plan)?;
     }
-    Ok(Shape::Integer(all_new.into()))
+    Ok(ReplyFormat::Integer(all_new.into()))
 }
 
-fn mset(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn mset(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let mut pairs = arguments.pairs().ok_or_else(|| Error::arity("mset"))?;
     pairs.try_for_each(|(key, value)| store(key, value, plan))?;
-    Ok(Shape::Ok)
+    Ok(ReplyFormat::Ok)
 }
 
-fn getset(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    let shape = get(arguments, plan)?;
+fn getset(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    let reply_format = get(arguments, plan)?;
     store(&arguments[0], &arguments[1], plan)?;
-    Ok(shape)
+    Ok(reply_format)
 }
 
-fn getdel(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
-    let shape = get(arguments, plan)?;
+fn getdel(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    let reply_format = get(arguments, plan)?;
     plan.apply(&arguments[0], Op::Delete { field: None })?;
-    Ok(shape)
+    Ok(reply_format)
 }
 
-fn strlen(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn strlen(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     plan.ask(&arguments[0], Op::Look(Look::Length))?;
-    Ok(Shape::Value)
+    Ok(ReplyFormat::Value)
 }
 
-fn getrange(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn getrange(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (first, last) = (integer(&arguments[1])?, integer(&arguments[2])?);
     plan.ask(&arguments[0], Op::Look(Look::Substring { first, last }))?;
-    Ok(Shape::Value)
+    Ok(ReplyFormat::Value)
 }
 
-fn incrby(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn incrby(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     add(arguments, integer(&arguments[1])?, plan)
 }
 
-fn decrby(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn decrby(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let amount = integer(&arguments[1])?.checked_neg().ok_or("ERR decrement would overflow")?;
     add(arguments, amount, plan)
 }
 
-fn add(arguments: Arguments, amount: i64, plan: &mut Plan) -> Result<Shape> {
+fn add(arguments: Arguments, amount: i64, plan: &mut Plan) -> Result<ReplyFormat> {
     plan.ask(&arguments[0], Op::Add { field: None, amount })?;
-    Ok(Shape::Value)
+    Ok(ReplyFormat::Value)
 }
 
 fn store(key: &[u8], value: &[u8], plan: &mut Plan) -> Result {
     plan.apply(key, Op::Set { field: None, value: value.into() })
 }
 
-fn append(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn append(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     change(arguments, Edit::Splice { offset: None, text: arguments[1].into() }, plan)
 }
 
-fn setrange(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn setrange(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let offset = match integer(&arguments[1])? {
         ..0 => return Err("ERR offset is out of range".into()),
         offset => Some(offset.try_into().unwrap_or(u32::MAX)),
@@ -227,20 +228,20 @@ fn setrange(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     change(arguments, Edit::Splice { offset, text: arguments[2].into() }, plan)
 }
 
-fn incrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn incrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let amount = step::float(&arguments[1]).ok_or(NOT_FLOAT)?.to_bits();
     change(arguments, Edit::AddFloat { amount }, plan)?;
-    Ok(Shape::FloatSum { of_field: false })
+    Ok(ReplyFormat::FloatSum { of_field: false })
 }
 
-fn getbit(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn getbit(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let offset = bit_offset(&arguments[1])?;
     let byte = i64::from(offset / 8);
     plan.ask(&arguments[0], Op::Look(Look::Substring { first: byte, last: byte }))?;
-    Ok(Shape::Bit(offset % 8))
+    Ok(ReplyFormat::Bit(offset % 8))
 }
 
-fn setbit(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn setbit(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let offset = bit_offset(&arguments[1])?;
     match &arguments[2] {
         bit @ (b"0" | b"1") => change(arguments, Edit::SetBit { offset, bit: bit == b"1" }, plan),
@@ -248,7 +249,7 @@ fn setbit(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
     }
 }
 
-fn lcs(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
+fn lcs(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (mut lcs, mut options) = (Lcs::default(), arguments.skip(2).iter());
     while let Some(option) = options.next() {
         match &option.to_ascii_lowercase()[..] {
@@ -277,7 +278,7 @@ fn lcs(arguments: Arguments, plan: &mut Plan) -> Result<Shape> {
         }
     }
     arguments.first(2).iter().try_for_each(|key| plan.ask(key, Op::Get { field: None }))?;
-    Ok(Shape::Lcs(lcs))
+    Ok(ReplyFormat::Lcs(lcs))
 }
 
 fn bit_offset(argument: &[u8]) -> Result<u32> {
@@ -286,9 +287,9 @@ fn bit_offset(argument: &[u8]) -> Result<u32> {
 }
 
 /// Edits the first argument's key, and replies with the result.
-fn change(arguments: Arguments, change: Edit, plan: &mut Plan) -> Result<Shape> {
+fn change(arguments: Arguments, change: Edit, plan: &mut Plan) -> Result<ReplyFormat> {
     plan.ask(&arguments[0], edit(change))?;
-    Ok(Shape::Value)
+    Ok(ReplyFormat::Value)
 }
 
 fn edit(edit: Edit) -> Op {

@@ -5,17 +5,17 @@ use std::mem;
 use tallyport_model::request::Request;
 
 use super::{
-    Command, Keys,
-    Run::{Alone, Control},
-    async_requests, keys, txn,
+    command::{
+        Command, Keys,
+        Run::{Alone, Control},
+    },
+    keys, txn,
 };
 use crate::{
-    client::multi::Block,
-    client::read_modify_write::Errand,
-    client::{Awaited, Client},
+    client::{Awaited, Client, multi::Block},
     error::{Limit, Result},
     plan::{Plan, transaction_id},
-    reply::Shape,
+    reply::ReplyFormat,
     resp::Arguments,
 };
 
@@ -26,10 +26,10 @@ pub const COMMANDS: &[Command] = &[
         .doc("id", "Returns an ID's final reply, fencing the ID if it has none."),
     Command::new("peek", 2, Keys::None, Alone(peek))
         .doc("id", "Returns an ID's final reply, or nil if it has none yet. Changes nothing."),
-    Command::new("async", -3, Keys::None, Alone(async_requests::begin)).doc(
-        "n command [argument...]",
-        "Runs a command beside the connection's others, and replies [n, reply] when it is done.",
-    ),
+];
+
+/// The commands that make a `MULTI` block.
+pub const BLOCK_COMMANDS: &[Command] = &[
     Command::new("multi", 1, Keys::None, Control(multi)).doc("", "Starts a block of commands."),
     Command::new("txid", 2, Keys::None, Control(txid))
         .doc("id", "Gives a block an ID, so that it takes effect at most once."),
@@ -84,10 +84,11 @@ fn exec(client: &mut Client, _: Arguments) -> Result {
         return Err("EXECABORT Transaction discarded because of previous errors.".into());
     }
     if !block.deferred.is_empty() && !block.watch_failed {
-        return Errand::start(block, client);
+        return client.start_read_modify_write(block);
     }
-    let (steps, shapes) = (mem::take(&mut block.plan.steps), mem::take(&mut block.shapes));
-    client.exec(block.conclude(steps, shapes))
+    let (steps, reply_formats) =
+        (mem::take(&mut block.plan.steps), mem::take(&mut block.reply_formats));
+    client.exec(block.conclude(steps, reply_formats))
 }
 
 fn discard(client: &mut Client, _: Arguments) -> Result {
@@ -110,7 +111,12 @@ fn watch(client: &mut Client, arguments: Arguments) -> Result {
 fn unwatch(client: &mut Client, arguments: Arguments) -> Result {
     if client.block.open {
         // By the time that it would run, the watches have done their work.
-        client.block.queue(&UNWATCH, |_, _| Ok(Shape::Ok), arguments)?;
+        client.block.queue(
+            UNWATCH.name,
+            |_, _| Ok(ReplyFormat::Ok),
+            arguments,
+            || UNWATCH.normalize(arguments),
+        )?;
         client.replies.status("QUEUED");
         return Ok(());
     }

@@ -3,8 +3,6 @@
 use serde::{Deserialize, Serialize};
 use tallyport_model::step::{self, MAX_SORTED_FIELDS, Output};
 
-use super::pairs;
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Algebra {
     Union,
@@ -36,4 +34,10 @@ impl Algebra {
         }
         members
     }
+}
+
+/// A hash's fields with their values, or a set's members.
+pub fn pairs(output: &Output) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let pairs = if let Output::Fields(pairs) = output { Some(pairs) } else { None };
+    pairs.into_iter().flat_map(|pairs| pairs.iter())
 }

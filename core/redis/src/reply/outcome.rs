@@ -12,7 +12,7 @@ use tallyport_model::{
 use crate::{
     error::Result,
     limits::MAX_CLAUSES,
-    reply::{self, Shape},
+    reply::{self, ReplyFormat},
     resp::Replies,
 };
 
@@ -54,17 +54,18 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
     Err(error.into())
 }
 
-/// The reply to `TXN` and `OUTCOME`. An empty memo means a `TXN`, and any other a block's shapes.
+/// The reply to `TXN` and `OUTCOME`. An empty memo means a `TXN`, and any other a block's reply
+/// formats.
 pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
     match outcome {
         Outcome::Committed { outputs, memo } if memo.is_empty() => {
             committed(replies);
-            Shape::Values(outputs.len()).reply(outputs, replies);
+            ReplyFormat::Values(outputs.len()).reply(outputs, replies);
         }
         Outcome::Committed { outputs, memo } => {
-            let shapes = recall(memo, outputs)?;
+            let reply_formats = recall(memo, outputs)?;
             committed(replies);
-            reply_to_each(&shapes, outputs, replies);
+            reply_to_each(&reply_formats, outputs, replies);
         }
         Outcome::Aborted(fault) => {
             let (reason, clause) = explain(fault);
@@ -94,8 +95,12 @@ pub fn explain(fault: &Fault) -> (&'static str, u32) {
     (reason, command.unwrap_or(fault.position))
 }
 
-/// The reply to `EXEC`, for a block whose commands have these shapes.
-pub fn reply_to_exec(shapes: &[Shape], outcome: &Outcome, replies: &mut Replies) -> Result {
+/// The reply to `EXEC`, for a block whose commands have these reply formats.
+pub fn reply_to_exec(
+    reply_formats: &[ReplyFormat],
+    outcome: &Outcome,
+    replies: &mut Replies,
+) -> Result {
     let (reason, command) = match outcome {
         Outcome::Aborted(fault) => (fault.reason, command_at_fault(fault)),
         Outcome::Committed { outputs, memo } if !memo.is_empty() => {
@@ -104,11 +109,11 @@ pub fn reply_to_exec(shapes: &[Shape], outcome: &Outcome, replies: &mut Replies)
         }
         // The steps of a read fail one by one, but a block fails as a whole.
         Outcome::Committed { outputs, .. } => {
-            check_fit(shapes, outputs)?;
-            let mut commands = reply::deal(shapes, outputs).zip(1..);
+            check_fit(reply_formats, outputs)?;
+            let mut commands = reply::deal(reply_formats, outputs).zip(1..);
             let failed = commands.find_map(|((_, own), n)| Some((reply::failure(own)?, Some(n))));
             let Some(failed) = failed else {
-                reply_to_each(shapes, outputs, replies);
+                reply_to_each(reply_formats, outputs, replies);
                 return Ok(());
             };
             failed
@@ -118,8 +123,10 @@ pub fn reply_to_exec(shapes: &[Shape], outcome: &Outcome, replies: &mut Replies)
         replies.nil_array();
         return Ok(());
     }
-    let shape = command.and_then(|number| shapes.get(number as usize - 1)).unwrap_or(&Shape::Ok);
-    Err(shape.error(reason).aborting(command))
+    let reply_format = command
+        .and_then(|number| reply_formats.get(number as usize - 1))
+        .unwrap_or(&ReplyFormat::Ok);
+    Err(reply_format.error(reason).aborting(command))
 }
 
 /// Which command of a block is at fault, counted from 1.
@@ -127,17 +134,17 @@ fn command_at_fault(fault: &Fault) -> Option<u32> {
     fault.position.checked_sub(BLOCK_POSITIONS).filter(|&number| number > 0)
 }
 
-fn recall(memo: &[u8], outputs: &[Output]) -> Result<Vec<Shape>> {
+fn recall(memo: &[u8], outputs: &[Output]) -> Result<Vec<ReplyFormat>> {
     // This must not pass for a refusal: the transaction did commit.
-    let shapes: Vec<_> = codec::decode(memo)
+    let reply_formats: Vec<_> = codec::decode(memo)
         .map_err(|_| "UNKNOWN this node is too old to read the ID's outcome; ask another")?;
-    check_fit(&shapes, outputs)?;
-    Ok(shapes)
+    check_fit(&reply_formats, outputs)?;
+    Ok(reply_formats)
 }
 
 /// Outputs come from another node, so they are counted before they are dealt.
-pub fn check_fit(shapes: &[Shape], outputs: &[Output]) -> Result {
-    let width = shapes.iter().map(Shape::width).fold(0, usize::saturating_add);
+pub fn check_fit(reply_formats: &[ReplyFormat], outputs: &[Output]) -> Result {
+    let width = reply_formats.iter().map(ReplyFormat::width).fold(0, usize::saturating_add);
     if width != outputs.len() {
         return Err("UNKNOWN a shard's answer does not fit the request".into());
     }
@@ -149,9 +156,10 @@ fn committed(replies: &mut Replies) {
     replies.bulk("committed");
 }
 
-fn reply_to_each(shapes: &[Shape], outputs: &[Output], replies: &mut Replies) {
-    replies.array(shapes.len());
-    reply::deal(shapes, outputs).for_each(|(shape, own)| shape.reply(own, replies));
+fn reply_to_each(reply_formats: &[ReplyFormat], outputs: &[Output], replies: &mut Replies) {
+    replies.array(reply_formats.len());
+    reply::deal(reply_formats, outputs)
+        .for_each(|(reply_format, own)| reply_format.reply(own, replies));
 }
 
 pub const OVERLOADED: &str = "OVERLOADED this request had no effect; back off and send it again";

@@ -104,3 +104,8 @@ pub fn is(argument: &[u8], keyword: &str) -> bool {
 pub fn integer(argument: &[u8]) -> Result<i64> {
     tallyport_model::integer(argument).ok_or_else(|| NOT_INTEGER.into())
 }
+
+/// An integer that is not negative.
+pub fn natural(argument: &[u8]) -> Option<u64> {
+    integer(argument).ok()?.try_into().ok()
+}

@@ -8,7 +8,10 @@ use std::ops::Range;
 
 use tallyport_model::Blob;
 
-use super::{Arguments, Size, inline, integer};
+use super::{
+    arguments::{Arguments, Size, integer},
+    inline,
+};
 use crate::{
     error::Limit,
     limits::{

@@ -61,7 +61,7 @@ impl Replies {
 
     pub fn error(&mut self, error: impl Into<Error>) {
         // A line break would let the rest of the text pass for another reply.
-        self.line(b'-', error.into().0.replace(['\r', '\n'], " ").as_bytes());
+        self.line(b'-', error.into().into_text().replace(['\r', '\n'], " ").as_bytes());
     }
 
     pub fn integer(&mut self, integer: i64) {

@@ -25,19 +25,15 @@ use tallyport_model::{
 };
 
 pub use self::batch::has_succeeded;
-use self::{batch::Batching, key_order::KeyOrder};
+use self::{
+    batch::Batching,
+    key_order::{IDLE_CAPACITY, KeyOrder},
+};
 use crate::{
-    Call, Moment, Response,
-    client::read_modify_write::Errand,
-    client::{Awaited, Client},
+    api::{Call, Moment, Response, Sequence},
+    client::{Awaited, Client, read_modify_write::ReadModifyWrite},
     limits::{MAX_IN_FLIGHT_BYTES, PIPELINE_WIDTH},
 };
-
-/// An empty pipeline keeps room for so many commands.
-const IDLE_CAPACITY: usize = 16;
-
-/// Counts the commands that a connection has queued.
-pub type Sequence = u64;
 
 #[derive(Default)]
 pub struct Pipeline {
@@ -45,7 +41,8 @@ pub struct Pipeline {
     entries: VecDeque<Entry>,
     first: Sequence,
     key_order: KeyOrder,
-    /// The commands that are not plain and may start, earliest first, and how many others are in flight.
+    /// The commands that are not plain and may start, earliest first, and how many others are in
+    /// flight.
     ready: BinaryHeap<Reverse<Sequence>>,
     in_flight: usize,
     /// The unanswered plain commands, in the order sent.
@@ -54,7 +51,7 @@ pub struct Pipeline {
     /// The memory that the entries' requests take, and that their replies take.
     request_bytes: usize,
     reply_bytes: usize,
-    /// How many entries have an errand, and the latest time that the node has told for them.
+    /// How many entries have a read-modify-write, and the latest time that the node has told for them.
     timed: usize,
     pub moment: Option<Moment>,
     /// The node may allow less than [`MAX_IN_FLIGHT_BYTES`].
@@ -79,7 +76,7 @@ struct Entry {
     /// Nothing, once the command has been answered.
     awaited: Option<Awaited>,
     /// What compiles it, if it depends on the time and may yet have to start.
-    errand: Option<Box<Errand>>,
+    read_modify_write: Option<Box<ReadModifyWrite>>,
     reply: Vec<u8>,
     is_plain: bool,
     must_go_alone: bool,
@@ -113,7 +110,7 @@ impl Pipeline {
     /// Takes over the call that the client's last command has made, if it is of a kind to be queued.
     pub fn enqueue(&mut self, client: &mut Client, source: Source) {
         let is_one_request = |awaited: &mut Awaited| {
-            matches!(awaited, Awaited::Lone(_) | Awaited::Exec(_) | Awaited::Outcome)
+            matches!(awaited, Awaited::Single(_) | Awaited::Exec(_) | Awaited::Outcome)
         };
         let Some(awaited) = client.awaited.take_if(is_one_request) else { return };
         let Some(Call::Request(request)) = client.call.take() else {
@@ -145,11 +142,11 @@ impl Pipeline {
         self.entry(sequence).request = Some(request);
     }
 
-    /// Attaches its errand to the command that was queued last.
-    pub fn attach_errand(&mut self, errand: Box<Errand>) {
+    /// Attaches its read-modify-write to the command that was queued last.
+    pub fn attach_read_modify_write(&mut self, read_modify_write: Box<ReadModifyWrite>) {
         let entry = self.entries.back_mut().expect("a command has just been queued");
-        let bytes = size_of::<Errand>() + errand.memory();
-        (entry.errand, entry.bytes) = (Some(errand), entry.bytes + bytes);
+        let bytes = size_of::<ReadModifyWrite>() + read_modify_write.memory();
+        (entry.read_modify_write, entry.bytes) = (Some(read_modify_write), entry.bytes + bytes);
         self.request_bytes += bytes;
         self.timed += 1;
     }
@@ -169,7 +166,7 @@ impl Pipeline {
     pub fn start_single(&mut self, client: &mut Client) -> Option<(Sequence, Request)> {
         let &Reverse(sequence) = self.ready.peek()?;
         let has_room = self.in_flight < PIPELINE_WIDTH.get()
-            && client.overlap.has_room_for_replies(self.in_flight);
+            && client.async_requests.has_room_for_replies(self.in_flight);
         if !(has_room || sequence == self.first) || !self.may_start(sequence) {
             return None;
         }
@@ -181,7 +178,7 @@ impl Pipeline {
     pub fn finish_single(&mut self, client: &mut Client, sequence: Sequence, response: Response) {
         self.in_flight -= 1;
         if let Some(bytes) = self.answer(client, sequence, response) {
-            client.overlap.note_reply(bytes);
+            client.async_requests.note_reply(bytes);
         }
     }
 
@@ -226,7 +223,7 @@ impl Pipeline {
     fn start_alone(&mut self, sequence: Sequence, client: &mut Client) -> Request {
         self.note_start(sequence, client);
         self.update_time(sequence);
-        self.drop_errand(sequence);
+        self.drop_read_modify_write(sequence);
         self.entry(sequence).request.take().expect("a command goes alone only once")
     }
 
@@ -234,15 +231,16 @@ impl Pipeline {
     fn update_time(&mut self, sequence: Sequence) {
         let Some(Moment { wall, .. }) = self.moment else { return };
         let entry = self.entry(sequence);
-        if let Some((request, awaited)) = entry.errand.as_mut().and_then(|it| it.recompile_at(wall))
+        if let Some((request, ending)) =
+            entry.read_modify_write.as_mut().and_then(|it| it.recompile_at(wall))
         {
             probe::reached("a queued command is compiled again with a later time");
-            (entry.request, entry.awaited) = (Some(request), Some(awaited));
+            (entry.request, entry.awaited) = (Some(request), Some(ending.into()));
         }
     }
 
-    fn drop_errand(&mut self, sequence: Sequence) {
-        self.timed -= usize::from(self.entry(sequence).errand.take().is_some());
+    fn drop_read_modify_write(&mut self, sequence: Sequence) {
+        self.timed -= usize::from(self.entry(sequence).read_modify_write.take().is_some());
     }
 
     fn note_start(&mut self, sequence: Sequence, client: &mut Client) {
@@ -257,7 +255,7 @@ impl Pipeline {
         sequence: Sequence,
         response: Response,
     ) -> Option<usize> {
-        self.drop_errand(sequence);
+        self.drop_read_modify_write(sequence);
         let awaited = self.entry(sequence).awaited.take().expect("a command is answered once");
         let before = client.replies.unsent().len();
         let result = client.resume(awaited, response).map_err(|it| client.replies.error(it));

@@ -6,13 +6,14 @@ use tallyport_model::{
 };
 
 use crate::{
-    Response, SlowLogResponse,
-    client::read_modify_write::Errand,
-    client::{Awaited, Client},
+    api::{Call, Response, SlowLogResponse},
+    client::{Awaited, Client, read_modify_write::Next},
     commands::{connection, server, slowlog, snapshots},
     error::Result,
-    reply::Shape,
-    reply::outcome::{self, settled},
+    reply::{
+        ReplyFormat,
+        outcome::{self, settled},
+    },
     resp::Replies,
 };
 
@@ -35,21 +36,26 @@ impl Client {
             (Awaited::DeleteUsers, Response::UsersEdited { removed }) => {
                 replies.integer(removed as i64);
             }
-            (Awaited::Errand(errand), response) => errand.resume(response, self)?,
+            (Awaited::ReadModifyWrite(read_modify_write), response) => {
+                self.carry_on(read_modify_write.resume(response)?)?
+            }
             (Awaited::Outcome, Response::Answer(Answer::NoOutcome)) => replies.nil_array(),
             (Awaited::Outcome, Response::Answer(answer)) => {
                 outcome::reply_to_id(&settled(answer)?, replies)?;
             }
-            (Awaited::Exec(shapes), Response::Answer(answer)) => {
-                outcome::reply_to_exec(&shapes, &settled(answer)?, replies)?;
+            (Awaited::Exec(reply_formats), Response::Answer(answer)) => {
+                outcome::reply_to_exec(&reply_formats, &settled(answer)?, replies)?;
             }
-            (Awaited::WholeSets(_, errand), Response::Answer(Answer::Snapshot { outputs, .. }))
+            (Awaited::WholeSets(_, block), Response::Answer(Answer::Snapshot { outputs, .. }))
                 if outputs.contains(&Output::Failed(Reason::TooLarge)) =>
             {
-                Errand::start(*errand, self)?;
+                self.start_read_modify_write(*block)?;
             }
-            (Awaited::Lone(shape) | Awaited::WholeSets(shape, _), Response::Answer(answer)) => {
-                reply_to_command(shape, answer, replies)?;
+            (
+                Awaited::Single(reply_format) | Awaited::WholeSets(reply_format, _),
+                Response::Answer(answer),
+            ) => {
+                reply_to_command(reply_format, answer, replies)?;
             }
             (Awaited::Watch(keys), Response::Answer(Answer::Snapshot { at, .. })) => {
                 self.block.watch(keys, at);
@@ -94,16 +100,34 @@ impl Client {
         }
         Ok(())
     }
+
+    /// Does what a read-modify-write asks for.
+    fn carry_on(&mut self, next: Next) -> Result {
+        match next {
+            Next::AskTime(read_modify_write) => {
+                self.call(Call::Moment, Awaited::ReadModifyWrite(read_modify_write))
+            }
+            Next::Ask(request, read_modify_write) => {
+                self.request(request, Awaited::ReadModifyWrite(read_modify_write))
+            }
+            Next::Finish(ending, response) => self.resume(ending.into(), response),
+            Next::Reply(reply_format) => {
+                reply_format.reply(&[], &mut self.replies);
+                Ok(())
+            }
+            Next::Exec(exec) => self.exec(exec),
+        }
+    }
 }
 
 /// Replies to a command outside any block.
-fn reply_to_command(shape: Shape, answer: Answer, replies: &mut Replies) -> Result {
+fn reply_to_command(reply_format: ReplyFormat, answer: Answer, replies: &mut Replies) -> Result {
     match settled(answer)? {
         Outcome::Committed { outputs, .. } => {
-            outcome::check_fit(std::slice::from_ref(&shape), &outputs)?;
-            shape.reply(&outputs, replies);
+            outcome::check_fit(std::slice::from_ref(&reply_format), &outputs)?;
+            reply_format.reply(&outputs, replies);
             Ok(())
         }
-        Outcome::Aborted(fault) => Err(shape.error(fault.reason)),
+        Outcome::Aborted(fault) => Err(reply_format.error(fault.reason)),
     }
 }

@@ -1,4 +1,5 @@
-//! What a [`Group`] does while it leads: proposals, ReadIndex rounds, heartbeats and membership changes.
+//! What a [`Group`] does while it leads: proposals, ReadIndex rounds, heartbeats and membership
+//! changes.
 
 use bytes::Bytes;
 use raft::{
@@ -178,7 +179,8 @@ impl Group {
         if is_current && hint.is_none() {
             flow_control::end_empty_probe(&mut self.ctx, from, index);
         } else if is_current && flow_control::is_probing(&self.ctx, from) {
-            // After a rejection that raft-rs believed, nothing that was sent before it will be accepted.
+            // After a rejection that raft-rs believed, nothing that was sent before it will be
+            // accepted.
             self.release_window(from, u64::MAX);
         }
 
@@ -217,7 +219,8 @@ impl Group {
 
     pub(super) fn tick_leadership(&mut self, now: Instant) {
         let Some(leadership) = &mut self.leadership else { return };
-        // Going by the clock makes all of a node's groups send heartbeats together, and so share packets.
+        // Going by the clock makes all of a node's groups send heartbeats together, and so share
+        // packets.
         let tick = now.0 / self.ctx.tuning.tick.as_nanos() as u64;
         let heartbeat = tick / self.ctx.tuning.heartbeat_ticks as u64;
         if std::mem::replace(&mut self.last_heartbeat, heartbeat) != heartbeat {

@@ -17,12 +17,12 @@ use tallyport_model::{
     step::{Op, Output, Reason, Step},
 };
 
-use super::{Entry, Pipeline, Sequence, Source, id_and_steps};
+use super::{Entry, Pipeline, Source, id_and_steps};
 use crate::{
-    Response,
+    api::{Response, Sequence},
     client::{Awaited, Client},
     limits::{BUFFER_BYTES, MAX_COMPARISONS, PIPELINE_WIDTH},
-    reply::Shape,
+    reply::ReplyFormat,
 };
 
 pub struct Batching {
@@ -268,12 +268,15 @@ impl Entry {
     }
 
     fn comparisons(&self) -> usize {
-        let shapes = match &self.awaited {
-            Some(Awaited::Lone(shape)) => std::slice::from_ref(shape),
-            Some(Awaited::Exec(shapes)) => shapes,
+        let reply_formats = match &self.awaited {
+            Some(Awaited::Single(reply_format)) => std::slice::from_ref(reply_format),
+            Some(Awaited::Exec(reply_formats)) => reply_formats,
             _ => &[],
         };
-        shapes.iter().filter(|shape| matches!(shape, Shape::Lcs(_))).count()
+        reply_formats
+            .iter()
+            .filter(|reply_format| matches!(reply_format, ReplyFormat::Lcs(_)))
+            .count()
     }
 }
 

@@ -7,7 +7,10 @@ use smallvec::SmallVec;
 use tallyport_model::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{IDLE_CAPACITY, Sequence};
+use crate::api::Sequence;
+
+/// An empty pipeline keeps room for so many commands.
+pub const IDLE_CAPACITY: usize = 16;
 
 #[derive(Default)]
 pub struct KeyOrder {

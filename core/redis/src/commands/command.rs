@@ -1,0 +1,145 @@
+//! How a command is declared, and how a declaration is found by its name.
+
+use tallyport_model::HashMap;
+
+use super::syntax;
+use crate::{
+    client::Client,
+    error::{Error, Result},
+    plan::Compile,
+    resp::{Arguments, natural},
+};
+
+/// One command's declaration.
+pub struct Command {
+    pub name: &'static str,
+    /// How many words it has, its name included. A negative number means at least that many.
+    pub arity: i64,
+    pub keys: Keys,
+    pub run: Run,
+    /// Its arguments, in the notation of [`syntax`].
+    pub syntax: &'static str,
+    pub summary: &'static str,
+}
+
+/// Writes one reply, makes one call, or fails having done neither.
+pub type Handle = fn(&mut Client, Arguments) -> Result;
+
+/// The first three mean the same inside and outside `MULTI`.
+#[derive(Clone, Copy)]
+pub enum Run {
+    /// No step that writes, and at least one unless it asks something first.
+    Read(Compile),
+    Write(Compile),
+    /// No steps.
+    Constant(Compile),
+    /// Cannot be part of a block.
+    Alone(Handle),
+    /// Runs at once, even inside a block.
+    Control(Handle),
+}
+
+/// Which of a command's arguments are keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Keys {
+    None,
+    First,
+    Second,
+    FirstTwo,
+    All,
+    EveryOther,
+    /// As many as the first argument says.
+    Counted,
+    /// Those that `TXN`'s clauses name.
+    Clauses,
+}
+
+impl Command {
+    pub const fn new(name: &'static str, arity: i64, keys: Keys, run: Run) -> Command {
+        Command { name, arity, keys, run, syntax: "", summary: "" }
+    }
+
+    pub const fn doc(self, syntax: &'static str, summary: &'static str) -> Command {
+        Command { syntax, summary, ..self }
+    }
+
+    /// The arguments of a command that has compiled, with each keyword spelt as in the usage line.
+    /// A key, value or pattern is left alone, even if it looks like a keyword.
+    pub fn normalize<'a>(&self, arguments: Arguments<'a>) -> impl Iterator<Item = &'a [u8]> {
+        let usage = self.syntax;
+        let mut operands_left = match self.keys {
+            Keys::Counted => counted(arguments).map_or(0, |(keys, _)| 1 + keys.len()),
+            _ => syntax::operands_before_keywords(usage),
+        };
+        arguments.iter().map(move |argument| {
+            if operands_left > 0 {
+                operands_left -= 1;
+                return argument;
+            }
+            let Some((keyword, operands)) = syntax::keyword(usage, argument) else {
+                return argument;
+            };
+            operands_left = operands;
+            keyword.as_bytes()
+        })
+    }
+}
+
+/// Commands under the name of their group in Redis's documents.
+pub type Family = (&'static str, &'static [Command]);
+
+/// Finds commands by name, in any case.
+pub struct CommandTable {
+    families: &'static [Family],
+    by_name: HashMap<u128, (&'static str, &'static Command)>,
+}
+
+impl CommandTable {
+    pub fn new(families: &'static [Family]) -> CommandTable {
+        let packed = |command: &Command| pack(command.name.as_bytes()).expect("names are short");
+        let mut table = CommandTable { families, by_name: HashMap::default() };
+        table.by_name =
+            table.all().map(|(group, command)| (packed(command), (group, command))).collect();
+        table
+    }
+
+    /// Every command, with its group.
+    pub fn all(&self) -> impl Iterator<Item = (&'static str, &'static Command)> {
+        self.families
+            .iter()
+            .flat_map(|(group, commands)| commands.iter().map(|command| (*group, command)))
+    }
+
+    pub fn find(&self, name: &[u8]) -> Option<(&'static str, &'static Command)> {
+        self.by_name.get(&pack(name)?).copied()
+    }
+
+    /// The command that these words name, if there are the right number of them.
+    pub fn resolve(&self, words: Arguments) -> Result<&'static Command> {
+        let (_, command) = self.find(&words[0]).ok_or_else(|| Error::unknown_command(&words[0]))?;
+        let count = words.len() as i64;
+        let fits = if command.arity < 0 { count >= -command.arity } else { count == command.arity };
+        if fits { Ok(command) } else { Err(Error::arity(command.name)) }
+    }
+}
+
+/// A name of up to 15 letters, in lower case, as one number. The leading 1 marks where it starts.
+fn pack(name: &[u8]) -> Option<u128> {
+    let mut letters = name.iter().map(|letter| u128::from(letter.to_ascii_lowercase()));
+    letters.try_fold(1u128, |packed, letter| (packed >> 120 == 0).then_some(packed << 8 | letter))
+}
+
+/// A subcommand's name in lower case, and its arguments.
+pub fn subcommand(arguments: Arguments) -> (Vec<u8>, Arguments) {
+    (arguments[0].to_ascii_lowercase(), arguments.skip(1))
+}
+
+/// The keys after `numkeys`, and what follows them.
+pub fn counted(arguments: Arguments) -> Result<(Arguments, Arguments)> {
+    let count = natural(&arguments[0]).filter(|&count| count > 0);
+    let count = count.ok_or("ERR numkeys should be greater than 0")? as usize;
+    if count >= arguments.len() {
+        return Err("ERR Number of keys can't be greater than number of args".into());
+    }
+    Ok((arguments.skip(1).first(count), arguments.skip(1 + count)))
+}

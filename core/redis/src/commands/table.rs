@@ -1,0 +1,57 @@
+//! The command table. Dispatch, arity checks and all that `COMMAND` says come from it.
+//!
+//! Each family declares its commands beside their handlers, and knows nothing of this table. The two
+//! commands that look up other commands are declared here, and their handlers are lent the table.
+
+use std::sync::LazyLock;
+
+use super::{
+    acl, async_requests,
+    command::{Command, CommandTable, Family, Keys, Run::Alone},
+    connection, expiry, hashes, introspection, keys, scans, server, sets, slowlog, snapshots,
+    strings, transactions,
+};
+
+pub static TABLE: LazyLock<CommandTable> = LazyLock::new(|| CommandTable::new(FAMILIES));
+
+/// In the order in which `COMMAND` lists them.
+const FAMILIES: &[Family] = &[
+    ("transactions", transactions::COMMANDS),
+    ("transactions", ASYNC),
+    ("transactions", transactions::BLOCK_COMMANDS),
+    ("string", strings::COMMANDS),
+    ("hash", hashes::COMMANDS),
+    ("set", sets::COMMANDS),
+    ("generic", keys::COMMANDS),
+    ("generic", expiry::COMMANDS),
+    ("generic", scans::COMMANDS),
+    ("connection", connection::COMMANDS),
+    ("server", server::COMMANDS),
+    ("server", COMMAND),
+    ("server", server::ADMIN_COMMANDS),
+    ("server", snapshots::COMMANDS),
+    ("server", slowlog::COMMANDS),
+    ("server", acl::COMMANDS),
+];
+
+const ASYNC: &[Command] = &[Command::new(
+    "async",
+    -3,
+    Keys::None,
+    Alone(|client, arguments| async_requests::begin(&TABLE, client, arguments)),
+)
+.doc(
+    "n command [argument...]",
+    "Runs a command beside the connection's others, and replies [n, reply] when it is done.",
+)];
+
+const COMMAND: &[Command] = &[Command::new(
+    "command",
+    -1,
+    Keys::None,
+    Alone(|client, arguments| introspection::command(&TABLE, client, arguments)),
+)
+.doc(
+    "[COUNT | LIST | INFO [name...] | DOCS [name...] | GETKEYS command [argument...]]",
+    "Describes commands.",
+)];

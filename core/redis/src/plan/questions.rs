@@ -1,0 +1,126 @@
+//! The questions that a command may put to its [read phase](super::read_phase).
+
+use tallyport_model::{
+    Blob, HashSet,
+    request::{Answer, Request},
+    step::{Op, Output, Reason, Step, UnixMillis},
+    survey::{Scope, Survey},
+};
+
+use super::Plan;
+use crate::{
+    api::Moment,
+    error::{Error, Limit, Result},
+    limits::{MAX_ARGUMENTS, MAX_REQUEST_BYTES},
+    reply::{self, ReplyFormat},
+};
+
+impl Plan {
+    /// The same for all the commands of a block.
+    pub fn moment(&self) -> Result<Moment> {
+        Ok(self.read_phase.as_ref().ok_or(Error::Deferred)?.moment())
+    }
+
+    pub fn is_in_block(&self) -> bool {
+        self.read_phase.as_ref().is_some_and(|read_phase| read_phase.is_in_block())
+    }
+
+    pub fn now(&self) -> Result<UnixMillis> {
+        Ok((self.moment()?.wall.0 / 1_000_000) as UnixMillis)
+    }
+
+    /// The same on every run of one command. It is not fit for secrets.
+    pub fn seed(&self) -> Result<u64> {
+        let Moment { now, wall, serial } = self.moment()?;
+        let words = [now.0, wall.0, serial, self.position.into()].map(u64::to_le_bytes);
+        Ok(xxhash_rust::xxh3::xxh3_64(words.as_flattened()))
+    }
+
+    /// Reads keys as the steps so far would leave them, and makes the whole request depend on their
+    /// not changing meanwhile. A read of the wrong type also makes it fail.
+    pub fn consult(&mut self, reads: Vec<(&[u8], Op)>) -> Result<Vec<Output>> {
+        let mut asking = Plan::default();
+        reads.into_iter().try_for_each(|(key, op)| asking.ask(key, op))?;
+        let reads = asking.steps;
+        let keys: HashSet<_> = reads.iter().map(|step| &step.key).collect();
+        let answer = self.run_read_phase(|earlier| {
+            let earlier =
+                earlier.iter().filter(|step| step.op.writes() && keys.contains(&step.key));
+            let replayed = earlier.map(|step| Step { answered: false, ..step.clone() });
+            Request::Read(replayed.chain(reads.iter().cloned()).collect())
+        })?;
+        let Answer::Snapshot { at, outputs } = answer else { panic!("a read got {answer:?}") };
+        for same in reads.chunk_by(|a, b| a.key == b.key) {
+            self.apply(&same[0].key, Op::Unchanged { since: at })?;
+        }
+        for (read, output) in reads.iter().zip(&outputs) {
+            match output {
+                Output::Failed(Reason::TooLarge) => {
+                    return Err(ReplyFormat::Ok.error(Reason::TooLarge));
+                }
+                Output::Failed(_) => self.apply(&read.key, read.op.clone())?,
+                _ => {}
+            }
+        }
+        Ok(outputs)
+    }
+
+    /// Reads one snapshot, for a command outside any block. Nothing depends on it afterwards, and a
+    /// read that fails is the command's error.
+    pub fn read<'a>(
+        &mut self,
+        reads: impl IntoIterator<Item = (&'a [u8], Op)>,
+    ) -> Result<Vec<Output>> {
+        let mut asking = Plan::default();
+        reads.into_iter().try_for_each(|(key, op)| asking.ask(key, op))?;
+        let answer = self.run_read_phase(|_| Request::Read(asking.steps))?;
+        let Answer::Snapshot { outputs, .. } = answer else { panic!("a read got {answer:?}") };
+        match reply::failure(&outputs) {
+            Some(reason) => Err(ReplyFormat::Ok.error(reason)),
+            None => Ok(outputs),
+        }
+    }
+
+    /// How many of these keys exist before any of the steps so far. Nothing depends on it.
+    pub fn count_stored(&mut self, keys: &[Blob]) -> Result<u64> {
+        let mut asking = Plan::default();
+        keys.iter().try_for_each(|key| asking.ask(key, Op::Exists { field: None }))?;
+        if keys.is_empty() {
+            return Ok(0);
+        }
+        let answer = self.run_read_phase(|_| Request::Read(asking.steps))?;
+        let Answer::Snapshot { outputs, .. } = answer else { panic!("a read got {answer:?}") };
+        Ok(reply::ones(&outputs) as u64)
+    }
+
+    pub fn survey(&mut self, scope: Scope) -> Result<Survey> {
+        match self.run_read_phase(|_| Request::Survey(scope))? {
+            Answer::Survey(survey) => Ok(survey),
+            answer => panic!("a survey got {answer:?}"),
+        }
+    }
+
+    /// The keys that the steps so far may write, in order.
+    pub fn written_keys(&self) -> Vec<Blob> {
+        let writes = self.steps.iter().filter(|step| step.op.writes());
+        let mut keys: Vec<_> = writes.map(|step| step.key.clone()).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    }
+
+    /// Holds steps that are about to be worked out to the limits of a request that is sent whole.
+    pub fn afford(&mut self, steps: usize, bytes: usize) -> Result {
+        if self.read_phase.as_mut().ok_or(Error::Deferred)?.spend(bytes) > MAX_REQUEST_BYTES {
+            Err(Limit::Request.into())
+        } else if self.steps.len() + steps > MAX_ARGUMENTS {
+            Err(Limit::Arguments.into())
+        } else {
+            Ok(())
+        }
+    }
+
+    fn run_read_phase(&mut self, question: impl FnOnce(&[Step]) -> Request) -> Result<Answer> {
+        self.read_phase.as_mut().ok_or(Error::Deferred)?.ask(|| question(&self.steps))
+    }
+}
