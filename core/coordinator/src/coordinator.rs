@@ -195,7 +195,8 @@ impl Coordinator {
             ToCoordinator::Hot { key, heat: rate, rank } => {
                 self.admission.note_key(&key, false, tuning, now);
                 if rate > 0 {
-                    heat.note(key, rate, rank, now, tuning.heat);
+                    heat.note(key, rate, now, tuning.heat);
+                    heat.note_rank(shard, rank, now);
                 }
                 return;
             }

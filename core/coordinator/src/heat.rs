@@ -5,26 +5,28 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Blob, HashMap, Instant, protocol::LockRank, step::Step};
+use tallyport_model::{Blob, GroupId, HashMap, Instant, protocol::LockRank, step::Step};
 
 /// When this many are known, a report is ignored until others have cooled.
 const MAX_KEYS: usize = 4096;
 
 #[derive(Default)]
 pub struct Heat {
-    /// Each key's exclusive requests a second and its rank, and when that was said.
-    keys: HashMap<Blob, ((u32, LockRank), Instant)>,
+    /// Each key's exclusive requests a second, and when that was said.
+    keys: HashMap<Blob, (u32, Instant)>,
+    /// Each shard's rank, and when that was said.
+    ranks: HashMap<GroupId, (LockRank, Instant)>,
     pruned: Instant,
 }
 
 impl Heat {
-    pub fn note(&mut self, key: Blob, heat: u32, rank: LockRank, now: Instant, lasts: Duration) {
+    pub fn note(&mut self, key: Blob, heat: u32, now: Instant, lasts: Duration) {
         if now - self.pruned >= lasts {
             self.keys.retain(|_, (_, said)| now - *said < lasts);
             self.pruned = now;
         }
         if self.keys.len() < MAX_KEYS || self.keys.contains_key(&key) {
-            self.keys.insert(key, ((heat, rank), now));
+            self.keys.insert(key, (heat, now));
         }
     }
 
@@ -38,7 +40,7 @@ impl Heat {
         let exclusive = steps.iter().filter(|step| !step.commutes());
         let reports = exclusive.filter_map(|step| Some((step, *self.keys.get(&step.key)?)));
         let current = reports.filter(|(_, (_, said))| now - *said < lasts);
-        current.map(|(step, ((heat, _), _))| (step, heat)).max_by_key(|(_, heat)| *heat)
+        current.map(|(step, (heat, _))| (step, heat)).max_by_key(|(_, heat)| *heat)
     }
 
     /// Whether these steps name a hot key at all, even if only to share it.
@@ -48,17 +50,21 @@ impl Heat {
         !self.keys.is_empty() && steps.iter().any(is_hot)
     }
 
-    /// The highest rank among the keys that these steps name.
-    pub fn rank_of(&self, steps: &[Step], now: Instant, lasts: Duration) -> LockRank {
-        let reports = steps.iter().filter_map(|step| self.keys.get(&step.key));
-        let current = reports.filter(|(_, said)| now - *said < lasts);
-        current.map(|((_, rank), _)| *rank).max().unwrap_or_default()
+    /// Takes a shard's word for its place in the order of locks.
+    pub fn note_rank(&mut self, shard: GroupId, rank: LockRank, now: Instant) {
+        self.ranks.insert(shard, (rank, now));
+    }
+
+    /// A shard has one rank for all of its keys, since an attempt locks those together.
+    pub fn rank_of(&self, shard: GroupId, now: Instant, lasts: Duration) -> LockRank {
+        let current = self.ranks.get(&shard).filter(|(_, said)| now - *said < lasts);
+        current.map(|(rank, _)| *rank).unwrap_or_default()
     }
 
     /// The hottest keys first.
     pub fn hottest(&self, now: Instant, lasts: Duration) -> Vec<(Blob, u32)> {
         let current = self.keys.iter().filter(|(_, (_, said))| now - *said < lasts);
-        let mut keys: Vec<_> = current.map(|(key, ((heat, _), _))| (key.clone(), *heat)).collect();
+        let mut keys: Vec<_> = current.map(|(key, (heat, _))| (key.clone(), *heat)).collect();
         keys.sort_by_key(|(_, heat)| std::cmp::Reverse(*heat));
         keys
     }

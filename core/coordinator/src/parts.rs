@@ -23,7 +23,7 @@ pub struct Part {
     pub is_next_in_line: bool,
     /// Whether it is among those of a write that take their locks one after another.
     pub is_ordered: bool,
-    /// If it is, the rank of its keys when the attempt began.
+    /// If it is, the rank of its shard when the attempt began.
     pub rank: LockRank,
 }
 

@@ -272,17 +272,17 @@ impl Write {
             parts.iter_mut().for_each(|part| part.is_ordered = false);
         }
         for part in parts.iter_mut().filter(|part| part.is_ordered) {
-            part.rank = world.heat.rank_of(&part.steps, now, world.tuning.heat);
+            part.rank = world.heat.rank_of(part.shard, now, world.tuning.heat);
         }
     }
 
     /// Whether the ranks that shards have reported since the attempt began give another order of
-    /// locks. A shard reports a key's rank before it lets an attempt hold that key or wait for it.
+    /// locks. A shard reports its rank before it lets an attempt hold a hot key or wait for it.
     fn is_out_of_order(&self, world: &World, now: Instant) -> bool {
         let mut ordered: SmallVec<[_; 4]> =
             self.parts.parts.iter().filter(|part| part.is_ordered).collect();
         ordered.sort_unstable_by_key(|part| part.lock_order());
-        let rank_now = |part: &Part| world.heat.rank_of(&part.steps, now, world.tuning.heat);
+        let rank_now = |part: &Part| world.heat.rank_of(part.shard, now, world.tuning.heat);
         !ordered.iter().is_sorted_by_key(|part| (rank_now(part), part.shard))
     }
 

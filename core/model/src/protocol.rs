@@ -240,8 +240,8 @@ pub enum ToCoordinator {
     },
 }
 
-/// A contended key's place in the order in which transactions take their locks. Its shard gives a
-/// hotter key a higher rank, so that it is locked later, and if possible not held at all.
+/// A shard's place in the order in which transactions take their locks. A shard with a hotter key
+/// gives itself a higher rank, so that this key is locked later, and if possible not held at all.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LockRank(pub u8);
 

@@ -32,7 +32,7 @@ use tallyport_model::{Blob, HashMap, Instant, Slot, Timestamp, protocol::Attempt
 
 use self::escrow::Escrow;
 pub use self::{
-    contention_rate::ContentionRate,
+    contention_rate::{ContentionRate, ShardRank},
     lock::{Delegation, Lock},
     mode::Mode,
 };

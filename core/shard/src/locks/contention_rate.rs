@@ -15,6 +15,9 @@ const MAX_IDLE_WINDOWS: u32 = 48;
 /// hear of such keys too seldom to agree on them.
 const RANK_UNIT: Threshold = Threshold::new(32, 1);
 
+/// A shard keeps a key's rank for one or two such periods after that key was last wanted.
+const RANK_PERIOD: Duration = Duration::from_millis(500);
+
 /// One key's requests in the current window and in those before.
 #[derive(Default)]
 pub struct ContentionRate {
@@ -64,6 +67,33 @@ impl ContentionRate {
     }
 }
 
+/// The shard's place in the order of locks, which is the rank of its hottest key.
+///
+/// Keys cannot each have their own place, because an attempt locks all of its keys in a shard at once.
+/// One that needed a hot key and a cool key here would lock the cool one later than other attempts do.
+#[derive(Default)]
+pub struct ShardRank {
+    period: u64,
+    /// The highest rank of any key that was wanted in this period, and in the one before.
+    highest: LockRank,
+    highest_before: LockRank,
+}
+
+impl ShardRank {
+    /// Notes that a key of this rank is wanted, and returns the shard's rank.
+    #[inline]
+    pub fn update(&mut self, key_rank: LockRank, now: Instant) -> LockRank {
+        let period = now.0 / RANK_PERIOD.as_nanos() as u64;
+        if period > self.period {
+            let highest = std::mem::take(&mut self.highest);
+            self.highest_before = if period == self.period + 1 { highest } else { LockRank(0) };
+            self.period = period;
+        }
+        self.highest = self.highest.max(key_rank);
+        self.highest.max(self.highest_before)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -83,6 +113,16 @@ mod tests {
         // The boundary is at 1,024 requests a second, which is 128 in a window.
         let ranks = ranks([90, 90, 170, 170].into_iter().cycle().take(80));
         assert_eq!(ranks[10..], [4; 70]);
+    }
+
+    #[test]
+    fn a_shard_has_the_rank_of_its_hottest_key_until_that_cools() {
+        let mut shard = ShardRank::default();
+        let wanted = [(5, 0), (1, 0), (1, 1), (1, 2), (0, 4)];
+        let ranks = wanted.map(|(rank, period)| {
+            shard.update(LockRank(rank), Instant(0) + RANK_PERIOD * period).0
+        });
+        assert_eq!(ranks, [5, 5, 5, 1, 0]);
     }
 
     #[test]

@@ -251,22 +251,22 @@ impl Leader {
                 && self.counters.prepares.is_multiple_of(u64::from(HOT_REMINDER).pow(2))
                 && self.locks.get(lock).is_some_and(Lock::is_crowded)
             {
-                let message =
-                    ToCoordinator::Hot { key: key.name.clone(), heat: 0, rank: key.heat.rank() };
+                let rank = self.rank.update(key.heat.rank(), job.arrived);
+                let message = ToCoordinator::Hot { key: key.name.clone(), heat: 0, rank };
                 self.outbox.send(Effect::Reply { to: job.from, message });
             }
             if !counts || Some(lock.key) == job.plan.receipt {
                 continue;
             }
             let (number, heat) = key.heat.count(job.arrived);
+            let rank = self.rank.update(key.heat.rank(), job.arrived);
             // Any other coordinator may be about to hold or wait for locks in the wrong order.
             let is_known = matches!(job.task, Task::Decide(_)) && !must_wait;
             // However few want it exclusively, they hold up all the rest if they are not anchored.
             let is_hot =
                 heat >= self.tuning.hot || self.locks.get(lock).is_some_and(Lock::is_crowded);
             if is_hot && (!is_known || number.is_multiple_of(HOT_REMINDER)) {
-                let message =
-                    ToCoordinator::Hot { key: key.name.clone(), heat, rank: key.heat.rank() };
+                let message = ToCoordinator::Hot { key: key.name.clone(), heat, rank };
                 self.outbox.send(Effect::Reply { to: job.from, message });
             }
         }

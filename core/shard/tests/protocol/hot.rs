@@ -220,6 +220,22 @@ fn a_key_that_has_long_been_much_hotter_is_the_anchor_though_its_shard_comes_fir
 }
 
 #[test]
+fn a_cool_key_is_locked_in_the_same_order_as_a_hot_one_on_its_shard() {
+    let mut rig = Rig::new();
+    for _ in 0..150 {
+        (0..10).for_each(|_| assert_eq!(rig.run("SET b 1"), "ok"));
+        (0..3).for_each(|_| assert_eq!(rig.run("SET c 1"), "ok"));
+        assert_eq!(rig.run("SET b1 1"), "ok");
+        rig.pass(10);
+    }
+    for keys in ["SET b 2, SET b1 2, SET c 2", "SET b1 2, SET c 2"] {
+        let write = rig.prepare(keys);
+        assert_eq!(['b', 'c'].map(|shard| rig.report(shard).open_intents), [0, 1], "{keys}");
+        assert_eq!(rig.decide(&write), "ok");
+    }
+}
+
+#[test]
 fn an_attempt_that_learns_that_it_locks_out_of_order_gives_way_at_once() {
     const PAIR: &str = "ADD b 1, GET b, ADD c 1, GET c";
     let mut rig = Rig::new();
