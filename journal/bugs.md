@@ -729,3 +729,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** The planner ignored every report from an old disk. The node's sound replicas could still be elected, so their groups seemed to have no leader, and were never changed.
 - **Fix.** The planner takes what such a node says of the groups that it leads, and nothing else.
 - **Test.** `a_node_that_leads_groups_from_an_old_disk_can_be_decommissioned`.
+
+## A read saw a key after its expiry
+
+- **Symptom.** Beside two writers of 7 MiB, 8 of 25,568 `GET`s returned a key that had expired 10 ms before. An `EXISTS` of 7,000 keys, half a second after they had expired, counted 1,022.
+- **Cause.** A request deletes each overdue key that it meets. That deletion is refused when the open log entry is full, and the request went on without it.
+- **Fix.** The request waits for the next log entry.
+- **Test.** `a_read_sees_no_overdue_key_though_their_deletions_fill_several_log_entries`.

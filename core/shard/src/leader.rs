@@ -72,6 +72,8 @@ pub struct Leader {
     pub(crate) lookups_due: VecDeque<(Instant, Attempt)>,
     /// Committed intents whose writes wait for room in a log entry. Each is here at most once.
     pub(crate) postponed: VecDeque<Attempt>,
+    /// Requests that have met an overdue key, and wait for room in a log entry to delete it.
+    pub(crate) awaiting_log_room: VecDeque<BlockedRequest>,
     /// Numbers lookups and delegations. It starts at random, so no other leader's lookup matches ours.
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
@@ -136,6 +138,7 @@ impl Leader {
             wait_notices_due: VecDeque::new(),
             lookups_due: VecDeque::new(),
             postponed: VecDeque::new(),
+            awaiting_log_room: VecDeque::new(),
             serial: seed >> 1,
             disk_is_full: false,
             receipt_allowance: Default::default(),
@@ -292,7 +295,7 @@ impl Leader {
             && self.cache.bytes() <= self.cache.budget;
         let due = |queue: &VecDeque<(Instant, Attempt)>| queue.front().map(|(due, _)| *due);
         let sweep = (!idle).then_some(self.next_sweep);
-        let at_once = (!self.postponed.is_empty() && !self.batch_is_full()).then_some(Instant(0));
+        let at_once = (self.is_room_awaited() && !self.batch_is_full()).then_some(Instant(0));
         let (expiry_index, never) = (self.cache.expiry_index.deadline(), Instant(u64::MAX));
         let dues = [
             sweep,

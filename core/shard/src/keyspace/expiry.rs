@@ -65,6 +65,13 @@ impl Leader {
                 continue;
             }
             probe::reached("a request meets an overdue key");
+            // The deletion would be refused, and the request must not see the key meanwhile.
+            if self.batch_is_full() {
+                probe::reached("a request waits for room to log an expiry");
+                self.awaiting_log_room.push_back(blocked_request);
+                self.outbox.expedite(self.outbox.open_batch());
+                return loads + 1;
+            }
             if self.cache.load(id, self.cache.part_to_delete(id), blocked_request, &mut self.outbox)
             {
                 loads += 1;

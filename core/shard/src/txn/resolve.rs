@@ -292,10 +292,21 @@ impl Leader {
         {
             self.resume_commit(attempt, clock);
         }
-        if !self.postponed.is_empty() {
+        while !self.batch_is_full()
+            && let Some(request) = self.awaiting_log_room.pop_front()
+        {
+            self.wake(request, clock);
+            self.admit_loads(clock);
+        }
+        if self.is_room_awaited() {
             self.outbox.expedite(self.outbox.open_batch());
         }
         self.wake_waiters(clock);
+    }
+
+    /// Whether anything waits for room in a log entry.
+    pub(crate) fn is_room_awaited(&self) -> bool {
+        !self.postponed.is_empty() || !self.awaiting_log_room.is_empty()
     }
 
     fn resume_commit(&mut self, attempt: Attempt, clock: &mut Clock) {

@@ -173,3 +173,18 @@ fn reads_that_each_undo_a_large_commit_are_spread_over_several_turns() {
     assert!(waiting >= 10, "only {waiting} were left for later turns");
     readers.iter().for_each(|&it| assert_eq!(rig.wait(it), "1 10"));
 }
+
+#[test]
+fn a_read_sees_no_overdue_key_though_their_deletions_fill_several_log_entries() {
+    let mut rig = Rig::tuned(|it| it.shard.max_batch_bytes = 512);
+    let soon = rig.shard('b').clock.wall() + 1050;
+    for key in 1..40 {
+        assert_eq!(rig.run(&format!("SET b{key} 1, EXPIRE b{key} {soon}")), "ok");
+    }
+    // The request is the first to find that the keys are overdue.
+    while rig.shard('b').clock.wall() <= soon {
+        rig.pass(1);
+    }
+    let reads: Vec<_> = (1..40).map(|key| format!("GET b{key}")).collect();
+    assert_eq!(rig.run(&reads.join(", ")), ["nil"; 39].join(" "));
+}
