@@ -30,7 +30,6 @@ mod post;
 mod pressure;
 mod replica;
 mod roster;
-mod step_limiter;
 mod steward;
 mod surroundings;
 mod watchdog;

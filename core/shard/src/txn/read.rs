@@ -21,6 +21,7 @@ use crate::{
     Effect, Leader,
     eval::plan::{Limits, Plan, RequestOutputs},
     ids::RoundId,
+    limits::turn_budget::LARGE_SHARE,
     locks::{LockId, Mode},
     mvcc::cache::BlockedRequest,
 };
@@ -51,7 +52,10 @@ pub struct Reader {
 
 impl Leader {
     pub(crate) fn read(&mut self, request: ReadRequest, steps: Vec<Step>, clock: &mut Clock) {
-        if self.readers.contains_key(&request.call) {
+        // A huge read that finds no time is dropped, since its coordinator sends it again.
+        if self.readers.contains_key(&request.call)
+            || steps.len() > LARGE_SHARE && !self.admit_steps(steps.len(), clock.now())
+        {
             return;
         }
         let plan = Plan::new(steps, None, &mut self.cache);
