@@ -30,6 +30,7 @@ mod post;
 mod pressure;
 mod replica;
 mod roster;
+mod step_limiter;
 mod steward;
 mod surroundings;
 mod watchdog;

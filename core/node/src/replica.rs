@@ -217,7 +217,11 @@ impl Replica {
             if let Some(voucher) = message.voucher() {
                 voucher.take_if(|voucher| !self.raft.is_confirmed_by(*voucher));
             }
-            leader.receive(from, message, &mut around.post.clock);
+            if around.step_limiter.admits(&message, around.post.now()) {
+                leader.receive(from, message, &mut around.post.clock);
+            } else if !matches!(message, ToShard::Read { .. }) {
+                leader.refuse_as_busy(from, message, &mut around.post.clock);
+            }
         } else if !self.expects_to_lead() {
             turn_away(self.group, self.leader(), from, message, &mut around.post);
         } else if self.held.len() < around.tuning.max_held {

@@ -3,12 +3,16 @@
 use tallyport_model::{Instant, disk::DiskCondition};
 use tallyport_placement::Agent;
 
-use crate::{Tuning, desk::Desk, load_meter::LoadMeter, post::Post, steward::Steward};
+use crate::{
+    Tuning, desk::Desk, load_meter::LoadMeter, post::Post, step_limiter::StepLimiter,
+    steward::Steward,
+};
 
 pub(crate) struct Surroundings {
     pub post: Post,
     pub desk: Desk,
     pub load_meter: LoadMeter,
+    pub step_limiter: StepLimiter,
     pub tuning: Tuning,
     pub disk_condition: DiskCondition,
     pub seeds: fastrand::Rng,

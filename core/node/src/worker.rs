@@ -79,6 +79,7 @@ impl Worker {
                 post,
                 desk,
                 load_meter: LoadMeter::default(),
+                step_limiter: Default::default(),
                 tuning,
                 disk_condition: recovered.condition,
                 seeds,
@@ -146,6 +147,7 @@ impl Worker {
     pub fn end_turn(&mut self, began: Instant, ended: Instant) {
         self.catch_up_clock(ended);
         self.pressure_meter.end_turn(began, ended);
+        self.around.step_limiter.end_turn(began, ended);
     }
 
     /// What the driver must now do, in order.

@@ -25,7 +25,7 @@ use crate::{
     context::Caller,
     ids::{BatchId, LoadId, RoundId},
     keyspace::scan::Scans,
-    limits::turn_budget::TurnBudget,
+    limits::{large_edits::LargeEdit, turn_budget::TurnBudget},
     locks::{LockTable, ShardRank, delegation::DelegatedSums},
     mvcc::cache::{self, BlockedRequest, Cache},
     outbox::Outbox,
@@ -61,6 +61,7 @@ pub struct Leader {
     pub(crate) receipt_gc: ReceiptGc,
     pub(crate) locks: LockTable,
     pub(crate) rank: ShardRank,
+    pub(crate) large_edits: Vec<LargeEdit>,
     pub(crate) turn_budget: TurnBudget,
     pub(crate) delegated_sums: DelegatedSums,
     /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
@@ -77,6 +78,8 @@ pub struct Leader {
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
     pub(crate) receipt_allowance: crate::limits::full_disk::ReceiptAllowance,
+    /// Set during [`Leader::refuse_as_busy`].
+    pub(crate) is_shedding: bool,
     pub(crate) counters: Counters,
     /// The understudy's last entry. Inside, batches are counted on from it, and outside from 1.
     inherited: u64,
@@ -129,6 +132,7 @@ impl Leader {
             pinned_reads: PinnedReads::default(),
             restoration,
             receipt_gc: ReceiptGc::new(now),
+            large_edits: Vec::new(),
             turn_budget: TurnBudget::default(),
             unlogged_intents: VecDeque::new(),
             wait_notices_due: VecDeque::new(),
@@ -138,6 +142,7 @@ impl Leader {
             serial: seed >> 1,
             disk_is_full: false,
             receipt_allowance: Default::default(),
+            is_shedding: false,
             counters: Counters::default(),
             next_sweep: now,
             batch_due: None,
@@ -206,6 +211,13 @@ impl Leader {
             }
         }
         self.wake_waiters(clock);
+    }
+
+    /// As [`Leader::receive`], but a write that is new is refused without a look at its steps.
+    pub fn refuse_as_busy(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
+        self.is_shedding = true;
+        self.receive(from, message, clock);
+        self.is_shedding = false;
     }
 
     /// The answer to an [`Effect::Load`] of this leader's.

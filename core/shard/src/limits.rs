@@ -5,4 +5,5 @@
 
 pub mod entry_size;
 pub mod full_disk;
+pub mod large_edits;
 pub mod turn_budget;

@@ -12,14 +12,10 @@ use std::{cell::Cell, collections::VecDeque, time::Duration};
 
 use tallyport_model::{Clock, Instant, Threshold, probe};
 
-use crate::{Leader, eval::plan::Plan, mvcc::cache::BlockedRequest};
+use crate::{Leader, mvcc::cache::BlockedRequest};
 
 /// In units of [`Cost`]. It takes some tens of milliseconds, which ordinary traffic never comes near.
 const BUDGET: Threshold = Threshold::new(100_000, 24);
-/// A turn takes no further large request once it has spent this much.
-pub const LARGE_SHARE: usize = 8192;
-/// A request with more steps than this is large.
-const FEW_STEPS: usize = 256;
 /// Copying this much into fresh memory takes about as long as a step.
 const BYTES_PER_UNIT: usize = 256;
 
@@ -73,34 +69,6 @@ impl Leader {
             self.turn_budget.deferred.push_back(blocked_request);
         }
         is_over_budget
-    }
-
-    /// Whether a new request with so many steps may be planned.
-    #[inline]
-    pub(crate) fn admit_steps(&mut self, steps: usize, now: Instant) -> bool {
-        steps <= FEW_STEPS || self.admit_large(steps, now)
-    }
-
-    /// Whether a job may load the strings that it edits. Ask each time that it advances, since
-    /// their sizes arrive with their heads.
-    #[inline]
-    pub(crate) fn admit_edits(&mut self, plan: &Plan, has_paid: &mut bool, now: Instant) -> bool {
-        let bytes = plan.bytes_to_edit(&self.cache);
-        if bytes <= self.tuning.bulky || *has_paid {
-            return true;
-        }
-        *has_paid = self.admit_large(bytes / BYTES_PER_UNIT, now);
-        *has_paid
-    }
-
-    /// A large request pays in advance, and yields to all that the turn has done already.
-    fn admit_large(&mut self, units: usize, now: Instant) -> bool {
-        if self.turn_budget.renewed != now {
-            self.renew_budget(now);
-        }
-        let is_admitted = self.cache.cost.0.get() < LARGE_SHARE;
-        self.cache.cost.charge(if is_admitted { units } else { 0 }, 0);
-        is_admitted
     }
 
     pub(crate) fn resume_deferred(&mut self, clock: &mut Clock) {

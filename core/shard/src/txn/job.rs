@@ -49,7 +49,6 @@ pub struct Job {
     is_queued: bool,
     /// The one of `requests` whose lock will wake it.
     sleeps_on: Option<usize>,
-    has_paid_for_edits: bool,
 }
 
 enum Task {
@@ -80,7 +79,6 @@ impl Job {
             loads: 0,
             is_queued: false,
             sleeps_on: None,
-            has_paid_for_edits: false,
         }
     }
 
@@ -147,7 +145,7 @@ impl Leader {
         if self.intents.contains_key(&attempt) || self.txn_records.has_resolved(attempt) {
             return probe::reached("a Prepare comes again, or after its Resolve");
         }
-        let plan = self.plan_unless_busy(steps, id.as_ref(), clock.now());
+        let plan = self.plan_unless_busy(steps, id.as_ref());
         self.begin(
             requester,
             attempt,
@@ -176,7 +174,7 @@ impl Leader {
         }
         let steps = std::mem::take(&mut decide.steps);
         let label = decide.label.as_ref().filter(|_| decide.receipt_at.is_none());
-        let plan = self.plan_unless_busy(steps, label.map(|label| &label.id), clock.now());
+        let plan = self.plan_unless_busy(steps, label.map(|label| &label.id));
         self.begin(requester, attempt, priority, Task::Decide(decide), plan, clock);
     }
 
@@ -189,7 +187,7 @@ impl Leader {
         clock: &mut Clock,
     ) {
         let plan = Plan::new(Vec::new(), Some(id), &mut self.cache);
-        self.begin(requester, call, call, Task::Seal(receipt), (plan, self.is_busy()), clock);
+        self.begin(requester, call, call, Task::Seal(receipt), plan, clock);
     }
 
     /// Nobody asked for this job, and nobody is told how it ends.
@@ -206,7 +204,7 @@ impl Leader {
         attempt: Attempt,
         priority: Attempt,
         task: Task,
-        (plan, is_busy): (Plan, bool),
+        plan: Plan,
         clock: &mut Clock,
     ) {
         if self.jobs.contains_key(&attempt) || self.txn_records.record(attempt).is_some() {
@@ -214,7 +212,7 @@ impl Leader {
         }
         clock.observe(attempt.birth);
         let job = Job::new(requester, attempt, priority, task, plan, clock.now());
-        if is_busy {
+        if self.is_busy() {
             probe::reached("a shard is too busy to write");
             return self.refuse(job, Refusal::Busy, clock);
         }
@@ -224,19 +222,13 @@ impl Leader {
     /// Planning many steps takes long, so those of a write that [`Leader::begin`] is about to refuse
     /// are left out.
     #[inline]
-    fn plan_unless_busy(
-        &mut self,
-        steps: Vec<Step>,
-        id: Option<&Blob>,
-        now: Instant,
-    ) -> (Plan, bool) {
-        let is_busy = self.is_busy() || !self.admit_steps(steps.len(), now);
-        let steps = if is_busy { Vec::new() } else { steps };
-        (Plan::new(steps, id, &mut self.cache), is_busy)
+    fn plan_unless_busy(&mut self, steps: Vec<Step>, id: Option<&Blob>) -> Plan {
+        let steps = if self.is_busy() { Vec::new() } else { steps };
+        Plan::new(steps, id, &mut self.cache)
     }
 
     fn is_busy(&self) -> bool {
-        self.jobs.len() >= self.tuning.max_parked || !self.has_room_to_log()
+        self.is_shedding || self.jobs.len() >= self.tuning.max_parked || !self.has_room_to_log()
     }
 
     /// Commits that are waiting for room come before new work.
@@ -296,7 +288,7 @@ impl Leader {
         if self.receipt_gc.has_expired(&job.plan, &mut self.cache, &self.locks) {
             return self.refuse(job, Refusal::Expired, clock);
         }
-        if !self.admit_edits(&job.plan, &mut job.has_paid_for_edits, clock.now()) {
+        if !self.admit_edits(job.attempt, &job.plan) {
             return self.refuse(job, Refusal::Busy, clock);
         }
 
@@ -358,6 +350,7 @@ impl Leader {
     fn run(&mut self, mut job: Job, mut evaluation: Evaluation, clock: &mut Clock) {
         self.report_hot_keys(&job, false);
         self.leave_queues(&mut job);
+        self.note_edits_logged(job.attempt);
         let Job { from, attempt, task, plan, requests, arrived, .. } = job;
         let message = match task {
             Task::Prepare(contender, participant) => {

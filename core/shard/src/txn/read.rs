@@ -21,7 +21,6 @@ use crate::{
     Effect, Leader,
     eval::plan::{Limits, Plan, RequestOutputs},
     ids::RoundId,
-    limits::turn_budget::LARGE_SHARE,
     locks::{LockId, Mode},
     mvcc::cache::BlockedRequest,
 };
@@ -52,10 +51,7 @@ pub struct Reader {
 
 impl Leader {
     pub(crate) fn read(&mut self, request: ReadRequest, steps: Vec<Step>, clock: &mut Clock) {
-        // A huge read that finds no time is dropped, since its coordinator sends it again.
-        if self.readers.contains_key(&request.call)
-            || steps.len() > LARGE_SHARE && !self.admit_steps(steps.len(), clock.now())
-        {
+        if self.readers.contains_key(&request.call) {
             return;
         }
         let plan = Plan::new(steps, None, &mut self.cache);
