@@ -119,7 +119,7 @@ The figures are from before sets and expiry were added. A dash means that the si
 | `init_silent` | init waits for every known peer | `init_waits_for_enough_nodes_and_for_every_known_peer` | 3 | 0 |
 | `init_member` | init is refused by a member | `racing_inits_crashes_and_lost_messages_never_make_two_clusters` | 1 | 0 |
 | `init_claims` | init commits only once every node has granted its claim | `racing_inits_crashes_and_lost_messages_never_make_two_clusters` | 1 | 0 |
-| `blank_replica` | a replica with no log does not vote | `a_replica_that_has_never_had_a_log_does_not_vote` | 1 | 0 |
+| `blank_replica` | a replica with no log does not vote | `a_replica_without_a_log_does_not_vote_even_after_its_silence_has_ended` | 1 | 0 |
 | `old_mark` | old disk: the planner remembers a higher mark | `an_old_disk_is_found_out_even_by_a_later_planner` | 1 | 0 |
 | `old_testimony` | old disk: a leader remembers an entry that it lacks | `a_leader_proves_a_disk_old` | 1 | 3 |
 | `old_heartbeat` | old disk: a heartbeat shows the same | `a_heartbeat_proves_a_disk_old_when_the_inquiry_goes_unheard` | 1 | 0 |

@@ -590,6 +590,20 @@ fn a_replica_that_has_never_had_a_log_does_not_vote() {
 }
 
 #[test]
+fn a_replica_without_a_log_does_not_vote_even_after_its_silence_has_ended() {
+    let mut rig = Rig::new();
+    rig.isolate(3);
+    rig.group(3).trust_disk();
+    rig.within(2000, |rig| !rig.report(3).silent);
+    let (from, last, before) = (replica(0), Position { term: 2, index: 2 }, rig.votes_granted);
+    let body = Body::Canvass { trial: false, invited: false, last, commit: last };
+    let message = Message::new(from, replica(3), rig.report(3).term + 1, Health::Fit, body);
+    rig.group(3).receive(from.node(), message);
+    rig.run(10);
+    assert_eq!(rig.votes_granted, before);
+}
+
+#[test]
 fn an_old_disk_elects_no_log_shorter_than_a_witnesses() {
     for seed in 0..20 {
         let mut rig = rig_with_one_dead_witness();
