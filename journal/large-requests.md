@@ -69,6 +69,22 @@ The limits above price a request by its steps and bytes before it runs. Hostile 
 The first two were argued and not built. On a heavily loaded machine, the bystanders' longest wait beside those reads fell from 13.0 s to 1.0 s. The simulator shrinks the budget, and 578 of 2,000 seeds deferred a request.
 Deferred requests are served in order, so a cheap one on the same shard can wait behind dear ones until its deadline. The budget belongs to a shard, so a worker's turn may spend several.
 
+The hostile tests still counted a few elections. In the logs of one more run of each, all six were transfers that the planner made for balance, and no leader had stalled.
+
+### Can the budget replace the other limits?
+
+We hoped to delete the worker's step limiter and the shard's limit on large edits. In `45f7c1e` a large request instead pays its shard's budget in advance, and is refused if the turn has spent 8,192 units already.
+Three nodes of one worker ran each shape for 6 s on quiet cores, twice. The table has the bystanders' worst waits.
+
+| | 6 shards, 6 cores: three limits | the budget alone | 24 shards, 2 cores: three limits | the budget alone |
+|---|---|---|---|---|
+| 200 clients `APPEND` to strings of 1 MB | 0.45, 0.42 s | 0.77, 0.69 s | 2.1, 1.5 s; 14 and 20 `UNKNOWN` | 2.7, 2.6 s; 126 and 136 `UNKNOWN` |
+| 12 clients `SADD` 120,000 members | 0.69, 0.78 s | 0.54, 0.74 s | 1.3, 0.6 s | 1.2, 1.9 s |
+| 12 clients `MSET` 60,000 keys | 0.39, 0.30 s | 0.21, 0.33 s | 0.39, 0.30 s | 0.75, 0.93 s |
+
+The budget alone committed about twice as many `SADD`s, but it protects bystanders less well just when that matters, so `15c2ff7` took it back. The three limits know different things.
+The step limiter sees all of a worker's shards, and how long its turns really take. The limit on edits sees the disk, because it waits for commits. A merged limit would have to belong to the worker and have both kinds of feedback. That was not built.
+
 ## What is left
 
 - **The margin is thin.** In the cgroup runs the disk was shared and a compiler ran on the same cores. The bystander then waited 1.9 s behind the `COPY`s, 1.3 s behind the `SADD`s, 1.2 s behind twelve one-shard `MSET`s of 60,000,

@@ -50,6 +50,10 @@ Offered 26,000, the fourth design kept up too, with a p99 of 891 ms. All of the 
 Equal ranks go in order of shard. A shard tells a coordinator the rank before it lets an attempt hold the key or wait for it, and an attempt that finds that it has locked out of order gives way at once.
 The price is paid while rates are changing. Two equally hot counters had a p99 of 702 ms, against 157, in the first seconds of a simulated sale, and 126 against 125 afterwards. Random steps on four hot keys lost 22% of their rate in one seed's first seconds, and races doubled theirs.
 
+**Shards are ranked, and not keys.** At first a transaction's part had the rank of its hottest key. With a hot and a cool counter on one shard and a middling one on another, a purchase of all three then locked the cool one last,
+and a purchase of the other two locked it first. Each such deadlock lasted 50 ms. Since `7e259c1` a shard reports one rank, that of its hottest key. Purchases of three of nine counters rose from 500 a second to 2,846 on a crowded machine, and their retries fell from 0.45 a commit to 0.01.
+Bundles of two were up to 7% faster in the simulator's overload seeds 7, 15 and 23. On three real nodes of one core each they committed 15,065 and 18,115 a second, against 16,091 and 18,201 in the runs just before each. The figures for twenty machines and for 12 cores were taken before this change.
+
 **Next in line.** When a delegation begins, the shard tells the waiters of the next anchor, and their coordinators ask that anchor for a majority then. So the evidence is at most about two turns old when it is used.
 Keeping it for 100 ms would have been simpler. But every counter has waiters for every anchor, so an anchor that lost its majority would then have been handed most of the sale's counters, and would have blocked them until it returned.
 
