@@ -736,3 +736,10 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Cause.** A request deletes each overdue key that it meets. That deletion is refused when the open log entry is full, and the request went on without it.
 - **Fix.** The request waits for the next log entry.
 - **Test.** `a_read_sees_no_overdue_key_though_their_deletions_fill_several_log_entries`.
+
+## Evidence was rolled back with the disk that it vouched for
+
+- **Symptom.** With `--dir` and `--run-dir` side by side on one volume, a rollback of that volume without a reboot lost 200 of 200 acknowledged keys.
+- **Cause.** The documents said that `--run-dir` must be in memory, but the node checked only that it lay outside `--dir`.
+- **Fix.** The node uses a `--run-dir` only on tmpfs or ramfs. Otherwise it warns, and its replicas ask their peers after every restart.
+- **Test.** `a_file_on_a_disk_that_could_be_rolled_back_is_not_used`.

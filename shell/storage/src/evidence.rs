@@ -30,6 +30,8 @@ use crate::directory::{checksummed, if_found, list, node_of, random, verified};
 const EXTENSION: &str = ".mark";
 /// The kernel draws this at each boot. An unsynced file from an earlier boot may be out of date.
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// The numbers by which Linux knows tmpfs and ramfs.
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 /// The file begins with the [`LastMark`] and its checksum. What follows never changes.
 const HEADER_BYTES: usize = 32;
 /// How long a file is kept after its last use although its node's directory cannot be found. That
@@ -59,6 +61,9 @@ impl EvidenceFile {
         create_private(run_dir)?;
         if fs::canonicalize(run_dir)?.starts_with(&owner.dir) {
             return Err(io::Error::other("it is inside --dir, so a copy of that would include it"));
+        }
+        if !MEMORY_FILE_SYSTEMS.contains(&(rustix::fs::statfs(run_dir)?.f_type as u32)) {
+            return Err(io::Error::other("it is not in memory, so a snapshot could bring it back"));
         }
         let path = path_of(run_dir, &owner.dir, node);
         let file =

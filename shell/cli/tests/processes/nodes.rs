@@ -29,6 +29,7 @@ pub struct Nodes {
     pub flags: String,
     pub environment: Vec<(&'static str, PathBuf)>,
     root: TempDir,
+    run_dirs: TempDir,
     ports: Ports,
 }
 
@@ -38,7 +39,9 @@ impl Nodes {
         let (root, ports) = (TempDir::with_prefix("tallyport-test.").unwrap(), Ports::reserve());
         let (running, flags, environment) = Default::default();
         let join: Vec<_> = (0..count).collect();
-        let mut nodes = Nodes { running, join: join.clone(), flags, environment, root, ports };
+        let run_dirs = TempDir::with_prefix_in("tallyport-test.", "/dev/shm").unwrap();
+        let mut nodes =
+            Nodes { running, join: join.clone(), flags, environment, root, run_dirs, ports };
         nodes.start(&join);
         Session::open(&nodes.host(0));
         let init = format!("init --host {} --nodes {count} --shards 6", nodes.host(0));
@@ -75,7 +78,7 @@ impl Nodes {
             ));
             let log = File::create(self.dir(node).with_extension("log")).unwrap();
             command.arg("--dir").arg(self.dir(node)).envs(self.environment.iter().cloned());
-            command.arg("--run-dir").arg(self.dir(node).with_extension("run"));
+            command.arg("--run-dir").arg(self.run_dirs.path().join(node.to_string()));
             let child = command.stdout(Stdio::null()).stderr(log).spawn().unwrap();
             assert!(self.running.insert(node, child).is_none(), "node {node} was running");
         }
@@ -83,7 +86,7 @@ impl Nodes {
 
     /// Does to a stopped node what a reboot of its machine would.
     pub fn lose_evidence(&self, node: usize) {
-        fs::remove_dir_all(self.dir(node).with_extension("run")).unwrap();
+        fs::remove_dir_all(self.run_dirs.path().join(node.to_string())).unwrap();
     }
 
     #[track_caller]

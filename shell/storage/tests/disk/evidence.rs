@@ -10,7 +10,12 @@ use std::{
 use tallyport_model::disk::{Discard, Evidence};
 use tallyport_storage::Config;
 
-use crate::rig::{Rig, config, copy, listing, scratch};
+use crate::rig::{Rig, config, copy, listing};
+
+/// Evidence counts only if it is in memory.
+fn scratch() -> tempfile::TempDir {
+    tempfile::tempdir_in("/dev/shm").unwrap()
+}
 
 fn open(dir: &Path, run_dir: &Path) -> Rig {
     Rig::try_open(&Config { run_dir: Some(run_dir.join("run")), ..config(dir) }).unwrap()
@@ -49,7 +54,7 @@ fn a_copy_in_another_directory_has_none_of_its_originals_evidence() {
 
 #[test]
 fn a_copy_that_lacks_one_acknowledged_write_is_known_to_be_rolled_back() {
-    let (dir, run_dir) = (scratch(), scratch());
+    let (dir, run_dir) = (crate::rig::scratch(), scratch());
     let mut rig = open(dir.path(), run_dir.path());
     let (first, image) = (rig.recovered.evidence, rig.crash_image());
     rig.append(1, Discard::Nothing, vec![]);
@@ -101,4 +106,10 @@ fn only_the_files_of_nodes_that_are_long_gone_are_removed() {
 fn a_file_that_would_be_copied_with_the_directory_is_not_used() {
     let dir = scratch();
     assert_ne!(run(dir.path(), dir.path()).id, run(dir.path(), dir.path()).id);
+}
+
+#[test]
+fn a_file_on_a_disk_that_could_be_rolled_back_is_not_used() {
+    let (dir, on_disk) = (scratch(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    assert_ne!(run(dir.path(), on_disk.path()).id, run(dir.path(), on_disk.path()).id);
 }
