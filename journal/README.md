@@ -8,7 +8,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 |---|---|
 | [intent-resolution](intent-resolution.md) | Where a trade's outcome lives, and who settles its intents. |
 | [timestamps](timestamps.md) | Snapshots with no oracle and no trust in clocks. |
-| [fast-reads](fast-reads.md) | Rounds, leases and vouchers, and a shortcut that went too far. |
+| [fast-reads](fast-reads.md) | Rounds, leases and leader acks, and a shortcut that went too far. |
 | [cpu-per-trade](cpu-per-trade.md) | Where the CPU went, and each try at getting it back. |
 | [cache-misses](cache-misses.md) | Winning back some of the CPU that admission control and the lock table cost. |
 | [twice-the-trades](twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
@@ -51,7 +51,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [larger-than-memory](larger-than-memory.md) | Five times more data than memory, and making `--memory` a bound. |
 | [heads-and-fields](heads-and-fields.md) | Wallets and inventories that do not fit: fewer device reads, and a log that read before it wrote. |
 | [receipt-order](receipt-order.md) | Ordering receipts by the time in their IDs, so that they do not get dearer as they pile up. |
-| [hand-over](hand-over.md) | What a change of leader cost, and an heir that rehearses. |
+| [leader transfer](hand-over.md) | What a change of leader cost, and a transferee that rehearses. |
 | [endurance](endurance.md) | Half an hour of `peak`, losing a node under load, and doubling the threads. |
 | [memory-bound](memory-bound.md) | Where memory went in a bulk load, and the back-pressure that bounds it. |
 | [full-disks](full-disks.md) | Curing full disks by deleting keys or adding nodes, and what ate the reserve. |
@@ -68,7 +68,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 |---|---|
 | [lost-majority](lost-majority.md) | Rebuilding shards from one survivor, naming the transactions that this breaks, and keeping the lost nodes out. |
 | [placement](placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
-| [fleet](fleet.md) | Packets between machines, `ASYNC`, crews against spreading, a choked network, and idle nodes. |
+| [fleet](fleet.md) | Packets between machines, `ASYNC`, copysets against spreading, a choked network, and idle nodes. |
 | [scaling-runs](scaling-runs.md) | Every run on 5 to 40 machines and on 1,000 nodes, and an estimate for 400 machines. |
 | [broken-links](broken-links.md) | Relaying around a link that has failed, at no cost while links work. |
 | [slow-links](slow-links.md) | Keeping large transfers from delaying heartbeats, and from being sent twice. |

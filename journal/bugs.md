@@ -29,9 +29,9 @@ This is the list of bugs that have been fixed, oldest first. Each has its sympto
 ## A dead shard's queue made healthy shards refuse
 
 - **Symptom.** Simulator, lost-majority drill: a write to a shard with a leader and a majority got `UNAVAILABLE` at once.
-- **Cause.** A write waits for a hail if its shard has been quiet, and that wait shared one cap with the requests that
+- **Cause.** A write waits for a leader ping if its shard has been quiet, and that wait shared one cap with the requests that
   were waiting for a leaderless shard. The dead shard filled it.
-- **Fix.** The cap turns a request away only once its own shard has ignored a hail to all its replicas.
+- **Fix.** The cap turns a request away only once its own shard has ignored a leader ping to all its replicas.
 - **Test.** The coordinator's `a_full_queue_refuses_only_requests_for_a_silent_shard`.
 
 ## A shard refused every write for hours after an election
@@ -154,7 +154,7 @@ This is the list of bugs that have been fixed, oldest first. Each has its sympto
 
 ## What the fuzzer found
 
-None of these could be caused by a client. The tests are `core/simulator/tests/fuzz.rs`.
+None of these could be caused by a client. The tests are `tools/simulator/tests/fuzz.rs`.
 
 | input | symptom | fix |
 |---|---|---|
@@ -216,7 +216,7 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 
 - **Symptom.** Fault harness, `failover-storm`: 7 or 8 elections for 4 lost leaders.
 - **Cause.** Two seconds after a death the planner counted the successors, found them uneven, and handed over *other* shards, at the height of the backlog.
-- **Fix.** No hand-over for balance until 9 seconds after a node is found to be down. The storm then has 4 elections.
+- **Fix.** No leader transfer for balance until 9 seconds after a node is found to be down. The storm then has 4 elections.
 - **Test.** Placement's `no_healthy_leader_is_moved_just_after_a_failure`.
 
 ## A slow leader was given up, which made it slower
@@ -307,7 +307,7 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Fix.** It is left alone for a minute. It still does not expire: see [expiry.md](expiry.md).
 - **Test.** Now `it_expires_without_being_loaded`, since a hash of more than 1,024 fields can be deleted whatever its size.
 - **It came back for the rest.** That change removed the old test, though 600 fields under a key of 60,000 bytes were still too much for one entry.
-  A reading of the changed tests found it. No client could cause it, since names are limited to 4 KiB. A hash now counts as vast by its bytes too: `a_hash_that_is_vast_only_by_its_names_expires_too`.
+  A reading of the changed tests found it. No client could cause it, since names are limited to 4 KiB. A hash now counts as vast by its bytes too: `a_hash_that_is_huge_only_by_its_names_expires_too`.
 
 ## One lost disk stopped a shard that had grown from two replicas to three
 
@@ -317,7 +317,7 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Fix.** A leader that leaves a joint change logs that step once more, to no effect, and reports the change as over only when that commits.
 - **Test.** Replication's `a_group_that_is_reported_to_have_grown_to_three_can_lose_its_leader`.
 
-## A leader that was leaving never found an heir
+## A leader that was leaving never found a transferee
 
 - **Symptom.** Simulator, seeds 200387 and 204473: a move, and so a `decommission`, never ended.
 - **Cause.** With no memory for its log's tail, a follower reads each entry back before it applies it. It answered every append in the turn that
@@ -358,11 +358,11 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Fix.** Routes are kept by lane, and such links have a lane of their own.
 - **Test.** `nodes_that_met_as_strangers_share_one_link_too`.
 
-## Hails kept a large fleet's network choked
+## Leader pings kept a large fleet's network choked
 
 - **Symptom.** 1,008 nodes on 12 machines stopped committing under a light load.
 - **Cause.** Every coordinator hailed every replica of every silent shard ten times a second. See [fleet.md](fleet.md#a-collapse-at-1008-nodes).
-- **Fix.** One hail at first, and a shared pace for many silent shards.
+- **Fix.** One leader ping at first, and a shared pace for many silent shards.
 - **Test.** The coordinator's `tests/hails.rs`.
 
 ## A thousand small nodes filled a disk with ballast
@@ -669,8 +669,8 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 ## A damaged newcomer set its files aside just as it became a voter
 
 - **Symptom.** Seed 5002829. A cluster was growing from one node to two, and the shard map's group never had a leader again. No data was lost.
-- **Cause.** The newcomer acknowledged its snapshot, found damage, and asked whether the cluster could do without it. The roll call still listed it as a learner, but the leader was already promoting it.
-- **Fix.** The roll call counts a stopped or damaged learner as a missing voter. A first fix waited for every such learner to be removed, but the planner keeps one for which it has no other place, so a node with an old disk waited for ever (seed 6001788).
+- **Cause.** The newcomer acknowledged its snapshot, found damage, and asked whether the cluster could do without it. The status request still listed it as a learner, but the leader was already promoting it.
+- **Fix.** The status request counts a stopped or damaged learner as a missing voter. A first fix waited for every such learner to be removed, but the planner keeps one for which it has no other place, so a node with an old disk waited for ever (seed 6001788).
 - **Test.** `a_stopped_learner_counts_as_a_voter_that_is_missing`.
 
 ## A decommission left a member behind
@@ -694,7 +694,7 @@ None of these could be caused by a client. The tests are `core/simulator/tests/f
 - **Symptom.** A `DEL` of nine strings of 1 MiB that had just expired, and of a hash that was not in memory, stopped the leader.
 - **Cause.** A deletion of so much leaves its hashes unloaded, to delete them whole. The request then expired the strings, and was no longer so large when it ran.
 - **Fix.** Loading and expiring are one function, for reads and writes alike, and it loads again after any expiry.
-- **Test.** `a_deletion_that_is_no_longer_bulky_once_its_keys_have_expired_loads_what_it_now_needs`.
+- **Test.** `a_deletion_that_is_no_longer_large_once_its_keys_have_expired_loads_what_it_now_needs`.
 
 ## A large write was planned again for each holder that it waited for
 

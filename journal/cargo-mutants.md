@@ -71,7 +71,7 @@ These looked as if they could matter, and still have no test. The reasons are ar
 | A replica's vote is not saved, or not read back. | A restarted replica votes in no term that has begun, so it does not rely on the saved vote. |
 | A restarted replica takes any witness of the newest term for its leader. | It still needs answers from a majority without itself, which in a group of three is everyone. |
 | A change of membership is proposed before the leader has been elected, or beside another. | Not examined further. It needs a story. |
-| An understudy keeps a page of records that the leader deleted. | Records that are kept too long cost memory, and answer truthfully. |
-| An understudy is told too low a number for what the engine has stored. | It keeps keys in memory for longer. |
+| A standby keeps a page of records that the leader deleted. | Records that are kept too long cost memory, and answer truthfully. |
+| A standby is told too low a number for what the engine has stored. | It keeps keys in memory for longer. |
 | A lone shard leaves a read's second pass to the coordinator. | That costs a round trip. |
 | A snapshot's view is not closed. | It leaks until the replica ends. The group's rig does not count views. |

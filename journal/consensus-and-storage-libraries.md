@@ -59,7 +59,7 @@ This was argued, and the alternatives were not built.
 | the protocol's effects: intent, decision, resolution | decode each one and keep the same tables as the leader | two more copies of that work, and a second snapshot format |
 | **the rows that changed** | hand the bytes to the engine | a new leader starts with a cold cache |
 
-Intents and status records are rows like any other. A follower gathers committed entries for 200 ms without decoding them, and
+Intents and transaction records are rows like any other. A follower gathers committed entries for 200 ms without decoding them, and
 the engine's thread merges them, so an intent that came and went in that time never reaches RocksDB. A snapshot is just the rows.
 Replication knows nothing of transactions, and the shard map's group uses it unchanged.
 

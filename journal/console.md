@@ -12,11 +12,11 @@ Watching may cost the trades no more than 1%, and must not change anything.
 |---|---|
 | The browser asks every node | Argued only. It needs every HTTP port reachable, 1,000 connections, and cross-origin logins. |
 | Nodes add them to their reports to the planner | Argued only. Everyone pays always, and the page goes dark when the map's group does, which is when it is wanted. |
-| **They ride on `status`'s roll call** | Chosen. It needs no planner, uses the peer links, and sends nothing while nobody watches. |
+| **They ride on `status`'s status request** | Chosen. It needs no planner, uses the peer links, and sends nothing while nobody watches. |
 
 A node's *vitals* are opaque bytes to the core, so monitoring can change without touching placement. They hold
 the last second's rates rather than totals, so the first overview is already right and a restart makes no spike. They hold
-histograms rather than percentiles, because percentiles cannot be added. A roll call grows with the cluster, so one
+histograms rather than percentiles, because percentiles cannot be added. A status request grows with the cluster, so one
 is shared by all of a node's viewers and is made less often the more nodes there are.
 
 ## Timing every request
@@ -35,7 +35,7 @@ fetched and all three nodes scraped about once a second.
 |---|---|
 | HTTP threads | 0.14% |
 | the main thread, vitals included | 0.06% |
-| tallies and roll calls on the workers, without their allocations | 0.04% |
+| tallies and status requests on the workers, without their allocations | 0.04% |
 | all of `Coordinator::drive`, of which the inlined recording is a small part | 0.41% |
 
 Not measured: what an overview costs the node that gathers it in a real cluster of 1,000.

@@ -74,7 +74,7 @@ These were settings changed by hand, so no commit holds them.
 
 - RocksDB is compiled to use the processor's CRC instructions (3.4% of the profile on `swap`).
 - An intent no longer logs the value that a guard compared: a quarter of `swap`'s log, by arithmetic.
-- Reads carry vouchers ([fast-reads.md](fast-reads.md)).
+- Reads carry leader acks ([fast-reads.md](fast-reads.md)).
 
 The allocator was later changed, for memory and not for speed ([endurance.md](endurance.md)).
 

@@ -20,7 +20,7 @@ because it harmed only one disk at a time.
 | the engine damaged, or a replica old | It starts again with compaction off, and runs the replicas that are sound. |
 | nothing usable | It runs on a temporary empty disk, under a temporary name, only to ask the others. |
 
-In the last two cases it asks every second for a roll call. When every group has a leader and a caught-up majority on nodes that report no damage, it moves
+In the last two cases it asks every second for a status request. When every group has a leader and a caught-up majority on nodes that report no damage, it moves
 its files to `quarantine/` and rejoins as a new node. It deletes them when the cluster is healthy. None of these states is stored, so a restart tries the files afresh.
 
 ## Options
@@ -35,9 +35,9 @@ These were argued, and only the last was built.
 | **Ask first, set aside on a majority's word, and delete when all is rebuilt.** | A fault on several nodes moves nothing. It needs room for two copies for a while, so a disk that lacks the room deletes on the majority's word. |
 
 At first "lacks the room" meant that the disk was full. But the planner sends no replica that would fill a disk, so on disks that were 58% used the node never became full, never became whole,
-and waited for ever. Each rule was right alone. We considered having the node work out from the roll call that it was stuck, and rejected it, since its sums would have to agree with the planner's, and where they
+and waited for ever. Each rule was right alone. We considered having the node work out from the status request that it was stuck, and rejected it, since its sums would have to agree with the planner's, and where they
 did not, the wait would be back. Instead the planner, which is the one that declines, says `RoomNeeded` once the copies that do fit have finished. So as many shards as possible have been read in full before anything is deleted,
-and the node still needs a fresh roll call that shows a sound majority for every shard.
+and the node still needs a fresh status request that shows a sound majority for every shard.
 
 Only the files' own cluster may answer, and a set in quarantine is named for it. Otherwise a slip in `--join` would let any healthy cluster release them.
 
@@ -63,7 +63,7 @@ Once the learners are promoted it is a cluster of two, which tolerates no failur
 |---|---|
 | a directory without `IDENTITY` was cleared | It was the node's own. Now there are two copies of that file, and a directory is cleared only if `IDENTITY.draft` shows that it never served. |
 | bad files that never held anything are discarded | The node's own, on the proof of the marker above. |
-| a damaged or old directory was erased | It was the node's own, or one leader's. Now it is a roll call's, as above. |
+| a damaged or old directory was erased | It was the node's own, or one leader's. Now it is a status request's, as above. |
 | a damaged replica was dropped at once | It was the node's own. Now it stays until the map drops it. The planner replaces it on the same node only after its leader has noticed its silence and still has a sound majority. |
 | raft-engine cut its log at the first bad write | It was the library's, before any check had run. Now the log is first opened read-only, and is cut only if what goes was never acknowledged. |
 | RocksDB deleted the tables that a short manifest did not list | The same. It is first opened read-only, and `WITNESS` now records its newest table too. |

@@ -7,7 +7,7 @@ the anchor for itself, one dead process becomes an outage.
 
 ## What the system does
 
-A reader that meets an intent waits 1 ms for the Resolve. Then its *shard* looks up the status record, with one lookup in flight for each
+A reader that meets an intent waits 1 ms for the Resolve. Then its *shard* looks up the transaction record, with one lookup in flight for each
 intent, and "undecided" lets every reader that was already waiting pass. Separately, a shard pushes any intent that is a second old, wanted
 or not, and the anchor aborts the attempt unless it has decided.
 

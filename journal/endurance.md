@@ -95,7 +95,7 @@ A fourth paced run was spoilt by a compiler on its cores, and reached 1.5 s.
 - **Returning leads in turn showed no gain** that stands out from the noise, and nor did freeing caches elsewhere. Both stay on
   argument: six cold caches should not start together, and a worker should not stop to free hundreds of thousands of fields.
 - **The return still breaks the read budget** for about ten seconds, at 10 to 55 ms, much as the first seconds of any run do.
-  The returned node has nothing cached at all. That guess was mostly wrong: see [hand-over](hand-over.md).
+  The returned node has nothing cached at all. That guess was mostly wrong: see [leader transfer](hand-over.md).
 
 ## Twice the threads
 

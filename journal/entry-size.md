@@ -4,7 +4,7 @@
 So no request, and no mix of requests, can make an entry that is too large to replicate.
 
 **Problem.** Outside testers stopped a shard for good in two ways. A block of a few KB that wrote a counter and read 70 MB had its whole reply
-logged in the status record. And 1,500 resends of one `TXN` with a 64 KB reply each logged the receipt again, in the record of its refusal.
+logged in the transaction record. And 1,500 resends of one `TXN` with a 64 KB reply each logged the receipt again, in the record of its refusal.
 Either entry was over the 64 MiB that a link would carry, and every later leader tried to send it again.
 
 We had limits, but each guarded one path: a transaction's writes, one shard's outputs, and new work on a full batch. Nothing added them up.

@@ -8,7 +8,7 @@ A failover is dangerous twice. Everything in flight must get one outcome, and th
 
 ## What the system does
 
-Intents and status records are in the log, so a new leader has nothing to rebuild. Coordinators hold work for a leaderless shard in one
+Intents and transaction records are in the log, so a new leader has nothing to rebuild. Coordinators hold work for a leaderless shard in one
 bounded queue, look for its leader with one small message, and release 256 requests a sweep when it answers. No attempt holds keys on other
 shards while it waits. A leader pushes at most 1,024 overdue intents a sweep, and first those that block somebody.
 

@@ -1,4 +1,4 @@
-# Fast reads: rounds, leases, vouchers, and a shortcut that went too far
+# Fast reads: rounds, leases, leader acks, and a shortcut that went too far
 
 **Conclusion.** A leader confirms each read with a ReadIndex round, or with the acknowledgement of the follower through which the read came.
 Leases were built and removed, because a frozen machine would give a stale answer. Reading below a commit that is still being logged was also removed, because it broke strict serializability.
@@ -19,7 +19,7 @@ differed, so **compare only within a table**. `scripts/bench peak --rate N` repe
 |---|---|---|
 | a round for each turn's reads | nothing | 7 turns |
 | a lease (c0073ee, removed in edb7e2f) | that clocks run at the right rate, and that no machine is frozen with its clock | 5 |
-| **a voucher** | nothing | 5 if the node asked holds a replica, else 7 |
+| **a leader ack** | nothing | 5 if the node asked holds a replica, else 7 |
 
 A read that enters at a follower's node leaves it through the very thread that owns that follower. So
 the follower writes its term on the read as it passes, and with the leader that is a majority, heard
@@ -29,11 +29,11 @@ from after the read began. It costs no message.
 |---|---|---|
 | rounds | 1.7 / 16.3 (332) | 4.0 / 26.9 (364) |
 | lease | 1.0 / 8.8 (329) | |
-| vouchers | | 3.1 / 16.9 (369) |
-| vouchers and lease | | 2.7 / 12.1 (359) |
+| leader acks | | 3.1 / 16.9 (369) |
+| leader acks and lease | | 2.7 / 12.1 (359) |
 
-The lease was worth 7% of the CPU on `swap` before vouchers (743 to 688 µs), and 3% after (632 to
-612). On top of vouchers it helped the tail in the run above and hurt it in another (13.6 to 19.5 ms).
+The lease was worth 7% of the CPU on `swap` before leader acks (743 to 688 µs), and 3% after (632 to
+612). On top of leader acks it helped the tail in the run above and hurt it in another (13.6 to 19.5 ms).
 So the title of the commit that removed it says too much: a lease is still a little quicker, and
 would be more so in a large cluster, where few reads enter at a replica (that was not measured). It
 went because a virtual machine that is frozen together with its clock would give a stale answer.
@@ -42,7 +42,7 @@ went because a virtual machine that is frozen together with its clock would give
 
 **An intent whose `Prepared` has not left** cannot belong to a committed attempt. Readers now pass it,
 and the `Prepared` reports a clock above theirs when it does leave. That is about the first third of
-an intent's life. It landed together with vouchers and was not measured alone.
+an intent's life. It landed together with leader acks and was not measured alone.
 
 **A commit that is still being logged** has been acknowledged to nobody, so a read could take place
 just before it (8d233d9). That made reads independent of the disk:
@@ -73,7 +73,7 @@ Much of that tail turned out to be the log's thread waiting for a core, and not 
 
 ## Smaller things
 
-- Looking up a status record at once, and not after a millisecond, was tried in runs too noisy to
+- Looking up a transaction record at once, and not after a millisecond, was tried in runs too noisy to
   tell. The delay stayed: it lets 5,000 readers share one lookup.
 - Four times as many connections for reads, so that fewer are merged into each snapshot and fewer wait
   for one unlucky key: p99 16.9 to 13.0 ms, within the noise.

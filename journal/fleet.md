@@ -35,7 +35,7 @@ What did not help:
 - *Long pipelines of reads.* They save packets, but a merged read waits for its slowest shard and nearly always meets an intent. At 3,000 a second each,
   reads took 87 / 161 with up to 64 together, and 23 / 97 with 4. With 32, at saturation, bytes for each trade doubled, presumably from second rounds.
 - *Keeping idle cores awake* with spinners, in case waking a virtual core was the delay: 30 / 54 against 23 / 51 without.
-- *Not hailing a shard before a write.* Argued and not built. It would save a round trip in a large fleet, but the hail is what keeps
+- *Not hailing a shard before a write.* Argued and not built. It would save a round trip in a large fleet, but the leader ping is what keeps
   a lost shard's transactions from locking keys on healthy ones, and under load on 40 machines every shard is heard from anyway.
 - *Relaying through a grid,* so that a node has 2√N peers and not N. Argued and not built. It adds a hop to every message, and a relay's death to every failure.
 
@@ -72,7 +72,7 @@ A node's packets no longer rise with its load. What then made no difference that
 One read in twenty met an intent at 40,000 a second, so the p99 is the slowest way through a read, and that was up to nine round trips:
 the client's, and in each of two passes the coordinator's, a lookup with its round, and the leader's own round. Four things shorten it.
 
-- The leader's round begins when the read arrives, and not when its reply is ready. That proves what a voucher proves.
+- The leader's round begins when the read arrives, and not when its reply is ready. That proves what a leader ack proves.
 - A second pass needs no round. The first has seen whatever was acknowledged, and the logged ceiling keeps any successor's commits above it.
 - Nor does it wait for an intent that was prepared above its timestamp.
 - A shard that is read alone makes its own second pass. That halved the coordinators' second passes, from 0.14 a trade to 0.06.
@@ -103,13 +103,13 @@ So they were run again with 24 nodes and 192 shards on one machine, at 12,000 tr
 
 | | packets a trade | median trade, ms | median read, ms | CPU µs a trade |
 |---|---|---|---|---|
-| **crews of three** | 31.8, 31.9, 31.9 | 10.9, 8.9, 8.4 | 4.3, 3.7, 3.7 | 1,390, 1,374, 1,336 |
+| **copysets of three** | 31.8, 31.9, 31.9 | 10.9, 8.9, 8.4 | 4.3, 3.7, 3.7 | 1,390, 1,374, 1,336 |
 | spread | 39.2, 39.6, 39.9 | 13.4, 10.8, 10.4 | 6.4, 6.3, 6.1 | 1,372, 1,328, 1,287 |
 
-The second and third pairs are void, as the generator fell behind, and are shown only because they agree with the first, whose p99s were 21 and 10 ms for crews and 28 and 18 ms spread.
-Crews stay: a fifth fewer packets and quicker answers, for 1 to 4% more CPU on loopback, where packets are cheap. Spreading would rebuild a dead node faster, which was not measured.
+The second and third pairs are void, as the generator fell behind, and are shown only because they agree with the first, whose p99s were 21 and 10 ms for copysets and 28 and 18 ms spread.
+Copysets stay: a fifth fewer packets and quicker answers, for 1 to 4% more CPU on loopback, where packets are cheap. Spreading would rebuild a dead node faster, which was not measured.
 
-Moves at first ignored crews, so a cluster drifted towards the second row. Now, of the places that even out the workers, a move takes the one that already shares most with
+Moves at first ignored copysets, so a cluster drifted towards the second row. Now, of the places that even out the workers, a move takes the one that already shares most with
 the shard's other replicas, and the moves that gain most in that way go first ([`moves.rs`](../core/placement/src/planner/moves.rs)).
 In placement's scenarios, these are the nodes that a node shares a shard with, on average, and in brackets the moves made:
 
@@ -119,7 +119,7 @@ In placement's scenarios, these are the nodes that a node shares a shard with, o
 | by kinship next | 6.0 (65) | 8.8 (216) | 9.2 (145) | 10.1 (520) | 8.3 (926) |
 | **and first those moves that take nobody past a fair share** | 4.4 (52) | 7.1 (161) | 7.3 (78) | 9.4 (399) | 10.0 (757) |
 
-Without the last rule, a node that was easy to take from was emptied and then refilled. Perfect crews would be 2, and cannot be had with even load:
+Without the last rule, a node that was easy to take from was emptied and then refilled. Perfect copysets would be 2, and cannot be had with even load:
 one more node must take a replica from each of many. In a fleet of hundreds a round compares only a few dozen shards, so the order will help less there; that was not measured.
 
 ## A collapse at 1,008 nodes
@@ -128,22 +128,22 @@ With 84 nodes on each of 12 machines, 1,200 trades a second brought the cluster 
 Each machine was sending 45,000 packets a second and dropping more. A node that first sought a shard hailed all three replicas, opening a connection to each.
 Once answers came late, it hailed every silent shard ten times a second, and went on sending them Resolves and Pushes too.
 
-Now the first hail goes only where the map points, many silent shards share the hails of sixteen (down to one in 2 s each), and nothing else goes to a shard that is being sought.
+Now the first leader ping goes only where the map points, many silent shards share the leader pings of sixteen (down to one in 2 s each), and nothing else goes to a shard that is being sought.
 With the first two, the same rate ran at 27 / 70, though on a cluster with far less data.
 
-Four times that rate still choked it. Nothing saw that as overload, since no core was busy and no queue was long. The sign is that many leaders answer their hails, but late;
+Four times that rate still choked it. Nothing saw that as overload, since no core was busy and no queue was long. The sign is that many leaders answer their leader pings, but late;
 a dead one never answers, and one with a hot key answers promptly. So a coordinator that sees this twice running lets less in, and sheds the rest from its lobby
-(`throttle.rs`, since replaced by [admission control](admission-control.md)). A `Resolve` and its acknowledgement also used to cost a hail each, as nothing comes back to the coordinator that routed them. Now only a second copy does.
+(`throttle.rs`, since replaced by [admission control](admission-control.md)). A `Resolve` and its acknowledgement also used to cost a leader ping each, as nothing comes back to the coordinator that routed them. Now only a second copy does.
 
 | 400 nodes on 5 machines | packets a trade at 600 a second | offered 4,000: committed | bare round trip, median | TCP resends a second |
 |---|---|---|---|---|
 | before | 177 | 879 | over 300 ms | 61,000 |
-| no hails for routine messages | 160 | 630 | over 300 ms | 59,000 |
+| no leader pings for routine messages | 160 | 630 | over 300 ms | 59,000 |
 | and the throttle | 164 | 1,147 | 3.7 ms | 12,000 |
 
 The throttle's first version, which that table measured, called an answer late if it had long been *owed*. But some messages get no answer, so a coordinator that was going idle saw
 nothing but late ones, and throttled itself to nothing. It took over ten seconds to open again, and spoiled a healthy run with a p99 of 1 s.
-It now times only hails, forgets when idle, and doubles once the network has been well for a second.
+It now times only leader pings, forgets when idle, and doubles once the network has been well for a second.
 
 A wrong turn: for a while it seemed that the collapse outlived the load. The test's own script had stopped the other machines.
 
@@ -162,7 +162,7 @@ The shard map's leader of 1,000 took 14 to 18% of a core. Wake-ups and sockets f
 | Rarer reports | A dead node is noticed that much later. Not built. |
 | Naps between turns | They delay the shards on that thread. Not built. |
 | A tree of relays | The planner still reads 2,000 reports, and a relay's death silences its branch. Not built. |
-| **Rests** ([`calm.rs`](../core/placement/src/planner/calm.rs)) | In a calm, a node repeats a report only every 25 to 50 s. Raft's heartbeats already notice a death, and the news ends every rest. |
+| **Rests** ([`quiescence.rs`](../core/placement/src/planner/quiescence.rs)) | In a calm, a node repeats a report only every 25 to 50 s. Raft's heartbeats already notice a death, and the news ends every rest. |
 
 That brought it to 0.9%, once planning had looked at every shard and slowed down too, which takes a minute; until then it is 2.8%.
 Fifty nodes killed in their rest were rebuilt in 14.4 and 14.6 s, of which 10 were `--dead-after`. A node that holds nothing, or dies with all of its mates, is missed only when its rest ends.

@@ -106,7 +106,7 @@ was refused for as long as that lasted. So a transaction that frees more than 1 
 ## A log that was kept for a slow follower
 
 A leader kept its log for any follower that was still moving, until its own disk was full: 570 MiB for 6 MB of keys. Cutting at the budget itself would be simplest, but a shard that takes longer to copy
-than the budget takes to write could then never be copied. So the disk says how hard it is pressed ([`janitor.rs`](../shell/storage/src/janitor.rs)):
+than the budget takes to write could then never be copied. So the disk says how hard it is pressed ([`maintenance.rs`](../shell/storage/src/maintenance.rs)):
 
 | the log exceeds its budget by | it is kept for |
 |---|---|

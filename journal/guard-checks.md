@@ -13,7 +13,7 @@ Two changes keep a doomed transaction from waiting.
 
 Trying the guards before every transaction was argued and not built, because it would add a round trip to the main job in order to help a rare case.
 
-**A wrong guess.** The first checks were ordinary reads, which wait for intents and look up their status records. On a hot counter, that made thousands of lookups a second and took goodput from the transactions that could commit.
+**A wrong guess.** The first checks were ordinary reads, which wait for intents and look up their transaction records. On a hot counter, that made thousands of lookups a second and took goodput from the transactions that could commit.
 A check now gives up when it meets an intent, and each coordinator has a budget for checks that prove nothing.
 
 On three cores of a busy machine, in single runs, the last refusal in the race with two shared keys came after 36 ms, against 420 before. This command shows it as the maximum latency:

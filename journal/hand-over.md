@@ -10,7 +10,7 @@ Unless it says otherwise, runs here are `peak` at 14,000/s on 12 cores of a quie
 
     OUTAGE="3 10" scripts/bench peak --rate 14000 --duration 27
 
-A scratch build also logged each step of a hand-over, each turn of over 3 ms with its page faults, and each read of over 5 ms.
+A scratch build also logged each step of a leader transfer, each turn of over 3 ms with its page faults, and each read of over 5 ms.
 There are 70,000 reads a second, so **700 slow ones break a second's budget.**
 
 ## What it really was
@@ -25,18 +25,18 @@ There are 70,000 reads a second, so **700 slow ones break a second's budget.**
 | All inherited pages being collected together, 3 s later | a turn of 20 ms, just then |
 | One turn of the returned node, as its clients came back | 37 and 41 ms |
 
-A shard that stops soon stops nearly all reads, since pipelines and snapshots span shards. Each hand-over made 1,000 to 4,100 slow reads.
+A shard that stops soon stops nearly all reads, since pipelines and snapshots span shards. Each leader transfer made 1,000 to 4,100 slow reads.
 
 ## What was built
 
-The heir **rehearses** while the leader goes on serving ([`succession.rs`](../core/node/src/replica/succession.rs)).
+The transferee **rehearses** while the leader goes on serving ([`leader_transfer.rs`](../core/node/src/replica/leader_transfer.rs)).
 
 - **It follows the log.** It reads the ledger from a view of its engine, and applies each later entry to that ledger and to a cache
   ([`standby.rs`](../core/shard/src/standby.rs)). A key stays until the engine has it and no load replaces it, which are a leader's own
   rules. So once its first entry commits it opens, with nothing to read or wait for.
-- **It loads what the leader has cached,** 32 keys every 4 ms on each worker. It is told names and never values, so a briefing cannot make it wrong.
+- **It loads what the leader has cached,** 32 keys every 4 ms on each worker. It is told names and never values, so a list of warm-up keys cannot make it wrong.
 - **The leader waits** for that up to 4 s, 0.4 s after SIGTERM, and not at all if its disk is stalled or full.
-- **Callers are told at once** when the leader is deposed, and the heir holds their hails until it opens.
+- **Callers are told at once** when the leader is deposed, and the transferee holds their leader pings until it opens.
 
 Three changes help after a crash too. The log says which page is the first that is still owed an acknowledgement, so only Resolves from
 there on are sent again. Inherited pages are collected over many sweeps. And a node enlarges its table of file descriptors before it starts
@@ -46,14 +46,14 @@ threads: the 40 ms turn looked like Linux doing so, and has not been seen since.
 
 One build, one sitting, each node with two workers on its own four cores. A second's read p99 was 2 to 4 ms before the kill, and mostly 3.5 to 5.7 on two nodes.
 
-| | from passing the lead to serving, ms | slow reads a hand-over: median, most | worst second's read p99 as leads return, ms |
+| | from passing the lead to serving, ms | slow reads a leader transfer: median, most | worst second's read p99 as leads return, ms |
 |---|---|---|---|
 | no rehearsal | 10 to 27 | 850, 2,700 | 15 |
 | following the log, with a cold cache | 6 to 9 | 360, 710 | 7.2 |
 | and loading 32 of the leader's keys every 1.5 ms, two runs | 3 to 8 | 66, 830 | 11, 8.0 |
 | **the same every 4 ms,** and waiting until all are loaded, two runs | 2 to 7 | 9, 290 | 6.3, 7.5 |
 
-Following the log is most of the gain. Loading removes most of the slow reads that are left at the hand-over, but makes some of its own beforehand,
+Following the log is most of the gain. Loading removes most of the slow reads that are left at the leader transfer, but makes some of its own beforehand,
 so here, where the data fits in memory, **a second's p99 does not show that it pays.** It stays for data on disk, where a miss costs far more; that was not measured.
 The slower pace takes 3 to 5 s a shard instead of 1 to 2, so a leader's 4 s may now run out first.
 
@@ -83,7 +83,7 @@ On separate machines, commits used to dip for three seconds as a node's leads re
 
 ## Not built
 
-- **Forwarding requests to the heir** would save about a round trip more. Work that is parked in the old leader would still have to be sent again.
+- **Forwarding requests to the transferee** would save about a round trip more. Work that is parked in the old leader would still have to be sent again.
 - **Followers that always follow** would make a crash as cheap, for three times the cache and a share of a leader's work on every replica.
   After a crash the caches are still cold.
 - **Keeping a backup through a change of leader.** A deposed replica could go on serving a finished pin, but a dead one cannot. For that, the pin and its
@@ -91,9 +91,9 @@ On separate machines, commits used to dip for three seconds as a node's leads re
 
 ## Tests
 
-Stories in [`succession.rs`](../core/shard/tests/protocol/succession.rs) and [`leader_transfer.rs`](../core/replication/tests/group/leader_transfer.rs). An understudy takes office in about two
+Stories in [`leader_transfer.rs`](../core/shard/tests/protocol/leader_transfer.rs) and [`leader_transfer.rs`](../core/replication/tests/group/leader_transfer.rs). A standby takes office in about two
 simulator seeds of three. With a rule taken out, of 300 seeds: evicting what the engine lacks fails 1, letting a load replace a head 5, and a wrong
 first owing page 253. Not dating a followed deletion fails none, and only its story. Letting a snapshot look back through a vast hash's deletion fails 27.
 
-The simulator excuses a false `WATCH` on a missing key after an election, and knew an election by the reading of the ledger, which an heir does
+The simulator excuses a false `WATCH` on a missing key after an election, and knew an election by the reading of the ledger, which a transferee does
 earlier and in another way. Four seeds of 400 failed for that. It now goes by a term's first log entry.

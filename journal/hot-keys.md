@@ -12,7 +12,7 @@ after 1 s. These are single runs of 2 or 3 seconds, so differences under about 1
 
 ## How the first version failed
 
-Two mechanisms were written before anything was measured. The **hot anchor** puts an attempt's status record on the shard of its hottest key,
+Two mechanisms were written before anything was measured. The **hot anchor** puts an attempt's transaction record on the shard of its hottest key,
 which then takes no intent. **Shared adds** let many intents hold one counter. Each was switched off by its tuning at `dfa01fd` (`hot: u32::MAX`, `max_sharers: 1`).
 
 Commits a second of 50,000 offered, with p99 in ms where it kept up, and in brackets what the design's queueing model had predicted:

@@ -296,7 +296,7 @@ It also read four changes to tests. It planted no faults in them.
 |---|---|
 | The recorder resends plainly what `ASYNC` refuses | As strict about data, but **weaker in one place:** it would not notice a command that is wrongly refused, and the probes try only a few. So 90 forms were tried against the documented list: 60 were taken and 30 refused, all rightly. |
 | A probe accepts any refusal of `ASYNC TTL` | The old one was wrong, since `ASYNC` takes no `TTL`. As strict about leaks, though it could name the error. That is the same for a permitted key and a forbidden one. |
-| `a_leader_whose_log_stalls_does_not_wait_for_its_heir` (878123b) | As strict as the older story was: the same stall and 1.5 s, with heirs never ready. It rules out a wait of 4 s, but perhaps not one of 0.4 s. |
+| `a_leader_whose_log_stalls_does_not_wait_for_its_transferee` (878123b) | As strict as the older story was: the same stall and 1.5 s, with transferees never ready. It rules out a wait of 4 s, but perhaps not one of 0.4 s. |
 | `a_deletion_too_large_for_one_entry_is_refused_whole` deletes five hashes, not one (2022aed) | As strict: the same 600 rows and refusal, and all five must stay whole. The old case is now meant to succeed. |
 
 ## The fourth check, after the work on overload and slow nodes

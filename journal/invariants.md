@@ -55,7 +55,7 @@ The figures are from before sets and expiry were added. A dash means that the si
 | `checkpoint_floor` | a successor keeps the floor | `a_successor_keeps_the_floor` | 2 | 6 |
 | `receipt_claimed` | an ID is claimed like a key | `a_fence_waits_for_an_attempt_that_has_claimed_the_id` | 1 | 49 |
 
-**2. A missing status record is not an answer.**
+**2. A missing transaction record is not an answer.**
 
 | name | rule | a test that fails | tests | seeds of 300 |
 |---|---|---|--:|--:|
@@ -206,7 +206,7 @@ Pinned snapshots, retention and restores came later, and had a run of their own:
 | `expired_after_holders` | an attempt that prepared in time ends before its ID is called expired | `an_attempt_that_prepared_in_time_ends_before_its_id_is_called_expired` | 1 | 0 |
 | `restore_shuts_out` | a shard that is being restored serves nobody | `a_claimed_shard_stays_shut_until_it_is_finished` | 1 | 0 |
 
-So did the shortcuts for reads, and the fixes from the simulator's later campaigns. Only the simulator notices `voucher_checked`: it lets a
+So did the shortcuts for reads, and the fixes from the simulator's later campaigns. Only the simulator notices `leader_ack_checked`: it lets a
 zombie leader vouch for itself.
 
 | name | rule | a test that fails | tests | seeds of 300 |
@@ -215,11 +215,11 @@ zombie leader vouch for itself.
 | `witness_replaying` | a witness names the voters only once it has applied what is committed | `a_witness_that_is_replaying_its_log_cannot_say_who_votes` | 1 | 0 |
 | `inquirer_replaying` | and the restored disk trusts its own list only then | `nor_can_a_restored_disk_that_is_replaying_its_own` | 1 | 0 |
 | `promotion_replaying` | a witness that may yet apply its own promotion counts as a voter | `a_newcomer_that_is_replaying_its_promotion_is_still_a_witness` | 1 | 0 |
-| `voucher_term` | a voucher counts only in the leader's own term | `a_voucher_confirms_only_a_leader_that_has_no_successor` | 1 | 0 |
-| `voucher_majority` | and only if the two make a majority | `a_voucher_confirms_only_a_leader_that_has_no_successor` | 1 | 0 |
-| `voucher_silent` | a replica whose disk may be old gives none | `a_voucher_confirms_only_a_leader_that_has_no_successor` | 1 | 0 |
-| `voucher_checked` | a voucher is checked before the shard sees it | **none** | 0 | 2 |
-| `vouched_waits` | a vouched read still waits for the log | `a_voucher_spares_a_read_its_round_but_not_its_wait_for_the_log` | 1 | 18 |
+| `leader_ack_term` | a leader ack counts only in the leader's own term | `a_leader_ack_confirms_only_a_leader_that_has_no_successor` | 1 | 0 |
+| `leader_ack_majority` | and only if the two make a majority | `a_leader_ack_confirms_only_a_leader_that_has_no_successor` | 1 | 0 |
+| `leader_ack_silent` | a replica whose disk may be old gives none | `a_leader_ack_confirms_only_a_leader_that_has_no_successor` | 1 | 0 |
+| `leader_ack_checked` | a leader ack is checked before the shard sees it | **none** | 0 | 2 |
+| `vouched_waits` | a vouched read still waits for the log | `a_leader_ack_spares_a_read_its_round_but_not_its_wait_for_the_log` | 1 | 18 |
 | `skip_raises_prepared` | a Prepared that is still held reports the highest read | `an_intent_that_is_not_yet_logged_holds_up_no_reader_and_commits_above_it` | 1 | 3 |
 | `skip_only_held` | a reader passes no intent whose Prepared has left | `a_participant_says_resolved_only_once_its_log_has_the_writes` | 7 | 148 |
 | `skip_not_inherited` | nor one that was inherited | `a_participant_says_resolved_only_once_its_log_has_the_writes` | 1 | 71 |
@@ -233,11 +233,11 @@ zombie leader vouch for itself.
 | `earlier_occupant` | decommission speaks of an address's present occupant | `decommission_is_not_done_because_an_earlier_node_at_that_address_has_left` | 1 | 0 |
 | `done_in_touch` | and says that it has left only from a map that is current | `nor_does_a_node_say_so_that_may_have_missed_the_newcomer` | 1 | 0 |
 
-Five later rules, of the heir and of vast hashes, were tried on 300 seeds each: see [hand-over](hand-over.md#tests).
+Five later rules, of the transferee and of vast hashes, were tried on 300 seeds each: see [leader transfer](hand-over.md#tests).
 
 ## Fuzzing
 
-`core/simulator/src/fuzz` feeds a live one-node cluster Redis commands and raw bytes, forged peer messages, and restarts on garbled rows
+`tools/simulator/src/fuzz` feeds a live one-node cluster Redis commands and raw bytes, forged peer messages, and restarts on garbled rows
 and records. It forges messages with a serde deserializer that makes values up, so a new message is covered the day that it is added.
 A panic, a worker that spins, or holding over 256 MiB fails it. Each build runs 2,000 seeded inputs, and `fuzz/` gives the same function to
 libFuzzer. What it found is in [bugs.md](bugs.md).
@@ -295,8 +295,8 @@ A fifth read every change to an existing test from e05b7ab to 88d49ff, and plant
 | change | verdict |
 |---|---|
 | The story of a hash too large to expire, and the mutant `reprieve`, were removed (288ee7f) | **Weakened, and it hides a fault.** Put back, the story fails: see [bugs](bugs.md#a-hash-too-large-to-expire-kept-its-leader-busy). Neither is restored yet. |
-| Replication's rig passes the lead as soon as an heir is chosen | It keeps the old limits, but was weaker in one place: a leader with a stalled log could wait 4 s for its heir, and no test of the crate failed. Now `a_leader_whose_log_stalls_does_not_wait_for_its_heir` does. With heirs never ready the random faults pass too. |
-| The excuse for a false `WATCH` dates an election by its term's first entry, and not by the reading of the ledger | The test had become wrong, since an heir reads its ledger earlier: the old rule fails 3 of 300 seeds. The new one also counts a winner that never serves. But with false failures planted both catch the same 53 seeds, and the old rule only one more, which is among those 3. |
+| Replication's rig passes the lead as soon as a transferee is chosen | It keeps the old limits, but was weaker in one place: a leader with a stalled log could wait 4 s for its transferee, and no test of the crate failed. Now `a_leader_whose_log_stalls_does_not_wait_for_its_transferee` does. With transferees never ready the random faults pass too. |
+| The excuse for a false `WATCH` dates an election by its term's first entry, and not by the reading of the ledger | The test had become wrong, since a transferee reads its ledger earlier: the old rule fails 3 of 300 seeds. The new one also counts a winner that never serves. But with false failures planted both catch the same 53 seeds, and the old rule only one more, which is among those 3. |
 | A backup's receipts are judged page by page (b4651ae), from their very start (83f0550) | The first alone let a backup begin too late. Together they are as strict. Of 60 seeds, a late start fails 20 and a lost entry 11; with pages of 8, an early end fails 10 and a bookmark that skips 7. |
 | `random_checkpoints_read_back_like_a_map` sends `DeleteAll` only to even groups | As strict: the odd ones keep the old mix, which stays in the stage. It passes with all groups too, and fails if the stage is not spilled first. |
 | The tests of `coalesce` moved to `run.rs` | Stricter: the same cases, within a run and across merged ones, and a large value. |

@@ -36,7 +36,7 @@ and took slow writes from 7.0% of the time to 2.5%, but caps compaction and deci
 ## Freeing files
 
 What remained came with discards, and stopped all three logs at once. In a small C program, beside three threads that synced, freeing a file of 64 MB delayed a sync by up to 15 ms.
-In steps of 8 MB the worst was 2.3 ms, and of 2 MB, 1.7. RocksDB can pace its deletions, but its Rust library cannot ask it to. So the [shredder](../shell/storage/src/shredder.rs) keeps the files open, and cuts down those that have lost their names.
+In steps of 8 MB the worst was 2.3 ms, and of 2 MB, 1.7. RocksDB can pace its deletions, but its Rust library cannot ask it to. So the [shredder](../shell/storage/src/delete_scheduler.rs) keeps the files open, and cuts down those that have lost their names.
 On `swap`, slow writes that came with a discard had filled 11% of the log's time. With all of the changes here, and faster workers, its p99 went from 34 to 16 ms.
 
 ## Two habits of raft-engine

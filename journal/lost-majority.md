@@ -108,7 +108,7 @@ A recovery cuts a group's target down to one replica, and `status` compared each
 Always wanting three would make a cluster that was formed with one node unhealthy for ever. Counting the lost members was argued too, but it asks a cluster of two for a third node once
 it has replaced one. Instead the recovery writes down how many replicas the group had. `status` says `DEGRADED` until it has them again, and how many nodes to add. Files in quarantine stay until then too.
 
-During a lost majority, `decommission` told the operator to add a node, which cannot help. The roll call now says whether any group without a leader has at most half of its replicas
+During a lost majority, `decommission` told the operator to add a node, which cannot help. The status request now says whether any group without a leader has at most half of its replicas
 on nodes that answer, so that an election is not mistaken for a loss. The command then refuses and names `recover`, as `status` does.
 
 The runbook's way to read the lost disks had never been run, and did not work, because the note that a node was lost went with it into the new cluster. `--new-cluster` now clears that note.

@@ -54,7 +54,7 @@ The *before* binary was a release build and the *after* one less optimised, so t
 
 Most of the sets are still answered `OVERLOADED`, since 192 connections offer far more than three cores can store, and a reply is due within 3 seconds.
 
-The simulator now checks in every run that a worker's entries, and what waits in its disk's queues, stay within the budget ([`budgets.rs`](../core/simulator/src/budgets.rs)).
+The simulator now checks in every run that a worker's entries, and what waits in its disk's queues, stay within the budget ([`budgets.rs`](../tools/simulator/src/budgets.rs)).
 Its first stories of a lagging follower passed with the budget taken out. They wrote the same value again and again, and an unchanged value is not logged.
 
 ## Other sizes

@@ -56,7 +56,7 @@ A blank replica asks too, since a disk may be from before the replica ran. `stat
 ## Incarnations
 
 Evidence alone does not stop the files that a move leaves behind, for they really are as their machine left them. So a replica without evidence claims a higher number.
-Its witnesses record the number before they answer, and refuse messages and vouchers with a lower one. The claim is a second round, so a clone that reaches too few
+Its witnesses record the number before they answer, and refuse messages and leader acks with a lower one. The claim is a second round, so a clone that reaches too few
 replicas cannot shut out its original. A replica that is refused loses its evidence and asks again, and so is found old only by the usual proof.
 
 The plan was to keep one number for each node's *moves* in the shard map. It was argued and dropped. Two of three nodes that return at new addresses would wait for a map

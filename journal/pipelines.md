@@ -77,7 +77,7 @@ The first design was fast while all went well. Under faults, one caller's troubl
 | Reads of healthy shards waited 14 s behind refusals for a lost one. | Each command got fresh time when it reached the head of the queue. | A command has one deadline, which runs from when the node read it ([`arrivals.rs`](../core/redis/src/session/arrivals.rs)). |
 | A fee account took a connection from 29,180 trades a second to 858. | Trades that shared any key ran one at a time. | Commands with IDs that only add to a key overlap ([`key_order.rs`](../core/redis/src/session/pipeline/key_order.rs)). |
 | Callers who buy from one numbered counter ran one at a time. | They read the counter, so their order shows. | `CLIENT UNORDERED ON` lets a client say that it needs no order. |
-| A stopping node neither served its connections nor closed them. | It stopped reading before it handed over its shards. | It serves during the hand-over, answers what it has read, and closes. |
+| A stopping node neither served its connections nor closed them. | It stopped reading before it handed over its shards. | It serves during the leader transfer, answers what it has read, and closes. |
 | A command of 32 KiB in a block or after `ASYNC` could wait in its socket without limit. | It could not be refused: `EXECABORT` would read as final, and an `ASYNC` reply needs its number. | `EXEC` answers `OVERLOADED` for such a block, and the parser keeps the number of a command that it drops. |
 | Work went on for clients that had hung up. | A connection was closed only when a write failed. | It is closed when the kernel reports the reset. |
 

@@ -80,8 +80,8 @@ the map until it holds nothing, so a disk that was merely not mounted can still 
 
 Spreading replicas widely makes a rebuild fast and shares a dead node's leaders among many. Few
 replica sets make packets coalesce, which is what trades per core depend on. The first layout is
-crews of three, so a dead node's two mates each lead half as much again until it is back or rebuilt.
-[fleet.md](fleet.md) compares the two under load. It also says how later moves keep crews together.
+copysets of three, so a dead node's two mates each lead half as much again until it is back or rebuilt.
+[fleet.md](fleet.md) compares the two under load. It also says how later moves keep copysets together.
 
 `init` makes two shards for each worker thread (at least 12, at most 4,096). Shards do not split, so
 the cluster can double before a thread has nothing to lead, and `init` says so.

@@ -84,9 +84,9 @@ These were settings changed by hand, so no commit holds them.
 | one entry in flight for each shard, not two | 2 to 5% less CPU; commits 0.4 to 0.7 ms slower, and more so over a network |
 | one led shard for each worker, not two | the same, within the noise |
 | huge pages | 4% less CPU on Intel and none on AMD |
-| looking up a status record at once | no gain: the Resolve is usually nearer than the answer |
+| looking up a transaction record at once | no gain: the Resolve is usually nearer than the answer |
 | three or eight times as many connections for reads | no gain, or worse: fewer reads share a system call |
-| sending to a key's leader | worse (median 3.1 against 2.1 ms), since such reads have no voucher |
+| sending to a key's leader | worse (median 3.1 against 2.1 ms), since such reads have no leader ack |
 
 Choosing a commit's timestamp only after it is logged would let reads pass it soundly. It would also part a key's logged version from its true one, on which
 `WATCH` and pins rest, and most slow reads wait for intents anyway. That was argued, not built.

@@ -164,7 +164,7 @@ The rate for each machine has been measured, but with 14 peers. With 399, only R
 | network | 11 KB and 10 packets a trade | 17 MB/s each way, in **60,000 to 110,000 packets a second**, with TCP's acknowledgements. |
 | connections | one for each pair of nodes | 399, and the clients'. |
 | receipts | 81 bytes each | 52 billion a day in the fleet, so with replicas **32 GB a day**: set [`RETENTION`](../docs/backup.md), or the disks will fill. |
-| rebuilding it | not measured at this size | 31 GB from its two crew mates at the default `--copy-rate`: 4 minutes, after `--dead-after`. |
+| rebuilding it | not measured at this size | 31 GB from its two copyset mates at the default `--copy-rate`: 4 minutes, after `--dead-after`. |
 
 A coordinator would hear from each shard less than once a second, so most writes would spend a round trip making sure that their shards have leaders.
 

@@ -14,7 +14,7 @@
 | That, and counts that the core keeps of its own work | **Chosen.** The core adds to a [thread-local counter](../core/model/src/work.rs) for each step, attempt, poll, and waiter or holder looked at. |
 
 A turn's effects now leave when it ends, and its inputs wait until then. This applies to ordinary seeds too, which draw a core that is free, real or ten times slower.
-The [prices](../core/simulator/src/cost.rs) are round figures, and were not calibrated. The weakness is that a new loop costs nothing until somebody counts it.
+The [prices](../tools/simulator/src/cost.rs) are round figures, and were not calibrated. The weakness is that a new loop costs nothing until somebody counts it.
 
 ## The check
 

@@ -11,7 +11,7 @@ The seeds that are named below replay only on the commits of their day.
 ## The problem
 
 The bugs that lose a sword need three or four things to go wrong in one order, and a test on real processes can neither reach
-that order often nor repeat it. So `core/simulator` runs whole clusters of the real `Worker`s on one thread, from one seed,
+that order often nor repeat it. So `tools/simulator` runs whole clusters of the real `Worker`s on one thread, from one seed,
 and makes up only the network, the disks and the clocks.
 
 A run forms a cluster with `init`, goes through one or two **storms**, each followed by a **calm** in which it must become
@@ -30,7 +30,7 @@ healthy, then one **drill**, a race between slow logs, an audit of every key and
 | Invariants of the workload, such as a constant coin total | Argued, not built. A stale read or a false "sold out" conserves coins. |
 | Search for a serial order from the clients' view alone | Argued, not built. Shared adds and guards make the search exponential. |
 | Take commit timestamps from replies on the wire | Argued, not built. A commit whose leader and coordinator both die is never on the wire. |
-| Take them from status records in checkpoints, and replay | **Chosen.** The order is only a witness: if it is wrong, the replay fails. |
+| Take them from transaction records in checkpoints, and replay | **Chosen.** The order is only a witness: if it is wrong, the replay fails. |
 
 Commits are replayed in timestamp order on a sequential model that shares no code with the shards. Every output and snapshot must
 match exactly. A reason for aborting must hold on some value that the request could have met between being sent and being answered.
@@ -129,9 +129,9 @@ Each was run on the code of its moment, so its seeds no longer replay. The bugs 
 | 0 to 3,000 | 1 | seed 2588 condemned a good disk. A restored one had not waited for a voter that joined after the copy, so two logs had diverged. |
 | 0 to 40,000 | 3 | a disk restored to when its node was alone; a new leader below its own floor; a false `WATCH` after an election |
 | from 100,000, stopped after about 20,000 | 2 | a group grown from two to three that could not lose its leader |
-| from 200,000, stopped after about 21,000 | 10 | nine leaders that found no heir; one drill that began on a stale `status`, which was the simulator's fault |
+| from 200,000, stopped after about 21,000 | 10 | nine leaders that found no transferee; one drill that began on a stale `status`, which was the simulator's fault |
 | **300,000 to 400,000** | **0** | 90 minutes of CPU, for 547 simulated hours and 20 million commits |
-| from 400,000, once lookups had vouchers; stopped early | 1 | a retention that could not be changed |
+| from 400,000, once lookups had leader acks; stopped early | 1 | a retention that could not be changed |
 | 410,000 to 510,000 | 1 | seed 494742, below |
 | **600,000 to 700,000** (1f46d29) | **0** | |
 | **700,000 to 800,000** (457dbc7) | **0** | |
@@ -150,7 +150,7 @@ Six marked paths were reached by none of the 100,000 that all passed, and two mo
 
 | path | why not | what is meant to cover it |
 |---|---|---|
-| an errand starts again; merged reads are retried singly | in sessions, which the simulator did not then run | `errands.txt` and `pipelines.txt` among the transcripts |
+| a read-modify-write starts again; merged reads are retried singly | in sessions, which the simulator did not then run | `read_modify_writes.txt` and `pipelines.txt` among the transcripts |
 | a claim is denied | needs two `init`s that both get as far as claiming | placement's `racing_inits_crashes_and_lost_messages_never_make_two_clusters` |
 | a founder has forgotten its claim | no disk is copied before `init` | `a_disk_from_before_init_does_not_found_its_groups_again` |
 | a node is too far behind for deltas | needs 128 changes of the map during one absence | `a_node_that_has_missed_more_changes_than_are_kept_is_sent_the_whole_map` |

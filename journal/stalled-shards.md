@@ -36,4 +36,4 @@ Disks that hang under an idle shard are noticed only at the next write. That is 
 
 The first test of idleness failed, with three entries in 14 seconds. It had counted the shard map's group, where the planner logs sync marks every five seconds. It now compares the shards' own logs.
 
-The stories are in [`stalls.rs`](../core/simulator/src/scenarios/stalls.rs): followers whose logs hang, each of the three kinds of disk work hanging on an only node, and a stuck thread.
+The stories are in [`stalls.rs`](../tools/simulator/src/scenarios/stalls.rs): followers whose logs hang, each of the three kinds of disk work hanging on an only node, and a stuck thread.

@@ -24,17 +24,17 @@ a batch large enough to be sorted, and a delegated counter. Each had tests of it
 |---|---|
 | Write a scenario for each pair of features. | Argued. The first bug needed three, and nobody had thought of them together. |
 | Turn every feature on in every seed. | Argued. One feature hides another: where there are faults, `UNKNOWN` is always excusable. |
-| **Turn each on or off for a whole seed** ([`features.rs`](../core/simulator/src/features.rs)). | Built. This is known as swarm testing. A quarter of the seeds have no fault, and may hear no `UNKNOWN`. |
+| **Turn each on or off for a whole seed** ([`features.rs`](../tools/simulator/src/features.rs)). | Built. This is known as swarm testing. A quarter of the seeds have no fault, and may hear no `UNKNOWN`. |
 
 Of 1,500 seeds, 898 pipelined, 519 had delegation, 623 had large requests, 697 had copies, 203 had overload and 1,051 had small thresholds.
 
 ## Judging replies
 
 A final state cannot show a wrong reply: the counter was right although its serial numbers were not. Judging the core's answers is not enough either, because the session divides them among commands.
-So [`commands.rs`](../core/simulator/src/check/commands.rs) is a serial model of each Redis command that shares no code with the session, and [`replies.rs`](../core/simulator/src/check/replies.rs) compares every reply with it.
+So [`commands.rs`](../tools/simulator/src/check/commands.rs) is a serial model of each Redis command that shares no code with the session, and [`replies.rs`](../tools/simulator/src/check/replies.rs) compares every reply with it.
 
 The session says which commands each request served. Like the order of the commits, that is only a witness: if it is wrong, the commands do not explain what the request changed, and the seed fails.
-This avoids a search over orders. [`pipeline_order.rs`](../core/simulator/src/check/pipeline_order.rs) then checks the order that each connection was promised.
+This avoids a search over orders. [`pipeline_order.rs`](../tools/simulator/src/check/pipeline_order.rs) then checks the order that each connection was promised.
 
 ## Can it find them?
 

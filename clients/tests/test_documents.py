@@ -25,7 +25,7 @@ def test_every_link_leads_somewhere(page):
 
 
 def test_every_test_that_the_guarantees_cite_exists():
-    code = "".join(file.read_text() for layer in ("core", "shell") for file in (REPO / layer).rglob("*.rs"))
+    code = "".join(file.read_text() for layer in ("core", "shell", "tools") for file in (REPO / layer).rglob("*.rs"))
     cited = re.findall(r"`([a-z]+(?:_[a-z0-9]+){3,})`", (REPO / "docs/guarantees.md").read_text())
     assert cited and not [name for name in cited if f"fn {name}(" not in code]
 

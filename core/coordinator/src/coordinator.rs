@@ -8,7 +8,7 @@ use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 
 use slab::Slab;
 use tallyport_model::{
-    Address, Blob, Clock, GroupId, HashMap, Instant, NodeId, Place, Pressure, Slot, probe,
+    Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, probe,
     protocol::{Attempt, ToCoordinator},
     request::{Answer, Outages, Request, Ticket},
     stages::{Stage, StageTimer},
@@ -17,8 +17,8 @@ use tallyport_model::{
 
 use self::admit::{CallAdmission, SheddingLog};
 use crate::{
-    Counters, Directory, Effect, Tuning, admission::Admission, deadline::Deadline,
-    guard_check::Contenders, progress::Progress, task::Task, world::World, write,
+    Counters, Directory, Effect, Tuning, admission::Admission, context::TaskContext,
+    deadline::Deadline, guard_check::TxnMetas, progress::Progress, task::Task, write,
 };
 
 /// Smaller requests are bounded well enough by their number, and are never refused for their size.
@@ -26,7 +26,7 @@ const SMALL_REQUEST: usize = 4 << 10;
 
 /// Takes clients' requests to the shards. There is one for each worker.
 pub struct Coordinator {
-    world: World,
+    context: TaskContext,
     calls: Slab<Call>,
     /// Which call each current attempt or round belongs to. Replies to any other are stale.
     current: HashMap<Attempt, usize>,
@@ -35,7 +35,7 @@ pub struct Coordinator {
     /// How many resent requests have joined calls.
     joined: usize,
     admission: Admission,
-    contenders: Contenders,
+    txn_metas: TxnMetas,
     /// The calls that the next sweep polls. A call that is only queueing is not among them.
     to_poll: Vec<CallId>,
     /// For each shard, the calls that are waiting to hear from its leader.
@@ -77,12 +77,12 @@ impl Coordinator {
     pub fn new(incarnation: u64, tuning: Tuning) -> Coordinator {
         Coordinator {
             admission: Admission::new(&tuning),
-            world: World::new(incarnation, tuning),
+            context: TaskContext::new(incarnation, tuning),
             calls: Slab::new(),
             current: HashMap::default(),
             by_id: HashMap::default(),
             joined: 0,
-            contenders: Contenders::default(),
+            txn_metas: TxnMetas::default(),
             to_poll: Vec::new(),
             awaiting_leader: Vec::new(),
             bulk: 0,
@@ -95,37 +95,37 @@ impl Coordinator {
 
     /// Until this is called, every request is `Unavailable`.
     pub fn set_routes(&mut self, directory: Arc<dyn Directory>) {
-        for shard in (self.world.routes.shards()..directory.shards()).map(GroupId) {
-            self.admission.add_shard(shard, &self.world.tuning);
+        for shard in (self.context.routes.shards()..directory.shards()).map(GroupId) {
+            self.admission.add_shard(shard, &self.context.tuning);
         }
         self.awaiting_leader.resize(directory.shards().into(), Vec::new());
-        self.world.routes.set_directory(directory);
+        self.context.routes.set_directory(directory);
     }
 
     /// Takes a request. Its ticket gets exactly one answer.
     pub fn submit(&mut self, ticket: Ticket, request: Request, clock: &mut Clock) {
         let (mut submitted, mut request) = (clock.now(), request);
-        while let Request::Sequel { begun, request: inner } = request {
+        while let Request::Continuation { begun, request: inner } = request {
             (submitted, request) = (submitted.min(begun), *inner);
         }
         if let Request::Unpin(pin) = request {
-            self.world.unpin(pin.name, clock.now());
-            return self.world.answer(ticket, Answer::Reports(Vec::new()));
+            self.context.unpin(pin.name, clock.now());
+            return self.context.answer(ticket, Answer::Reports(Vec::new()));
         }
-        if self.world.routes.shards() == 0 {
-            return self.world.answer(ticket, Answer::Unavailable);
+        if self.context.routes.shards() == 0 {
+            return self.context.answer(ticket, Answer::Unavailable);
         }
         if let Request::Outages = request {
-            return self.world.answer(ticket, Answer::Outages(self.outages(clock.now())));
+            return self.context.answer(ticket, Answer::Outages(self.outages(clock.now())));
         }
         let bulk = bulk_of(&request);
-        let is_late = Deadline::after(submitted, &self.world.tuning).has_passed(clock.now());
+        let is_late = Deadline::after(submitted, &self.context.tuning).has_passed(clock.now());
         if is_late || !self.has_memory_for(bulk) {
-            return self.world.answer(ticket, Answer::Overloaded);
+            return self.context.answer(ticket, Answer::Overloaded);
         }
         let id = match &request {
-            Request::Write { label: Some(label), .. } => {
-                Some((label.id.clone(), label.fingerprint))
+            Request::Write { idempotency_key: Some(idempotency_key), .. } => {
+                Some((idempotency_key.id.clone(), idempotency_key.fingerprint))
             }
             _ => None,
         };
@@ -146,7 +146,7 @@ impl Coordinator {
             copies: Vec::new(),
             id,
             submitted,
-            task: Task::new(request, &self.world, clock.now()),
+            task: Task::new(request, &self.context, clock.now()),
             current: None,
             admission: CallAdmission::default(),
             awaits_leader: None,
@@ -162,14 +162,14 @@ impl Coordinator {
 
     /// The queues have a cap of their own, so that a full one shuts out nobody else.
     fn has_memory_for(&self, bulk: usize) -> bool {
-        let tuning = &self.world.tuning;
+        let tuning = &self.context.tuning;
         let too_large = bulk > 0 && self.bulk > 0 && self.bulk + bulk > tuning.max_request_bytes;
         !too_large && self.in_flight() - self.admission.queued() < tuning.max_requests
     }
 
     /// The process on `node` seems to have ended, so its shards' next leaders are sought at once.
     pub fn note_exit(&mut self, node: NodeId, now: Instant) {
-        let World { routes, effects, .. } = &mut self.world;
+        let TaskContext { routes, effects, .. } = &mut self.context;
         for shard in (0..routes.shards()).map(GroupId) {
             if routes.leader(shard) == Some(node) {
                 routes.not_leading(shard, node, None, now, effects);
@@ -186,8 +186,9 @@ impl Coordinator {
         pressure: Pressure,
         clock: &mut Clock,
     ) {
-        let (World { routes, heat, tuning, effects, .. }, now) = (&mut self.world, clock.now());
-        let Place::Group(shard) = from.place else { return };
+        let (TaskContext { routes, heat, tuning, effects, .. }, now) =
+            (&mut self.context, clock.now());
+        let Endpoint::Group(shard) = from.place else { return };
         if shard.0 >= routes.shards() {
             return;
         }
@@ -207,7 +208,7 @@ impl Coordinator {
                 }
                 return;
             }
-            ToCoordinator::Leading => {
+            ToCoordinator::LeaderPong => {
                 if routes.leader(shard) != Some(from.node) {
                     self.next_sweep = now;
                 }
@@ -228,9 +229,9 @@ impl Coordinator {
             }
             ToCoordinator::Prepared { attempt, .. }
             | ToCoordinator::Decided { attempt, .. }
-            | ToCoordinator::Sealed { call: attempt, .. }
+            | ToCoordinator::OutcomeFinalized { call: attempt, .. }
             | ToCoordinator::Report { call: attempt, .. }
-            | ToCoordinator::Surveyed { call: attempt, .. }
+            | ToCoordinator::KeysScanned { call: attempt, .. }
             | ToCoordinator::Read { call: attempt, .. } => {
                 routes.heard(shard, from.node, false, now);
                 if let ToCoordinator::Prepared { .. } | ToCoordinator::Decided { .. } = message {
@@ -247,7 +248,7 @@ impl Coordinator {
 
     fn wake_calls_awaiting(&mut self, shard: GroupId, clock: &mut Clock) {
         let waiting = &mut self.awaiting_leader[usize::from(shard.0)];
-        if waiting.is_empty() || self.world.routes.silence(shard, clock.now()) > Duration::ZERO {
+        if waiting.is_empty() || self.context.routes.silence(shard, clock.now()) > Duration::ZERO {
             return;
         }
         for (place, serial) in std::mem::take(waiting) {
@@ -264,8 +265,8 @@ impl Coordinator {
         if now < self.next_sweep {
             return;
         }
-        self.world.renew_pins(now);
-        let World { routes, tuning, effects, .. } = &mut self.world;
+        self.context.renew_pins(now);
+        let TaskContext { routes, tuning, effects, .. } = &mut self.context;
         self.next_sweep = now + tuning.sweep;
         routes.sweep(now, tuning, effects);
 
@@ -285,17 +286,17 @@ impl Coordinator {
     /// When [`Coordinator::tick`] is next needed.
     pub fn deadline(&self) -> Option<Instant> {
         let busy =
-            self.in_flight() > 0 || !self.world.routes.is_idle() || !self.is_admission_idle();
-        let renewal = || self.world.pins.values().min().map(|&due| due.max(self.next_sweep));
+            self.in_flight() > 0 || !self.context.routes.is_idle() || !self.is_admission_idle();
+        let renewal = || self.context.pins.values().min().map(|&due| due.max(self.next_sweep));
         busy.then_some(self.next_sweep).or_else(renewal)
     }
 
     /// Where to send one shard's message to another. Nowhere, while that one is sought in vain.
     ///
-    /// A `routine` message causes no hail. In a large fleet nearly every one would, and if it is
+    /// A `routine` message causes no leader ping. In a large fleet nearly every one would, and if it is
     /// lost, the next copy is not routine.
     pub fn route(&mut self, slot: Slot, routine: bool, clock: &Clock) -> Option<Address> {
-        let World { routes, tuning, effects, .. } = &mut self.world;
+        let TaskContext { routes, tuning, effects, .. } = &mut self.context;
         routes.directory.as_ref()?;
         let shard = slot.shard(routes.shards());
         if !routine {
@@ -307,17 +308,17 @@ impl Coordinator {
         if routine { routes.guess(shard) } else { Some(routes.address(shard, clock.now())?.0) }
     }
 
-    /// The shard's leader, if it has been heard from lately. If not, it is hailed.
+    /// The shard's leader, if it has been heard from lately. If not, it is pinged.
     pub fn leader(&mut self, shard: GroupId, now: Instant) -> Option<NodeId> {
-        self.world.reach_fresh(shard, now).then(|| self.world.routes.leader(shard))?
+        self.context.reach_fresh(shard, now).then(|| self.context.routes.leader(shard))?
     }
 
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
-        self.world.effects.drain(..)
+        self.context.effects.drain(..)
     }
 
     pub fn counters(&self) -> Counters {
-        self.world.counters
+        self.context.counters
     }
 
     pub fn in_flight(&self) -> usize {
@@ -326,17 +327,17 @@ impl Coordinator {
 
     /// The keys that shards have lately called hot, hottest first, with their requests a second.
     pub fn hot_keys(&self, now: Instant) -> Vec<(Blob, u32)> {
-        self.world.heat.hottest(now, self.world.tuning.heat)
+        self.context.heat.hottest(now, self.context.tuning.heat)
     }
 
     /// Hands a call its reply, if there is one, and lets it do all that it can.
     fn drive(&mut self, place: usize, reply: Option<(GroupId, ToCoordinator)>, clock: &mut Clock) {
-        let (task, world) = (&mut self.calls[place].task, &mut self.world);
+        let (task, context) = (&mut self.calls[place].task, &mut self.context);
         let progress = reply.and_then(|(shard, reply)| {
             let _activity = task.enter();
-            task.receive(shard, reply, world, clock)
+            task.receive(shard, reply, context, clock)
         });
-        self.check_contenders(place, progress.as_ref(), clock);
+        self.check_txn_metas(place, progress.as_ref(), clock);
         self.proceed(place, progress, clock);
     }
 
@@ -349,7 +350,9 @@ impl Coordinator {
             }
             match next {
                 Progress::Done(answer) => return self.finish(place, answer, clock.now()),
-                Progress::Sealing(seal) => self.calls[place].task = Task::Seal(*seal),
+                Progress::Finalizing(finalize_outcome) => {
+                    self.calls[place].task = Task::FinalizeOutcome(*finalize_outcome)
+                }
                 Progress::Waiting => break,
                 Progress::Confirming(shard) => break self.await_leader(place, shard),
                 Progress::NeedsPermit(resource, weight) => {
@@ -360,7 +363,7 @@ impl Coordinator {
                 }
                 Progress::Held(shard) => {
                     let error = self.error_for_giving_up_on(shard, clock.now());
-                    progress = Some(self.calls[place].task.refuse(error, &self.world));
+                    progress = Some(self.calls[place].task.refuse(error, &self.context));
                 }
             }
         }
@@ -373,11 +376,11 @@ impl Coordinator {
         if self.calls[place].admission.is_queued() {
             return Progress::Waiting;
         }
-        let (call, world) = (&mut self.calls[place], &mut self.world);
+        let (call, context) = (&mut self.calls[place], &mut self.context);
         let _activity = call.task.enter();
-        let deadline = Deadline::after(call.submitted, &world.tuning);
+        let deadline = Deadline::after(call.submitted, &context.tuning);
         let has_permit = call.admission.has_large_permit();
-        let progress = call.task.poll(deadline, has_permit, world, clock);
+        let progress = call.task.poll(deadline, has_permit, context, clock);
         // It would be granted the permit and polled again, without end.
         let asks_again = has_permit && matches!(progress, Progress::NeedsPermit(..));
         assert!(!asks_again, "a task asks for the permit that it has");
@@ -385,25 +388,25 @@ impl Coordinator {
     }
 
     fn may_wait_for_leader(&self, place: usize, shard: GroupId, now: Instant) -> bool {
-        let (tuning, age) = (&self.world.tuning, now - self.calls[place].submitted);
+        let (tuning, age) = (&self.context.tuning, now - self.calls[place].submitted);
         // Even a shard that has long been silent gets one ping's chance to be back.
         let is_hopeless = self.is_lost(shard, now) && age >= tuning.ping_timeout();
         age < tuning.deadline && !is_hopeless
     }
 
     fn is_lost(&self, shard: GroupId, now: Instant) -> bool {
-        self.world.routes.silence(shard, now) >= self.world.tuning.outage_timeout()
+        self.context.routes.silence(shard, now) >= self.context.tuning.outage_timeout()
     }
 
     fn outages(&self, now: Instant) -> Outages {
-        let shards = self.world.routes.shards();
+        let shards = self.context.routes.shards();
         let lost = (0..shards).map(GroupId).filter(|&shard| self.is_lost(shard, now)).collect();
         Outages { shards, lost }
     }
 
     /// A shard that has only just been pinged is not to blame, since the call's time went elsewhere.
     fn error_for_giving_up_on(&self, shard: GroupId, now: Instant) -> Answer {
-        let World { routes, tuning, .. } = &self.world;
+        let TaskContext { routes, tuning, .. } = &self.context;
         let allowed = if routes.leader(shard).is_some() { tuning.unanswered } else { tuning.sweep };
         if routes.silence(shard, now) < allowed { Answer::Overloaded } else { Answer::Unavailable }
     }
@@ -452,18 +455,18 @@ impl Coordinator {
                 waiting.retain(|&(at, serial)| calls.get(at).is_some_and(|it| it.serial == serial));
             }
         }
-        let (counters, age) = (&mut self.world.counters, now - call.submitted);
+        let (counters, age) = (&mut self.context.counters, now - call.submitted);
         match call.task {
-            Task::Read(_) | Task::Survey(_) => counters.read_latency.record(age),
-            Task::Write(_) | Task::Seal(_) => counters.write_latency.record(age),
-            Task::Canvass(_) => {}
+            Task::Read(_) | Task::KeyScan(_) => counters.read_latency.record(age),
+            Task::Write(_) | Task::FinalizeOutcome(_) => counters.write_latency.record(age),
+            Task::Broadcast(_) => {}
         }
         self.bulk -= call.bulk;
         self.joined -= call.copies.len();
         for ticket in call.copies {
-            self.world.answer_copy(ticket, answer.clone());
+            self.context.answer_copy(ticket, answer.clone());
         }
-        self.world.answer(call.ticket, answer);
+        self.context.answer(call.ticket, answer);
     }
 }
 

@@ -16,7 +16,7 @@ use std::{
 
 use tallyport_model::{
     HashSet, Instant,
-    step::{Fault, Output, Reason, Step},
+    step::{Output, Reason, Step, StepError},
 };
 
 use crate::admission::KeyHash;
@@ -29,7 +29,7 @@ const WASTED_IN_A_BURST: u32 = 32;
 
 /// The transactions that are queued for hot keys, by the keys that they guard.
 #[derive(Default)]
-pub struct Contenders {
+pub struct TxnMetas {
     calls: BTreeSet<(KeyHash, usize)>,
     /// The keys on which guards have lately failed, the latest last.
     lost: VecDeque<KeyHash>,
@@ -37,7 +37,7 @@ pub struct Contenders {
     pub may_be_won: Vec<KeyHash>,
 }
 
-impl Contenders {
+impl TxnMetas {
     pub fn insert(&mut self, key: KeyHash, call: usize) {
         self.calls.insert((key, call));
     }
@@ -106,10 +106,10 @@ pub fn conditions(steps: &[Step]) -> Vec<Step> {
 }
 
 /// The first of a shard's [`conditions`] that a read found to be false.
-pub fn first_failure(steps: &[Step], outputs: &[Output]) -> Option<Fault> {
+pub fn first_failure(steps: &[Step], outputs: &[Output]) -> Option<StepError> {
     let is_false =
         |output: &Output| matches!(output, Output::Failed(Reason::Guard | Reason::Watch));
     let place = outputs.iter().position(is_false)?;
     let Output::Failed(reason) = outputs[place] else { return None };
-    Some(Fault { reason, position: conditions(steps).get(place)?.position })
+    Some(StepError { reason, position: conditions(steps).get(place)?.position })
 }

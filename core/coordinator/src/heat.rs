@@ -11,7 +11,7 @@ use tallyport_model::{Blob, GroupId, HashMap, Instant, protocol::LockRank, step:
 const MAX_KEYS: usize = 4096;
 
 #[derive(Default)]
-pub struct Heat {
+pub struct HotKeys {
     /// Each key's exclusive requests a second, and when that was said.
     keys: HashMap<Blob, (u32, Instant)>,
     /// Each shard's rank, and when that was said.
@@ -19,7 +19,7 @@ pub struct Heat {
     pruned: Instant,
 }
 
-impl Heat {
+impl HotKeys {
     pub fn note(&mut self, key: Blob, heat: u32, now: Instant, lasts: Duration) {
         if now - self.pruned >= lasts {
             self.keys.retain(|_, (_, said)| now - *said < lasts);

@@ -1,40 +1,40 @@
 //! The coordinator: it takes a client's request to the shards, and answers within a deadline.
 //!
 //! It keeps nothing durable. Whatever it was doing when it died is settled by the shards, from the
-//! status record.
+//! transaction record.
 //!
 //! | module | story |
 //! |---|---|
 //! | `coordinator` | the requests in flight: let in, driven and answered |
-//! | `task`, `progress`, `world` | the kinds of work, where each stands, and what they share |
+//! | `task`, `progress`, `context` | the kinds of work, where each stands, and what they share |
 //! | `deadline` | how long a request may wait, here and in the shards |
 //! | `write` | attempts: Prepare, Decide, and trying again |
 //! | `read` | a snapshot in one pass or two |
-//! | `seal` | making a failure final, and `OUTCOME` |
-//! | `survey` | listing and counting keys |
-//! | `canvass` | pinned snapshots, and orders for every shard |
+//! | `finalize_outcome` | making a failure final, and `OUTCOME` |
+//! | `key_scan` | listing and counting keys |
+//! | `broadcast` | pinned snapshots, and orders for every shard |
 //! | `routes` | who leads each shard, and which shards have gone quiet |
 //! | `heat` | which keys are hot, and so make the best anchor |
 //! | `latency` | how long answers took |
 //! | `admission` | how much work is started for each shard and hot key, and what happens to the rest |
 //! | `guard_check` | refusing a waiting transaction as soon as one of its guards is false |
-//! | `parts` | dividing steps among shards, and putting their outputs back in order |
+//! | `shard_batches` | dividing steps among shards, and putting their outputs back in order |
 
 mod admission;
-mod canvass;
+mod broadcast;
+mod context;
 mod coordinator;
 mod deadline;
+mod finalize_outcome;
 mod guard_check;
 mod heat;
+mod key_scan;
 mod latency;
-mod parts;
 mod progress;
 mod read;
 mod routes;
-mod seal;
-mod survey;
+mod shard_batches;
 mod task;
-mod world;
 mod write;
 
 use std::time::Duration;
@@ -84,9 +84,9 @@ pub struct Tuning {
     pub reply_grace: Duration,
     /// How long a message may go unanswered before it is presumed lost.
     pub resend: Duration,
-    /// How long a shard may be silent before its leader is hailed.
+    /// How long a shard may be silent before its leader is pinged.
     pub quiet: Duration,
-    /// How long a hail may go unanswered before that leader is given up.
+    /// How long a leader ping may go unanswered before that leader is given up.
     pub unanswered: Duration,
     /// A write goes only to shards that were heard from as recently as this.
     pub fresh: Duration,
@@ -101,7 +101,7 @@ pub struct Tuning {
     /// How often all of the above are looked at.
     pub sweep: Duration,
     /// A write that is larger than this is bulky.
-    pub bulky: usize,
+    pub large: usize,
     /// How many bytes of bulky writes may be under way, and how many of bulky replies.
     pub large_bytes_limit: usize,
     /// How many requests may be in flight to one shard at first, and at most. A hot key starts at half.
@@ -140,7 +140,7 @@ impl Default for Tuning {
             heat: ms(3000),
             renewal: ms(1000),
             sweep: ms(10),
-            bulky: 128 << 10,
+            large: 128 << 10,
             large_bytes_limit: 2 << 20,
             initial_window: 16,
             max_window: 4096,

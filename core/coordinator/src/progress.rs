@@ -2,7 +2,7 @@
 
 use tallyport_model::{GroupId, request::Answer};
 
-use crate::{admission::Resource, seal::Seal};
+use crate::{admission::Resource, finalize_outcome::FinalizeOutcome};
 
 pub enum Progress {
     /// It waits for replies or for time.
@@ -14,6 +14,6 @@ pub enum Progress {
     /// It is to be polled again once it has a permit for this much of this resource.
     NeedsPermit(Resource, usize),
     /// Its outcome is to be settled with the receipt's shard.
-    Sealing(Box<Seal>),
+    Finalizing(Box<FinalizeOutcome>),
     Done(Answer),
 }

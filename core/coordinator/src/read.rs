@@ -12,11 +12,12 @@ use tallyport_model::{
 };
 
 use crate::{
-    admission::Resource, deadline::Deadline, parts::Parts, progress::Progress, world::World,
+    admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
+    shard_batches::ShardBatches,
 };
 
 pub struct Read {
-    pub parts: Parts,
+    pub shard_batches: ShardBatches,
     /// The name of the pass in flight.
     pub call: Option<Attempt>,
     at: Timestamp,
@@ -33,9 +34,9 @@ pub struct Read {
 
 impl Read {
     pub fn new(steps: Vec<Step>, shards: u16, max_bulk: usize) -> Read {
-        let (parts, zero) = (Parts::divide(steps, shards), Timestamp(0));
+        let (shard_batches, zero) = (ShardBatches::divide(steps, shards), Timestamp(0));
         Read {
-            parts,
+            shard_batches,
             call: None,
             at: zero,
             first_pass: true,
@@ -51,28 +52,30 @@ impl Read {
         &mut self,
         deadline: Deadline,
         admitted: bool,
-        world: &mut World,
+        context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Progress {
         let now = clock.now();
         if self.bulk.is_none() && self.is_sized() {
             self.bulk = Some(self.sizes.iter().map(|(_, bytes)| bytes).sum());
             if self.bulk > Some(self.max_bulk) {
-                let outputs = vec![Output::Failed(Reason::TooLarge); self.parts.answered()];
+                let outputs = vec![Output::Failed(Reason::TooLarge); self.shard_batches.answered()];
                 return Progress::Done(Answer::Snapshot { at: self.at, outputs });
             }
         }
         if self.bulk.is_some() && !admitted {
             (self.call, self.first_pass, self.too_old) = (None, true, false);
-            self.parts.reset();
+            self.shard_batches.reset();
         }
-        let mut missing = self.parts.parts.iter().filter(|part| part.outputs.is_none());
-        if let Some(part) = missing.find(|part| !world.reach(part.shard, now)) {
+        let mut missing =
+            self.shard_batches.shard_batches.iter().filter(|part| part.outputs.is_none());
+        if let Some(part) = missing.find(|part| !context.reach(part.shard, now)) {
             return Progress::Held(part.shard);
         }
-        let mut missing = self.parts.parts.iter().filter(|part| part.outputs.is_none());
+        let mut missing =
+            self.shard_batches.shard_batches.iter().filter(|part| part.outputs.is_none());
         if deadline.has_passed(now)
-            && deadline.ends_task(missing.all(|it| !world.is_due(it.shard, it.sent, now)), now)
+            && deadline.ends_task(missing.all(|it| !context.is_due(it.shard, it.sent, now)), now)
         {
             return Progress::Done(Answer::Overloaded);
         }
@@ -80,24 +83,26 @@ impl Read {
             return Progress::NeedsPermit(Resource::LargeReads, bytes);
         }
         let call = *self.call.get_or_insert_with(|| {
-            let call = world.name(clock);
+            let call = context.name(clock);
             if self.first_pass {
-                self.at = call.birth;
+                self.at = call.start_ts;
             }
             call
         });
-        let pass = match (self.first_pass, self.parts.parts.len()) {
+        let pass = match (self.first_pass, self.shard_batches.shard_batches.len()) {
             (false, _) => Pass::Second,
             (true, 1) => Pass::Alone,
             (true, _) => Pass::First,
         };
-        for part in self.parts.parts.iter_mut().filter(|part| part.outputs.is_none()) {
-            if world.is_due(part.shard, part.sent, now) {
-                let (bulky, steps) = (self.bulk.is_some(), part.steps.clone());
+        for part in
+            self.shard_batches.shard_batches.iter_mut().filter(|part| part.outputs.is_none())
+        {
+            if context.is_due(part.shard, part.sent, now) {
+                let (large, steps) = (self.bulk.is_some(), part.steps.clone());
                 let (at, time_left) = (self.at, deadline.time_left(now));
                 let message =
-                    ToShard::Read { call, at, pass, bulky, voucher: None, steps, time_left };
-                part.sent = world.send(part.shard, message, now);
+                    ToShard::Read { call, at, pass, large, leader_ack: None, steps, time_left };
+                part.sent = context.send(part.shard, message, now);
             }
         }
         self.finish().unwrap_or(Progress::Waiting)
@@ -107,15 +112,17 @@ impl Read {
         &mut self,
         shard: GroupId,
         reply: ToCoordinator,
-        world: &mut World,
+        context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Option<Progress> {
         let ToCoordinator::Read { result, .. } = reply else { return None };
-        let place =
-            self.parts.find(shard).filter(|&place| self.parts.parts[place].outputs.is_none())?;
+        let place = self
+            .shard_batches
+            .find(shard)
+            .filter(|&place| self.shard_batches.shard_batches[place].outputs.is_none())?;
         let reading = match result {
             Ok(reading) => reading,
-            Err(Refusal::Bulky { bytes }) if self.bulk.is_none() => {
+            Err(Refusal::Large { bytes }) if self.bulk.is_none() => {
                 probe::reached("a read needs room for its reply");
                 self.sizes.retain(|(other, _)| *other != shard);
                 self.sizes.push((shard, bytes as usize));
@@ -125,12 +132,12 @@ impl Read {
             Err(_) => return Some(Progress::Done(Answer::Overloaded)),
         };
         if self.first_pass {
-            world.routes.note_majority(shard, clock.now());
+            context.routes.note_majority(shard, clock.now());
         }
         self.at = reading.at;
         self.newest = self.newest.max(reading.newest);
         self.too_old |= reading.outputs.is_none();
-        self.parts.parts[place].outputs = Some(reading.outputs.unwrap_or_default());
+        self.shard_batches.shard_batches[place].outputs = Some(reading.outputs.unwrap_or_default());
         clock.observe(self.at.max(self.newest));
 
         let behind = self.first_pass && self.newest > self.at;
@@ -140,28 +147,29 @@ impl Read {
             } else {
                 "a read starts again"
             });
-            world.counters.rereads += 1;
+            context.counters.rereads += 1;
             (self.call, self.at, self.first_pass, self.too_old) =
                 (None, self.newest, !behind, false);
-            self.parts.reset();
+            self.shard_batches.reset();
         }
         self.finish()
     }
 
     /// Whether some replies are still to be fetched, and the size of each is known.
     fn is_sized(&self) -> bool {
-        let mut missing = self.parts.parts.iter().filter(|part| part.outputs.is_none());
+        let mut missing =
+            self.shard_batches.shard_batches.iter().filter(|part| part.outputs.is_none());
         !self.sizes.is_empty()
             && missing.all(|part| self.sizes.iter().any(|(shard, _)| *shard == part.shard))
     }
 
     fn is_complete(&self) -> bool {
-        self.parts.parts.iter().all(|part| part.outputs.is_some())
+        self.shard_batches.shard_batches.iter().all(|part| part.outputs.is_some())
     }
 
     fn finish(&mut self) -> Option<Progress> {
         self.is_complete().then(|| {
-            let outputs = self.parts.merge().collect::<Option<_>>();
+            let outputs = self.shard_batches.merge().collect::<Option<_>>();
             let snapshot = outputs.map(|outputs| Answer::Snapshot { at: self.at, outputs });
             Progress::Done(snapshot.unwrap_or(Answer::Unavailable))
         })

@@ -1,15 +1,15 @@
 //! Who leads each shard, as far as this coordinator has heard.
 //!
-//! A shard that stays silent after being asked something is *hailed*. If that goes unanswered too,
-//! its leader is given up and all of its replicas are hailed until one answers. Work for it waits
+//! A shard that stays silent after being asked something is *pinged*. If that goes unanswered too,
+//! its leader is given up and all of its replicas are pinged until one answers. Work for it waits
 //! meanwhile, so a shard without a leader gets one small message and not a flood.
 //!
-//! Many silent shards suggest a choked network, which hails would keep choked. So they
-//! share the hails that a few would get.
+//! Many silent shards suggest a choked network, which leader pings would keep choked. So they
+//! share the leader pings that a few would get.
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_model::{Address, GroupId, Instant, NodeId, Place, probe, protocol::ToShard};
+use tallyport_model::{Address, Endpoint, GroupId, Instant, NodeId, probe, protocol::ToShard};
 
 use crate::{Directory, Effect, Tuning};
 
@@ -19,7 +19,7 @@ const INTEREST: Duration = Duration::from_secs(10);
 /// the work sent to it, would make it slower, so for a while it gets this many times the patience.
 const SLACK: u32 = 3;
 const SLACK_FOR: Duration = Duration::from_secs(5);
-/// Up to this many silent shards, about what one node leads, are hailed at the full pace.
+/// Up to this many silent shards, about what one node leads, are pinged at the full pace.
 const FEW_SILENT: usize = 16;
 /// The most by which that pace is divided, since intents must be settled soon after a network heals.
 const MOST_CROWDED: usize = 20;
@@ -43,8 +43,8 @@ struct Route {
     wanted: Instant,
     /// Since when it has owed an answer.
     asked: Option<Instant>,
-    /// When it was first and last hailed.
-    hailed: Option<(Instant, Instant)>,
+    /// When it was first and last pinged.
+    pinged: Option<(Instant, Instant)>,
     watched: bool,
     /// The leader that was last given up for its silence.
     suspect: Option<NodeId>,
@@ -82,7 +82,7 @@ impl Routes {
         self.watched.is_empty()
     }
 
-    /// Whether the shard has a leader that was heard from within `recently`. If not, it is hailed.
+    /// Whether the shard has a leader that was heard from within `recently`. If not, it is pinged.
     pub fn reach(
         &mut self,
         shard: GroupId,
@@ -93,8 +93,8 @@ impl Routes {
         let ready = self.heard_within(shard, recently, now).is_some();
         let route = &mut self.routes[usize::from(shard.0)];
         route.wanted = now;
-        if !ready && route.hailed.is_none() {
-            self.hail(shard, now, effects);
+        if !ready && route.pinged.is_none() {
+            self.leader_ping(shard, now, effects);
         }
         ready
     }
@@ -109,7 +109,7 @@ impl Routes {
     /// Where to send what will get no answer.
     pub fn guess(&self, shard: GroupId) -> Option<Address> {
         let node = self.leader(shard).or_else(|| self.replicas(shard).first().copied())?;
-        Some(Address { node, place: Place::Group(shard) })
+        Some(Address { node, place: Endpoint::Group(shard) })
     }
 
     /// Whether the message went to a node that is no longer thought to lead.
@@ -118,19 +118,25 @@ impl Routes {
     }
 
     /// Whether the message has waited longer than this shard's leader should need.
-    pub fn is_overdue(&self, shard: GroupId, sent: Sent, patience: Duration, now: Instant) -> bool {
-        now - sent.at >= self.routes[usize::from(shard.0)].stretch(patience, now)
+    pub fn is_overdue(&self, shard: GroupId, sent: Sent, timeout: Duration, now: Instant) -> bool {
+        now - sent.at >= self.routes[usize::from(shard.0)].stretch(timeout, now)
     }
 
-    /// How long the shard has been hailed in vain.
+    /// How long the shard has been pinged in vain.
     pub fn silence(&self, shard: GroupId, now: Instant) -> Duration {
-        self.routes[usize::from(shard.0)].hailed.map_or(Duration::ZERO, |(first, _)| now - first)
+        self.routes[usize::from(shard.0)].pinged.map_or(Duration::ZERO, |(first, _)| now - first)
     }
 
-    /// Any reply shows that its sender led a moment ago. Only a hail's may change the route.
-    pub fn heard(&mut self, shard: GroupId, node: NodeId, hail_answered: bool, now: Instant) {
+    /// Any reply shows that its sender led a moment ago. Only a leader ping's may change the route.
+    pub fn heard(
+        &mut self,
+        shard: GroupId,
+        node: NodeId,
+        leader_ping_answered: bool,
+        now: Instant,
+    ) {
         let route = &mut self.routes[usize::from(shard.0)];
-        if hail_answered && route.leader != Some(node) {
+        if leader_ping_answered && route.leader != Some(node) {
             if route.suspect.take() == Some(node) {
                 route.slow_until = now + SLACK_FOR;
             }
@@ -138,7 +144,7 @@ impl Routes {
             route.epoch = route.epoch.wrapping_add(1);
         }
         if route.leader == Some(node) {
-            (route.heard, route.asked, route.hailed) = (now, None, None);
+            (route.heard, route.asked, route.pinged) = (now, None, None);
         }
     }
 
@@ -157,8 +163,8 @@ impl Routes {
         let route = &mut self.routes[usize::from(shard.0)];
         let is_confirmed = route.had_majority >= Some(since);
         route.wanted = now;
-        if !is_confirmed && route.hailed.is_none() {
-            self.hail(shard, now, effects);
+        if !is_confirmed && route.pinged.is_none() {
+            self.leader_ping(shard, now, effects);
         }
         is_confirmed
     }
@@ -183,14 +189,14 @@ impl Routes {
         let news = self.leader(shard) == Some(node);
         if news || self.routes[usize::from(shard.0)].is_untried() {
             self.routes[usize::from(shard.0)].give_up();
-            self.hail(shard, now, effects);
+            self.leader_ping(shard, now, effects);
         }
         // With the map's group down, the leader may be a node that the cached map does not list.
         let (replicas, lost) = (self.replicas(shard), self.leader(shard).is_none());
         let asked_by_us = news || replicas.contains(&node);
         effects.extend(
             hint.filter(|it| lost && asked_by_us && !replicas.contains(it))
-                .map(|it| hail(shard, it)),
+                .map(|it| leader_ping(shard, it)),
         );
         news
     }
@@ -201,11 +207,11 @@ impl Routes {
         for shard in std::mem::take(&mut self.watched) {
             let route = &mut self.routes[usize::from(shard.0)];
             let Some(asked) = route.asked.filter(|_| now - route.wanted < INTEREST) else {
-                (route.asked, route.hailed, route.watched) = (None, None, false);
+                (route.asked, route.pinged, route.watched) = (None, None, false);
                 continue;
             };
             self.watched.push(shard);
-            let due = match route.hailed {
+            let due = match route.pinged {
                 None => now - asked >= tuning.quiet,
                 Some((first, _))
                     if route.leader.is_some()
@@ -216,7 +222,7 @@ impl Routes {
                     route.give_up();
                     true
                 }
-                // Briskly while a hand-over may be ending, or when a request is about to be
+                // Briskly while a leader transfer may be ending, or when a request is about to be
                 // refused; at leisure during an election.
                 Some((first, last)) => {
                     let about_to_refuse =
@@ -229,18 +235,18 @@ impl Routes {
                 }
             };
             if due {
-                self.hail(shard, now, effects);
+                self.leader_ping(shard, now, effects);
             }
         }
     }
 
-    fn hail(&mut self, shard: GroupId, now: Instant, effects: &mut Vec<Effect>) {
+    fn leader_ping(&mut self, shard: GroupId, now: Instant, effects: &mut Vec<Effect>) {
         let route = &mut self.routes[usize::from(shard.0)];
         // The map's guess is nearly always right, and every other node asked may cost a connection.
-        let most = if route.is_untried() && route.hailed.is_none() { 1 } else { usize::MAX };
-        route.hailed = Some((route.hailed.map_or(now, |(first, _)| first), now));
+        let most = if route.is_untried() && route.pinged.is_none() { 1 } else { usize::MAX };
+        route.pinged = Some((route.pinged.map_or(now, |(first, _)| first), now));
         let nodes = route.leader.map_or_else(|| self.replicas(shard), |leader| vec![leader]);
-        effects.extend(nodes.into_iter().take(most).map(|node| hail(shard, node)));
+        effects.extend(nodes.into_iter().take(most).map(|node| leader_ping(shard, node)));
         self.watch(shard, now);
     }
 
@@ -263,8 +269,8 @@ impl Route {
         self.epoch == 0
     }
 
-    fn stretch(&self, patience: Duration, now: Instant) -> Duration {
-        if now < self.slow_until { patience * SLACK } else { patience }
+    fn stretch(&self, timeout: Duration, now: Instant) -> Duration {
+        if now < self.slow_until { timeout * SLACK } else { timeout }
     }
 
     fn give_up(&mut self) {
@@ -273,6 +279,9 @@ impl Route {
     }
 }
 
-fn hail(shard: GroupId, node: NodeId) -> Effect {
-    Effect::Send { to: Address { node, place: Place::Group(shard) }, message: ToShard::Hail }
+fn leader_ping(shard: GroupId, node: NodeId) -> Effect {
+    Effect::Send {
+        to: Address { node, place: Endpoint::Group(shard) },
+        message: ToShard::LeaderPing,
+    }
 }

@@ -9,50 +9,56 @@ use tallyport_model::{
 
 use crate::{
     admission::{Admission, Limiters},
-    canvass::Canvass,
+    broadcast::Broadcast,
+    context::TaskContext,
     deadline::Deadline,
-    parts::Parts,
+    finalize_outcome::FinalizeOutcome,
+    key_scan::KeyScanTask,
     progress::Progress,
     read::Read,
-    seal::Seal,
-    survey::Surveying,
-    world::World,
+    shard_batches::ShardBatches,
     write::Write,
 };
 
 pub enum Task {
     Read(Read),
     Write(Write),
-    Seal(Seal),
-    Survey(Surveying),
-    Canvass(Box<Canvass>),
+    FinalizeOutcome(FinalizeOutcome),
+    KeyScan(KeyScanTask),
+    Broadcast(Box<Broadcast>),
 }
 
 impl Task {
-    pub fn new(request: Request, world: &World, now: Instant) -> Task {
-        let (shards, tuning) = (world.routes.shards(), &world.tuning);
+    pub fn new(request: Request, context: &TaskContext, now: Instant) -> Task {
+        let (shards, tuning) = (context.routes.shards(), &context.tuning);
         match request {
             Request::Read(steps) => Task::Read(Read::new(steps, shards, tuning.max_reply_bytes)),
             Request::MergedRead(steps) => {
                 Task::Read(Read::new(steps, shards, tuning.large_bytes_limit))
             }
-            Request::Write { steps, label } => Task::Write(Write::new(steps, label, shards, now)),
-            Request::Abort { label, fault } => Task::Seal(Seal::abort(&label, fault, shards)),
-            Request::Outcome { id } => Task::Seal(Seal::outcome(id, shards)),
-            Request::Peek { id } => Task::Seal(Seal::peek(id, shards)),
-            Request::Survey(scope) => Task::Survey(Surveying::new(scope, None, shards)),
-            Request::SurveyPinned(pin, scope) => {
-                Task::Survey(Surveying::new(scope, Some(pin), shards))
+            Request::Write { steps, idempotency_key } => {
+                Task::Write(Write::new(steps, idempotency_key, shards, now))
             }
-            Request::Pin => Task::Canvass(Canvass::pin(shards, Vec::new()).into()),
-            Request::PinPartial { without } => Task::Canvass(Canvass::pin(shards, without).into()),
+            Request::Abort { idempotency_key, fault } => {
+                Task::FinalizeOutcome(FinalizeOutcome::abort(&idempotency_key, fault, shards))
+            }
+            Request::Outcome { id } => Task::FinalizeOutcome(FinalizeOutcome::outcome(id, shards)),
+            Request::Peek { id } => Task::FinalizeOutcome(FinalizeOutcome::peek(id, shards)),
+            Request::KeyScan(scope) => Task::KeyScan(KeyScanTask::new(scope, None, shards)),
+            Request::KeyScanPinned(pin, scope) => {
+                Task::KeyScan(KeyScanTask::new(scope, Some(pin), shards))
+            }
+            Request::Pin => Task::Broadcast(Broadcast::pin(shards, Vec::new()).into()),
+            Request::PinPartial { without } => {
+                Task::Broadcast(Broadcast::pin(shards, without).into())
+            }
             Request::ReadPinned(pin, steps) => {
-                Task::Canvass(Canvass::read(pin, steps, shards).into())
+                Task::Broadcast(Broadcast::read(pin, steps, shards).into())
             }
             Request::Order { shard, order } => {
-                Task::Canvass(Canvass::relay(order, shard, shards).into())
+                Task::Broadcast(Broadcast::relay(order, shard, shards).into())
             }
-            Request::Unpin(_) | Request::Outages | Request::Sequel { .. } => {
+            Request::Unpin(_) | Request::Outages | Request::Continuation { .. } => {
                 unreachable!("the coordinator sees to these")
             }
         }
@@ -62,7 +68,7 @@ impl Task {
         &mut self,
         shard: GroupId,
         reply: ToCoordinator,
-        world: &mut World,
+        context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Option<Progress> {
         let is_notice = matches!(
@@ -72,12 +78,14 @@ impl Task {
                 | ToCoordinator::NextInLine { .. }
         );
         match self {
-            Task::Write(write) => write.receive(shard, reply, world, clock),
+            Task::Write(write) => write.receive(shard, reply, context, clock),
             _ if is_notice => None,
-            Task::Read(read) => read.receive(shard, reply, world, clock),
-            Task::Seal(seal) => seal.receive(reply, world, clock),
-            Task::Survey(survey) => survey.receive(shard, reply, world),
-            Task::Canvass(canvass) => canvass.receive(shard, reply),
+            Task::Read(read) => read.receive(shard, reply, context, clock),
+            Task::FinalizeOutcome(finalize_outcome) => {
+                finalize_outcome.receive(reply, context, clock)
+            }
+            Task::KeyScan(key_scan) => key_scan.receive(shard, reply, context),
+            Task::Broadcast(broadcast) => broadcast.receive(shard, reply),
         }
     }
 
@@ -86,83 +94,101 @@ impl Task {
         &mut self,
         deadline: Deadline,
         admitted: bool,
-        world: &mut World,
+        context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Progress {
         match self {
-            Task::Read(read) => read.poll(deadline, admitted, world, clock),
-            Task::Write(write) => write.poll(deadline, admitted, world, clock),
-            Task::Seal(seal) => seal.poll(deadline, world, clock),
-            Task::Survey(survey) => survey.poll(deadline, world, clock),
-            Task::Canvass(canvass) => canvass.poll(deadline, admitted, world, clock),
+            Task::Read(read) => read.poll(deadline, admitted, context, clock),
+            Task::Write(write) => write.poll(deadline, admitted, context, clock),
+            Task::FinalizeOutcome(finalize_outcome) => {
+                finalize_outcome.poll(deadline, context, clock)
+            }
+            Task::KeyScan(key_scan) => key_scan.poll(deadline, context, clock),
+            Task::Broadcast(broadcast) => broadcast.poll(deadline, admitted, context, clock),
         }
     }
 
     /// Gives up waiting for a leader, with this error unless there is a better answer.
-    pub fn refuse(&mut self, error: Answer, world: &World) -> Progress {
+    pub fn refuse(&mut self, error: Answer, context: &TaskContext) -> Progress {
         match self {
-            Task::Read(_) | Task::Survey(_) => Progress::Done(error),
-            Task::Canvass(canvass) => canvass.give_up(error),
-            Task::Write(write) => write.give_up(error, world),
-            Task::Seal(seal) => Progress::Done(seal.give_up(error)),
+            Task::Read(_) | Task::KeyScan(_) => Progress::Done(error),
+            Task::Broadcast(broadcast) => broadcast.give_up(error),
+            Task::Write(write) => write.give_up(error, context),
+            Task::FinalizeOutcome(finalize_outcome) => {
+                Progress::Done(finalize_outcome.give_up(error))
+            }
         }
     }
 
     /// Gives up waiting in a queue.
-    pub fn shed(&self, error: Answer, world: &World) -> Progress {
+    pub fn shed(&self, error: Answer, context: &TaskContext) -> Progress {
         match self {
-            Task::Write(write) => write.shed(error, world),
+            Task::Write(write) => write.shed(error, context),
             _ => Progress::Done(error),
         }
     }
 
     /// Names this task's request in the log if the thread fails before the scope ends.
     pub fn enter(&self) -> Scope {
-        let parts = self.parts().into_iter().flat_map(|parts| &parts.parts);
-        let steps = parts.map(|part| part.steps.len()).sum();
+        let shard_batches =
+            self.shard_batches().into_iter().flat_map(|shard_batches| &shard_batches.shard_batches);
+        let steps = shard_batches.map(|part| part.steps.len()).sum();
         let id = if let Task::Write(write) = self { write.id() } else { None };
         let name = RequestName { attempt: self.current(), id, steps, keys: None };
         activity::enter_request(Action::Coordinate, name)
     }
 
     pub fn is_read(&self) -> bool {
-        !matches!(self, Task::Write(_) | Task::Seal(_))
+        !matches!(self, Task::Write(_) | Task::FinalizeOutcome(_))
     }
 
     /// The limiters from which it needs permits before it starts.
     pub fn limiters(&self, admission: &Admission) -> Limiters {
         match self {
-            Task::Seal(seal) => Limiters::from_slice(&[Admission::shard(seal.shard)]),
-            Task::Survey(survey) => survey.shards().map(Admission::shard).collect(),
-            Task::Read(_) | Task::Write(_) | Task::Canvass(_) => {
-                let parts = self.parts().into_iter().flat_map(|parts| &parts.parts);
-                admission.limiters_for(parts.map(|part| part.shard), self.keys(), self.is_read())
+            Task::FinalizeOutcome(finalize_outcome) => {
+                Limiters::from_slice(&[Admission::shard(finalize_outcome.shard)])
+            }
+            Task::KeyScan(key_scan) => key_scan.shards().map(Admission::shard).collect(),
+            Task::Read(_) | Task::Write(_) | Task::Broadcast(_) => {
+                let shard_batches = self
+                    .shard_batches()
+                    .into_iter()
+                    .flat_map(|shard_batches| &shard_batches.shard_batches);
+                admission.limiters_for(
+                    shard_batches.map(|part| part.shard),
+                    self.keys(),
+                    self.is_read(),
+                )
             }
         }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
-        self.parts().into_iter().flat_map(Parts::keys)
+        self.shard_batches().into_iter().flat_map(ShardBatches::keys)
     }
 
     /// When its current message for this shard left, if one has.
     pub fn sent_to(&self, shard: GroupId) -> Option<Instant> {
         let sent = match self {
-            Task::Read(Read { parts, .. }) | Task::Write(Write { parts, .. }) => {
-                parts.parts[parts.find(shard)?].sent
+            Task::Read(Read { shard_batches, .. }) | Task::Write(Write { shard_batches, .. }) => {
+                shard_batches.shard_batches[shard_batches.find(shard)?].sent
             }
-            Task::Seal(seal) => seal.sent.filter(|_| seal.shard == shard),
-            Task::Survey(survey) => survey.sent_to(shard),
-            Task::Canvass(canvass) => canvass.sent_to(shard),
+            Task::FinalizeOutcome(finalize_outcome) => {
+                finalize_outcome.sent.filter(|_| finalize_outcome.shard == shard)
+            }
+            Task::KeyScan(key_scan) => key_scan.sent_to(shard),
+            Task::Broadcast(broadcast) => broadcast.sent_to(shard),
         };
         sent.map(|sent| sent.at)
     }
 
-    fn parts(&self) -> Option<&Parts> {
+    fn shard_batches(&self) -> Option<&ShardBatches> {
         match self {
-            Task::Read(Read { parts, .. }) | Task::Write(Write { parts, .. }) => Some(parts),
-            Task::Canvass(canvass) => canvass.parts(),
-            Task::Seal(_) | Task::Survey(_) => None,
+            Task::Read(Read { shard_batches, .. }) | Task::Write(Write { shard_batches, .. }) => {
+                Some(shard_batches)
+            }
+            Task::Broadcast(broadcast) => broadcast.shard_batches(),
+            Task::FinalizeOutcome(_) | Task::KeyScan(_) => None,
         }
     }
 
@@ -170,9 +196,9 @@ impl Task {
         match self {
             Task::Read(read) => read.call,
             Task::Write(write) => write.current(),
-            Task::Seal(seal) => seal.call,
-            Task::Survey(survey) => survey.call,
-            Task::Canvass(canvass) => canvass.call,
+            Task::FinalizeOutcome(finalize_outcome) => finalize_outcome.call,
+            Task::KeyScan(key_scan) => key_scan.call,
+            Task::Broadcast(broadcast) => broadcast.call,
         }
     }
 }

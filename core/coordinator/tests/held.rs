@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
-    Address, Clock, GroupId, Instant, NodeId, Place, Pressure, Timestamp,
+    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, Timestamp,
     protocol::ToCoordinator,
     request::{Answer, Request, Ticket},
 };
@@ -46,8 +46,8 @@ fn a_queue_for_a_dead_shard_is_not_taken_for_overload_before_its_silence_is_noti
     let tuning = Tuning { max_window: 1, admission_interval: ms(20), ..Tuning::default() };
     let mut coordinator = Coordinator::new(1, tuning);
     coordinator.set_routes(Arc::new(TwoShards));
-    let leader = Address { node: NodeId(2), place: Place::Group(GroupId(1)) };
-    coordinator.receive(leader, ToCoordinator::Leading, Pressure(0), &mut clock);
+    let leader = Address { node: NodeId(2), place: Endpoint::Group(GroupId(1)) };
+    coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
     clock.advance(clock.now() + ms(1000));
     for ticket in 0..3 {
         coordinator.submit(Ticket(ticket), Request::Outcome { id: "foo".into() }, &mut clock);

@@ -24,7 +24,7 @@ pub enum Action {
     Coordinate,
     Prepare,
     Decide,
-    Seal,
+    FinalizeOutcome,
     Expire,
     Read,
     /// Applying the writes of an intent that has committed.
@@ -75,8 +75,8 @@ pub fn enter_command(name: &'static str, arguments: usize) -> Scope {
 
 #[inline]
 pub fn enter_request(action: Action, name: RequestName) -> Scope {
-    let Attempt { birth, incarnation } = name.attempt.unwrap_or_default();
-    let numbers = [birth.0, incarnation, name.steps as u64, name.keys.unwrap_or(0) as u64];
+    let Attempt { start_ts, incarnation } = name.attempt.unwrap_or_default();
+    let numbers = [start_ts.0, incarnation, name.steps as u64, name.keys.unwrap_or(0) as u64];
     enter(action as u64, numbers, name.id.unwrap_or_default())
 }
 
@@ -154,12 +154,13 @@ impl Frame {
             (COMMAND, [arguments, ..]) => {
                 format!("running {} with {arguments} arguments", text.to_uppercase())
             }
-            (action, [birth, incarnation, steps, keys]) => {
+            (action, [start_ts, incarnation, steps, keys]) => {
                 let action = ACTIONS[action as usize];
                 let if_known = |is_known: bool, words| if is_known { words } else { String::new() };
                 let keys = if_known(keys > 0, format!(" on {keys} keys"));
                 let id = if_known(!text.is_empty(), format!(" with ID \"{text}\""));
-                let attempt = if_known(birth > 0, format!(" (attempt {birth}-{incarnation:x})"));
+                let attempt =
+                    if_known(start_ts > 0, format!(" (attempt {start_ts}-{incarnation:x})"));
                 format!("{action} a request of {steps} steps{keys}{id}{attempt}")
             }
         }
@@ -184,7 +185,7 @@ mod tests {
         let describe =
             || std::thread::scope(|it| it.spawn(|| activities.describe()).join().unwrap());
         let replica = enter_replica(GroupId(3), 812);
-        let attempt = Some(Attempt { birth: Timestamp(9), incarnation: 255 });
+        let attempt = Some(Attempt { start_ts: Timestamp(9), incarnation: 255 });
         let name = RequestName { attempt, id: Some(b"{ann}order\n17"), steps: 7, keys: Some(4) };
         let request = enter_request(Action::Inherit, name);
         assert_eq!(

@@ -4,12 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Slot, Timestamp};
 
-/// One try at a transaction. Attempts sort by birth.
+/// One try at a transaction. Attempts sort by start timestamp.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Attempt {
-    pub birth: Timestamp,
+    pub start_ts: Timestamp,
     /// Random for each start of a coordinator.
     #[serde(with = "postcard::fixint::le")]
     pub incarnation: u64,
@@ -17,17 +17,17 @@ pub struct Attempt {
 
 /// An attempt, with what others need in order to compete with it or settle it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Contender {
+pub struct TxnMeta {
     pub attempt: Attempt,
-    /// The birth of the transaction's first attempt.
-    pub first_birth: Timestamp,
-    /// Where its status record is, or will be.
+    /// The start timestamp of the transaction's first attempt.
+    pub first_start_ts: Timestamp,
+    /// Where its transaction record is, or will be.
     pub anchor: Slot,
 }
 
-impl Contender {
+impl TxnMeta {
     /// The lower, the older; the older wins a conflict.
     pub fn priority(&self) -> Attempt {
-        Attempt { birth: self.first_birth, ..self.attempt }
+        Attempt { start_ts: self.first_start_ts, ..self.attempt }
     }
 }

@@ -3,22 +3,22 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GroupId, NodeId, Pressure, Timestamp, health,
+    GroupId, NodeId, Pressure, Timestamp, health, leader_transfer,
     link::{self, RelayPath},
     placement,
     protocol::{ToCoordinator, ToShard},
-    replication, succession,
+    replication,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Address {
     pub node: NodeId,
-    pub place: Place,
+    pub place: Endpoint,
 }
 
 /// Something inside a node that takes messages.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Place {
+pub enum Endpoint {
     /// The node's replica of this group.
     Group(GroupId),
     /// The coordinator on this worker.
@@ -27,12 +27,12 @@ pub enum Place {
     Agent,
 }
 
-impl Place {
+impl Endpoint {
     /// Which of a node's `workers` owns this place.
     pub fn worker(self, workers: u16) -> u16 {
         match self {
-            Place::Agent | Place::Group(GroupId::MAP) => 0,
-            Place::Group(GroupId(number)) | Place::Coordinator(number) => number % workers,
+            Endpoint::Agent | Endpoint::Group(GroupId::MAP) => 0,
+            Endpoint::Group(GroupId(number)) | Endpoint::Coordinator(number) => number % workers,
         }
     }
 }
@@ -69,7 +69,7 @@ pub enum Message {
     Coordinator(ToCoordinator),
     Replication(replication::Message),
     Placement(Box<placement::Message>),
-    Succession(succession::Message),
+    LeaderTransfer(leader_transfer::Message),
     Link(link::Message),
     Health(Box<health::Message>),
 }

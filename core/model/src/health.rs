@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub enum Message {
     Ping(Ping),
     Pong(Pong),
-    Opinion(Opinion),
+    SuspicionReport(SuspicionReport),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub struct Pong {
 /// Sent regularly to each neighbour that the sender watches. Pings queue with requests, to measure
 /// what those meet, but this is a control message, which gets through a choked link.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Opinion {
+pub struct SuspicionReport {
     /// Set while the sender suspects the receiver of being slow.
     pub suspicion: Option<Slowness>,
     /// Set while the sender has accepted that it is slow itself.

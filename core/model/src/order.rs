@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, GroupId, Slot, Timestamp,
     attempt::Attempt,
+    key_scan::Scope,
     receipt::Receipt,
     step::{Output, Step, UnixMillis},
-    survey::Scope,
 };
 
 /// A cluster-wide snapshot that stays readable until it is released.
@@ -31,15 +31,15 @@ pub enum Order {
     Renew(Attempt),
     Release(Attempt),
     Read(Pin, Vec<Step>),
-    /// Answered as any other survey, unless the pin is lost.
-    Survey(Pin, Scope),
+    /// Answered as any other key scan, unless the pin is lost.
+    KeyScan(Pin, Scope),
     /// The [`Page`] that starts at this bookmark. The first has an empty one.
     Export(Pin, Blob),
     /// A stage in restoring the backup with this ID.
     Restore(u64, Stage),
     /// Report the retention, having changed it if a new one is given.
     Retain(Option<Retention>),
-    /// As `Read`, but if the reply would be large, report that it is [bulky](Report::Bulky).
+    /// As `Read`, but if the reply would be large, report that it is [bulky](Report::Large).
     ReadIfSmall(Pin, Vec<Step>),
     /// As `Fix`, for a snapshot that leaves out some of the cluster's `shards`. It does not wait for
     /// the intents whose transaction records are on those.
@@ -93,7 +93,7 @@ pub enum Report {
         seconds: u32,
     },
     /// The reply to a read needs this much room.
-    Bulky {
+    Large {
         bytes: u32,
     },
 }

@@ -33,18 +33,18 @@ pub enum Message {
     /// It also ends a rest.
     Invite,
     /// A member passes a stranger's greeting on to the planner.
-    Sponsor {
+    ForwardJoin {
         cluster: ClusterId,
         profile: Profile,
     },
 
     /// `init` asks who is at this address.
-    Canvass {
+    BootstrapProbe {
         attempt: ClusterId,
         address: String,
     },
     /// The answer, with every peer address that the node knows of.
-    Canvassed {
+    BootstrapProbeResponse {
         attempt: ClusterId,
         address: String,
         node: Candidate,
@@ -90,10 +90,10 @@ pub enum Message {
     },
 
     /// `status` asks every node for a report.
-    RollCall {
+    StatusRequest {
         call: u64,
     },
-    Present {
+    StatusResponse {
         call: u64,
         report: Report,
         /// How the node is doing, in its shell's own words.
@@ -107,7 +107,7 @@ pub enum Message {
         node: Option<NodeId>,
         cluster: Option<ClusterId>,
     },
-    /// The answer, from a roll call that began after the question arrived.
+    /// The answer, from a status request that began after the question arrived.
     RedundancyResponse {
         cluster: ClusterId,
         redundancy: Redundancy,

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! coordinator --Prepare--> participants    check guards, log intents
-//! coordinator --Decide---> anchor          log its own writes and the status record: the commit
+//! coordinator --Decide---> anchor          log its own writes and the transaction record: the commit
 //! anchor      --Resolve--> participants    turn intents into writes
 //! ```
 //!
@@ -11,13 +11,13 @@
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::attempt::{Attempt, Contender};
+pub use crate::attempt::{Attempt, TxnMeta};
 use crate::{
     Blob, NodeId, Pressure, ReplicaId, Slot, TimeLeft, Timestamp,
+    key_scan::{KeyScan, Scope},
     order::{Order, Report},
-    receipt::{Label, Receipt},
-    step::{Fault, Output, Step},
-    survey::{Scope, Survey},
+    receipt::{IdempotencyKey, Receipt},
+    step::{Output, Step, StepError},
 };
 
 /// A message for a shard's leader. One that has `time_left` is refused if it has waited that long.
@@ -26,7 +26,7 @@ pub enum ToShard {
     /// Claim these steps' keys, and the receipt if `id` lives here.
     /// `participant` is the slot by which the anchor will know this shard.
     Prepare {
-        contender: Contender,
+        txn_meta: TxnMeta,
         participant: Slot,
         steps: Vec<Step>,
         id: Option<Blob>,
@@ -55,14 +55,14 @@ pub enum ToShard {
         asker: Slot,
     },
     /// To the anchor: say what stands, and if nothing does, commit only above `at`.
-    Lookup(Lookup),
-    /// The answer to a `Push` or a `Lookup`.
+    CheckStatus(CheckStatus),
+    /// The answer to a `Push` or a `CheckStatus`.
     Status {
         attempt: Attempt,
         status: Status,
     },
     /// Store `receipt` under `id` unless one is there, and say which is. With none, only look.
-    Seal {
+    FinalizeOutcome {
         call: Attempt,
         id: Blob,
         receipt: Option<Receipt>,
@@ -74,15 +74,15 @@ pub enum ToShard {
         at: Timestamp,
         pass: Pass,
         /// Whether there is room for a large reply.
-        bulky: bool,
-        voucher: Option<Voucher>,
+        large: bool,
+        leader_ack: Option<LeaderAck>,
         steps: Vec<Step>,
         time_left: TimeLeft,
     },
     /// Do you lead? Asked of every replica of a shard that has gone quiet.
-    Hail,
+    LeaderPing,
     /// List or count keys. A shard that cannot just now says nothing.
-    Survey {
+    KeyScan {
         call: Attempt,
         scope: Scope,
     },
@@ -97,24 +97,23 @@ pub enum ToShard {
 }
 
 impl ToShard {
-    /// The place for a voucher, in a message whose answer needs a confirmed leader.
-    pub fn voucher(&mut self) -> Option<&mut Option<Voucher>> {
+    /// The place for a leader ack, in a message whose answer needs a confirmed leader.
+    pub fn leader_ack(&mut self) -> Option<&mut Option<LeaderAck>> {
         match self {
-            ToShard::Read { voucher, .. } | ToShard::Lookup(Lookup { voucher, .. }) => {
-                Some(voucher)
-            }
+            ToShard::Read { leader_ack, .. }
+            | ToShard::CheckStatus(CheckStatus { leader_ack, .. }) => Some(leader_ack),
             _ => None,
         }
     }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lookup {
+pub struct CheckStatus {
     pub attempt: Attempt,
     pub asker: Slot,
     pub at: Timestamp,
     pub serial: u64,
-    pub voucher: Option<Voucher>,
+    pub leader_ack: Option<LeaderAck>,
 }
 
 /// Which of a snapshot's passes over its shards a read belongs to.
@@ -134,7 +133,7 @@ pub enum Pass {
 /// A follower's word, given as a read passes through its node, that it knows of no later term.
 /// If the two make a majority, the leader needs no round to know that it led when the read began.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Voucher {
+pub struct LeaderAck {
     pub replica: ReplicaId,
     pub incarnation: u64,
     pub term: u64,
@@ -143,12 +142,12 @@ pub struct Voucher {
 /// Commit the attempt: every participant has prepared.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decide {
-    pub contender: Contender,
+    pub txn_meta: TxnMeta,
     /// The anchor's own steps.
     pub steps: Vec<Step>,
     /// The transaction's outputs, with a gap for each answered step of the anchor's.
     pub outputs: Vec<Option<Output>>,
-    pub label: Option<Label>,
+    pub idempotency_key: Option<IdempotencyKey>,
     /// The participant that has claimed the receipt. With a label and none, the anchor holds it.
     pub receipt_at: Option<Slot>,
     pub participants: Vec<Slot>,
@@ -190,7 +189,7 @@ pub enum ToCoordinator {
         attempt: Attempt,
         result: Result<Done, Refusal>,
     },
-    Sealed {
+    OutcomeFinalized {
         call: Attempt,
         result: Result<Option<Receipt>, Refusal>,
     },
@@ -208,15 +207,15 @@ pub enum ToCoordinator {
     /// The shard has no room for writes, so send none for a while. This needs no log entry, unlike
     /// the refusal of a Decide, and so it gets out even when not one more byte can be written.
     DiskFull,
-    /// The answer to a `Hail`, from a leader that a majority has just confirmed.
-    Leading,
+    /// The answer to a `LeaderPing`, from a leader that a majority has just confirmed.
+    LeaderPong,
     /// The message reached a replica that does not lead, and was dropped.
     NotLeading {
         leader: Option<NodeId>,
     },
-    Surveyed {
+    KeysScanned {
         call: Attempt,
-        survey: Survey,
+        key_scan: KeyScan,
     },
     Report {
         call: Attempt,
@@ -258,7 +257,7 @@ pub struct Contention {
 pub struct Done {
     /// A participant's clock, or the anchor's commit timestamp.
     pub at: Timestamp,
-    /// A participant's own outputs, or from the anchor all of them. A status record keeps no more
+    /// A participant's own outputs, or from the anchor all of them. A transaction record keeps no more
     /// than a receipt could, so a repeated `Decide` may get none.
     pub outputs: Vec<Output>,
 }
@@ -275,7 +274,7 @@ pub struct Reading {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     /// A step failed.
-    Failed(Fault),
+    Failed(StepError),
     /// The ID has this receipt.
     Settled(Box<Receipt>),
     /// Someone pushed the attempt, or its time ran out while it waited. Another may succeed.
@@ -289,7 +288,7 @@ pub enum Refusal {
     /// Too few of the shard's replicas have room for a write.
     DiskFull,
     /// The reply to a read would be this large. Ask again when there is room for it.
-    Bulky { bytes: u32 },
+    Large { bytes: u32 },
     /// The ID is older than outcomes are kept.
     Expired,
 }

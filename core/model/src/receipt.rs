@@ -4,20 +4,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob,
-    step::{Fault, MAX_WRITE_REPLY_BYTES, Output},
+    step::{MAX_WRITE_REPLY_BYTES, Output, StepError},
 };
 
 /// The most that a transaction with an ID may return, since it is kept for ever.
 pub const MAX_RECEIPT_BYTES: usize = 64 << 10;
 
 /// The most that a transaction may return, given its label if it has one.
-pub fn max_reply_bytes(label: Option<&Label>) -> usize {
-    if label.is_some() { MAX_RECEIPT_BYTES } else { MAX_WRITE_REPLY_BYTES }
+pub fn max_reply_bytes(idempotency_key: Option<&IdempotencyKey>) -> usize {
+    if idempotency_key.is_some() { MAX_RECEIPT_BYTES } else { MAX_WRITE_REPLY_BYTES }
 }
 
 /// The client's ID for a transaction, and what its receipt must remember.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Label {
+pub struct IdempotencyKey {
     pub id: Blob,
     /// A hash of the request, which tells a resend from a reused ID.
     #[serde(with = "postcard::fixint::le")]
@@ -33,7 +33,7 @@ pub enum Outcome {
         outputs: Vec<Output>,
         memo: Blob,
     },
-    Aborted(Fault),
+    Aborted(StepError),
 }
 
 /// The final reply, stored under the client's ID.

@@ -95,7 +95,7 @@ pub struct Finding {
     /// The anchor will have a record of the commit, or the recovery has found one.
     pub is_committed: bool,
     /// Missing if this shard can only describe its own part.
-    pub fate: Option<Fate>,
+    pub fate: Option<TxnOutcome>,
     /// The rebuilt shards that the transaction involves.
     pub rebuilt: Vec<GroupId>,
     /// The client's ID, if it is stored on this shard.
@@ -119,7 +119,7 @@ pub enum PartState {
 /// What a recovery does to a transaction. Where shards differ, the later variant is the truth.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Fate {
+pub enum TxnOutcome {
     /// It may be half applied. Usually no record of its outcome survives, so its open intents are
     /// aborted, though it may have committed.
     InDoubt,
@@ -199,7 +199,7 @@ pub struct ShardLoss {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AffectedTxn {
-    pub fate: Fate,
+    pub fate: TxnOutcome,
     pub id: Option<String>,
     /// In milliseconds since 1970 by the cluster's clock.
     pub started_ms: u64,

@@ -61,11 +61,11 @@ pub enum Body {
         commit: u64,
     },
     /// The sender's log durably matches the leader's through `index`.
-    Accepted {
+    AppendAccepted {
         index: u64,
     },
     /// The sender lacks the entry at `index`, and can match no later than `hint`.
-    Rejected {
+    AppendRejected {
         index: u64,
         hint: Position,
     },
@@ -73,33 +73,33 @@ pub enum Body {
     Heartbeat {
         commit: Position,
     },
-    Alive,
+    HeartbeatResponse,
 
-    /// A `trial` is a pre-vote: it changes nobody's term.
-    Canvass {
-        trial: bool,
+    /// A `pre_vote` is a pre-vote: it changes nobody's term.
+    RequestVote {
+        pre_vote: bool,
         invited: bool,
         last: Position,
         commit: Position,
     },
-    Vote {
-        trial: bool,
+    VoteResponse {
+        pre_vote: bool,
         granted: bool,
         commit: Position,
     },
     /// The leader invites the receiver to campaign at once.
-    TakeOver,
+    TimeoutNow,
 
     /// "Have you heard of a later term?" Only those who have not will answer.
-    Confirm {
+    ReadIndexRequest {
         round: u64,
     },
-    Confirmed {
+    ReadIndexResponse {
         round: u64,
     },
 
     /// The leader has a snapshot for a replica that cannot follow its log from `log_start`.
-    Offer {
+    SnapshotOffer {
         applied: Box<Applied>,
         log_start: Position,
         /// The snapshot's size, given only while the group commits without the receiver. A full
@@ -107,15 +107,15 @@ pub enum Body {
         bytes: Option<u64>,
     },
     /// The snapshot on offer is older than the log that the sender has committed, through `commit`.
-    Outdated {
+    SnapshotOutdated {
         commit: Position,
     },
     /// Asks for the rows that follow `after` in the snapshot taken at `index`.
-    Pull {
+    SnapshotFetch {
         index: u64,
         after: Option<Blob>,
     },
-    Chunk {
+    SnapshotChunk {
         index: u64,
         after: Option<Blob>,
         rows: Vec<Row>,

@@ -1,11 +1,11 @@
 //! What a client may ask of a coordinator, and what it may hear back.
 
-pub use crate::receipt::{Label, MAX_RECEIPT_BYTES, Outcome, Receipt, max_reply_bytes};
+pub use crate::receipt::{IdempotencyKey, MAX_RECEIPT_BYTES, Outcome, Receipt, max_reply_bytes};
 use crate::{
     Blob, GroupId, Instant, Slot, Timestamp,
+    key_scan::{KeyScan, Scope},
     order::{Order, Pin, Report},
-    step::{Fault, Output, Step},
-    survey::{Scope, Survey},
+    step::{Output, Step, StepError},
 };
 
 /// Chosen by the caller to match an [`Answer`] to its [`Request`]; unique among those in flight.
@@ -20,12 +20,12 @@ pub enum Request {
     /// Steps that take effect together or not at all.
     Write {
         steps: Vec<Step>,
-        label: Option<Label>,
+        idempotency_key: Option<IdempotencyKey>,
     },
     /// Makes a failure found outside the shards final, unless the ID has an outcome already.
     Abort {
-        label: Label,
-        fault: Fault,
+        idempotency_key: IdempotencyKey,
+        fault: StepError,
     },
     /// The ID's outcome. An ID that has none is fenced, so that it never gets another.
     Outcome {
@@ -35,7 +35,7 @@ pub enum Request {
     Peek {
         id: Blob,
     },
-    Survey(Scope),
+    KeyScan(Scope),
     /// Pins a snapshot, which the coordinator keeps alive until it is told to `Unpin` it.
     Pin,
     /// As `Pin`, but without these shards, for a backup while they are down. A transaction that
@@ -45,7 +45,7 @@ pub enum Request {
     },
     Unpin(Pin),
     ReadPinned(Pin, Vec<Step>),
-    SurveyPinned(Pin, Scope),
+    KeyScanPinned(Pin, Scope),
     /// An operator's order, for one shard or else for all.
     Order {
         shard: Option<GroupId>,
@@ -57,7 +57,7 @@ pub enum Request {
     /// Which shards the coordinator has given up for lost. It answers at once, and asks nobody.
     Outages,
     /// A request whose time has been running since `begun`, because its command arrived then.
-    Sequel {
+    Continuation {
         begun: Instant,
         request: Box<Request>,
     },
@@ -86,7 +86,7 @@ pub enum Answer {
     Unknown,
     /// No effect: the steps were worked out from keys that have changed since.
     Outdated,
-    Survey(Survey),
+    KeyScan(KeyScan),
     /// The ID is older than outcomes are kept. Whatever happened under it, nothing more will.
     Expired,
     Pinned(Pin),

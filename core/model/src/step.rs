@@ -88,10 +88,10 @@ pub enum Op {
     Unchanged {
         since: Timestamp,
     },
-    Look(Look),
-    Edit {
+    ReadOp(ReadOp),
+    WriteOp {
         field: Option<Blob>,
-        edit: Box<Edit>,
+        edit: Box<WriteOp>,
     },
 }
 
@@ -104,13 +104,13 @@ impl Op {
             | Op::Set { field, .. }
             | Op::Delete { field }
             | Op::Add { field, .. }
-            | Op::Edit { field, .. } => field.as_ref(),
+            | Op::WriteOp { field, .. } => field.as_ref(),
             Op::Watch { .. }
             | Op::Unchanged { .. }
             | Op::GetIfText
             | Op::Count
             | Op::Fields
-            | Op::Look(_) => None,
+            | Op::ReadOp(_) => None,
         }
     }
 
@@ -119,8 +119,8 @@ impl Op {
     pub fn may_add_data(&self) -> bool {
         match self {
             Op::Delete { .. } => false,
-            Op::Edit { edit, .. } => {
-                !matches!(**edit, Edit::Remove(_) | Edit::Pop { .. } | Edit::Expire { .. })
+            Op::WriteOp { edit, .. } => {
+                !matches!(**edit, WriteOp::Remove(_) | WriteOp::Pop { .. } | WriteOp::Expire { .. })
             }
             other => other.writes(),
         }
@@ -132,7 +132,7 @@ impl Op {
     }
 
     pub fn writes(&self) -> bool {
-        matches!(self, Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::Edit { .. })
+        matches!(self, Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::WriteOp { .. })
     }
 }
 
@@ -302,7 +302,7 @@ pub enum Reason {
 
 /// A reason, and the [`Step::position`] at fault or 0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fault {
+pub struct StepError {
     pub reason: Reason,
     pub position: u32,
 }

@@ -10,7 +10,7 @@
 //!   its queue is [full](QueueLimits::admits). None is ever dropped for its own size.
 
 use crate::{
-    Envelope, GroupId, Message, Place, health,
+    Endpoint, Envelope, GroupId, Message, health,
     protocol::{ToCoordinator, ToShard},
     replication::Body,
 };
@@ -49,10 +49,10 @@ impl Message {
             Message::Replication(message) => matches!(
                 message.body,
                 Body::Heartbeat { .. }
-                    | Body::Alive
-                    | Body::Canvass { .. }
-                    | Body::Vote { .. }
-                    | Body::TakeOver
+                    | Body::HeartbeatResponse
+                    | Body::RequestVote { .. }
+                    | Body::VoteResponse { .. }
+                    | Body::TimeoutNow
                     | Body::Superseded
                     | Body::Announce { .. }
                     | Body::Announced { .. }
@@ -60,7 +60,7 @@ impl Message {
                     | Body::RecoveryResponse { .. }
             ),
             Message::Link(_) => true,
-            Message::Health(message) => matches!(**message, health::Message::Opinion(_)),
+            Message::Health(message) => matches!(**message, health::Message::SuspicionReport(_)),
             _ => false,
         }
     }
@@ -69,7 +69,7 @@ impl Message {
     pub fn is_expendable(&self) -> bool {
         match self {
             Message::Shard(
-                ToShard::Prepare { .. } | ToShard::Read { .. } | ToShard::Survey { .. },
+                ToShard::Prepare { .. } | ToShard::Read { .. } | ToShard::KeyScan { .. },
             ) => true,
             // A slow link makes its reads be sent again, and each copy of a reply may be megabytes.
             Message::Coordinator(ToCoordinator::Read { .. }) => true,
@@ -84,7 +84,7 @@ impl Envelope {
     /// each other: the follower would reject the later one, and the leader would send both again.
     pub fn append_stream(&self) -> Option<GroupId> {
         let Message::Replication(message) = &self.message else { return None };
-        let Place::Group(group) = self.to.place else { return None };
+        let Endpoint::Group(group) = self.to.place else { return None };
         matches!(message.body, Body::Append { .. }).then_some(group)
     }
 
@@ -92,7 +92,7 @@ impl Envelope {
     /// link: a large value or a snapshot, as opposed to a batch of ordinary requests.
     pub fn is_bulk(&self, bytes: usize) -> bool {
         let is_chunk = matches!(&self.message, Message::Replication(message)
-            if matches!(message.body, Body::Chunk { .. }));
+            if matches!(message.body, Body::SnapshotChunk { .. }));
         bytes > if is_chunk { QueueLimits::SERVER.large_message } else { BULK_MESSAGE }
     }
 

@@ -18,7 +18,7 @@ use tallyport_placement::{self as placement, Identity};
 use tallyport_replication as replication;
 use tallyport_shard as shard;
 
-use crate::{LinkTuning, Note};
+use crate::{LinkTuning, WorkerMessage};
 
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -88,8 +88,8 @@ pub enum Input {
     Disk(DiskEvent),
     /// For every worker, whenever it has changed noticeably.
     DiskUsage(Arc<DiskUsage>),
-    /// What a sibling emitted as [`Effect::Note`].
-    Note(Note),
+    /// What a sibling emitted as [`Effect::WorkerMessage`].
+    WorkerMessage(WorkerMessage),
     /// For worker 0 only: what the node says of itself in any [`AdminAnswer::Overview`].
     Vitals(Bytes),
     /// For worker 0 only: hand over every leadership, and then emit [`Stop::Drained`]. Requests
@@ -116,7 +116,7 @@ pub enum Effect {
     /// A turn's requests should reach the disk together, in order.
     Disk(DiskRequest),
     /// For this other worker of the node, which must get every note, in order.
-    Note(u16, Note),
+    WorkerMessage(u16, WorkerMessage),
     /// From worker 0, before any message that needs it: the cluster's ID and its members' addresses.
     Map(Arc<ShardMap>),
     /// For the log and the console. Each worker limits the rate of its events.

@@ -4,12 +4,12 @@
 //! that they send may reach a replica, a coordinator or the planner.
 
 use tallyport_model::{
-    Address, ClusterId, Message, NodeId, Place,
+    Address, ClusterId, Endpoint, Message, NodeId,
     placement::{self, Role, ShardMap},
     probe,
 };
 
-use crate::post::Post;
+use crate::router::Router;
 
 #[derive(Default)]
 pub(crate) struct Fence {
@@ -27,7 +27,7 @@ impl Fence {
 
     /// Whether the message must be dropped. If so, its sender is told why, which stops that node.
     #[inline]
-    pub fn rejects(&self, node: NodeId, message: &Message, post: &mut Post) -> bool {
+    pub fn rejects(&self, node: NodeId, message: &Message, router: &mut Router) -> bool {
         let Some(cluster) = self.cluster.filter(|_| self.lost.binary_search(&node).is_ok()) else {
             return false;
         };
@@ -37,8 +37,8 @@ impl Fence {
             if matches!(**message, placement::Message::DeclaredLost { .. }));
         if !is_notice {
             let notice = Box::new(placement::Message::DeclaredLost { cluster, node });
-            let to = Address { node, place: Place::Agent };
-            post.send(Place::Agent, to, Message::Placement(notice));
+            let to = Address { node, place: Endpoint::Agent };
+            router.send(Endpoint::Agent, to, Message::Placement(notice));
         }
         true
     }

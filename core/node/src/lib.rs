@@ -16,31 +16,31 @@
 //! Start with [`Worker::turn`].
 
 mod api;
-mod bulletin;
-mod desk;
+mod context;
+mod coordinator_host;
 mod event_limiter;
 mod fence;
 mod intake;
+mod leader_state;
 mod links;
 mod load_meter;
 mod log_budget;
-mod note;
-mod office;
-mod post;
 mod pressure;
 mod replica;
-mod roster;
+mod replica_set;
+mod router;
 mod step_limiter;
-mod steward;
-mod surroundings;
+mod supervisor;
 mod watchdog;
 mod worker;
+mod worker_message;
+mod worker_status;
 
 pub use api::{Config, Counters, Effect, Input, Location, QuickLoad, ReplicaState, Report, Tuning};
 pub use intake::IntakeBudget;
 pub use links::LinkTuning;
-pub use note::Note;
 pub use tallyport_coordinator::Latency;
 pub use tallyport_model::disk::Stop;
 pub use tallyport_shard::Counters as ShardCounters;
 pub use worker::Worker;
+pub use worker_message::WorkerMessage;

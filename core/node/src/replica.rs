@@ -1,44 +1,44 @@
-//! One replica: a Raft group, and the [`Office`] that it runs while it leads.
+//! One replica: a Raft group, and the [`LeaderState`] that it runs while it leads.
 
+mod leader_transfer;
 mod recovery;
-mod succession;
 
 use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
-    Address, GroupId, Instant, Message, NodeId, Place, ReplicaId,
+    Address, Endpoint, GroupId, Instant, Message, NodeId, ReplicaId,
     activity::{self, Scope},
     consistency::Consistency,
     disk::{DiskCondition, DiskUsage, Done},
     placement::{Assignment, Leading, Participation, StallCause},
     probe,
-    protocol::{ToCoordinator, ToShard, Voucher},
+    protocol::{LeaderAck, ToCoordinator, ToShard},
     replication,
 };
 use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
 use tallyport_shard as shard;
 
 use self::{
+    leader_transfer::{OutgoingTransfer, WarmUp},
     recovery::Inspector,
-    succession::{Farewell, Rehearsal},
 };
 use crate::{
     Effect, QuickLoad, ReplicaState, Stop,
-    office::Office,
-    post::Post,
-    surroundings::Surroundings,
+    context::WorkerContext,
+    leader_state::LeaderState,
+    router::Router,
     watchdog::{Sample, Step, Watchdog},
 };
 
 pub(crate) struct Replica {
     group: GroupId,
     raft: Group,
-    office: Office,
+    leader_state: LeaderState,
     assignment: Arc<Assignment>,
     /// What arrived between winning an election and being ready to serve.
     held: Vec<(Address, ToShard)>,
-    farewell: Option<Farewell>,
-    rehearsal: Option<Rehearsal>,
+    outgoing_transfer: Option<OutgoingTransfer>,
+    warm_up: Option<WarmUp>,
     watchdog: Watchdog,
     stall: Option<StallCause>,
     inspector: Option<Box<Inspector>>,
@@ -46,16 +46,16 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn new(group: GroupId, raft: Group, assignment: Arc<Assignment>) -> Replica {
-        let office = Office::new(group, raft.replica());
-        let (held, farewell, rehearsal, watchdog, stall) = Default::default();
+        let leader_state = LeaderState::new(group, raft.replica());
+        let (held, outgoing_transfer, warm_up, watchdog, stall) = Default::default();
         let mut replica = Replica {
             group,
             raft,
-            office,
+            leader_state,
             assignment,
             held,
-            farewell,
-            rehearsal,
+            outgoing_transfer,
+            warm_up,
             watchdog,
             stall,
             inspector: None,
@@ -83,17 +83,17 @@ impl Replica {
         self.raft.leader() == Some(self.id())
     }
 
-    /// Whether what arrives is worth holding until the office opens.
+    /// Whether what arrives is worth holding until the leader state opens.
     fn expects_to_lead(&self) -> bool {
-        self.has_won() || self.rehearsal.is_some() && self.raft.is_about_to_lead()
+        self.has_won() || self.warm_up.is_some() && self.raft.is_about_to_lead()
     }
 
     pub fn has_cache(&self) -> bool {
-        self.leads_shard() || self.rehearsal.is_some()
+        self.leads_shard() || self.warm_up.is_some()
     }
 
     fn leads_shard(&self) -> bool {
-        self.office.leader().is_some()
+        self.leader_state.leader().is_some()
     }
 
     /// Returns whether anything changed.
@@ -141,7 +141,7 @@ impl Replica {
     }
 
     pub fn set_memory(&mut self, bytes: usize) {
-        self.office.set_memory(bytes);
+        self.leader_state.set_memory(bytes);
     }
 
     pub fn set_log_memory(&mut self, bytes: usize, tuning: &crate::Tuning) {
@@ -156,12 +156,12 @@ impl Replica {
         self.raft.memory()
     }
 
-    pub fn hand_over(&mut self) {
-        self.raft.hand_over();
+    pub fn resign(&mut self) {
+        self.raft.resign();
     }
 
     /// Whether it leads, and another voter could do so instead.
-    pub fn could_hand_over(&self) -> bool {
+    pub fn could_transfer(&self) -> bool {
         let successor = |report: RaftReport| {
             let voters = report.membership.voters;
             report.caught_up.iter().any(|other| *other != self.id() && voters.contains(other))
@@ -177,8 +177,8 @@ impl Replica {
         self.raft.participation() == Participation::Diverged
     }
 
-    pub fn voucher(&self) -> Option<Voucher> {
-        self.raft.voucher()
+    pub fn leader_ack(&self) -> Option<LeaderAck> {
+        self.raft.leader_ack()
     }
 
     pub fn replicate(&mut self, from: NodeId, message: replication::Message) {
@@ -186,45 +186,45 @@ impl Replica {
         self.raft.receive(from, message);
     }
 
-    pub fn disk_done(&mut self, replica: ReplicaId, done: Done, around: &mut Surroundings) {
+    pub fn disk_done(&mut self, replica: ReplicaId, done: Done, ctx: &mut WorkerContext) {
         let _activity = self.enter();
         match done {
             done if replica == self.id() && self.is_for_inspector(&done) => {
-                self.continue_inspection(done, around);
+                self.continue_inspection(done, ctx);
             }
             Done::Loaded { load, rows } if replica == self.id() => {
-                self.office.loaded(load, rows, around);
+                self.leader_state.loaded(load, rows, ctx);
             }
             Done::Loaded { .. } => {}
             Done::SnapshotOpened { snapshot, .. }
-                if replica == self.id() && self.office.view_opened(snapshot) => {}
+                if replica == self.id() && self.leader_state.view_opened(snapshot) => {}
             done => self.raft.disk_done(replica, done),
         }
     }
 
-    pub fn serve(&mut self, from: Address, mut message: ToShard, around: &mut Surroundings) {
+    pub fn serve(&mut self, from: Address, mut message: ToShard, ctx: &mut WorkerContext) {
         let _activity = self.enter();
         // Replicas that cannot write at all cannot keep a leader either, so they speak for themselves.
         if self.raft.is_full()
-            && matches!(message, ToShard::Hail | ToShard::Prepare { .. } | ToShard::Decide(_))
+            && matches!(message, ToShard::LeaderPing | ToShard::Prepare { .. } | ToShard::Decide(_))
             && (self.has_won() || self.leader().is_none())
         {
             let warning = Message::Coordinator(ToCoordinator::DiskFull);
-            around.post.send(Place::Group(self.group), from, warning);
+            ctx.router.send(Endpoint::Group(self.group), from, warning);
         }
         self.note_caller(from);
-        if let Some(leader) = self.office.leader_mut() {
-            if let Some(voucher) = message.voucher() {
-                voucher.take_if(|voucher| !self.raft.is_confirmed_by(*voucher));
+        if let Some(leader) = self.leader_state.leader_mut() {
+            if let Some(leader_ack) = message.leader_ack() {
+                leader_ack.take_if(|leader_ack| !self.raft.is_confirmed_by(*leader_ack));
             }
-            if around.step_limiter.admits(&message, around.post.now()) {
-                leader.receive(from, message, &mut around.post.clock);
+            if ctx.step_limiter.admits(&message, ctx.router.now()) {
+                leader.receive(from, message, &mut ctx.router.clock);
             } else if !matches!(message, ToShard::Read { .. }) {
-                leader.refuse_as_busy(from, message, &mut around.post.clock);
+                leader.refuse_as_busy(from, message, &mut ctx.router.clock);
             }
         } else if !self.expects_to_lead() {
-            turn_away(self.group, self.leader(), from, message, &mut around.post);
-        } else if self.held.len() < around.tuning.max_held {
+            turn_away(self.group, self.leader(), from, message, &mut ctx.router);
+        } else if self.held.len() < ctx.tuning.max_held {
             self.held.push((from, message));
         } else {
             probe::reached("too many messages waited for a new leader");
@@ -232,137 +232,137 @@ impl Replica {
     }
 
     /// The start of a turn: runs timers, and acts on what has arrived.
-    pub fn wake(&mut self, around: &mut Surroundings) {
+    pub fn wake(&mut self, ctx: &mut WorkerContext) {
         let _activity = self.enter();
-        let now = around.post.now();
+        let now = ctx.router.now();
         // An election comes first, so that a new leader is aimed before it moves any replica.
-        self.relay_raft(around);
+        self.relay_raft(ctx);
         self.raft.turn(now);
-        self.relay_raft(around);
-        self.court_heir(around);
-        self.rehearse(around);
-        self.replay_recovered_commits(around);
-        if let Some(leader) = self.office.leader_mut() {
+        self.relay_raft(ctx);
+        self.prepare_transferee(ctx);
+        self.warm_up(ctx);
+        self.replay_recovered_commits(ctx);
+        if let Some(leader) = self.leader_state.leader_mut() {
             leader.refuse_writes(self.raft.is_full());
             if leader.deadline().is_some_and(|due| due <= now) {
-                leader.tick(&mut around.post.clock);
+                leader.tick(&mut ctx.router.clock);
             }
         }
-        if !self.held.is_empty() && (self.office.is_open() || !self.expects_to_lead()) {
+        if !self.held.is_empty() && (self.leader_state.is_open() || !self.expects_to_lead()) {
             probe::reached("messages waited for a new leader");
             for (from, message) in std::mem::take(&mut self.held) {
-                self.serve(from, message, around);
+                self.serve(from, message, ctx);
             }
         }
     }
 
-    pub fn relay(&mut self, around: &mut Surroundings, quick_load: &mut QuickLoad) {
+    pub fn relay(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
         let _activity = self.enter();
-        self.office.relay(around, quick_load);
+        self.leader_state.relay(ctx, quick_load);
     }
 
     /// The end of a turn: makes one log entry and one confirmation round of all that it did.
-    pub fn flush(&mut self, around: &mut Surroundings, quick_load: &mut QuickLoad) {
+    pub fn flush(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
         let _activity = self.enter();
-        if !self.office.is_open() {
+        if !self.leader_state.is_open() {
             return;
         }
-        let now = around.post.now();
+        let now = ctx.router.now();
         if self.raft.can_propose() {
             let is_last = self.is_ready_to_transfer();
-            if let Some(leader) = self.office.leader_mut().filter(|_| is_last) {
-                leader.lower_ceiling(&around.post.clock);
+            if let Some(leader) = self.leader_state.leader_mut().filter(|_| is_last) {
+                leader.lower_ceiling(&ctx.router.clock);
             }
-            if let Some(batch) = self.office.take_batch(around) {
-                around.post.counters.entries += 1;
-                around.post.counters.entry_bytes += batch.len() as u64;
+            if let Some(batch) = self.leader_state.take_batch(ctx) {
+                ctx.router.counters.entries += 1;
+                ctx.router.counters.entry_bytes += batch.len() as u64;
                 self.raft.propose(batch);
             }
             if is_last {
-                self.raft.pass_lead();
+                self.raft.start_leader_transfer();
             }
         }
         if self.raft.can_confirm()
-            && self.office.leader_mut().is_some_and(|leader| leader.take_round())
+            && self.leader_state.leader_mut().is_some_and(|leader| leader.take_round())
         {
             self.raft.confirm(now);
         }
-        self.relay_raft(around);
-        self.relay(around, quick_load);
+        self.relay_raft(ctx);
+        self.relay(ctx, quick_load);
     }
 
-    fn relay_raft(&mut self, around: &mut Surroundings) {
-        let place = Place::Group(self.group);
+    fn relay_raft(&mut self, ctx: &mut WorkerContext) {
+        let place = Endpoint::Group(self.group);
         let (mut elected, mut deposed) = (false, false);
         for effect in self.raft.effects() {
             match effect {
                 RaftEffect::Send { to, message } => {
                     let to = Address { node: to, place };
-                    around.post.send(place, to, Message::Replication(message));
+                    ctx.router.send(place, to, Message::Replication(message));
                 }
                 RaftEffect::Disk(request) => {
-                    around.load_meter.note_disk_request(&request, around.post.now());
-                    around.post.emit(Effect::Disk(request));
+                    ctx.load_meter.note_disk_request(&request, ctx.router.now());
+                    ctx.router.emit(Effect::Disk(request));
                 }
-                RaftEffect::Event(event) => around.post.record(event),
+                RaftEffect::Event(event) => ctx.router.record(event),
                 RaftEffect::Elected => {
                     elected = true;
-                    self.office.elected(around);
+                    self.leader_state.elected(ctx);
                 }
-                RaftEffect::Succeeded(entries) => {
+                RaftEffect::ElectedAfterWarmUp(entries) => {
                     elected = true;
-                    self.office.succeeded(entries, around);
+                    self.leader_state.succeeded(entries, ctx);
                 }
                 RaftEffect::Deposed => {
                     deposed = true;
-                    self.office.deposed(around);
+                    self.leader_state.deposed(ctx);
                 }
-                RaftEffect::Committed(count) => self.office.committed(count, around),
+                RaftEffect::Committed(count) => self.leader_state.committed(count, ctx),
                 RaftEffect::Stored(count) => {
-                    if let Some(leader) = self.office.leader_mut() {
+                    if let Some(leader) = self.leader_state.leader_mut() {
                         leader.stored(count);
                     }
                 }
                 RaftEffect::Confirmed(count) => {
-                    if let Some(leader) = self.office.leader_mut() {
+                    if let Some(leader) = self.leader_state.leader_mut() {
                         leader.confirmed(count);
                     }
                 }
                 RaftEffect::OldDisk => {
                     // If the disk already waits to be replaced, only this replica stops.
-                    if around.disk_condition == DiskCondition::Sound {
-                        around.post.emit(Effect::Stop(Stop::OldDisk(Some(self.group))));
+                    if ctx.disk_condition == DiskCondition::Sound {
+                        ctx.router.emit(Effect::Stop(Stop::OldDisk(Some(self.group))));
                     }
                 }
             }
         }
         if deposed {
-            self.bid_farewell(around);
+            self.begin_transfer(ctx);
         }
         if elected {
-            self.rehearsal = None;
+            self.warm_up = None;
             (self.watchdog, self.stall) = Default::default();
             self.aim();
         }
     }
 
     pub fn deadline(&self) -> Instant {
-        let own = self.office.deadline().or(self.next_helping());
+        let own = self.leader_state.deadline().or(self.next_warmup_batch());
         own.into_iter().fold(self.raft.deadline(), Instant::min)
     }
 
     /// Ends the replica, and leaves its disk as it is.
-    pub fn stop(mut self, around: &mut Surroundings) {
-        self.office.deposed(around);
+    pub fn stop(mut self, ctx: &mut WorkerContext) {
+        self.leader_state.deposed(ctx);
     }
 
     /// Brings up to date whether this leader is stalled.
     pub fn check_progress(&mut self, timeout: Duration, now: Instant) {
-        if !self.office.is_open() {
+        if !self.leader_state.is_open() {
             return;
         }
         let RaftReport { committed, last_index, .. } = self.raft.report();
-        let shard = self.office.leader().map(|leader| leader.report(now)).unwrap_or_default();
+        let shard = self.leader_state.leader().map(|leader| leader.report(now)).unwrap_or_default();
         let shard::Counters { prepares, commits, failed_writes, shed_writes, .. } = shard.counters;
         let sample = Sample {
             commit_index: committed,
@@ -388,20 +388,20 @@ impl Replica {
                 StallCause::EngineWrite
             }
             Step::Replicate => StallCause::Replication,
-            Step::Evaluate if self.office.is_loading() => StallCause::EngineRead,
+            Step::Evaluate if self.leader_state.is_loading() => StallCause::EngineRead,
             Step::Evaluate => StallCause::Unknown,
         }
     }
 
     pub fn verify(&self, now: Instant) -> Consistency {
         self.raft.verify().map_err(|fault| format!("the replica of {:?}: {fault}", self.group))?;
-        let Some(leader) = self.office.leader() else { return Ok(()) };
+        let Some(leader) = self.leader_state.leader() else { return Ok(()) };
         leader.verify(now).map_err(|fault| format!("the leader of {:?}: {fault}", self.group))
     }
 
     pub fn state(&self, now: Instant) -> ReplicaState {
-        let shard = self.office.leader().map(|leader| leader.report(now));
-        let leading = self.office.is_open().then(|| {
+        let shard = self.leader_state.leader().map(|leader| leader.report(now));
+        let leading = self.leader_state.is_open().then(|| {
             let RaftReport { term, membership, caught_up, .. } = self.raft.report();
             let stall = self.stall;
             let mut leading = Leading { term, membership, caught_up, stall, ..Leading::default() };
@@ -431,15 +431,15 @@ pub(crate) fn turn_away(
     leader: Option<NodeId>,
     from: Address,
     message: ToShard,
-    post: &mut Post,
+    router: &mut Router,
 ) {
-    let here = Place::Group(shard);
-    post.send(here, from, Message::Coordinator(ToCoordinator::NotLeading { leader }));
+    let here = Endpoint::Group(shard);
+    router.send(here, from, Message::Coordinator(ToCoordinator::NotLeading { leader }));
 
     // A coordinator sends again at once, but a shard only after a timeout, with keys held meanwhile.
     // The copy comes from `here`, so it is not passed on a second time.
-    let from_another_shard = matches!(from.place, Place::Group(_)) && from.place != here;
+    let from_another_shard = matches!(from.place, Endpoint::Group(_)) && from.place != here;
     if from_another_shard && let Some(node) = leader {
-        post.send(here, Address { node, place: here }, Message::Shard(message));
+        router.send(here, Address { node, place: here }, Message::Shard(message));
     }
 }

@@ -46,8 +46,8 @@ impl StepLimiter {
     #[inline]
     pub fn admits(&mut self, message: &ToShard, now: Instant) -> bool {
         let (attempt, steps) = match message {
-            ToShard::Prepare { contender, steps, .. } => (contender.attempt, steps.len()),
-            ToShard::Decide(decide) => (decide.contender.attempt, decide.steps.len()),
+            ToShard::Prepare { txn_meta, steps, .. } => (txn_meta.attempt, steps.len()),
+            ToShard::Decide(decide) => (decide.txn_meta.attempt, decide.steps.len()),
             ToShard::Read { call, steps, .. } if steps.len() > STEPS_PER_TURN => {
                 (*call, steps.len())
             }
@@ -90,7 +90,7 @@ mod tests {
     use super::*;
 
     fn attempt(number: u64) -> Attempt {
-        Attempt { birth: Timestamp(number), ..Attempt::default() }
+        Attempt { start_ts: Timestamp(number), ..Attempt::default() }
     }
 
     fn at(milliseconds: u64) -> Instant {
@@ -113,7 +113,7 @@ mod tests {
             let step = Step { key: "k".into(), op: Op::Count, position: 1, answered: true };
             let (call, at, steps) = (attempt(number), Timestamp(0), vec![step; keys]);
             let (pass, time_left) = (Pass::First, Default::default());
-            ToShard::Read { call, at, pass, bulky: false, voucher: None, steps, time_left }
+            ToShard::Read { call, at, pass, large: false, leader_ack: None, steps, time_left }
         };
         let mut limiter = StepLimiter::default();
         let reads = [read(1, 2000), read(2, 20_000), read(3, 20_000), read(4, 2000)];

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, Envelope, GroupId, Instant, Message, NodeId, Place, Timestamp,
+    Address, Endpoint, Envelope, GroupId, Instant, Message, NodeId, Timestamp,
     disk::Recovered,
     placement,
     protocol::{ToCoordinator, ToShard},
@@ -38,7 +38,7 @@ fn turn(worker: &mut Worker, now: Instant, inputs: impl IntoIterator<Item = Inpu
     worker.effects().collect()
 }
 
-fn from_peer(from: Place, to: Place, clock: Timestamp, message: Message) -> Input {
+fn from_peer(from: Endpoint, to: Endpoint, clock: Timestamp, message: Message) -> Input {
     let (from, to) = (Address { node: PEER, place: from }, Address { node: HERE, place: to });
     Input::Envelope(Envelope::new(from, to, clock, message))
 }
@@ -46,7 +46,7 @@ fn from_peer(from: Place, to: Place, clock: Timestamp, message: Message) -> Inpu
 /// Passes on the notes among `effects`, and returns what the sibling then does.
 fn pass_notes(effects: Vec<Effect>, sibling: &mut Worker) -> Vec<Effect> {
     let notes = effects.into_iter().filter_map(|effect| match effect {
-        Effect::Note(_, note) => Some(Input::Note(note)),
+        Effect::WorkerMessage(_, worker_message) => Some(Input::WorkerMessage(worker_message)),
         _ => None,
     });
     turn(sibling, START, notes)
@@ -78,9 +78,10 @@ fn a_node_outside_any_cluster_refuses_requests() {
 
 #[test]
 fn a_missing_replica_says_so_with_a_clock_that_has_caught_up() {
-    let (shard, ahead) = (Place::Group(GroupId(1)), Timestamp(1 << 50));
-    let hail = from_peer(Place::Coordinator(0), shard, ahead, Message::Shard(ToShard::Hail));
-    let effects = turn(&mut worker(1), START, [hail]);
+    let (shard, ahead) = (Endpoint::Group(GroupId(1)), Timestamp(1 << 50));
+    let leader_ping =
+        from_peer(Endpoint::Coordinator(0), shard, ahead, Message::Shard(ToShard::LeaderPing));
+    let effects = turn(&mut worker(1), START, [leader_ping]);
     let Effect::Send(reply) = &effects[0] else { panic!("{effects:?}") };
     assert!(reply.clock >= ahead);
     assert!(matches!(reply.message, Message::Coordinator(ToCoordinator::NotLeading { .. })));
@@ -88,23 +89,24 @@ fn a_missing_replica_says_so_with_a_clock_that_has_caught_up() {
 
 #[test]
 fn messages_that_make_no_sense_for_their_place_are_dropped() {
-    let groups = [GroupId(0), GroupId(1), GroupId::MAP].map(Place::Group);
-    let places = [&groups[..], &[Place::Agent, Place::Coordinator(0), Place::Coordinator(9)]];
+    let groups = [GroupId(0), GroupId(1), GroupId::MAP].map(Endpoint::Group);
+    let places =
+        [&groups[..], &[Endpoint::Agent, Endpoint::Coordinator(0), Endpoint::Coordinator(9)]];
     let places = places.concat();
     let messages = [
-        Message::Shard(ToShard::Hail),
-        Message::Coordinator(ToCoordinator::Leading),
+        Message::Shard(ToShard::LeaderPing),
+        Message::Coordinator(ToCoordinator::LeaderPong),
         Message::Placement(Box::new(placement::Message::Invite)),
     ];
     let mut inputs = Vec::new();
     for (&from, &to) in places.iter().flat_map(|from| places.iter().map(move |to| (from, to))) {
         inputs.extend(messages.clone().map(|message| from_peer(from, to, Timestamp(0), message)));
     }
-    // A hail to shard 0 from anything but an agent, and one agent's invitation to another.
-    let (hails, invitations) = (places.len() - 1, 1);
+    // A leader ping to shard 0 from anything but an agent, and one agent's invitation to another.
+    let (leader_pings, invitations) = (places.len() - 1, 1);
     let (mut worker, sent) = (worker(0), inputs.len());
     turn(&mut worker, START, inputs);
-    assert_eq!(worker.report().counters.dropped, (sent - hails - invitations) as u64);
+    assert_eq!(worker.report().counters.dropped, (sent - leader_pings - invitations) as u64);
 }
 
 #[test]
@@ -112,8 +114,8 @@ fn a_node_has_drained_once_all_of_its_workers_have() {
     let (mut first, mut second) = (worker(0), worker(1));
     let orders = turn(&mut first, START, [Input::Drain]);
     assert!(!has_drained(&orders));
-    let news = pass_notes(orders, &mut second);
-    assert!(has_drained(&pass_notes(news, &mut first)));
+    let report = pass_notes(orders, &mut second);
+    assert!(has_drained(&pass_notes(report, &mut first)));
 }
 
 #[test]

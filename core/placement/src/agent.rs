@@ -23,18 +23,18 @@ use tallyport_model::{
 use crate::{
     Effect, Identity, Stop, Tuning,
     decommission::Decommissions,
-    greeter::Greeter,
+    discovery::Discovery,
+    heartbeater::Heartbeater,
     init::{self, Init, Outcome},
-    keeper::{self, Keeper, Record},
     layout,
+    local_map_store::{self, LocalMapStore, Record},
     outbox::Outbox,
     planner::Planner,
     recovery::{self, Recoveries},
     redundancy::{self, RedundancyCheck},
     relocation::{self, Relocation},
-    reporter::Reporter,
-    roll_call::RollCalls,
     status,
+    status_request::StatusRequests,
 };
 
 /// How many founders each one passes the first map on to.
@@ -55,10 +55,10 @@ pub struct Agent {
     tuning: Tuning,
     rng: Rng,
     out: Outbox,
-    keeper: Keeper,
-    greeter: Greeter,
-    reporter: Reporter,
-    roll_calls: RollCalls,
+    local_map_store: LocalMapStore,
+    discovery: Discovery,
+    heartbeater: Heartbeater,
+    status_requests: StatusRequests,
     redundancy: RedundancyCheck,
     relocation: Option<Relocation>,
     recoveries: Recoveries,
@@ -92,15 +92,16 @@ impl Agent {
         let Identity { client, peer, zone, join, .. } = identity;
         let mut rng = Rng::with_seed(seed);
         let mut out = Outbox::new(Profile { id: node, client, peer, zone, workers });
-        let mut reporter = Reporter::new(rng.u64(..), workers, disk.mark, tuning.report_every, now);
-        reporter.disk_damaged = disk.condition == DiskCondition::Damaged;
+        let mut heartbeater =
+            Heartbeater::new(rng.u64(..), workers, disk.mark, tuning.report_every, now);
+        heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;
         let mut agent = Agent {
-            keeper: Keeper::new(record, tuning.save_within, &mut out),
+            local_map_store: LocalMapStore::new(record, tuning.save_within, &mut out),
             redundancy: RedundancyCheck::new(disk, &join, tuning.report_every * 2, now),
             relocation,
-            greeter: Greeter::new(join, tuning.greet_every, now),
-            reporter,
-            roll_calls: RollCalls::new(tuning.roll_call, rng.u64(..), now),
+            discovery: Discovery::new(join, tuning.greet_every, now),
+            heartbeater,
+            status_requests: StatusRequests::new(tuning.status_request, rng.u64(..), now),
             recoveries: Recoveries::default(),
             decommissions: Decommissions::new(tuning.report_every * 2),
             vitals: Bytes::new(),
@@ -120,10 +121,10 @@ impl Agent {
     /// Lost nodes that return together could elect leaders among themselves, so a node speaks to
     /// some other members as it starts. Any that knows it to be lost says so long before an election.
     fn check_not_lost(&mut self, now: Instant) {
-        if self.keeper.record().declared_lost {
+        if self.local_map_store.record().declared_lost {
             self.exit_at = Some(now);
         }
-        let Some(map) = self.keeper.published() else { return };
+        let Some(map) = self.local_map_store.published() else { return };
         let members = map.members.iter().filter(|(_, member)| !member.role.is_gone());
         let others = members.map(|(&node, _)| node).filter(|&node| node != self.out.me.id);
         for node in self.rng.choose_multiple(others, STARTUP_WITNESSES) {
@@ -132,15 +133,15 @@ impl Agent {
     }
 
     fn declared_lost(&mut self, now: Instant) {
-        if !self.keeper.record().declared_lost {
+        if !self.local_map_store.record().declared_lost {
             probe::reached("placement: a node learns that it was declared lost");
-            self.keeper.declare_lost(now, &mut self.out);
+            self.local_map_store.declare_lost(now, &mut self.out);
             self.exit_at = Some(now + DECLARED_LOST_TIMEOUT);
         }
     }
 
     fn recover(&mut self, plan: Arc<RecoveryPlan>, now: Instant) {
-        let held = self.keeper.record().map.as_ref();
+        let held = self.local_map_store.record().map.as_ref();
         if let Some(map) = held.and_then(|map| recovery::recovered_map(map, &plan, self.out.me.id))
         {
             probe::reached("placement: a recovery founds a new group for the map");
@@ -171,23 +172,25 @@ impl Agent {
         }
         match request {
             AdminRequest::Init { nodes, shards } => self.start_init(ticket, (nodes, shards), now),
-            AdminRequest::Status | AdminRequest::Overview if self.keeper.published().is_some() => {
-                self.roll_calls.request(ticket, request, &mut self.out);
+            AdminRequest::Status | AdminRequest::Overview
+                if self.local_map_store.published().is_some() =>
+            {
+                self.status_requests.request(ticket, request, &mut self.out);
             }
             AdminRequest::Status | AdminRequest::Overview => {
                 self.out.answer(ticket, status::answer(&request, &status::unformed()));
             }
             AdminRequest::Decommission { node } => {
-                let answer = match self.keeper.published() {
+                let answer = match self.local_map_store.published() {
                     Some(map) => {
-                        self.decommissions.serve(&node, map, &self.reporter, now, &mut self.out)
+                        self.decommissions.serve(&node, map, &self.heartbeater, now, &mut self.out)
                     }
                     None => AdminAnswer::Refused(status::unformed().status.verdict),
                 };
                 self.out.answer(ticket, answer);
             }
             AdminRequest::Recover(request) => {
-                let answer = match self.keeper.published() {
+                let answer = match self.local_map_store.published() {
                     Some(map) => self.recoveries.serve(&request, map, now, &mut self.out),
                     None => AdminAnswer::Refused(
                         "this node is in no cluster; give --host one of the nodes that survived"
@@ -197,14 +200,14 @@ impl Agent {
                 self.out.answer(ticket, answer);
             }
             AdminRequest::TrustDisk => {
-                let replicas = self.reporter.waiting_replicas();
+                let replicas = self.heartbeater.waiting_replicas();
                 self.out.effects.push(Effect::TrustDisk);
                 self.out.answer(ticket, AdminAnswer::DiskTrusted { replicas });
             }
             AdminRequest::ProposeUsers(users) => {
-                if let Some(map) = self.keeper.published() {
+                if let Some(map) = self.local_map_store.published() {
                     let proposal = Message::ProposeUsers { cluster: map.cluster, users };
-                    self.reporter.tell_planner(map, proposal, &mut self.out);
+                    self.heartbeater.tell_planner(map, proposal, &mut self.out);
                 }
                 self.out.answer(ticket, AdminAnswer::Waiting(AWAITING_PLANNER.into()));
             }
@@ -217,9 +220,9 @@ impl Agent {
         if let Some(outcome) = self.relocation.as_ref().and_then(Relocation::outcome) {
             return self.stop(outcome);
         }
-        let had_map = self.keeper.published().is_some();
-        self.keeper.saved(save, now, &mut self.out);
-        match self.keeper.published().cloned() {
+        let had_map = self.local_map_store.published().is_some();
+        self.local_map_store.saved(save, now, &mut self.out);
+        match self.local_map_store.published().cloned() {
             Some(map) if !had_map => self.announce(&map),
             Some(_) => {}
             None => self.grant_claim(),
@@ -229,38 +232,38 @@ impl Agent {
 
     /// The disk has reported this sync mark.
     pub fn synced(&mut self, mark: u64) {
-        self.reporter.mark = self.reporter.mark.max(mark);
+        self.heartbeater.mark = self.heartbeater.mark.max(mark);
     }
 
     pub fn set_disk_full(&mut self, full: bool) {
-        self.reporter.disk_full = full;
-        self.reporter.hurry();
+        self.heartbeater.disk_full = full;
+        self.heartbeater.hurry();
     }
 
     pub fn set_disk_usage(&mut self, usage: Arc<DiskUsage>) {
-        self.reporter.disk_usage = Some(usage);
+        self.heartbeater.disk_usage = Some(usage);
     }
 
     /// These peers are up, but this node reaches them only through a relay.
     pub fn set_broken_links(&mut self, peers: Vec<NodeId>) {
-        self.reporter.broken_links = peers;
+        self.heartbeater.broken_links = peers;
     }
 
-    /// Takes the latest list from the node's [`Detector`](crate::slow_nodes::Detector).
+    /// Takes the latest list from the node's [`SlowNodeDetector`](crate::slow_nodes::SlowNodeDetector).
     pub fn set_slow_nodes(&mut self, slow_nodes: Vec<(NodeId, Slowness)>) {
-        if slow_nodes.len() != self.reporter.slow_nodes.len() {
-            self.reporter.hurry();
+        if slow_nodes.len() != self.heartbeater.slow_nodes.len() {
+            self.heartbeater.hurry();
         }
-        self.reporter.slow_nodes = slow_nodes;
+        self.heartbeater.slow_nodes = slow_nodes;
     }
 
     /// These are all the replicas that `worker` runs.
     pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
-        self.reporter.observe(worker, replicas, now);
+        self.heartbeater.observe(worker, replicas, now);
         self.tick(now);
     }
 
-    /// What to add to this node's answer to a roll call from now on. The agent never reads it.
+    /// What to add to this node's answer to a status request from now on. The agent never reads it.
     pub fn set_vitals(&mut self, vitals: Bytes) {
         self.vitals = vitals;
     }
@@ -268,20 +271,21 @@ impl Agent {
     /// A replica is damaged and has been stopped. It stays in the view, and so keeps its data, until
     /// the planner sees that its group can do without it.
     pub fn lose(&mut self, group: GroupId, replica: ReplicaId) {
-        self.reporter.lost.push((group, replica));
-        self.reporter.hurry();
+        self.heartbeater.lost.push((group, replica));
+        self.heartbeater.hurry();
     }
 
     /// The process is about to exit, so other nodes should be preferred as leaders.
     pub fn drain(&mut self, now: Instant) {
-        self.reporter.draining = true;
-        self.reporter.hurry();
+        self.heartbeater.draining = true;
+        self.heartbeater.hurry();
         self.tick(now);
     }
 
     /// This node leads the map's group, whose rows answer [`ledger_query`](crate::ledger_query).
     pub fn elected(&mut self, rows: Vec<Row>, now: Instant) -> Result<(), Malformed> {
-        let cached = self.keeper.published().expect("only a view can have started the replica");
+        let cached =
+            self.local_map_store.published().expect("only a view can have started the replica");
         self.planner = Some(Planner::new(rows, cached, self.tuning.clone(), now)?);
         Ok(())
     }
@@ -315,13 +319,13 @@ impl Agent {
         if let Some(relocation) = &self.relocation {
             return relocation.deadline();
         }
-        let reports = self.keeper.record().map.is_some();
+        let reports = self.local_map_store.record().map.is_some();
         let deadlines = [
-            self.keeper.deadline(),
-            self.needs_greeting().then(|| self.greeter.deadline()),
-            reports.then(|| self.reporter.deadline()),
-            self.roll_calls.deadline(),
-            self.redundancy.deadline(self.keeper.published().map(Arc::as_ref)),
+            self.local_map_store.deadline(),
+            self.needs_greeting().then(|| self.discovery.deadline()),
+            reports.then(|| self.heartbeater.deadline()),
+            self.status_requests.deadline(),
+            self.redundancy.deadline(self.local_map_store.published().map(Arc::as_ref)),
             self.init.as_ref().map(Init::deadline),
             self.planner.as_ref().map(Planner::deadline),
             self.exit_at.filter(|_| !self.stopped),
@@ -337,32 +341,34 @@ impl Agent {
 
     fn needs_greeting(&self) -> bool {
         self.reason_to_wait().is_none()
-            && (self.keeper.record().map.is_none() || self.reporter.has_lost_planner())
+            && (self.local_map_store.record().map.is_none() || self.heartbeater.has_lost_planner())
     }
 
     fn tick_parts(&mut self, now: Instant) {
         if let Some(relocation) = &mut self.relocation {
             return relocation.tick(now, &mut self.out);
         }
-        self.redundancy.tick(self.keeper.published().map(Arc::as_ref), now, &mut self.out);
+        self.redundancy.tick(self.local_map_store.published().map(Arc::as_ref), now, &mut self.out);
         let outcome = self.init.as_mut().and_then(|init| init.tick(now, &mut self.out));
         self.conclude_init(outcome, now);
-        self.keeper.tick(now, &mut self.out);
-        self.reporter.tick(self.keeper.record(), now, &mut self.out);
+        self.local_map_store.tick(now, &mut self.out);
+        self.heartbeater.tick(self.local_map_store.record(), now, &mut self.out);
         if self.needs_greeting() {
-            self.greeter.tick(self.keeper.record(), now, &mut self.out);
+            self.discovery.tick(self.local_map_store.record(), now, &mut self.out);
         }
         if let Some(planner) = &mut self.planner {
             planner.tick(now, &mut self.out);
         }
-        if let Some(map) = self.keeper.published() {
-            self.roll_calls.tick(map, now, &mut self.out);
-            if keeper::has_left(map, self.out.me.id) {
+        if let Some(map) = self.local_map_store.published() {
+            self.status_requests.tick(map, now, &mut self.out);
+            if local_map_store::has_left(map, self.out.me.id) {
                 self.exit_at.get_or_insert(now + FAREWELL);
             }
         }
         let is_due = self.exit_at.is_some_and(|at| now >= at);
-        if self.keeper.record().declared_lost && (is_due || self.keeper.is_saved()) {
+        if self.local_map_store.record().declared_lost
+            && (is_due || self.local_map_store.is_saved())
+        {
             self.stop(Stop::DeclaredLost);
         } else if is_due {
             self.stop(Stop::Removed);
@@ -384,7 +390,7 @@ impl Agent {
             Message::RedundancyResponse { cluster, redundancy }
                 if from == self.out.me.id || self.redundancy.is_unusable() =>
             {
-                let is_full = self.reporter.disk_full;
+                let is_full = self.heartbeater.disk_full;
                 let stop = self.redundancy.answered(cluster, redundancy, is_full, &mut self.out);
                 stop.into_iter().for_each(|why| self.stop(why));
             }
@@ -396,7 +402,7 @@ impl Agent {
             Message::RedundancyResponse { .. } => {}
             Message::RoomNeeded => self.redundancy.note_room_needed(),
             Message::RedundancyQuery { address, node, cluster } => {
-                let map = self.keeper.published();
+                let map = self.local_map_store.published();
                 if let Some((map, node)) =
                     map.zip(node).filter(|(map, it)| recovery::is_lost(map, *it))
                 {
@@ -406,7 +412,7 @@ impl Agent {
                     && redundancy::concerns(map, &address, node, cluster)
                     && !redundancy::is_decommissioned(map, node.unwrap_or(from))
                 {
-                    self.roll_calls.request_redundancy(from);
+                    self.status_requests.request_redundancy(from);
                 }
             }
             Message::Moved { .. }
@@ -414,24 +420,24 @@ impl Agent {
             | Message::Renamed { .. }
             | Message::NameQuery { .. }
             | Message::NameInUse { .. } => {
-                relocation::answer(self.keeper.record(), from, message, &mut self.out);
+                relocation::answer(self.local_map_store.record(), from, message, &mut self.out);
             }
             Message::Hello { profile, holds } => self.greeted(profile, holds, now),
             Message::Invite => {
-                self.greeter.invited_by(from);
-                self.reporter.rouse(from, now);
+                self.discovery.invited_by(from);
+                self.heartbeater.rouse(from, now);
                 // A planner that is no member may have joined the lost nodes after a recovery.
                 if let Some(map) =
-                    self.keeper.published().filter(|it| !it.members.contains_key(&from))
+                    self.local_map_store.published().filter(|it| !it.members.contains_key(&from))
                 {
                     self.out.offer_map(from, map, now);
                 }
             }
-            Message::Canvass { attempt, address } => self.canvass(from, attempt, address),
-            Message::Canvassed { attempt, address, node, peers } => {
+            Message::BootstrapProbe { attempt, address } => self.probe(from, attempt, address),
+            Message::BootstrapProbeResponse { attempt, address, node, peers } => {
                 let init = self.init.as_mut().filter(|init| init.attempt() == attempt);
                 let outcome =
-                    init.and_then(|it| it.canvassed(address, node, peers, now, &mut self.out));
+                    init.and_then(|it| it.probe_answered(address, node, peers, now, &mut self.out));
                 self.conclude_init(outcome, now);
             }
             Message::Claim { claim, replacing } => self.claim(from, claim, replacing, now),
@@ -444,35 +450,37 @@ impl Agent {
             Message::Changes { cluster, deltas, rest } => {
                 self.changed(from, cluster, &deltas, rest, now)
             }
-            Message::OldDisk { incarnation } if incarnation == self.reporter.incarnation => {
+            Message::OldDisk { incarnation } if incarnation == self.heartbeater.incarnation => {
                 probe::reached("placement: the planner knows that this disk is old");
                 self.stop(Stop::OldDisk(None));
             }
             Message::OldDisk { .. } => {}
-            Message::RollCall { call } => {
-                self.reporter.mark_silent_workers(self.tuning.stall_timeout, now);
-                if let Some(report) = self.reporter.report(self.keeper.record(), &self.out.me) {
+            Message::StatusRequest { call } => {
+                self.heartbeater.mark_silent_workers(self.tuning.stall_timeout, now);
+                if let Some(report) =
+                    self.heartbeater.report(self.local_map_store.record(), &self.out.me)
+                {
                     let vitals = self.vitals.clone();
-                    self.out.send(from, Message::Present { call, report, vitals });
+                    self.out.send(from, Message::StatusResponse { call, report, vitals });
                 }
             }
-            Message::Present { call, report, vitals } => {
+            Message::StatusResponse { call, report, vitals } => {
                 self.recoveries.present(call, &report);
-                self.roll_calls.present(call, report, vitals, now);
+                self.status_requests.present(call, report, vitals, now);
             }
             Message::Inspected { run, group, result } => {
                 self.recoveries.inspected(run, group, result);
             }
             Message::Recover(plan) => self.recover(plan, now),
             Message::DeclaredLost { cluster, node } => {
-                let held = self.keeper.record().map.as_ref();
+                let held = self.local_map_store.record().map.as_ref();
                 if node == self.out.me.id && held.is_some_and(|map| map.cluster == cluster) {
                     self.declared_lost(now);
                 }
             }
             Message::Started | Message::Inspect { .. } => {}
             Message::Report(_)
-            | Message::Sponsor { .. }
+            | Message::ForwardJoin { .. }
             | Message::Decommission { .. }
             | Message::ProposeUsers { .. } => {
                 if let Some(planner) = &mut self.planner {
@@ -483,22 +491,22 @@ impl Agent {
     }
 
     fn greeted(&mut self, profile: Profile, holds: Option<(ClusterId, u64)>, now: Instant) {
-        let Some(map) = self.keeper.published() else {
-            return self.greeter.greeted_by(profile.peer, now);
+        let Some(map) = self.local_map_store.published() else {
+            return self.discovery.greeted_by(profile.peer, now);
         };
         match holds {
             Some((cluster, version)) if cluster != map.cluster || version >= map.version => {}
             None if !map.members.contains_key(&profile.id) => {
                 self.decommissions.restart_wait(&profile.client, map);
-                let sponsor = Message::Sponsor { cluster: map.cluster, profile };
-                self.reporter.tell_planner(map, sponsor, &mut self.out);
+                let forward_join = Message::ForwardJoin { cluster: map.cluster, profile };
+                self.heartbeater.tell_planner(map, forward_join, &mut self.out);
             }
             _ => self.out.offer_map(profile.id, map, now),
         }
     }
 
     fn offered(&mut self, map: Arc<ShardMap>, now: Instant) {
-        let (me, record) = (self.out.me.id, self.keeper.record());
+        let (me, record) = (self.out.me.id, self.local_map_store.record());
         match &record.map {
             Some(held) if held.cluster != map.cluster || held.version >= map.version => {}
             Some(held) if held.shards != map.shards => {}
@@ -524,9 +532,9 @@ impl Agent {
         rest: Duration,
         now: Instant,
     ) {
-        let held = self.keeper.record().map.as_ref();
+        let held = self.local_map_store.record().map.as_ref();
         let Some(held) = held.filter(|map| map.cluster == cluster) else { return };
-        self.reporter.answered_by(from, now + rest);
+        self.heartbeater.answered_by(from, now + rest);
         let mut map = held.clone();
         for delta in deltas {
             if delta.version.checked_sub(1) == Some(map.version) {
@@ -538,10 +546,10 @@ impl Agent {
 
     fn adopt(&mut self, map: Arc<ShardMap>, now: Instant) {
         self.conclude_init(Some(Outcome::Refused(init::ALREADY_FORMED.into())), now);
-        if recovery::is_lost(&map, self.out.me.id) || self.keeper.record().declared_lost {
+        if recovery::is_lost(&map, self.out.me.id) || self.local_map_store.record().declared_lost {
             self.declared_lost(now);
         } else if map.members.contains_key(&self.out.me.id) {
-            self.keeper.adopt(map, now, &mut self.out);
+            self.local_map_store.adopt(map, now, &mut self.out);
         } else {
             probe::reached("placement: a forgotten node returns");
             self.stop(Stop::OldDisk(None));
@@ -549,7 +557,7 @@ impl Agent {
     }
 
     fn start_init(&mut self, ticket: Ticket, wanted: (u16, Option<u16>), now: Instant) {
-        let refusal = if self.keeper.record().map.is_some() {
+        let refusal = if self.local_map_store.record().map.is_some() {
             init::ALREADY_FORMED.into()
         } else if self.init.as_ref().is_some_and(|init| init.ticket().is_some()) {
             init::RIVAL.into()
@@ -570,13 +578,13 @@ impl Agent {
             Outcome::Refused(why) => self.out.answer(ticket, AdminAnswer::Refused(why)),
             Outcome::Found(map) => {
                 self.founded_for = Some(ticket);
-                self.keeper.adopt(Arc::new(map), now, &mut self.out);
+                self.local_map_store.adopt(Arc::new(map), now, &mut self.out);
             }
         }
     }
 
-    fn canvass(&mut self, from: NodeId, attempt: ClusterId, address: String) {
-        let record = self.keeper.record();
+    fn probe(&mut self, from: NodeId, attempt: ClusterId, address: String) {
+        let record = self.local_map_store.record();
         let standing = if record.map.is_some() {
             Standing::Member
         } else if self.init.is_some() && from != self.out.me.id {
@@ -585,12 +593,12 @@ impl Agent {
             Standing::Unformed { claimed_by: record.claimed_by() }
         };
         let node = Candidate { profile: self.out.me.clone(), standing };
-        let peers = self.greeter.peers(record);
-        self.out.send(from, Message::Canvassed { attempt, address, node, peers });
+        let peers = self.discovery.peers(record);
+        self.out.send(from, Message::BootstrapProbeResponse { attempt, address, node, peers });
     }
 
     fn claim(&mut self, from: NodeId, claim: Claim, replacing: Option<ClusterId>, now: Instant) {
-        let record = self.keeper.record();
+        let record = self.local_map_store.record();
         if record.claimed_by() == Some(claim.cluster) {
             return self.grant_claim();
         }
@@ -600,12 +608,12 @@ impl Agent {
                 .out
                 .send(from, Message::Claimed { attempt: claim.cluster, granted: false });
         }
-        self.keeper.claim(claim, now, &mut self.out);
+        self.local_map_store.claim(claim, now, &mut self.out);
     }
 
     fn grant_claim(&mut self) {
-        if let Some(Claim { cluster, founder }) = &self.keeper.record().claim
-            && self.keeper.durable_claim() == Some(*cluster)
+        if let Some(Claim { cluster, founder }) = &self.local_map_store.record().claim
+            && self.local_map_store.durable_claim() == Some(*cluster)
         {
             self.out
                 .send_to_address(founder, Message::Claimed { attempt: *cluster, granted: true });

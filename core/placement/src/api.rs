@@ -73,12 +73,12 @@ pub enum Effect {
 pub struct View {
     pub map: Arc<ShardMap>,
     /// In order of group.
-    pub duties: Vec<Duty>,
+    pub replica_assignments: Vec<ReplicaAssignment>,
 }
 
 /// A replica that this node should run.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Duty {
+pub struct ReplicaAssignment {
     pub group: GroupId,
     pub replica: ReplicaId,
     /// If the disk has no trace of the replica, it starts the group with these voters. If there
@@ -91,16 +91,16 @@ pub struct Tuning {
     /// How often a node greets its peers until it has a map, and `init` repeats its questions.
     pub greet_every: Duration,
     /// How long `init` looks for nodes before it says whom it is waiting for.
-    pub init_patience: Duration,
+    pub init_timeout: Duration,
     pub report_every: Duration,
     /// After this long without news, nodes that have nothing new to say may rest.
-    pub calm_after: Duration,
+    pub quiesce_after: Duration,
     /// A rest is up to this long for each node of the cluster, so the planner's work stays the same.
     pub rest_per_node: Duration,
-    /// How long a map that does not change this node's duties may go unsaved.
+    /// How long a map that does not change this node's replica assignments may go unsaved.
     pub save_within: Duration,
     /// How long `status` waits for a silent node, in a small cluster. A large one gets twice this.
-    pub roll_call: Duration,
+    pub status_request: Duration,
     /// A leader that has had work for this long and committed none is stalled. So is one whose
     /// worker has been silent for this long.
     pub stall_timeout: Duration,
@@ -132,12 +132,12 @@ impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
             greet_every: Duration::from_millis(200),
-            init_patience: Duration::from_millis(1500),
+            init_timeout: Duration::from_millis(1500),
             report_every: Duration::from_millis(500),
-            calm_after: Duration::from_secs(6),
+            quiesce_after: Duration::from_secs(6),
             rest_per_node: Duration::from_millis(50),
             save_within: Duration::from_secs(10),
-            roll_call: Duration::from_millis(700),
+            status_request: Duration::from_millis(700),
             stall_timeout: Duration::from_secs(2),
             plan_every: Duration::from_millis(250),
             down_after: Duration::from_secs(2),

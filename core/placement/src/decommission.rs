@@ -12,7 +12,7 @@ use tallyport_model::{
     probe,
 };
 
-use crate::{agent::AWAITING_PLANNER, layout, outbox::Outbox, reporter::Reporter};
+use crate::{agent::AWAITING_PLANNER, heartbeater::Heartbeater, layout, outbox::Outbox};
 
 pub(crate) struct Decommissions {
     /// How long an address must ignore invitations before it counts as vacant.
@@ -32,7 +32,7 @@ impl Decommissions {
         &mut self,
         name: &str,
         map: &ShardMap,
-        reporter: &Reporter,
+        heartbeater: &Heartbeater,
         now: Instant,
         out: &mut Outbox,
     ) -> AdminAnswer {
@@ -50,7 +50,7 @@ impl Decommissions {
         }
         match member.role {
             // A map that is out of date may lack the present occupant.
-            Role::Left | Role::Lost if !reporter.is_in_touch() => {
+            Role::Left | Role::Lost if !heartbeater.is_in_touch() => {
                 AdminAnswer::Waiting(AWAITING_PLANNER.into())
             }
             Role::Left | Role::Lost => self.await_vacancy(&member.profile, now, out),
@@ -64,7 +64,7 @@ impl Decommissions {
             )),
             Role::Active => {
                 let request = Message::Decommission { cluster: map.cluster, node };
-                reporter.tell_planner(map, request, out);
+                heartbeater.tell_planner(map, request, out);
                 AdminAnswer::Waiting(AWAITING_PLANNER.into())
             }
         }

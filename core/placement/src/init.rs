@@ -27,7 +27,7 @@ use crate::{Tuning, layout, outbox::Outbox};
 /// Further addresses make `init` refuse, since it could not ask them all.
 const MAX_ADDRESSES: usize = 16_384;
 /// An attempt starts afresh after this many times its patience, to forget nodes that have gone.
-const ATTEMPT_PATIENCES: u32 = 6;
+const ATTEMPT_TIMEOUTS: u32 = 6;
 
 pub(crate) const ALREADY_FORMED: &str =
     "a cluster already exists; to add a node, just start it with --join";
@@ -45,7 +45,7 @@ pub(crate) struct Init {
     /// The request being served. Between requests the attempt goes on, but does not commit.
     ticket: Option<Ticket>,
     /// When to answer `ticket`, or if there is none, when to give up.
-    patience_ends: Instant,
+    timeout_ends: Instant,
     tuning: Tuning,
     rng: Rng,
     /// Claims that were seen before this attempt began.
@@ -91,7 +91,7 @@ impl Init {
         Init {
             wanted,
             ticket: None,
-            patience_ends: now,
+            timeout_ends: now,
             tuning,
             rng,
             earlier_claims: Vec::new(),
@@ -117,14 +117,14 @@ impl Init {
 
     pub fn serve(&mut self, ticket: Ticket, now: Instant) {
         self.ticket = Some(ticket);
-        self.patience_ends = now + self.tuning.init_patience;
+        self.timeout_ends = now + self.tuning.init_timeout;
     }
 
     fn restart(&mut self, ask_after: Duration, now: Instant, out: &Outbox) {
         self.attempt = Attempt::new(&mut self.rng, &out.me.peer, now + ask_after);
     }
 
-    pub fn canvassed(
+    pub fn probe_answered(
         &mut self,
         address: String,
         node: Candidate,
@@ -149,8 +149,8 @@ impl Init {
         *attempt.addresses.get_mut(&address)? = Some(node);
         for peer in peers {
             if !attempt.addresses.contains_key(&peer) {
-                let canvass = Message::Canvass { attempt: attempt.id, address: peer.clone() };
-                out.send_to_address(&peer, canvass);
+                let probe = Message::BootstrapProbe { attempt: attempt.id, address: peer.clone() };
+                out.send_to_address(&peer, probe);
                 attempt.addresses.insert(peer, None);
             }
         }
@@ -164,12 +164,12 @@ impl Init {
             && attempt.silent().next().is_none()
             && attempt.found().len() >= enough
         {
-            self.finish_canvass(now, out);
+            self.finish_probe(now, out);
         }
         None
     }
 
-    fn finish_canvass(&mut self, now: Instant, out: &mut Outbox) {
+    fn finish_probe(&mut self, now: Instant, out: &mut Outbox) {
         let known = self.earlier_claims.len();
         for claim in self.attempt.found().into_values().filter_map(claimed_by) {
             if !self.earlier_claims.contains(&claim) {
@@ -202,8 +202,9 @@ impl Init {
         attempt.ask_at = now + self.tuning.greet_every;
         let Some(unclaimed) = &attempt.unclaimed else {
             for address in attempt.addresses.keys() {
-                let canvass = Message::Canvass { attempt: attempt.id, address: address.clone() };
-                out.send_to_address(address, canvass);
+                let probe =
+                    Message::BootstrapProbe { attempt: attempt.id, address: address.clone() };
+                out.send_to_address(address, probe);
             }
             return;
         };
@@ -223,14 +224,14 @@ impl Init {
             let map = layout::found(self.attempt.id, nodes.collect(), self.wanted.1, &self.tuning);
             return Some(Outcome::Found(map));
         }
-        if now >= self.patience_ends {
+        if now >= self.timeout_ends {
             let Some(ticket) = self.ticket.take() else {
                 return Some(Outcome::Refused("nobody is waiting for this init".into()));
             };
             out.answer(ticket, AdminAnswer::Waiting(self.obstacle()));
-            self.patience_ends = now + self.tuning.init_patience;
+            self.timeout_ends = now + self.tuning.init_timeout;
         }
-        if now - self.attempt.began >= self.tuning.init_patience * ATTEMPT_PATIENCES {
+        if now - self.attempt.began >= self.tuning.init_timeout * ATTEMPT_TIMEOUTS {
             self.restart(Duration::ZERO, now, out);
         }
         if now >= self.attempt.ask_at {
@@ -240,7 +241,7 @@ impl Init {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.attempt.ask_at.min(self.patience_ends)
+        self.attempt.ask_at.min(self.timeout_ends)
     }
 
     fn obstacle(&self) -> String {

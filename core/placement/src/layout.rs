@@ -1,13 +1,13 @@
 //! The first map.
 //!
-//! Nodes form crews of three that hold the same shards, so a node replicates to two peers (four in
-//! the last crew, if the nodes do not divide by three) and its packets coalesce. A crew shares no
+//! Nodes form copysets of three that hold the same shards, so a node replicates to two peers (four in
+//! the last copyset, if the nodes do not divide by three) and its packets coalesce. A copyset shares no
 //! machine, and then no zone, where that can be helped. Leaders are even over worker threads.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use tallyport_model::{
-    ClusterId, GroupId, HashMap, NodeId, Place, ReplicaId,
+    ClusterId, Endpoint, GroupId, HashMap, NodeId, ReplicaId,
     placement::{Assignment, Formed, Member, Profile, Role, ShardMap},
 };
 
@@ -25,21 +25,21 @@ pub(crate) fn replicas_wanted(group: GroupId, nodes: usize) -> usize {
 
 /// What a node may fail together with.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Site {
+pub(crate) struct FailureDomain {
     address: usize,
     machine: usize,
     zone: usize,
 }
 
-impl Site {
-    pub fn of_each<'a>(nodes: impl Iterator<Item = &'a Profile>) -> Vec<Site> {
+impl FailureDomain {
+    pub fn of_each<'a>(nodes: impl Iterator<Item = &'a Profile>) -> Vec<FailureDomain> {
         let mut names = HashMap::default();
         let mut number = |name: &'a str| {
             let next = names.len();
             *names.entry(name).or_insert(next)
         };
         nodes
-            .map(|node| Site {
+            .map(|node| FailureDomain {
                 address: number(&node.peer),
                 machine: number(node.machine()),
                 zone: number(&node.zone),
@@ -47,12 +47,12 @@ impl Site {
             .collect()
     }
 
-    pub fn is_at(self, other: Site) -> bool {
+    pub fn is_at(self, other: FailureDomain) -> bool {
         self.address == other.address
     }
 
     /// How many of `others` share its machine, and its zone. Less is better.
-    pub fn clashes(self, others: &[Site]) -> (usize, usize) {
+    pub fn clashes(self, others: &[FailureDomain]) -> (usize, usize) {
         let machines = others.iter().filter(|other| other.machine == self.machine).count();
         (machines, others.iter().filter(|other| other.zone == self.zone).count())
     }
@@ -65,10 +65,11 @@ pub(crate) fn found(
     tuning: &Tuning,
 ) -> ShardMap {
     let nodes = interleave(nodes);
-    let sites = Site::of_each(nodes.iter());
+    let sites = FailureDomain::of_each(nodes.iter());
     let shards = shards.unwrap_or_else(|| default_shards(&nodes, tuning));
-    let assign = |crew: &[usize]| {
-        let target: Vec<_> = crew.iter().map(|&node| ReplicaId::new(nodes[node].id, 0)).collect();
+    let assign = |copyset: &[usize]| {
+        let target: Vec<_> =
+            copyset.iter().map(|&node| ReplicaId::new(nodes[node].id, 0)).collect();
         Arc::new(Assignment {
             founders: target.clone(),
             target,
@@ -82,13 +83,14 @@ pub(crate) fn found(
 
     let mut follows = vec![0; nodes.len()];
     let size = replicas_wanted(GroupId(0), nodes.len());
-    let led_by: Vec<_> =
-        (0..nodes.len()).map(|leader| assign(&crew(leader, size, &sites, &mut follows))).collect();
+    let led_by: Vec<_> = (0..nodes.len())
+        .map(|leader| assign(&copyset(leader, size, &sites, &mut follows)))
+        .collect();
     let leaders = leaders(&nodes, shards).map(|(group, leader)| (group, led_by[leader].clone()));
     let mut groups: BTreeMap<_, _> = leaders.collect();
     // The last node is the likeliest to lead one shard fewer.
     let size = replicas_wanted(GroupId::MAP, nodes.len());
-    groups.insert(GroupId::MAP, assign(&crew(nodes.len() - 1, size, &sites, &mut follows)));
+    groups.insert(GroupId::MAP, assign(&copyset(nodes.len() - 1, size, &sites, &mut follows)));
 
     let member = |profile: Profile| (profile.id, Arc::new(Member { profile, role: Role::Active }));
     let members = nodes.into_iter().map(member).collect();
@@ -121,7 +123,12 @@ fn interleave(mut nodes: Vec<Profile>) -> Vec<Profile> {
 }
 
 /// `leader` and its followers. `follows` counts how many leaders each node already follows.
-fn crew(leader: usize, size: usize, sites: &[Site], follows: &mut [usize]) -> Vec<usize> {
+fn copyset(
+    leader: usize,
+    size: usize,
+    sites: &[FailureDomain],
+    follows: &mut [usize],
+) -> Vec<usize> {
     let count = sites.len();
     let last_start = (count / REPLICAS).saturating_sub(1) * REPLICAS;
     let start = (leader - leader % REPLICAS).min(last_start);
@@ -131,20 +138,20 @@ fn crew(leader: usize, size: usize, sites: &[Site], follows: &mut [usize]) -> Ve
         false => count + (node + count - leader) % count,
     };
 
-    let (mut crew, mut taken) = (vec![leader], vec![sites[leader]]);
-    while crew.len() < size {
+    let (mut copyset, mut taken) = (vec![leader], vec![sites[leader]]);
+    while copyset.len() < size {
         let follower = (0..count)
-            .filter(|node| !crew.contains(node))
+            .filter(|node| !copyset.contains(node))
             .min_by_key(|&node| {
                 let beyond_share = (follows[node] + 1).saturating_sub(REPLICAS - 1);
                 (sites[node].clashes(&taken), beyond_share, distance(node))
             })
-            .expect("a crew is no larger than the cluster");
+            .expect("a copyset is no larger than the cluster");
         follows[follower] += 1;
-        crew.push(follower);
+        copyset.push(follower);
         taken.push(sites[follower]);
     }
-    crew
+    copyset
 }
 
 /// Gives each shard to the node where the worker that would run it leads least.
@@ -186,7 +193,7 @@ impl Tally {
     }
 
     pub fn worker(&self, group: GroupId) -> usize {
-        usize::from(Place::Group(group).worker(self.workers.len() as u16))
+        usize::from(Endpoint::Group(group).worker(self.workers.len() as u16))
     }
 
     /// Where `group` would run, how high the level would be with `weight` more. Moving a shard only

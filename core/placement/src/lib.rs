@@ -6,27 +6,27 @@
 //! them there. None of this is on the data path: without a planner nothing moves, and all serves.
 //!
 //! An idle node sends one report and gets one answer each interval, however large the cluster is.
-//! Beside the agent, a [`slow_nodes::Detector`] pings a few neighbours to find one that is slow.
+//! Beside the agent, a [`slow_nodes::SlowNodeDetector`] pings a few neighbours to find one that is slow.
 
 mod agent;
 mod api;
 mod decommission;
-mod greeter;
+mod discovery;
+mod heartbeater;
 mod init;
-mod keeper;
 mod layout;
+mod local_map_store;
 mod outbox;
 mod planner;
 mod recovery;
 mod redundancy;
 mod relocation;
-mod reporter;
-mod roll_call;
 pub mod slow_nodes;
 mod status;
+mod status_request;
 
 pub use agent::Agent;
-pub use api::{Duty, Effect, Identity, Tuning, View};
+pub use api::{Effect, Identity, ReplicaAssignment, Tuning, View};
 pub use planner::ledger_query;
 pub use relocation::has_moved;
 pub use tallyport_model::disk::Stop;

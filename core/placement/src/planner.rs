@@ -4,21 +4,21 @@
 //! replicas may go. Nodes see an edit only once it has committed. What it knows of who is alive is
 //! not replicated, so a new planner gives every node a fresh grace.
 
-mod calm;
-mod fleet;
+mod cluster_load;
 mod leaders;
-mod ledger;
+mod liveness;
+mod map_store;
 mod moves;
-mod seating;
+mod quiescence;
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use calm::Calm;
-use fleet::{Fleet, Hearing, Tidings};
-use ledger::Ledger;
-pub use ledger::ledger_query;
-use seating::Seating;
+use cluster_load::ClusterLoad;
+use liveness::{Liveness, ReportKind, ReportResult};
+use map_store::MapStore;
+pub use map_store::ledger_query;
+use quiescence::Quiescence;
 use tallyport_model::{
     GroupId, HashMap, HashSet, Instant, NodeId,
     codec::Malformed,
@@ -38,9 +38,9 @@ const MAX_LEFT: usize = 256;
 
 pub(crate) struct Planner {
     tuning: Tuning,
-    ledger: Ledger,
-    fleet: Fleet,
-    calm: Calm,
+    map_store: MapStore,
+    liveness: Liveness,
+    quiescence: Quiescence,
     planned: Instant,
     plan_at: Instant,
     invite_at: Instant,
@@ -56,19 +56,19 @@ impl Planner {
         tuning: Tuning,
         now: Instant,
     ) -> Result<Planner, Malformed> {
-        let (mut ledger, marks) = Ledger::load(rows, cached)?;
+        let (mut map_store, marks) = MapStore::load(rows, cached)?;
         for left_behind in cached.members.values().filter(|it| it.profile.peer.is_empty()) {
-            if let Some(member) = ledger.draft().members.get(&left_behind.profile.id)
+            if let Some(member) = map_store.draft().members.get(&left_behind.profile.id)
                 && !member.profile.peer.is_empty()
             {
                 let profile = Profile { peer: String::new(), ..member.profile.clone() };
-                ledger.set_member(Member { profile, role: member.role });
+                map_store.set_member(Member { profile, role: member.role });
             }
         }
         Ok(Planner {
-            fleet: Fleet::new(ledger.draft(), marks, tuning.clone(), now),
-            ledger,
-            calm: Calm::new(now),
+            liveness: Liveness::new(map_store.draft(), marks, tuning.clone(), now),
+            map_store,
+            quiescence: Quiescence::new(now),
             planned: now,
             plan_at: now + tuning.plan_every,
             invite_at: now,
@@ -79,29 +79,29 @@ impl Planner {
     }
 
     pub fn receive(&mut self, message: Message, now: Instant, out: &mut Outbox) {
-        let map = self.ledger.draft();
+        let map = self.map_store.draft();
         match message {
             Message::Report(report) if report.cluster == map.cluster => self.hear(report, now, out),
-            Message::Sponsor { cluster, profile }
+            Message::ForwardJoin { cluster, profile }
                 if cluster == map.cluster
                     && map.members.len() < MAX_MEMBERS
                     && !map.members.contains_key(&profile.id) =>
             {
-                self.fleet.expect(profile.id, map.version + 1, now);
-                self.ledger.set_member(Member { profile, role: Role::Active });
+                self.liveness.expect(profile.id, map.version + 1, now);
+                self.map_store.set_member(Member { profile, role: Role::Active });
             }
             Message::Decommission { cluster, node }
                 if cluster == map.cluster
                     && map.members.get(&node).is_some_and(|member| member.role == Role::Active)
                     && layout::can_spare(map, node) =>
             {
-                self.ledger.set_role(node, Role::Leaving);
+                self.map_store.set_role(node, Role::Leaving);
                 self.hurry(now);
             }
             Message::ProposeUsers { cluster, users }
                 if cluster == map.cluster && users.edition == map.users.edition + 1 =>
             {
-                self.ledger.set_users(users);
+                self.map_store.set_users(users);
             }
             Message::Recover(plan) => self.recover(&plan, now),
             _ => {}
@@ -109,14 +109,14 @@ impl Planner {
     }
 
     fn recover(&mut self, plan: &RecoveryPlan, now: Instant) {
-        let edits = recovery::amend(self.ledger.draft(), plan);
+        let edits = recovery::amend(self.map_store.draft(), plan);
         let Some(edits) = edits.filter(|it| !it.groups.contains_key(&GroupId::MAP)) else { return };
         probe::reached("placement: the planner takes a recovery's plan");
         for member in edits.members.into_values().flatten() {
-            self.ledger.set_member(Arc::unwrap_or_clone(member));
+            self.map_store.set_member(Arc::unwrap_or_clone(member));
         }
         for (group, assignment) in edits.groups {
-            self.ledger.edit_group(group, |old| *old = Arc::unwrap_or_clone(assignment));
+            self.map_store.edit_group(group, |old| *old = Arc::unwrap_or_clone(assignment));
         }
         self.hurry(now);
     }
@@ -125,53 +125,53 @@ impl Planner {
     /// that it inherited, so that no old copy of a disk can act on the instruction again.
     fn finish_rebuilds(&mut self, now: Instant) {
         let is_finished = |group, term| {
-            self.fleet.group(group, now).is_some_and(|state| {
+            self.liveness.group(group, now).is_some_and(|state| {
                 let settled_for = state.undisturbed_for(now);
                 state.leading.term >= term
                     && settled_for >= self.tuning.settle_for
                     && state.leading.oldest_intent < settled_for / 2
             })
         };
-        let groups = self.ledger.draft().groups.iter();
+        let groups = self.map_store.draft().groups.iter();
         let finished = groups.filter(|(group, assignment)| {
             assignment.rebuild.as_ref().is_some_and(|rebuild| is_finished(**group, rebuild.term))
         });
         for group in finished.map(|(&group, _)| group).collect::<Vec<_>>() {
-            self.ledger.edit_group(group, |it| (it.rebuild, it.founders) = (None, Vec::new()));
+            self.map_store.edit_group(group, |it| (it.rebuild, it.founders) = (None, Vec::new()));
         }
     }
 
     fn hear(&mut self, report: Report, now: Instant, out: &mut Outbox) {
         let node = report.profile.id;
-        if report.version > self.ledger.committed_map().version {
+        if report.version > self.map_store.committed_map().version {
             return probe::reached("placement: a planner has been superseded");
         }
-        let rest = match self.fleet.hear(&report, now) {
+        let rest = match self.liveness.hear(&report, now) {
             // Its files already wait to be replaced, and it needs the present map for that. Telling it
             // again would close its replicas, whose answers one that has rebooted may need.
-            Hearing::OldDisk { is_duplicate: false } if report.disk_damaged => {
+            ReportResult::OldDisk { is_duplicate: false } if report.disk_damaged => {
                 self.finish_moves(&report, now, out);
                 Duration::ZERO
             }
-            Hearing::OldDisk { .. } => {
+            ReportResult::OldDisk { .. } => {
                 return out.send(node, Message::OldDisk { incarnation: report.incarnation });
             }
-            Hearing::Ignored => Duration::ZERO,
-            Hearing::Heard(tidings) => {
-                match tidings {
-                    Tidings::Nothing => {}
-                    Tidings::Traffic => self.end_leisure(now),
-                    Tidings::News => self.stir(now),
-                    Tidings::Urgent => {
+            ReportResult::Ignored => Duration::ZERO,
+            ReportResult::Heard(report_kind) => {
+                match report_kind {
+                    ReportKind::Nothing => {}
+                    ReportKind::Traffic => self.end_leisure(now),
+                    ReportKind::News => self.stir(now),
+                    ReportKind::Urgent => {
                         self.stir(now);
                         self.hurry(now);
                     }
                 }
                 self.update_profile(&report.profile);
                 self.finish_moves(&report, now, out);
-                let nodes = self.ledger.draft().members.len();
-                let rest = self.calm.grant_rest(node, nodes, &self.tuning, now);
-                self.fleet.let_rest(&report, now + rest);
+                let nodes = self.map_store.draft().members.len();
+                let rest = self.quiescence.grant_rest(node, nodes, &self.tuning, now);
+                self.liveness.let_rest(&report, now + rest);
                 rest
             }
         };
@@ -179,9 +179,9 @@ impl Planner {
     }
 
     fn update_profile(&mut self, profile: &Profile) {
-        let member = &self.ledger.draft().members[&profile.id];
+        let member = &self.map_store.draft().members[&profile.id];
         if member.profile != *profile {
-            self.ledger.set_member(Member { profile: profile.clone(), role: member.role });
+            self.map_store.set_member(Member { profile: profile.clone(), role: member.role });
         }
     }
 
@@ -190,11 +190,11 @@ impl Planner {
     fn finish_moves(&mut self, report: &Report, now: Instant, out: &mut Outbox) {
         for replica in &report.replicas {
             if let Some(leading) = &replica.leading
-                && let Some(assignment) = self.ledger.draft().groups.get(&replica.group)
+                && let Some(assignment) = self.map_store.draft().groups.get(&replica.group)
                 && !assignment.leaving.is_empty()
                 && assignment.is_met_by(&leading.membership)
             {
-                self.ledger.edit_group(replica.group, |assignment| assignment.leaving.clear());
+                self.map_store.edit_group(replica.group, |assignment| assignment.leaving.clear());
                 out.effects.push(Effect::Event(Event::ReplicaMoveEnded { group: replica.group }));
                 self.hurry(now);
             }
@@ -209,8 +209,8 @@ impl Planner {
         now: Instant,
         out: &mut Outbox,
     ) {
-        let map = self.ledger.committed_map();
-        let deltas = self.ledger.deltas_after(version).unwrap_or_else(|| {
+        let map = self.map_store.committed_map();
+        let deltas = self.map_store.deltas_after(version).unwrap_or_else(|| {
             probe::reached("placement: a node is too far behind for deltas");
             out.offer_map(node, map, now);
             Vec::new()
@@ -219,13 +219,13 @@ impl Planner {
     }
 
     pub fn take_batch(&mut self) -> Option<Bytes> {
-        self.ledger.take_batch()
+        self.map_store.take_batch()
     }
 
     /// Tells the nodes that a change concerns. The others hear of it when they next report.
     pub fn committed(&mut self, batch: u64, now: Instant, out: &mut Outbox) {
-        let before = Arc::clone(self.ledger.committed_map());
-        let deltas = self.ledger.committed(batch);
+        let before = Arc::clone(self.map_store.committed_map());
+        let deltas = self.map_store.committed(batch);
         if !deltas.is_empty() {
             self.stir(now);
         }
@@ -243,14 +243,14 @@ impl Planner {
         concerned.sort_unstable();
         concerned.dedup();
         for node in concerned {
-            if let Some(version) = self.fleet.version_on(node, now) {
+            if let Some(version) = self.liveness.version_on(node, now) {
                 self.bring_up_to_date(node, version, Duration::ZERO, now, out);
             }
         }
     }
 
     fn stir(&mut self, now: Instant) {
-        self.calm.disturb(now);
+        self.quiescence.disturb(now);
         self.end_leisure(now);
     }
 
@@ -273,28 +273,30 @@ impl Planner {
         if now - self.plan_at >= self.tuning.down_after {
             // The silence was this node's own.
             probe::reached("placement: a planner wakes from a pause");
-            self.fleet.forgive(now);
-            self.calm.disturb(now);
+            self.liveness.forgive(now);
+            self.quiescence.disturb(now);
         }
         self.watch_over_rests(now, out);
         self.settle_addresses(now);
         self.retire_empty_nodes();
         self.finish_rebuilds(now);
-        self.fleet.weigh();
-        self.fleet.learn_from_overflows(self.ledger.draft(), now);
-        let mut seating = Seating::new(self.ledger.draft(), &self.fleet, now);
-        let short_of_room = moves::repair(&mut seating, &mut self.ledger, &self.tuning);
-        moves::promote_second_replicas(&mut seating, &mut self.ledger);
-        moves::relieve_full_disks(&mut seating, &mut self.ledger, &self.tuning);
-        self.cursor = moves::balance(&mut seating, &mut self.ledger, self.cursor, &self.tuning);
-        let searched = moves::balance_stride(&seating);
-        let changed = leaders::choose(&mut seating, &mut self.ledger);
-        out.effects.extend(seating.events.into_iter().map(Effect::Event));
+        self.liveness.weigh();
+        self.liveness.learn_from_overflows(self.map_store.draft(), now);
+        let mut cluster_load = ClusterLoad::new(self.map_store.draft(), &self.liveness, now);
+        let short_of_room = moves::repair(&mut cluster_load, &mut self.map_store, &self.tuning);
+        moves::promote_second_replicas(&mut cluster_load, &mut self.map_store);
+        moves::relieve_full_disks(&mut cluster_load, &mut self.map_store, &self.tuning);
+        self.cursor =
+            moves::balance(&mut cluster_load, &mut self.map_store, self.cursor, &self.tuning);
+        let searched = moves::balance_stride(&cluster_load);
+        let changed = leaders::choose(&mut cluster_load, &mut self.map_store);
+        out.effects.extend(cluster_load.events.into_iter().map(Effect::Event));
         for group in changed {
-            self.fleet.disturb(group, now);
+            self.liveness.disturb(group, now);
         }
-        let groups = self.ledger.draft().groups.len();
-        (self.planned, self.plan_at) = (now, now + self.calm.pause(searched, groups, &self.tuning));
+        let groups = self.map_store.draft().groups.len();
+        (self.planned, self.plan_at) =
+            (now, now + self.quiescence.pause(searched, groups, &self.tuning));
 
         if now >= self.invite_at {
             self.invite_at = now + self.tuning.report_every * 2;
@@ -303,21 +305,22 @@ impl Planner {
         }
         if now >= self.remember_at {
             self.remember_at = now + self.tuning.remember_marks_every;
-            self.ledger.remember(self.fleet.take_new_marks());
+            self.map_store.remember(self.liveness.take_new_marks());
         }
     }
 
     /// There is no calm while a node is missed, until its replicas have been rebuilt.
     fn watch_over_rests(&mut self, now: Instant, out: &mut Outbox) {
-        let members = self.ledger.draft().members.iter();
+        let members = self.map_store.draft().members.iter();
         let present = members.filter(|(_, it)| !it.role.is_gone()).map(|(&node, _)| node);
-        let missed = self.tuning.report_every * 3..self.tuning.dead_after + self.tuning.calm_after;
-        if present.clone().any(|node| missed.contains(&self.fleet.node(node).silence(now))) {
-            self.calm.disturb(now);
+        let missed =
+            self.tuning.report_every * 3..self.tuning.dead_after + self.tuning.quiesce_after;
+        if present.clone().any(|node| missed.contains(&self.liveness.node(node).silence(now))) {
+            self.quiescence.disturb(now);
         }
-        if self.calm.ends_rests(&self.tuning, now) {
+        if self.quiescence.ends_rests(&self.tuning, now) {
             probe::reached("placement: rests are ended");
-            self.fleet.end_rests(now);
+            self.liveness.end_rests(now);
             present.for_each(|node| out.send(node, Message::Invite));
         }
     }
@@ -325,15 +328,15 @@ impl Planner {
     /// An address belongs to whoever speaks from it. A silent node whose address another has taken
     /// has lost its disk, so there is no point in waiting for it.
     fn settle_addresses(&mut self, now: Instant) {
-        let members = &self.ledger.draft().members;
-        let speaking = members.iter().filter(|(node, _)| self.fleet.is_speaking(**node, now));
+        let members = &self.map_store.draft().members;
+        let speaking = members.iter().filter(|(node, _)| self.liveness.is_speaking(**node, now));
         let speakers: HashMap<&str, NodeId> =
             speaking.map(|(&node, member)| (member.profile.peer.as_str(), node)).collect();
         let mut changes = Vec::new();
         for (&node, member) in members {
             let Some(&speaker) = speakers.get(member.profile.peer.as_str()) else { continue };
-            let is_succeeded =
-                self.fleet.has_fallen_silent(node, now) && self.fleet.has_heard_of(speaker, node);
+            let is_succeeded = self.liveness.has_fallen_silent(node, now)
+                && self.liveness.has_heard_of(speaker, node);
             if !matches!(member.role, Role::Replaced | Role::Lost) && is_succeeded {
                 probe::reached("placement: a new disk takes over an address");
                 changes.push((node, Role::Replaced));
@@ -341,11 +344,11 @@ impl Planner {
                 changes.push((node, Role::Active));
             }
         }
-        changes.into_iter().for_each(|(node, role)| self.ledger.set_role(node, role));
+        changes.into_iter().for_each(|(node, role)| self.map_store.set_role(node, role));
     }
 
     fn retire_empty_nodes(&mut self) {
-        let map = self.ledger.draft();
+        let map = self.map_store.draft();
         let with_role = |role| -> Vec<NodeId> {
             map.members
                 .iter()
@@ -363,19 +366,19 @@ impl Planner {
         leaving.retain(|node| !holders.contains(node));
         let excess = with_role(Role::Left).into_iter().skip(MAX_LEFT);
         for node in replaced.into_iter().chain(excess) {
-            self.ledger.forget(node);
-            self.fleet.forget(node);
+            self.map_store.forget(node);
+            self.liveness.forget(node);
         }
-        leaving.into_iter().for_each(|node| self.ledger.set_role(node, Role::Left));
+        leaving.into_iter().for_each(|node| self.map_store.set_role(node, Role::Left));
     }
 
     /// A node that lost its disk may have only itself in `--join`, so it has to be found.
     fn invite(&self, now: Instant, out: &mut Outbox) {
-        for (&node, member) in &self.ledger.draft().members {
+        for (&node, member) in &self.map_store.draft().members {
             let is_missed = matches!(member.role, Role::Active | Role::Leaving);
             if is_missed
                 && !member.profile.peer.is_empty()
-                && self.fleet.has_fallen_silent(node, now)
+                && self.liveness.has_fallen_silent(node, now)
             {
                 out.send_to_address(&member.profile.peer, Message::Invite);
             }

@@ -104,7 +104,7 @@ impl Recoveries {
         }
     }
 
-    /// Takes a node's answer to a roll call, if a run made that call.
+    /// Takes a node's answer to a status request, if a run made that call.
     pub fn present(&mut self, call: u64, report: &Report) {
         if let Some(run) = self.run(call) {
             run.poll.hear(report);

@@ -1,7 +1,7 @@
 //! Asks the cluster whether it can do without this node's damaged or old files.
 //!
 //! Faults are correlated, so a node never acts on what it alone has seen. Bad files stay in place
-//! until a roll call shows that every group has a live majority without them. Then they are set
+//! until a status request shows that every group has a live majority without them. Then they are set
 //! aside, and the node rejoins as a new one. They are deleted once every group has all its replicas
 //! again, because making those copies reads, and so checks, what the others hold. If the rest of
 //! the copies cannot be made for want of the room that they take, a live majority has to be enough.
@@ -73,7 +73,7 @@ impl RedundancyCheck {
         (self.is_unusable() || map.is_some_and(has_question)).then_some(self.next)
     }
 
-    /// A node that has a map makes the roll call itself.
+    /// A node that has a map makes the status request itself.
     pub fn tick(&mut self, map: Option<&ShardMap>, now: Instant, out: &mut Outbox) {
         if self.deadline(map).is_none_or(|due| now < due) {
             return;

@@ -25,7 +25,7 @@ use tallyport_model::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Effect, Identity, Stop, Tuning, keeper::Record, outbox::Outbox};
+use crate::{Effect, Identity, Stop, Tuning, local_map_store::Record, outbox::Outbox};
 
 /// Members that greet this node are asked too, up to this many addresses in all.
 const MAX_CONTACTS: usize = 64;

@@ -25,10 +25,10 @@ use judge::{History, Sample};
 use tallyport_model::{
     Instant, NodeId,
     event::Event,
-    health::{Load, Message, Opinion, Ping, Pong, Slowness},
+    health::{Load, Message, Ping, Pong, Slowness, SuspicionReport},
     placement::ShardMap,
 };
-use verdict::Verdict;
+use verdict::SlowState;
 
 use crate::{Tuning, View};
 
@@ -59,7 +59,7 @@ pub enum Effect {
     SlowNodes(Vec<(NodeId, Slowness)>),
 }
 
-pub struct Detector {
+pub struct SlowNodeDetector {
     me: NodeId,
     rng: Rng,
     padding_bytes: usize,
@@ -70,7 +70,7 @@ pub struct Detector {
     peers: BTreeMap<NodeId, Peer>,
     /// The round trip to a healthy node of each zone that has a peer in it.
     distances: BTreeMap<String, Duration>,
-    verdict: Verdict,
+    verdict: SlowState,
     slow_nodes: Vec<(NodeId, Slowness)>,
     period_ends: Instant,
     next_ping: Instant,
@@ -122,9 +122,9 @@ impl Peer {
     }
 }
 
-impl Detector {
-    pub fn new(me: NodeId, seed: u64, tuning: &Tuning, now: Instant) -> Detector {
-        Detector {
+impl SlowNodeDetector {
+    pub fn new(me: NodeId, seed: u64, tuning: &Tuning, now: Instant) -> SlowNodeDetector {
+        SlowNodeDetector {
             me,
             rng: Rng::with_seed(seed),
             padding_bytes: tuning.bandwidth_test_bytes,
@@ -132,7 +132,7 @@ impl Detector {
             chosen: Vec::new(),
             peers: BTreeMap::new(),
             distances: BTreeMap::new(),
-            verdict: Verdict::default(),
+            verdict: SlowState::default(),
             slow_nodes: Vec::new(),
             period_ends: now,
             next_ping: now,
@@ -163,7 +163,7 @@ impl Detector {
                 let message = Message::Pong(Pong { sent, load, padding: self.padding(pad_answer) });
                 self.effects.push(Effect::Send { to: from, message });
             }
-            Message::Opinion(Opinion {
+            Message::SuspicionReport(SuspicionReport {
                 suspicion,
                 own_slowness,
                 own_load,
@@ -218,7 +218,7 @@ impl Detector {
         if begins_period {
             self.period_ends = next_multiple(now, PERIOD);
             self.end_period(load, now);
-            self.send_opinions(load, now);
+            self.send_suspicion_reports(load, now);
         }
         self.send_pings(begins_period, now);
 
@@ -250,9 +250,9 @@ impl Detector {
         });
     }
 
-    fn send_opinions(&mut self, own_load: Load, now: Instant) {
+    fn send_suspicion_reports(&mut self, own_load: Load, now: Instant) {
         for (&to, peer) in self.peers.iter().filter(|(_, peer)| peer.watched) {
-            let message = Message::Opinion(Opinion {
+            let message = Message::SuspicionReport(SuspicionReport {
                 suspicion: peer.history.suspicion(),
                 own_slowness: self.verdict.slowness(),
                 own_load,

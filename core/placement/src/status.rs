@@ -1,4 +1,4 @@
-//! Turns a roll call into a verdict. A replica counts only if its own node says that it runs
+//! Turns a status request into a verdict. A replica counts only if its own node says that it runs
 //! and has room, the planner has accepted that node's disk, and its leader says that it votes and
 //! has caught up. A shard is healthy only if its leader also says that it is not stalled.
 
@@ -34,7 +34,7 @@ pub(crate) fn unformed() -> Overview {
     only_verdict("NO CLUSTER: this node is in none yet; run `tallyport init`, or check --join")
 }
 
-/// The status of a node that has no map to make a roll call with.
+/// The status of a node that has no map to make a status request with.
 pub(crate) fn only_verdict(verdict: &str) -> Overview {
     let status = Status { verdict: verdict.into(), ..Status::default() };
     Overview { status, ..Overview::default() }
@@ -42,7 +42,7 @@ pub(crate) fn only_verdict(verdict: &str) -> Overview {
 
 /// What the nodes that answered say that they run.
 #[derive(Default)]
-struct Census<'a> {
+struct StatusSummary<'a> {
     running: HashSet<(GroupId, ReplicaId)>,
     /// Nodes whose disks are full or damaged, or may yet be found old.
     doubtful: HashSet<NodeId>,
@@ -50,23 +50,23 @@ struct Census<'a> {
     leaders: HashMap<GroupId, (NodeId, &'a Leading)>,
 }
 
-impl<'a> Census<'a> {
-    fn take(reports: impl Iterator<Item = &'a Report> + Clone) -> Census<'a> {
+impl<'a> StatusSummary<'a> {
+    fn take(reports: impl Iterator<Item = &'a Report> + Clone) -> StatusSummary<'a> {
         let doubtful = reports
             .clone()
             .filter(|it| it.disk_full || it.disk_damaged || !it.accepted)
             .map(|it| it.profile.id)
             .collect();
-        let mut census = Census { doubtful, ..Census::default() };
+        let mut summary = StatusSummary { doubtful, ..StatusSummary::default() };
         for replica in reports.flat_map(|report| &report.replicas) {
-            census.running.insert((replica.group, replica.replica));
+            summary.running.insert((replica.group, replica.replica));
             if let Some(leading) = &replica.leading
-                && census.leaders.get(&replica.group).is_none_or(|(_, it)| it.term < leading.term)
+                && summary.leaders.get(&replica.group).is_none_or(|(_, it)| it.term < leading.term)
             {
-                census.leaders.insert(replica.group, (replica.replica.node(), leading));
+                summary.leaders.insert(replica.group, (replica.replica.node(), leading));
             }
         }
-        census
+        summary
     }
 
     /// The group's leader, unless it has lost its majority and not yet noticed.
@@ -117,12 +117,12 @@ impl<'a> Census<'a> {
     }
 }
 
-/// `status` is the verdict on the same roll call.
+/// `status` is the verdict on the same status request.
 pub(crate) fn redundancy(map: &ShardMap, roll: &Roll, status: &Status) -> Redundancy {
-    let census = Census::take(roll.values().flatten().map(|(report, _)| report));
+    let summary = StatusSummary::take(roll.values().flatten().map(|(report, _)| report));
     // No files may go while some hold writes that their group has lost.
     let has_diverged = status.nodes.iter().any(|node| node.diverged_replicas > 0);
-    if has_diverged || !map.groups.keys().all(|&group| census.has_sound_majority(group)) {
+    if has_diverged || !map.groups.keys().all(|&group| summary.has_sound_majority(group)) {
         Redundancy::Minority
     } else if status.healthy {
         Redundancy::Full
@@ -147,7 +147,7 @@ fn slow_nodes(roll: &Roll) -> HashMap<NodeId, Slowness> {
 }
 
 pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
-    let census = Census::take(roll.values().flatten().map(|(report, _)| report));
+    let summary = StatusSummary::take(roll.values().flatten().map(|(report, _)| report));
     let cluster = Some(format!("{:016x}", map.cluster.0));
     let mut status = Status { cluster, tolerates: usize::MAX, ..Status::default() };
 
@@ -191,8 +191,8 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
             intents: IntentStatus::default(),
         };
         let mut spare = 0;
-        if let Some((leader, leading)) = census.leader(group) {
-            let (sound, voters) = census.sound_voters(group, leading);
+        if let Some((leader, leading)) = summary.leader(group) {
+            let (sound, voters) = summary.sound_voters(group, leading);
             spare = sound.saturating_sub(voters / 2 + 1);
             let moving =
                 !assignment.leaving.is_empty() || !assignment.is_met_by(&leading.membership);
@@ -219,12 +219,12 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
     }
 
     let name = |node| Some(map.profile(node)?.client.clone());
-    let planner = census.leader(GroupId::MAP);
+    let planner = summary.leader(GroupId::MAP);
     status.map.version = map.version;
     status.map.leader = planner.and_then(|(node, _)| name(node));
     status.map.replicas = map.nodes_of(GroupId::MAP).into_iter().filter_map(name).collect();
     let map_is_whole = planner.is_some_and(|(_, leading)| {
-        census.sound_voters(GroupId::MAP, leading).0 >= map.groups[&GroupId::MAP].replicas_needed()
+        summary.sound_voters(GroupId::MAP, leading).0 >= map.groups[&GroupId::MAP].replicas_needed()
     });
     let map_stall = planner.and_then(|(_, leading)| leading.stall);
     status.healthy = status.shards.under_replicated + status.shards.stalled == 0
@@ -233,10 +233,10 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
     // Until a replica has been verified, a restart would leave it waiting for all the others.
     let mut replicas = roll.values().flatten().flat_map(|(report, _)| &report.replicas);
     let is_voter = |it: &ReplicaReport| {
-        census.leader(it.group).is_some_and(|(_, led)| led.membership.voters.contains(&it.replica))
+        summary.leader(it.group).is_some_and(|(_, led)| led.membership.voters.contains(&it.replica))
     };
     status.healthy &= !replicas.any(|it| it.participation != Participation::Normal && is_voter(it));
-    let mut leaderless = map.groups.iter().filter(|(group, _)| census.leader(**group).is_none());
+    let mut leaderless = map.groups.iter().filter(|(group, _)| summary.leader(**group).is_none());
     status.lost_majority = leaderless.any(|(&group, it)| !has_live_majority(group, it, roll));
     status.nodes_needed = nodes_needed(map);
     note_broken_links(map, roll, &mut status);
@@ -426,9 +426,9 @@ mod tests {
             learners: vec![],
         };
         let leading = Leading { membership, caught_up: replicas.into(), ..Leading::default() };
-        let mut census = Census::default();
-        census.running.extend(replicas.map(|replica| (GroupId::MAP, replica)));
-        assert_eq!(census.sound_voters(GroupId::MAP, &leading), (2, 2));
+        let mut summary = StatusSummary::default();
+        summary.running.extend(replicas.map(|replica| (GroupId::MAP, replica)));
+        assert_eq!(summary.sound_voters(GroupId::MAP, &leading), (2, 2));
     }
 
     #[test]
@@ -438,10 +438,10 @@ mod tests {
             let membership =
                 Membership { voters: vec![voter], outgoing: vec![], learners: learners.into() };
             let leading = Leading { membership, caught_up: vec![voter], ..Leading::default() };
-            let mut census = Census::default();
-            census.running.insert((GroupId::MAP, voter));
-            census.leaders.insert(GroupId::MAP, (voter.node(), &leading));
-            census.has_sound_majority(GroupId::MAP)
+            let mut summary = StatusSummary::default();
+            summary.running.insert((GroupId::MAP, voter));
+            summary.leaders.insert(GroupId::MAP, (voter.node(), &leading));
+            summary.has_sound_majority(GroupId::MAP)
         };
         assert!(!has_sound_majority(&[learner]));
         assert!(has_sound_majority(&[]));

@@ -60,9 +60,10 @@ fn answer(request: Request) -> Answer {
         Request::Read(steps) | Request::MergedRead(steps) => {
             Answer::Snapshot { at: Timestamp(1), outputs: vec![value; steps.len()] }
         }
-        Request::Write { steps, label } => Answer::Final(Outcome::Committed {
+        Request::Write { steps, idempotency_key } => Answer::Final(Outcome::Committed {
             outputs: vec![value; steps.iter().filter(|step| step.answered).count()],
-            memo: label.map_or_else(Blob::default, |label| label.memo),
+            memo: idempotency_key
+                .map_or_else(Blob::default, |idempotency_key| idempotency_key.memo),
         }),
         other => unreachable!("nothing here asks for {other:?}"),
     }

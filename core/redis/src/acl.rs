@@ -13,7 +13,7 @@ use std::{
 
 use tallyport_model::{
     request::Request,
-    step::{Edit, Op, Step},
+    step::{Op, Step, WriteOp},
     users::{DEFAULT_USER, KeyPattern, User, Users},
 };
 
@@ -145,7 +145,7 @@ impl Access {
         let login = || self.login.as_ref().ok_or(NOT_LOGGED_IN);
         match call {
             Call::Verify { .. } | Call::Request(Request::Unpin(_)) => Ok(()),
-            Call::Facts | Call::Moment | Call::Locate(_) => Ok(login().map(drop)?),
+            Call::InfoFields | Call::Moment | Call::Locate(_) => Ok(login().map(drop)?),
             Call::SlowLog(SlowLogCall::Settings) => Ok(login().map(drop)?),
             Call::Admin { .. } | Call::EditUsers(_) | Call::SlowLog(_) => self.require_admin(),
             Call::Request(_) if self.policy.provisional => Err(NOT_JOINED.into()),
@@ -159,9 +159,9 @@ impl Access {
             Request::Read(steps) | Request::MergedRead(steps) | Request::ReadPinned(_, steps) => {
                 steps.iter().try_for_each(|step| login.may(Right::Read, &step.key))
             }
-            Request::Write { steps, label } => {
-                match label {
-                    Some(label) => login.may_settle(&label.id)?,
+            Request::Write { steps, idempotency_key } => {
+                match idempotency_key {
+                    Some(idempotency_key) => login.may_settle(&idempotency_key.id)?,
                     None if self.policy.require_ids
                         && steps.iter().any(|step| step.op.writes()) =>
                     {
@@ -171,20 +171,20 @@ impl Access {
                 }
                 steps.iter().try_for_each(|step| login.may_take(step))
             }
-            Request::Abort { label, .. } => login.may_settle(&label.id),
-            Request::Survey(_) | Request::SurveyPinned(..) | Request::Pin
+            Request::Abort { idempotency_key, .. } => login.may_settle(&idempotency_key.id),
+            Request::KeyScan(_) | Request::KeyScanPinned(..) | Request::Pin
                 if reaches_all(&login.user, Right::Read) =>
             {
                 Ok(())
             }
-            Request::Survey(_) | Request::SurveyPinned(..) => {
+            Request::KeyScan(_) | Request::KeyScanPinned(..) => {
                 Err(login.lacks("list or count all keys"))
             }
             // Pins are few, and backups need them.
             Request::Pin => Err(login.lacks("pin a snapshot of all keys")),
             Request::Unpin(_) | Request::Outages => Ok(()),
             Request::Order { .. } | Request::PinPartial { .. } => self.require_admin(),
-            Request::Sequel { request, .. } => self.examine_request(login, request),
+            Request::Continuation { request, .. } => self.examine_request(login, request),
             Request::Outcome { id } => login.may_settle(id),
             Request::Peek { id } => login.may(Right::Read, id),
         }
@@ -199,8 +199,11 @@ impl Login {
         }
         self.may(Right::Write, &step.key)?;
         match &step.op {
-            Op::Edit { edit, .. }
-                if matches!(**edit, Edit::Store { .. } | Edit::Insert(_) | Edit::Remove(_)) =>
+            Op::WriteOp { edit, .. }
+                if matches!(
+                    **edit,
+                    WriteOp::Store { .. } | WriteOp::Insert(_) | WriteOp::Remove(_)
+                ) =>
             {
                 Ok(())
             }

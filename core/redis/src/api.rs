@@ -46,8 +46,8 @@ pub enum Call {
         /// The other words, as they were sent.
         arguments: Vec<String>,
     },
-    /// `INFO`. Wants [`Response::Facts`].
-    Facts,
+    /// `INFO`. Wants [`Response::InfoFields`].
+    InfoFields,
     /// `SLOWLOG`, or `CONFIG` on its settings. Wants [`Response::SlowLog`].
     SlowLog(SlowLogCall),
     /// `AUTH`: which of these hashes is the password's? Wants [`Response::Verified`].
@@ -73,7 +73,7 @@ pub enum Response {
     /// A payload, sent as one string, or a complaint, sent after `ERR `.
     Admin(Result<String, String>),
     /// The node's lines of `INFO`.
-    Facts(Vec<Fact>),
+    InfoFields(Vec<InfoField>),
     /// What the node's slow log says.
     SlowLog(SlowLogResponse),
     /// The hash that the password matches, if there is one.
@@ -113,7 +113,7 @@ pub struct Location {
 
 /// One line of `INFO`. The session adds the constant lines that clients look for.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Fact {
+pub struct InfoField {
     /// As in the heading: `Server`, `Clients`, `Memory`, `Stats` or any other.
     pub section: &'static str,
     /// What comes before the colon.

@@ -191,7 +191,7 @@ impl Client {
 fn confine(request: Request, pin: Pin) -> Result<Request> {
     match request {
         Request::Read(steps) => Ok(Request::ReadPinned(pin, steps)),
-        Request::Survey(scope) => Ok(Request::SurveyPinned(pin, scope)),
+        Request::KeyScan(scope) => Ok(Request::KeyScanPinned(pin, scope)),
         Request::Order { order: Order::Export(..) | Order::Retain(None), .. } => Ok(request),
         _ => Err("ERR only keys can be read inside a snapshot; send SNAPSHOT END first".into()),
     }

@@ -40,7 +40,7 @@ pub use acl::{
     rules::{Hasher, Password, Rule, UserEdit},
 };
 pub use api::{
-    Call, CallId, Fact, LoadShedder, Location, Moment, RequestSummary, Response, SlowLogCall,
+    Call, CallId, InfoField, LoadShedder, Location, Moment, RequestSummary, Response, SlowLogCall,
     SlowLogResponse, SlowRequest,
 };
 pub use reply::outcome::explain;

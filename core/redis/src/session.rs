@@ -221,7 +221,11 @@ impl Session {
             Request::Read(steps) if has_fallback => Request::MergedRead(steps),
             request => request,
         };
-        if begun < now { Request::Sequel { begun, request: Box::new(request) } } else { request }
+        if begun < now {
+            Request::Continuation { begun, request: Box::new(request) }
+        } else {
+            request
+        }
     }
 
     /// Runs or queues the next command, unless it has not arrived or must wait for earlier ones.
@@ -554,7 +558,7 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
         Run::Constant(compile) => compile(arguments, &mut plan)?.reply(&[], &mut client.replies),
         Run::Write(compile) => {
             let reply_format = compile(arguments, &mut plan)?;
-            let request = Request::Write { steps: plan.steps, label: None };
+            let request = Request::Write { steps: plan.steps, idempotency_key: None };
             client.request(request, Awaited::Single(reply_format))?;
         }
         Run::Read(compile) => {

@@ -29,18 +29,19 @@ impl Hasher for Transparent {
 const NOW: Instant = Instant(0);
 
 /// A session, on a node that keeps users and has no data to give.
-struct Rig {
+struct Harness {
     session: Session,
     policy: Policy,
     requests: Vec<Request>,
 }
 
-impl Rig {
+impl Harness {
     /// Logged in as `ann`, who was made with these rules.
-    fn with(rules: &str) -> Rig {
-        let mut rig = Rig { session: Session::new(1), policy: Policy::default(), requests: vec![] };
-        assert_eq!(rig.say(&format!("ACL SETUSER ann on >pw {rules}; AUTH ann pw")), "+OK +OK");
-        rig
+    fn with(rules: &str) -> Harness {
+        let mut harness =
+            Harness { session: Session::new(1), policy: Policy::default(), requests: vec![] };
+        assert_eq!(harness.say(&format!("ACL SETUSER ann on >pw {rules}; AUTH ann pw")), "+OK +OK");
+        harness
     }
 
     /// Pipelines commands that are separated by `;`.
@@ -77,7 +78,7 @@ impl Rig {
             Call::Moment => {
                 Response::Moment(Moment { now: Instant(0), wall: Timestamp(0), serial: 0 })
             }
-            Call::Facts => Response::Facts(Vec::new()),
+            Call::InfoFields => Response::InfoFields(Vec::new()),
         }
     }
 
@@ -90,7 +91,7 @@ impl Rig {
 
 #[test]
 fn no_command_in_the_table_reaches_a_key_of_someone_elses() {
-    let names = Rig::with("").say("COMMAND LIST");
+    let names = Harness::with("").say("COMMAND LIST");
     let names = names.split(' ').filter(|word| !word.starts_with(['*', '$']));
     let mut reaching = 0;
     for name in names {
@@ -98,9 +99,9 @@ fn no_command_in_the_table_reaches_a_key_of_someone_elses() {
             for commands in
                 [format!("{name} {arguments}"), format!("MULTI; {name} {arguments}; EXEC")]
             {
-                assert!(!Rig::with("~ann:* +@read +@write").lets_out(&commands), "{commands}");
-                assert!(!Rig::with("~*").lets_out(&commands), "{commands}");
-                reaching += usize::from(Rig::with("~* +@read +@write").lets_out(&commands));
+                assert!(!Harness::with("~ann:* +@read +@write").lets_out(&commands), "{commands}");
+                assert!(!Harness::with("~*").lets_out(&commands), "{commands}");
+                reaching += usize::from(Harness::with("~* +@read +@write").lets_out(&commands));
             }
         }
     }
@@ -131,95 +132,98 @@ fn reading_and_writing_are_separate_rights() {
         ("OUTCOME r:id", false),
         ("WATCH w:1; MULTI; SET w:1 v; EXEC", false),
     ] {
-        assert_eq!(Rig::with(rules).lets_out(commands), allowed, "{commands}");
+        assert_eq!(Harness::with(rules).lets_out(commands), allowed, "{commands}");
     }
 }
 
 #[test]
 fn a_forbidden_read_does_not_spoil_its_neighbours_in_a_pipeline() {
-    let output = Rig::with("~a* +@read").say("GET a1; GET b; GET a2");
+    let output = Harness::with("~a* +@read").say("GET a1; GET b; GET a2");
     let codes: Vec<_> = output.split(' ').filter(|word| word.starts_with('-')).collect();
     assert_eq!(codes, ["-OVERLOADED", "-NOPERM", "-OVERLOADED"]);
 }
 
 #[test]
 fn a_listed_user_reads_as_the_rules_that_make_it() {
-    let mut rig = Rig::with("%R~a ~b &* +@all -@write >other <pw >pw !other");
-    assert!(rig.say("ACL LIST").contains("user ann on #pw %R~a ~b -@all +@read +@admin $"));
+    let mut harness = Harness::with("%R~a ~b &* +@all -@write >other <pw >pw !other");
+    assert!(harness.say("ACL LIST").contains("user ann on #pw %R~a ~b -@all +@read +@admin $"));
     for bad in ["+get", "~[ab]", "secret", ">1 >2 >3 >4"] {
-        let reply = rig.say(&format!("ACL SETUSER ann off {bad}"));
+        let reply = harness.say(&format!("ACL SETUSER ann off {bad}"));
         assert!(reply.starts_with("-ERR") && !reply.contains("secret"), "{reply}");
     }
-    assert_eq!(rig.say("ACL SETUSER ann resetpass >new; PING"), "+OK");
-    assert!(rig.session.is_finished());
+    assert_eq!(harness.say("ACL SETUSER ann resetpass >new; PING"), "+OK");
+    assert!(harness.session.is_finished());
 }
 
 #[test]
 fn a_stranger_can_greet_with_a_password_and_cannot_hoard() {
-    let mut rig = Rig::with("+@all");
-    assert!(rig.say("ACL SETUSER default off; RESET; PING").ends_with("required."));
-    assert!(rig.say("HELLO 3 AUTH ann pw SETNAME till; CLIENT INFO").contains("user=ann resp=3"));
-    rig.say("RESET");
-    rig.session
+    let mut harness = Harness::with("+@all");
+    assert!(harness.say("ACL SETUSER default off; RESET; PING").ends_with("required."));
+    assert!(
+        harness.say("HELLO 3 AUTH ann pw SETNAME till; CLIENT INFO").contains("user=ann resp=3")
+    );
+    harness.say("RESET");
+    harness
+        .session
         .receive(format!("*2\r\n$4\r\nAUTH\r\n$99999\r\n{}", "x".repeat(20_000)).as_bytes(), NOW);
-    assert!(rig.session.poll(NOW).is_none() && rig.session.is_finished());
+    assert!(harness.session.poll(NOW).is_none() && harness.session.is_finished());
 }
 
 #[test]
 fn a_connection_that_has_not_logged_in_is_closed_for_announcing_a_large_argument() {
-    let mut rig = Rig::with("+@all");
-    rig.say("ACL SETUSER default off; RESET");
-    rig.session.receive(b"*2\r\n$4\r\nAUTH\r\n$1048576\r\nx", NOW);
-    assert!(rig.session.poll(NOW).is_none() && rig.session.is_finished());
-    assert_eq!(rig.session.large_command(), None);
+    let mut harness = Harness::with("+@all");
+    harness.say("ACL SETUSER default off; RESET");
+    harness.session.receive(b"*2\r\n$4\r\nAUTH\r\n$1048576\r\nx", NOW);
+    assert!(harness.session.poll(NOW).is_none() && harness.session.is_finished());
+    assert_eq!(harness.session.large_command(), None);
 }
 
 #[test]
 fn a_large_write_may_be_pipelined_behind_a_login() {
-    let mut rig = Rig::with("+@all ~*");
-    rig.say("ACL SETUSER default off; RESET");
-    rig.session.receive(b"AUTH ann pw\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048576\r\n", NOW);
-    assert_eq!(rig.say("x"), "+OK");
-    assert!(rig.session.large_command().is_some() && !rig.session.is_finished());
+    let mut harness = Harness::with("+@all ~*");
+    harness.say("ACL SETUSER default off; RESET");
+    harness.session.receive(b"AUTH ann pw\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048576\r\n", NOW);
+    assert_eq!(harness.say("x"), "+OK");
+    assert!(harness.session.large_command().is_some() && !harness.session.is_finished());
 }
 
 #[test]
 fn a_connection_that_has_not_logged_in_cannot_pile_up_input_or_replies() {
-    let mut rig = Rig::with("+@all");
-    rig.say("ACL SETUSER default off; RESET");
-    while rig.session.wants_input() {
-        rig.session.receive("PING\r\n".repeat(1000).as_bytes(), NOW);
-        assert!(rig.session.poll(NOW).is_none());
+    let mut harness = Harness::with("+@all");
+    harness.say("ACL SETUSER default off; RESET");
+    while harness.session.wants_input() {
+        harness.session.receive("PING\r\n".repeat(1000).as_bytes(), NOW);
+        assert!(harness.session.poll(NOW).is_none());
     }
-    assert!(rig.session.buffered_bytes() < 100 << 10);
+    assert!(harness.session.buffered_bytes() < 100 << 10);
 }
 
 #[test]
 fn only_an_admin_reaches_backups_and_retention_and_only_a_reader_of_all_keys_pins() {
-    let mut rig = Rig::with("+@read +@write ~*");
+    let mut harness = Harness::with("+@read +@write ~*");
     // The last is a well-formed order to report the retention.
     for command in ["RETENTION", "RETENTION 1", r#"ARCHIVE "\x00\x08\x00""#] {
-        assert!(rig.say(command).starts_with("-NOPERM"), "{command}");
+        assert!(harness.say(command).starts_with("-NOPERM"), "{command}");
     }
-    assert_eq!(rig.requests, []);
-    assert!(rig.say("SNAPSHOT BEGIN").starts_with("-OVERLOADED"));
-    assert!(Rig::with("+@read ~a*").say("SNAPSHOT BEGIN").starts_with("-NOPERM"));
+    assert_eq!(harness.requests, []);
+    assert!(harness.say("SNAPSHOT BEGIN").starts_with("-OVERLOADED"));
+    assert!(Harness::with("+@read ~a*").say("SNAPSHOT BEGIN").starts_with("-NOPERM"));
 }
 
 #[test]
 fn a_forbidden_command_in_a_pipeline_fails_alone_and_none_of_it_reaches_the_node() {
-    let mut rig = Rig::with("~mine* +@all");
+    let mut harness = Harness::with("~mine* +@all");
     let commands =
         "SET mine1 v|SET mine2 v|SET theirs v|SET mine3 v|TXN mine SET theirs v|SET mine4 v|";
-    rig.session.receive(commands.replace('|', "\r\n").as_bytes(), NOW);
+    harness.session.receive(commands.replace('|', "\r\n").as_bytes(), NOW);
     let mut written = Vec::new();
-    while let Some((id, Call::Request(Request::Write { steps, .. }))) = rig.session.poll(NOW) {
+    while let Some((id, Call::Request(Request::Write { steps, .. }))) = harness.session.poll(NOW) {
         written.extend(steps.iter().map(|step| String::from_utf8_lossy(&step.key).into_owned()));
         let outcome = Outcome::Committed { outputs: Vec::new(), memo: Default::default() };
-        rig.session.respond(id, Response::Answer(Answer::Final(outcome)));
+        harness.session.respond(id, Response::Answer(Answer::Final(outcome)));
     }
     assert_eq!(written, ["mine1", "mine2", "mine3", "mine4"]);
-    let replies = String::from_utf8_lossy(rig.session.output());
+    let replies = String::from_utf8_lossy(harness.session.output());
     let replies: Vec<_> = replies.lines().map(|line| line.split(' ').next().unwrap()).collect();
     assert_eq!(replies, ["+OK", "+OK", "-NOPERM", "+OK", "-NOPERM", "+OK"]);
 }

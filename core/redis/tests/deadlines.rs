@@ -10,16 +10,16 @@ use tallyport_model::{
 use tallyport_redis::{Call, CallId, Moment, Response, Session, limits::*};
 
 /// A session and a clock that counts milliseconds.
-struct Rig {
+struct Harness {
     session: Session,
     now: u64,
 }
 
-impl Rig {
-    fn new(commands: &str) -> Rig {
-        let mut rig = Rig { session: Session::new(1), now: 0 };
-        rig.send(commands);
-        rig
+impl Harness {
+    fn new(commands: &str) -> Harness {
+        let mut harness = Harness { session: Session::new(1), now: 0 };
+        harness.send(commands);
+        harness
     }
 
     fn instant(&self) -> Instant {
@@ -34,7 +34,7 @@ impl Rig {
     fn poll(&mut self) -> Option<(CallId, Request, u64)> {
         let now = self.instant();
         match self.session.poll(now)? {
-            (id, Call::Request(Request::Sequel { begun, request })) => {
+            (id, Call::Request(Request::Continuation { begun, request })) => {
                 Some((id, *request, begun.0 / 1_000_000))
             }
             (id, Call::Request(request)) => Some((id, request, self.now)),
@@ -82,11 +82,11 @@ fn on_one_key(count: usize) -> String {
 fn waits_do_not_add_up_behind_a_key_a_batch_or_a_command_that_goes_alone() {
     for commands in [&on_one_key(4), "GET a|GET b|GET c|GET d|", "WATCH a|KEYS *|RENAME a b|DEL a|"]
     {
-        let mut rig = Rig::new(commands);
-        assert_eq!(rig.answer(700, |_| Answer::Unavailable), Some(0));
-        rig.send("WATCH later|");
+        let mut harness = Harness::new(commands);
+        assert_eq!(harness.answer(700, |_| Answer::Unavailable), Some(0));
+        harness.send("WATCH later|");
         let begun: Vec<_> =
-            std::iter::from_fn(|| rig.answer(700, |_| Answer::Unavailable)).collect();
+            std::iter::from_fn(|| harness.answer(700, |_| Answer::Unavailable)).collect();
         let (later, earlier) = begun.split_last().unwrap();
         assert!(earlier.len() >= 3 && earlier.iter().all(|&it| it == 0), "{commands}: {begun:?}");
         assert_eq!(*later, 700, "{commands}");
@@ -95,12 +95,12 @@ fn waits_do_not_add_up_behind_a_key_a_batch_or_a_command_that_goes_alone() {
 
 #[test]
 fn a_long_pipeline_that_is_being_served_does_not_run_out_of_time() {
-    let mut rig = Rig::new(&on_one_key(3000));
+    let mut harness = Harness::new(&on_one_key(3000));
     for served in 0..3000 {
-        let (now, begun) = (rig.now, rig.answer(2, success).unwrap());
+        let (now, begun) = (harness.now, harness.answer(2, success).unwrap());
         assert!(now - begun <= 4 * PROMPT_RUN as u64, "{served}: {begun} at {now}");
         assert!(served >= PROMPT_RUN || begun == 0);
-        rig.take_replies();
+        harness.take_replies();
     }
 }
 
@@ -108,51 +108,56 @@ fn a_long_pipeline_that_is_being_served_does_not_run_out_of_time() {
 fn commands_that_succeed_beside_a_slow_key_give_those_that_wait_for_it_no_extra_time() {
     let others = |round| (0..200).map(move |n| format!("TXN {round}-{n} DEL {round}-{n}|"));
     let round = |n| format!("TXN {n} SET slow v|{}", others(n).collect::<String>());
-    let mut rig = Rig::new(&(0..3).map(round).collect::<String>());
+    let mut harness = Harness::new(&(0..3).map(round).collect::<String>());
     for _ in 0..3 {
-        let (slow, request, begun) = rig.poll().unwrap();
+        let (slow, request, begun) = harness.poll().unwrap();
         assert_eq!(begun, 0);
-        while rig.answer(1, success).is_some() {}
-        rig.session.respond(slow, Response::Answer(success(&request)));
-        rig.take_replies();
+        while harness.answer(1, success).is_some() {}
+        harness.session.respond(slow, Response::Answer(success(&request)));
+        harness.take_replies();
     }
 }
 
 #[test]
 fn time_does_not_run_while_the_client_leaves_its_replies_untaken() {
-    let mut rig = Rig::new("GET a|GET b|");
+    let mut harness = Harness::new("GET a|GET b|");
     let outputs = vec![Output::Text("v".repeat(MAX_VALUE_BYTES)[..].into())];
-    rig.answer(1, |_| Answer::Snapshot { at: Timestamp(1), outputs });
-    rig.session.written(10);
-    assert!(rig.poll().is_none());
-    rig.now = 60_000;
-    rig.take_replies();
-    assert_eq!(rig.answer(1, success), Some(60_000));
+    harness.answer(1, |_| Answer::Snapshot { at: Timestamp(1), outputs });
+    harness.session.written(10);
+    assert!(harness.poll().is_none());
+    harness.now = 60_000;
+    harness.take_replies();
+    assert_eq!(harness.answer(1, success), Some(60_000));
 }
 
 #[test]
 fn the_oldest_command_starts_however_many_later_ones_are_in_flight() {
     let later: String = (0..300).map(|n| format!("TXN {n} GET k{n}|")).collect();
-    let mut rig = Rig::new(&format!("SET a 1|TXN first GET a|{later}"));
-    let in_flight: Vec<_> = std::iter::from_fn(|| rig.poll()).collect();
-    let is_plain = |request: &Request| matches!(request, Request::Write { label: None, .. });
+    let mut harness = Harness::new(&format!("SET a 1|TXN first GET a|{later}"));
+    let in_flight: Vec<_> = std::iter::from_fn(|| harness.poll()).collect();
+    let is_plain =
+        |request: &Request| matches!(request, Request::Write { idempotency_key: None, .. });
     let (id, request, _) = in_flight.iter().find(|it| is_plain(&it.1)).unwrap();
-    rig.session.respond(*id, Response::Answer(success(request)));
-    let Some((_, Request::Write { label: Some(label), .. }, _)) = rig.poll() else { panic!() };
-    assert_eq!(*label.id, *b"first");
+    harness.session.respond(*id, Response::Answer(success(request)));
+    let Some((_, Request::Write { idempotency_key: Some(idempotency_key), .. }, _)) =
+        harness.poll()
+    else {
+        panic!()
+    };
+    assert_eq!(*idempotency_key.id, *b"first");
 }
 
 #[test]
 fn a_read_is_not_refused_because_an_older_one_in_its_batch_was_late() {
-    let mut rig = Rig::new("GET first|");
-    rig.answer(1, success);
-    rig.send("DEL slow|GET a|GET b|");
-    let (slow, ..) = rig.poll().unwrap();
-    rig.now = 2500;
-    rig.send("GET c|");
-    rig.session.respond(slow, Response::Answer(Answer::Unknown));
-    assert_eq!(rig.answer(0, |_| Answer::Overloaded), Some(1));
-    assert_eq!(rig.answer(0, success), Some(2500));
+    let mut harness = Harness::new("GET first|");
+    harness.answer(1, success);
+    harness.send("DEL slow|GET a|GET b|");
+    let (slow, ..) = harness.poll().unwrap();
+    harness.now = 2500;
+    harness.send("GET c|");
+    harness.session.respond(slow, Response::Answer(Answer::Unknown));
+    assert_eq!(harness.answer(0, |_| Answer::Overloaded), Some(1));
+    assert_eq!(harness.answer(0, success), Some(2500));
 }
 
 #[test]
@@ -165,17 +170,17 @@ fn a_lifetime_counts_from_when_its_command_starts_however_long_it_was_queued() {
         "MULTI|SET k v PX 1000|RENAME k j|EXEC|",
         &large,
     ] {
-        let mut rig = Rig::new("DEL warm-up|");
-        rig.answer(0, success);
-        rig.send(&format!("TXN a DEL k|{commands}"));
-        let (first, request, _) = rig.poll().unwrap();
+        let mut harness = Harness::new("DEL warm-up|");
+        harness.answer(0, success);
+        harness.send(&format!("TXN a DEL k|{commands}"));
+        let (first, request, _) = harness.poll().unwrap();
         for _ in 0..3 {
-            assert!(rig.poll().is_none());
-            rig.take_replies();
+            assert!(harness.poll().is_none());
+            harness.take_replies();
         }
-        rig.now = 1500;
-        rig.session.respond(first, Response::Answer(success(&request)));
-        let started = format!("{:?}", rig.poll().unwrap().1);
+        harness.now = 1500;
+        harness.session.respond(first, Response::Answer(success(&request)));
+        let started = format!("{:?}", harness.poll().unwrap().1);
         assert!(
             started.contains("Until(2500)") && !started.contains("Until(1000)"),
             "{started:.200}"
@@ -186,22 +191,22 @@ fn a_lifetime_counts_from_when_its_command_starts_however_long_it_was_queued() {
 #[test]
 fn a_small_command_is_not_taken_for_a_large_one_because_of_the_unparsed_input_behind_it() {
     // Refusing this MULTI for want of memory would have the commands of its block run one by one.
-    let mut rig = Rig::new("GET a|*1|$5|MU");
+    let mut harness = Harness::new("GET a|*1|$5|MU");
     let outputs = vec![Output::Text("v".repeat(MAX_VALUE_BYTES)[..].into())];
-    rig.answer(1, |_| Answer::Snapshot { at: Timestamp(1), outputs });
-    rig.send(&format!("LTI|{}", "PING|".repeat(10_000)));
-    assert!(rig.poll().is_none());
-    assert_eq!(rig.session.large_command(), None);
+    harness.answer(1, |_| Answer::Snapshot { at: Timestamp(1), outputs });
+    harness.send(&format!("LTI|{}", "PING|".repeat(10_000)));
+    assert!(harness.poll().is_none());
+    assert_eq!(harness.session.large_command(), None);
 }
 
 #[test]
 fn a_long_queue_that_has_run_out_of_time_is_refused_at_once_and_later_commands_are_not() {
     for commands in [on_one_key(300), "INCR k|GET k|".repeat(150)] {
-        let mut rig = Rig::new(&commands);
-        rig.answer(MAX_QUEUE_WAIT.as_millis() as u64, |_| Answer::Unavailable);
-        rig.send("DEL k|");
-        assert_eq!(rig.answer(1, |_| Answer::Unknown), Some(2500));
-        let replies = String::from_utf8_lossy(rig.session.output());
+        let mut harness = Harness::new(&commands);
+        harness.answer(MAX_QUEUE_WAIT.as_millis() as u64, |_| Answer::Unavailable);
+        harness.send("DEL k|");
+        assert_eq!(harness.answer(1, |_| Answer::Unknown), Some(2500));
+        let replies = String::from_utf8_lossy(harness.session.output());
         assert_eq!(replies.matches("-OVERLOADED").count(), 299);
     }
 }

@@ -6,7 +6,7 @@ use proptest::{collection::vec, prelude::*, sample::select};
 use tallyport_model::{
     Blob, GroupId, Instant, Timestamp,
     request::{Answer, Outages, Outcome, Request},
-    step::{Fault, Output, Reason, Step},
+    step::{Output, Reason, Step, StepError},
 };
 use tallyport_redis::{Call, CallId, Response, Session};
 
@@ -245,8 +245,9 @@ fn success(call: Call) -> Response {
         Call::Request(Request::Read(steps) | Request::MergedRead(steps)) => {
             Answer::Snapshot { at: Timestamp(1), outputs: outputs(steps) }
         }
-        Call::Request(Request::Write { steps, label }) => {
-            let memo = label.map_or_else(Blob::default, |label| label.memo);
+        Call::Request(Request::Write { steps, idempotency_key }) => {
+            let memo =
+                idempotency_key.map_or_else(Blob::default, |idempotency_key| idempotency_key.memo);
             Answer::Final(Outcome::Committed { outputs: outputs(steps), memo })
         }
         _ => Answer::NoOutcome,
@@ -258,7 +259,7 @@ fn failure(error: &str) -> Response {
         "UNKNOWN" => Answer::Unknown,
         "UNAVAILABLE" => Answer::Unavailable,
         "OVERLOADED" => Answer::Overloaded,
-        _ => Answer::Final(Outcome::Aborted(Fault { reason: Reason::WrongType, position: 1 })),
+        _ => Answer::Final(Outcome::Aborted(StepError { reason: Reason::WrongType, position: 1 })),
     })
 }
 

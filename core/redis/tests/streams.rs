@@ -3,9 +3,9 @@
 use proptest::{collection::vec, prelude::*, sample::select};
 use tallyport_model::{
     Blob, Instant, Timestamp,
+    key_scan::KeyScan,
     request::{Answer, Outcome, Request},
     step::{Op, Output, Step, Test},
-    survey::Survey,
 };
 use tallyport_redis::{Call, Moment, Response, Session, limits::*};
 
@@ -14,7 +14,7 @@ const NOW: Instant = Instant(0);
 
 /// A session, a client that reads every reply, and a node on which each key holds its own name,
 /// except that `dead` is on a shard with no majority.
-struct Rig {
+struct Harness {
     session: Session,
     replies: Vec<u8>,
     /// Every request but the reads, whose merging depends on how the bytes were split.
@@ -23,19 +23,19 @@ struct Rig {
     most_buffered: usize,
 }
 
-impl Rig {
-    fn run(bytes: &[u8], sizes: &[usize]) -> Rig {
+impl Harness {
+    fn run(bytes: &[u8], sizes: &[usize]) -> Harness {
         let session = Session::new(1);
-        let mut rig =
-            Rig { session, replies: vec![], writes: vec![], widest_read: 0, most_buffered: 0 };
+        let mut harness =
+            Harness { session, replies: vec![], writes: vec![], widest_read: 0, most_buffered: 0 };
         let (mut rest, mut sizes) = (bytes, sizes.iter().cycle());
-        while !rest.is_empty() && !rig.session.is_finished() {
-            assert!(rig.session.wants_input(), "an idle session must not stall");
+        while !rest.is_empty() && !harness.session.is_finished() {
+            assert!(harness.session.wants_input(), "an idle session must not stall");
             let size = rest.len().min(*sizes.next().unwrap());
-            rig.session.receive(rest.split_off(..size).unwrap(), NOW);
-            rig.settle();
+            harness.session.receive(rest.split_off(..size).unwrap(), NOW);
+            harness.settle();
         }
-        rig
+        harness
     }
 
     fn settle(&mut self) {
@@ -62,7 +62,7 @@ impl Rig {
                     Response::Moment(Moment { now: Instant(0), wall: Timestamp(0), serial: 0 })
                 }
                 Call::SlowLog(_) => Response::Refused("ERR there is no log".into()),
-                Call::Facts => Response::Facts(vec![]),
+                Call::InfoFields => Response::InfoFields(vec![]),
             };
             self.session.respond(id, response);
         }
@@ -85,11 +85,16 @@ impl Rig {
                 }
                 return Answer::Snapshot { at: Timestamp(1), outputs: outputs(steps) };
             }
-            Request::Write { steps, label: None } if steps.iter().any(|it| *it.key == *b"dead") => {
+            Request::Write { steps, idempotency_key: None }
+                if steps.iter().any(|it| *it.key == *b"dead") =>
+            {
                 return Answer::Unavailable;
             }
-            Request::Write { steps, label } => {
-                let memo = label.as_ref().map(|label| label.memo.clone()).unwrap_or_default();
+            Request::Write { steps, idempotency_key } => {
+                let memo = idempotency_key
+                    .as_ref()
+                    .map(|idempotency_key| idempotency_key.memo.clone())
+                    .unwrap_or_default();
                 Answer::Final(Outcome::Committed { outputs: outputs(steps), memo })
             }
             Request::Abort { fault, .. } => Answer::Final(Outcome::Aborted(*fault)),
@@ -98,14 +103,14 @@ impl Rig {
             | Request::PinPartial { .. }
             | Request::Unpin(_)
             | Request::ReadPinned(..)
-            | Request::SurveyPinned(..)
+            | Request::KeyScanPinned(..)
             | Request::Order { .. } => Answer::Unavailable,
             Request::Outages => Answer::Unavailable,
             Request::Peek { .. } => Answer::NoOutcome,
-            Request::Survey(_) => {
-                Answer::Survey(Survey { names: vec!["a".into()], ..Survey::default() })
+            Request::KeyScan(_) => {
+                Answer::KeyScan(KeyScan { names: vec!["a".into()], ..KeyScan::default() })
             }
-            Request::Sequel { request, .. } => return self.answer((**request).clone()),
+            Request::Continuation { request, .. } => return self.answer((**request).clone()),
         };
         self.writes.push(request);
         answer
@@ -117,7 +122,7 @@ impl Rig {
         let (mut plain, mut others) = (Vec::new(), Vec::new());
         for request in &self.writes {
             match request {
-                Request::Write { steps, label: None } => {
+                Request::Write { steps, idempotency_key: None } => {
                     // A plain read may join a batch of writes, but a guard or a watch is always there.
                     plain.extend(steps.iter().filter(|step| step.op.writes() || !step.answered));
                 }
@@ -214,7 +219,7 @@ proptest! {
         sizes in vec(1..400usize, 1..8),
     ) {
         let bytes: Vec<u8> = commands.iter().flat_map(encode).collect();
-        let (dribbled, chunked) = (Rig::run(&bytes, &[1]), Rig::run(&bytes, &sizes));
+        let (dribbled, chunked) = (Harness::run(&bytes, &[1]), Harness::run(&bytes, &sizes));
         // The last failed login that is allowed ends the connection, and the rest get no reply.
         let answered = count_replies(&chunked.replies);
         let logins = commands.iter().take(answered).filter(|words| words[0] == b"auth").count();
@@ -238,7 +243,7 @@ proptest! {
         sizes in vec(1..100usize, 1..8),
     ) {
         let bytes = pieces.concat();
-        let (whole, chunked) = (Rig::run(&bytes, &[bytes.len()]), Rig::run(&bytes, &sizes));
+        let (whole, chunked) = (Harness::run(&bytes, &[bytes.len()]), Harness::run(&bytes, &sizes));
         count_replies(&chunked.replies);
         prop_assert_eq!(whole.text(), chunked.text());
         prop_assert!(chunked.most_buffered < 16 * bytes.len() + 2 * chunked.replies.len() + 4096);
@@ -247,11 +252,11 @@ proptest! {
     #[test]
     fn clauses_become_their_steps_whatever_their_operands_look_like(clauses in vec(clause(), 1..20)) {
         let words = clauses.iter().flat_map(|(words, _)| words).map(Vec::as_slice);
-        let rig = Rig::run(&encode([&b"TXN"[..], b"id"].into_iter().chain(words)), &[64]);
+        let harness = Harness::run(&encode([&b"TXN"[..], b"id"].into_iter().chain(words)), &[64]);
         let expected = clauses.into_iter().zip(1..).map(|((words, op), position)| {
             Step { key: words[1][..].into(), answered: matches!(op, Op::Get { .. }), op, position }
         });
-        let [Request::Write { steps, .. }] = &rig.writes[..] else { panic!("{}", rig.text()) };
+        let [Request::Write { steps, .. }] = &harness.writes[..] else { panic!("{}", harness.text()) };
         prop_assert_eq!(steps, &expected.collect::<Vec<_>>());
     }
 }
@@ -283,11 +288,11 @@ fn a_request_at_a_limit_runs_and_one_beyond_it_is_refused_by_name() {
         (7, "8 MiB", |n| block(&mset(1), n)),
     ];
     for (most, limit, build) in cases {
-        assert_eq!(Rig::run(&build(most), &[10_000]).writes.len(), 1, "{limit}");
-        let rig = Rig::run(&[&build(most + 1)[..], b"PING\r\n"].concat(), &[10_000]);
-        assert!(rig.writes.is_empty(), "{limit}");
-        assert!(rig.text().contains(&format!(": the limit is {limit}\r\n")), "{limit}");
-        assert!(rig.text().ends_with("+PONG\r\n"), "{limit}");
+        assert_eq!(Harness::run(&build(most), &[10_000]).writes.len(), 1, "{limit}");
+        let harness = Harness::run(&[&build(most + 1)[..], b"PING\r\n"].concat(), &[10_000]);
+        assert!(harness.writes.is_empty(), "{limit}");
+        assert!(harness.text().contains(&format!(": the limit is {limit}\r\n")), "{limit}");
+        assert!(harness.text().ends_with("+PONG\r\n"), "{limit}");
     }
 }
 
@@ -296,31 +301,34 @@ fn an_oversized_value_streams_past_and_still_dooms_its_block() {
     let huge = "x".repeat(20 << 20);
     for (name, exec) in [("DEL", "previous errors.\r\n"), ("WATCH", "*-1\r\n")] {
         let bytes = [b"MULTI\r\nDEL a\r\n", &encode([name, &huge, "b"])[..], b"EXEC\r\n"].concat();
-        let rig = Rig::run(&bytes, &[16 << 10]);
-        assert!(rig.text().ends_with(exec) && rig.writes.is_empty(), "{}", rig.text());
-        assert!(rig.most_buffered < 64 << 10);
+        let harness = Harness::run(&bytes, &[16 << 10]);
+        assert!(harness.text().ends_with(exec) && harness.writes.is_empty(), "{}", harness.text());
+        assert!(harness.most_buffered < 64 << 10);
     }
 }
 
 /// A parser that started over at each byte would take hours here.
 #[test]
 fn a_long_command_can_arrive_a_byte_at_a_time() {
-    let rig = Rig::run(&encode(["DEL"].repeat(100_000)), &[1]);
-    assert_eq!(rig.writes.len(), 1);
-    assert!(rig.session.buffered_bytes() < 64 << 10, "an idle session keeps little");
+    let harness = Harness::run(&encode(["DEL"].repeat(100_000)), &[1]);
+    assert_eq!(harness.writes.len(), 1);
+    assert!(harness.session.buffered_bytes() < 64 << 10, "an idle session keeps little");
 }
 
 #[test]
 fn an_endless_line_ends_the_connection() {
-    let rig = Rig::run(&vec![b'x'; 1 << 20], &[1000]);
-    assert_eq!(rig.text(), "-ERR Protocol error: too big inline request\r\n");
-    assert!(rig.session.is_finished());
+    let harness = Harness::run(&vec![b'x'; 1 << 20], &[1000]);
+    assert_eq!(harness.text(), "-ERR Protocol error: too big inline request\r\n");
+    assert!(harness.session.is_finished());
 }
 
 #[test]
 fn merged_reads_are_bounded() {
-    let rig = Rig::run(&b"GET a\r\n".repeat(3000), &[usize::MAX]);
-    assert_eq!((rig.widest_read, count_replies(&rig.replies)), (PIPELINE_WIDTH.get(), 3000));
+    let harness = Harness::run(&b"GET a\r\n".repeat(3000), &[usize::MAX]);
+    assert_eq!(
+        (harness.widest_read, count_replies(&harness.replies)),
+        (PIPELINE_WIDTH.get(), 3000)
+    );
 }
 
 #[test]
@@ -340,18 +348,18 @@ fn every_command_refuses_a_pattern_that_is_too_costly_before_it_asks_anything() 
         }
     }
     let many = format!("CONFIG GET{}\r\n", " *".repeat(MAX_CONFIG_PATTERNS + 1));
-    assert!(Rig::run(many.as_bytes(), &[usize::MAX]).text().contains("too many patterns"));
+    assert!(Harness::run(many.as_bytes(), &[usize::MAX]).text().contains("too many patterns"));
 }
 
 #[test]
 fn a_request_holds_only_a_few_comparisons() {
     let many = "LCS a b LEN\r\n".repeat(100);
-    let pipelined = Rig::run(many.as_bytes(), &[usize::MAX]);
+    let pipelined = Harness::run(many.as_bytes(), &[usize::MAX]);
     assert_eq!(
         (pipelined.widest_read, pipelined.replies),
         (2 * MAX_COMPARISONS, b":0\r\n".repeat(100))
     );
-    let queued = Rig::run(format!("MULTI\r\n{many}EXEC\r\n").as_bytes(), &[usize::MAX]);
+    let queued = Harness::run(format!("MULTI\r\n{many}EXEC\r\n").as_bytes(), &[usize::MAX]);
     let replies = String::from_utf8(queued.replies).unwrap();
     assert_eq!(replies.matches("QUEUED").count(), MAX_COMPARISONS);
     assert!(replies.contains("too many LCS") && replies.contains("EXECABORT"));
@@ -430,9 +438,11 @@ fn a_large_command_behind_others_waits_in_the_socket() {
 
 #[test]
 fn every_command_can_be_described() {
-    let rig =
-        Rig::run(b"COMMAND\r\nCOMMAND DOCS\r\nHELLO 3\r\nCOMMAND DOCS\r\nCOMMAND LIST\r\n", &[9]);
-    assert_eq!(count_replies(&rig.replies), 5);
+    let harness = Harness::run(
+        b"COMMAND\r\nCOMMAND DOCS\r\nHELLO 3\r\nCOMMAND DOCS\r\nCOMMAND LIST\r\n",
+        &[9],
+    );
+    assert_eq!(count_replies(&harness.replies), 5);
 }
 
 /// Receipts on disk hold these. If they change, a resend after an upgrade gets the wrong reply.
@@ -441,11 +451,13 @@ fn fingerprints_and_memos_never_change() {
     let bytes = b"TXN t ADD a 1\r\nMULTI\r\nTXID t\r\nSET a 1\r\nPING\r\nECHO e\r\nGET a\r\n\
         HINCRBY h f 1\r\nMGET a\r\nDEL a\r\nSTRLEN a\r\nGETRANGE a 0 1\r\nTYPE a\r\nHKEYS h\r\n\
         HVALS h\r\nHGETALL h\r\nEXEC\r\n";
-    let labels: Vec<_> = Rig::run(bytes, &[99])
+    let labels: Vec<_> = Harness::run(bytes, &[99])
         .writes
         .into_iter()
         .map(|request| match request {
-            Request::Write { label: Some(label), .. } => (label.fingerprint, label.memo.to_vec()),
+            Request::Write { idempotency_key: Some(idempotency_key), .. } => {
+                (idempotency_key.fingerprint, idempotency_key.memo.to_vec())
+            }
             other => panic!("{other:?}"),
         })
         .collect();

@@ -14,12 +14,12 @@
 
 use tallyport_model::{
     Blob, HashMap, Instant, Slot, Timestamp,
+    key_scan::{Cursor, KeyScan},
     order::Pin,
-    request::{Answer, Label, Outages, Outcome, Request},
-    step::{Fault, Output, Reason, Step},
-    survey::{Cursor, Survey},
+    request::{Answer, IdempotencyKey, Outages, Outcome, Request},
+    step::{Output, Reason, Step, StepError},
 };
-use tallyport_redis::{Call, Fact, Location, Moment, Response, Session};
+use tallyport_redis::{Call, InfoField, Location, Moment, Response, Session};
 
 macro_rules! transcripts {
     ($($name:ident),*) => {$(
@@ -105,17 +105,24 @@ impl Node {
             Call::Request(Request::Read(steps) | Request::MergedRead(steps)) => {
                 format!("read {}", show_steps(&steps))
             }
-            Call::Request(Request::Write { steps, label }) => {
-                let label = label.map(|label| self.show_label(label)).unwrap_or_default();
-                format!("write {label}{}", show_steps(&steps))
+            Call::Request(Request::Write { steps, idempotency_key }) => {
+                let idempotency_key = idempotency_key
+                    .map(|idempotency_key| self.show_label(idempotency_key))
+                    .unwrap_or_default();
+                format!("write {idempotency_key}{}", show_steps(&steps))
             }
-            Call::Request(Request::Abort { label, fault }) => {
-                format!("abort {}{:?} {}", self.show_label(label), fault.reason, fault.position)
+            Call::Request(Request::Abort { idempotency_key, fault }) => {
+                format!(
+                    "abort {}{:?} {}",
+                    self.show_label(idempotency_key),
+                    fault.reason,
+                    fault.position
+                )
             }
             Call::Request(Request::Outcome { id }) => {
                 format!("outcome {:?}", self.asked_about.insert(id))
             }
-            Call::Request(Request::Survey(scope)) => format!("survey {scope:?}"),
+            Call::Request(Request::KeyScan(scope)) => format!("key scan {scope:?}"),
             Call::Request(Request::ReadPinned(_, steps)) => {
                 format!("pinned read {}", show_steps(&steps))
             }
@@ -125,7 +132,7 @@ impl Node {
         text.trim_end().replace('"', "")
     }
 
-    fn show_label(&mut self, Label { id, fingerprint, memo }: Label) -> String {
+    fn show_label(&mut self, IdempotencyKey { id, fingerprint, memo }: IdempotencyKey) -> String {
         if !self.fingerprints.contains(&fingerprint) {
             self.fingerprints.push(fingerprint);
         }
@@ -145,7 +152,7 @@ impl Node {
                 Answer::Final(Outcome::Committed { outputs: outputs(), memo })
             }
             ["aborted", why, position] => {
-                let fault = Fault { reason: reason(why), position: position.parse().unwrap() };
+                let fault = StepError { reason: reason(why), position: position.parse().unwrap() };
                 Answer::Final(Outcome::Aborted(fault))
             }
             ["moment", millis] => {
@@ -153,7 +160,7 @@ impl Node {
                 let (now, wall) = (Instant(nanos), Timestamp(nanos));
                 return Response::Moment(Moment { now, wall, serial: 0 });
             }
-            ["survey", others, next, ref names @ ..] => Answer::Survey(Survey {
+            ["survey", others, next, ref names @ ..] => Answer::KeyScan(KeyScan {
                 names: names.iter().map(|&name| name.into()).collect(),
                 others: others.parse().unwrap(),
                 next: next.parse().ok().map(Cursor),
@@ -182,8 +189,8 @@ impl Node {
             ["payload", payload] => return Response::Admin(Ok(payload.into())),
             ["complaint", complaint] => return Response::Admin(Err(complaint.into())),
             ["port", port] => {
-                let fact = Fact { section: "Server", name: "tcp_port", value: port.into() };
-                return Response::Facts(vec![fact]);
+                let fact = InfoField { section: "Server", name: "tcp_port", value: port.into() };
+                return Response::InfoFields(vec![fact]);
             }
             _ => panic!("no such response: {text}"),
         })

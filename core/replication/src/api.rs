@@ -32,7 +32,7 @@ pub struct Identity {
 /// the lower ones too.
 #[derive(Debug)]
 pub enum Effect {
-    /// For `Place::Group` on that node. It may be lost, delayed or repeated.
+    /// For `Endpoint::Group` on that node. It may be lost, delayed or repeated.
     Send {
         /// The receiver's node.
         to: NodeId,
@@ -43,9 +43,9 @@ pub enum Effect {
     Disk(DiskRequest),
     /// This replica leads, and every change that was ever committed is readable in its engine.
     Elected,
-    /// In place of `Elected`, after a [warm-up](crate::Group::rehearse): every change that was
+    /// In place of `Elected`, after a [warm-up](crate::Group::warm_up): every change that was
     /// ever committed is in the engine, or has been followed, or is here.
-    Succeeded(Vec<Followed>),
+    ElectedAfterWarmUp(Vec<Followed>),
     /// Follows either of those. Proposals that were not reported as committed may yet commit.
     Deposed,
     /// These proposals are durable on a majority.
@@ -111,7 +111,7 @@ pub struct LogState {
     pub can_vote: bool,
 }
 
-/// Timers and limits. Durations are measured in whole ticks, except `confirm_patience`.
+/// Timers and limits. Durations are measured in whole ticks, except `confirm_timeout`.
 #[derive(Debug, Clone)]
 pub struct Tuning {
     /// The unit of Raft's timers.
@@ -129,7 +129,7 @@ pub struct Tuning {
     /// ReadIndex rounds that may be open at once.
     pub rounds_in_flight: u64,
     /// How long a round waits for the quickest majority before it asks everyone.
-    pub confirm_patience: Duration,
+    pub confirm_timeout: Duration,
     /// Unanswered appends to one follower; the rest wait in the log.
     pub appends_in_flight: usize,
     /// Unanswered appends to one follower that were read back from the disk.
@@ -151,20 +151,20 @@ pub struct Tuning {
     pub checkpoint_bytes: usize,
 
     /// A log write that takes this long means that the disk has stalled.
-    pub log_stall: Duration,
+    pub log_stall_timeout: Duration,
     /// A checkpoint that takes this long means that the disk has stalled.
-    pub engine_stall: Duration,
-    /// How long a replica declines to lead after a stall or [`hand_over`](crate::Group::hand_over).
-    pub rest: Duration,
+    pub engine_stall_timeout: Duration,
+    /// How long a replica declines to lead after a stall or [`resign`](crate::Group::resign).
+    pub decline_timeout: Duration,
     /// How long the preferred replica must have been fit before it is given the lead.
-    pub settle: Duration,
+    pub return_delay: Duration,
     /// How long a transferee may take to warm up. A leader that has resigned allows a tenth of it.
-    pub rehearsal: Duration,
+    pub warm_up: Duration,
     /// A catch-up that makes no progress for this long gives up its snapshot and its hold on the log.
-    pub catch_up_patience: Duration,
+    pub catch_up_timeout: Duration,
 
     /// How long a replica whose disk is trusted waits for one that does not answer.
-    pub restart_patience: Duration,
+    pub restart_timeout: Duration,
     /// Trust the disk at every start. An old one can then lose commits.
     pub prefer_availability: bool,
     /// A separate cluster begins with this disk, however old it is and whoever is missing.
@@ -180,7 +180,7 @@ impl Default for Tuning {
             retry_ticks: 2..8,
             proposals_in_flight: 2,
             rounds_in_flight: 2,
-            confirm_patience: Duration::from_millis(10),
+            confirm_timeout: Duration::from_millis(10),
             appends_in_flight: 64,
             catch_up_in_flight: 4,
             bytes_in_flight: 4 << 20,
@@ -190,13 +190,13 @@ impl Default for Tuning {
             backlog_bytes: 16 << 20,
             checkpoint_interval: Duration::from_millis(200),
             checkpoint_bytes: 2 << 20,
-            log_stall: Duration::from_secs(1),
-            engine_stall: Duration::from_secs(4),
-            rest: Duration::from_secs(5),
-            settle: Duration::from_secs(1),
-            rehearsal: Duration::from_secs(4),
-            catch_up_patience: Duration::from_secs(10),
-            restart_patience: Duration::from_millis(500),
+            log_stall_timeout: Duration::from_secs(1),
+            engine_stall_timeout: Duration::from_secs(4),
+            decline_timeout: Duration::from_secs(5),
+            return_delay: Duration::from_secs(1),
+            warm_up: Duration::from_secs(4),
+            catch_up_timeout: Duration::from_secs(10),
+            restart_timeout: Duration::from_millis(500),
             prefer_availability: false,
             is_separating: false,
         }

@@ -19,8 +19,8 @@ pub(crate) struct CommitSource {
 impl CommitSource {
     pub fn note(&mut self, term: u64, body: &Body) {
         let senders_term = match *body {
-            Body::Canvass { trial, .. } => term - u64::from(trial),
-            Body::Vote { granted: false, .. } => term,
+            Body::RequestVote { pre_vote, .. } => term - u64::from(pre_vote),
+            Body::VoteResponse { granted: false, .. } => term,
             _ => return,
         };
         self.term = self.term.max(senders_term);
@@ -40,7 +40,7 @@ pub(crate) fn is_contradicted(ctx: &Context, term: u64, body: &Body) -> bool {
             contradicts(*previous) || entries.iter().any(|entry| contradicts(entry.position))
         }
         Body::Heartbeat { commit } => contradicts(*commit),
-        Body::Offer { applied, .. } => contradicts(applied.position),
+        Body::SnapshotOffer { applied, .. } => contradicts(applied.position),
         _ => false,
     }
 }

@@ -79,7 +79,7 @@ impl Incarnations {
             Body::Append { entries, .. } => {
                 entries.iter().any(|entry| entry.kind == EntryKind::Membership)
             }
-            Body::Offer { .. }
+            Body::SnapshotOffer { .. }
             | Body::RecoveryResponse { .. }
             | Body::Superseded
             | Body::Announce { .. } => true,

@@ -28,7 +28,7 @@ pub(crate) struct Leadership {
     term: u64,
     /// The entry that opened the term.
     first_index: u64,
-    /// Whether [`Effect::Elected`] or [`Effect::Succeeded`] has been reported.
+    /// Whether [`Effect::Elected`] or [`Effect::ElectedAfterWarmUp`] has been reported.
     is_ready: bool,
     committed_at_heartbeat: u64,
     last_index_at_heartbeat: u64,

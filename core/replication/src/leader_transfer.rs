@@ -63,13 +63,13 @@ impl LeaderTransfer {
 
     /// Declines to lead for a while, at the owner's request.
     pub fn resign(&mut self, ctx: &Context) {
-        self.declines_until = ctx.age + ctx.tuning.rest;
+        self.declines_until = ctx.age + ctx.tuning.decline_timeout;
         self.has_resigned = true;
     }
 
     /// Declines to lead for a while, because the disk has stalled.
     pub fn note_disk_stall(&mut self, ctx: &Context) {
-        self.declines_until = ctx.age + ctx.tuning.rest;
+        self.declines_until = ctx.age + ctx.tuning.decline_timeout;
         self.has_resigned = false;
     }
 
@@ -101,7 +101,7 @@ impl LeaderTransfer {
         // Proposals wait during a transfer, so a transfer that is not working must not go on.
         let since_attempt = self.last_attempt.map_or(Duration::MAX, |(_, at)| ctx.age - at);
         if ctx.raft.lead_transferee.is_some() && since_attempt > 2 * ctx.heartbeat_interval() {
-            probe::reached("replication: hand-over given up");
+            probe::reached("replication: leader transfer given up");
             ctx.raft.abort_leader_transfer();
         }
 
@@ -135,8 +135,8 @@ impl LeaderTransfer {
         match (self.declines_to_lead(ctx), self.has_resigned) {
             _ if node.is_disk_full || node.slow_nodes.hosts(ctx.replica) => None,
             (true, false) => None,
-            (true, true) => Some(ctx.tuning.rehearsal / 10),
-            (false, _) => Some(ctx.tuning.rehearsal),
+            (true, true) => Some(ctx.tuning.warm_up / 10),
+            (false, _) => Some(ctx.tuning.warm_up),
         }
     }
 
@@ -204,7 +204,7 @@ impl LeaderTransfer {
         preferred: &Peer,
         since_attempt: Duration,
     ) -> bool {
-        let settle = ctx.tuning.settle;
+        let settle = ctx.tuning.return_delay;
         if since_attempt > settle * (2 << MAX_DOUBLINGS) {
             self.attempts = 0;
         }

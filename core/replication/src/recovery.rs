@@ -29,7 +29,7 @@ use crate::{context::Context, incarnation::Incarnations, quorum};
 
 /// Replicas outside the membership that we remember having heard from; any more are not asked.
 const MAX_WITNESSES: usize = 64;
-/// A replica says that it waits once it has done so for this many times `restart_patience`.
+/// A replica says that it waits once it has done so for this many times `restart_timeout`.
 const REPORT_WAIT_AFTER: u32 = 3;
 /// A trusted disk skips at least this many terms, which is more than it can have forgotten. It is
 /// far less than the leap of a recovery's term.
@@ -142,7 +142,7 @@ impl DiskStatus {
                     && !self.may_support(ctx, ctx.last())
                     && !hears_a_leader
                     && ctx.age - recovery.began
-                        > ctx.tuning.restart_patience * REPORT_WAIT_AFTER =>
+                        > ctx.tuning.restart_timeout * REPORT_WAIT_AFTER =>
             {
                 Participation::Waiting
             }
@@ -253,7 +253,7 @@ impl Recovery {
         if !self.silent {
             return NextStep::Wait;
         }
-        let has_timed_out = ctx.age - self.began >= ctx.tuning.restart_patience;
+        let has_timed_out = ctx.age - self.began >= ctx.tuning.restart_timeout;
         let all_answered = self.have_all_answered(ctx, knows_voters);
         let leader_answered = self.has_leader_answered(ctx);
         if self.has_evidence {
@@ -317,7 +317,7 @@ impl Recovery {
     /// The best log among the witnesses that could be elected instead.
     fn best_witnessed(&self, ctx: &Context) -> Option<Position> {
         let counts = |response: &&Response| {
-            let is_reachable = ctx.age - response.heard_at <= ctx.tuning.restart_patience;
+            let is_reachable = ctx.age - response.heard_at <= ctx.tuning.restart_timeout;
             response.electable && (is_reachable || !self.is_trusted)
         };
         self.responses().filter(counts).map(|response| response.last).max()

@@ -43,9 +43,9 @@ pub(crate) fn is_well_formed(message: &Message) -> bool {
             };
             is_entry(*previous) && entries.iter().try_fold(*previous, follow).is_some()
         }
-        Body::Outdated { commit } => is_entry(*commit),
-        Body::Rejected { index, hint } => hint.index <= *index,
-        Body::Offer { applied, log_start, .. } => {
+        Body::SnapshotOutdated { commit } => is_entry(*commit),
+        Body::AppendRejected { index, hint } => hint.index <= *index,
+        Body::SnapshotOffer { applied, log_start, .. } => {
             is_entry(applied.position)
                 && is_entry(*log_start)
                 && quorum::is_well_formed(&applied.membership)
@@ -69,20 +69,26 @@ pub(crate) fn from_raft(message: eraftpb::Message) -> Option<(ReplicaId, u64, Bo
             let entries = message.entries.into_iter().map(log::from_raft).collect();
             Body::Append { previous: at, entries, commit: commit.index }
         }
-        Type::MsgAppendResponse if message.reject => {
-            Body::Rejected { index: at.index, hint: Position { index: message.reject_hint, ..at } }
-        }
-        Type::MsgAppendResponse => Body::Accepted { index: at.index },
-        Type::MsgHeartbeatResponse => Body::Alive,
+        Type::MsgAppendResponse if message.reject => Body::AppendRejected {
+            index: at.index,
+            hint: Position { index: message.reject_hint, ..at },
+        },
+        Type::MsgAppendResponse => Body::AppendAccepted { index: at.index },
+        Type::MsgHeartbeatResponse => Body::HeartbeatResponse,
         kind @ (Type::MsgRequestPreVote | Type::MsgRequestVote) => {
             let invited = message.context == raft::CAMPAIGN_TRANSFER;
-            Body::Canvass { trial: kind == Type::MsgRequestPreVote, invited, last: at, commit }
+            Body::RequestVote {
+                pre_vote: kind == Type::MsgRequestPreVote,
+                invited,
+                last: at,
+                commit,
+            }
         }
         kind @ (Type::MsgRequestPreVoteResponse | Type::MsgRequestVoteResponse) => {
-            let trial = kind == Type::MsgRequestPreVoteResponse;
-            Body::Vote { trial, granted: !message.reject, commit }
+            let pre_vote = kind == Type::MsgRequestPreVoteResponse;
+            Body::VoteResponse { pre_vote, granted: !message.reject, commit }
         }
-        Type::MsgTimeoutNow => Body::TakeOver,
+        Type::MsgTimeoutNow => Body::TimeoutNow,
         // Heartbeats: the leader sends its own, only where no other traffic has served.
         _ => return None,
     };

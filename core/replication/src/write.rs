@@ -82,10 +82,10 @@ impl LogWriter {
     /// The write that must be durable before this message of raft-rs may leave.
     pub fn prerequisite(&self, body: &Body) -> WriteId {
         match body {
-            Body::Append { .. } | Body::TakeOver => self.ballot_write,
-            Body::Alive | Body::Canvass { trial: true, .. } | Body::Vote { trial: true, .. } => {
-                WriteId::default()
-            }
+            Body::Append { .. } | Body::TimeoutNow => self.ballot_write,
+            Body::HeartbeatResponse
+            | Body::RequestVote { pre_vote: true, .. }
+            | Body::VoteResponse { pre_vote: true, .. } => WriteId::default(),
             _ => self.latest,
         }
     }

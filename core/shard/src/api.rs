@@ -76,7 +76,7 @@ pub struct Tuning {
     /// How long a reader hopes for a Resolve before the transaction record is looked up.
     pub lookup_delay: Duration,
     /// How long an intent may stand before its coordinator is presumed dead.
-    pub suspicion: Duration,
+    pub coordinator_timeout: Duration,
     /// How soon an unanswered Push, Lookup or Resolve is sent again.
     pub resend: Duration,
     /// How long an anchor may ignore pushes before requests for the intent's keys are refused.
@@ -84,7 +84,7 @@ pub struct Tuning {
     /// How often all of the above are looked at.
     pub sweep: Duration,
     /// How long overwritten versions can still be read.
-    pub history: Duration,
+    pub undo_log: Duration,
     /// How long finished attempts are remembered. Longer than any request lives.
     pub floor_lag: Duration,
     /// How far ahead of its reads the logged ceiling runs.
@@ -94,10 +94,10 @@ pub struct Tuning {
     /// Writes are refused while the open log entry is larger than this.
     pub max_batch_bytes: usize,
     /// A larger reply to a read is sent only if the coordinator has made room for it.
-    pub bulky: usize,
+    pub large: usize,
     /// A hash or set with more fields than this is loaded by pages, and is deleted by one change that
     /// names none of them. An intent's replay depends on it, so all replicas must have the same.
-    pub vast: u64,
+    pub huge: u64,
     /// A request that would need more than this in memory at once is refused as too large.
     pub max_request_memory: usize,
     /// Further writes, or reads, are refused while this many are parked.
@@ -123,17 +123,17 @@ impl Default for Tuning {
             delegation_grace: ms(50),
             lock_delay_target: ms(150),
             lookup_delay: ms(1),
-            suspicion: ms(1000),
+            coordinator_timeout: ms(1000),
             resend: ms(200),
             stuck: ms(1500),
             sweep: ms(20),
-            history: ms(1000),
+            undo_log: ms(1000),
             floor_lag: ms(3000),
             ceiling_lead: ms(500),
             linger: ms(20),
             max_batch_bytes: 4 << 20,
-            bulky: 64 << 10,
-            vast: 1024,
+            large: 64 << 10,
+            huge: 1024,
             max_request_memory: 512 << 20,
             max_parked: 16_384,
             max_queue: 8192,

@@ -12,15 +12,15 @@ use tallyport_model::{
     Address, Blob, Clock, HashMap, Instant, TimeLeft, Timestamp,
     codec::{self, Malformed},
     consistency::Consistency,
+    leader_transfer::WarmupKeys,
     protocol::{Attempt, ToCoordinator, ToShard},
     rows::{MAX_ENTRY_BYTES, Query, Row},
-    succession::Briefing,
     verify,
     work::Work,
 };
 
 use crate::{
-    Counters, Effect, Report, Tuning, Understudy,
+    Counters, Effect, Report, Standby, Tuning,
     backup::{pin::Pins, pinned_read::PinnedReads, restore::Restoration},
     context::Caller,
     ids::{BatchId, LoadId, RoundId},
@@ -81,7 +81,7 @@ pub struct Leader {
     /// Set during [`Leader::refuse_as_busy`].
     pub(crate) is_shedding: bool,
     pub(crate) counters: Counters,
-    /// The understudy's last entry. Inside, batches are counted on from it, and outside from 1.
+    /// The standby's last entry. Inside, batches are counted on from it, and outside from 1.
     inherited: u64,
     next_sweep: Instant,
     /// When the open batch is to be taken even if nobody is waiting for it.
@@ -101,18 +101,19 @@ impl Leader {
         seed: u64,
         clock: &mut Clock,
     ) -> Result<Leader, Malformed> {
-        Leader::succeed(Understudy::new(rows, tuning)?, seed, clock)
+        Leader::succeed(Standby::new(rows, tuning)?, seed, clock)
     }
 
-    /// Takes over a shard, with an understudy that has followed all that earlier leaders committed.
+    /// Takes over a shard, with a standby that has followed all that earlier leaders committed.
     pub fn succeed(
-        mut heir: Understudy,
+        mut transferee: Standby,
         seed: u64,
         clock: &mut Clock,
     ) -> Result<Leader, Malformed> {
         let now = clock.now();
-        heir.read_pages(usize::MAX, now)?;
-        let Understudy { tuning, mut txn_records, cache, restoration, rows, followed, .. } = heir;
+        transferee.read_pages(usize::MAX, now)?;
+        let Standby { tuning, mut txn_records, cache, restoration, rows, followed, .. } =
+            transferee;
         txn_records.become_leader();
         clock.observe(txn_records.start());
         let mut leader = Leader {
@@ -155,7 +156,7 @@ impl Leader {
                     let intent = leader.intents.get_mut(&attempt).ok_or(Malformed)?;
                     intent.emptied = Some(codec::decode(row)?);
                 }
-                _ => unreachable!("the understudy has read the other rows"),
+                _ => unreachable!("the standby has read the other rows"),
             }
         }
         if followed > BatchId::NONE {
@@ -170,7 +171,7 @@ impl Leader {
 
     /// Takes a message from a coordinator or another shard.
     ///
-    /// A voucher must have been checked, and taken away unless it makes a majority.
+    /// A leader ack must have been checked, and taken away unless it makes a majority.
     pub fn receive(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
         if !row_keys::can_name_keys_of(&message) || self.batch_is_at_limit() {
             return;
@@ -178,16 +179,16 @@ impl Leader {
         let now = clock.now();
         let requester = |left: TimeLeft| Requester { from, deadline: left.deadline(now) };
         match message {
-            ToShard::Prepare { contender, participant, steps, id, time_left } => {
-                self.prepare(requester(time_left), contender, participant, steps, id, clock)
+            ToShard::Prepare { txn_meta, participant, steps, id, time_left } => {
+                self.prepare(requester(time_left), txn_meta, participant, steps, id, clock)
             }
             ToShard::Decide(decide) => self.decide(requester(decide.time_left), decide, clock),
-            ToShard::Seal { call, id, receipt, time_left } => {
-                self.seal(requester(time_left), call, &id, receipt, clock)
+            ToShard::FinalizeOutcome { call, id, receipt, time_left } => {
+                self.finalize_outcome(requester(time_left), call, &id, receipt, clock)
             }
-            ToShard::Read { call, at, pass, bulky, voucher, steps, time_left } => {
+            ToShard::Read { call, at, pass, large, leader_ack, steps, time_left } => {
                 let deadline = time_left.deadline(now);
-                let request = ReadRequest { from, call, at, pass, bulky, voucher, deadline };
+                let request = ReadRequest { from, call, at, pass, large, leader_ack, deadline };
                 self.read(request, steps, clock);
             }
             ToShard::Release { attempt } => self.abort(attempt, clock),
@@ -198,15 +199,15 @@ impl Leader {
                 self.txn_records.acknowledge(attempt, participant, &mut self.outbox);
             }
             ToShard::Push { attempt, asker } => self.answer_push(attempt, asker, clock),
-            ToShard::Lookup(lookup) => self.answer_lookup(lookup, clock),
+            ToShard::CheckStatus(lookup) => self.answer_lookup(lookup, clock),
             ToShard::Status { attempt, status } => self.apply_status(attempt, status, clock),
-            ToShard::Survey { call, scope } => self.scan(Caller { from, call }, scope),
+            ToShard::KeyScan { call, scope } => self.scan(Caller { from, call }, scope),
             ToShard::Order { call, order } => {
                 self.handle_control(Caller { from, call }, *order, clock)
             }
             ToShard::CancelWait { attempt } => self.cancel(attempt, clock),
-            ToShard::Hail => {
-                let message = ToCoordinator::Leading;
+            ToShard::LeaderPing => {
+                let message = ToCoordinator::LeaderPong;
                 self.outbox.send_confirmed(BatchId::NONE, Effect::Reply { to: from, message });
             }
         }
@@ -272,7 +273,7 @@ impl Leader {
             self.sweep_pins(now);
             self.delegated_sums.sweep(now, &self.tuning);
             self.txn_records.sweep(now, &self.tuning, &mut self.outbox);
-            self.cache.forget(now, self.tuning.history);
+            self.cache.forget(now, self.tuning.undo_log);
             self.cache.trim(cache::SWEEP_STEPS);
             self.admit_loads(clock);
             self.wake_waiters(clock);
@@ -361,8 +362,8 @@ impl Leader {
         self.outbox.ready.drain(..)
     }
 
-    /// Some of the keys in memory, for an [`Understudy`] to load.
-    pub fn brief(&self, from: u32) -> Briefing {
+    /// Some of the keys in memory, for an [`Standby`] to load.
+    pub fn brief(&self, from: u32) -> WarmupKeys {
         self.cache.brief(from)
     }
 

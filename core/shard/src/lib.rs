@@ -43,5 +43,5 @@ pub use ids::LoadId;
 pub use keyspace::expiry::{expiries_in, expiry_of};
 pub use leader::Leader;
 pub use loss_scan::LogScan;
-pub use standby::Understudy;
+pub use standby::Standby;
 pub use txn::records::commits_in;

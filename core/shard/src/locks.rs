@@ -28,7 +28,9 @@ mod verify;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tallyport_model::{Blob, HashMap, Instant, Slot, Timestamp, protocol::Attempt, step::Fault};
+use tallyport_model::{
+    Blob, HashMap, Instant, Slot, Timestamp, protocol::Attempt, step::StepError,
+};
 
 use self::escrow::Escrow;
 pub use self::{
@@ -39,7 +41,7 @@ pub use self::{
 use crate::{Tuning, mvcc::cache::KeyId};
 
 /// The priority of the deletion of an expired key. It is older than any attempt.
-pub const EXPIRY_PRIORITY: Attempt = Attempt { birth: Timestamp(0), incarnation: 0 };
+pub const EXPIRY_PRIORITY: Attempt = Attempt { start_ts: Timestamp(0), incarnation: 0 };
 
 /// What a lock protects: a whole key, or one field of a hash.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -107,7 +109,7 @@ pub enum LockResult {
     /// It could share the counter, but too many do already.
     Crowded,
     /// A step fails however the pending adds end.
-    Fails(Fault),
+    Fails(StepError),
 }
 
 /// An attempt that holds or wants locks. Owners sort by priority, oldest first.

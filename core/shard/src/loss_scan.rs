@@ -16,7 +16,7 @@ use tallyport_model::{
     Blob, GroupId, HashMap, HashSet, Slot, Timestamp,
     codec::{self, Malformed},
     protocol::Attempt,
-    recovery::{AttemptState, Audit, AuditRequest, Fate, Finding, PartState, TxnSummary},
+    recovery::{AttemptState, Audit, AuditRequest, Finding, PartState, TxnOutcome, TxnSummary},
     rows::{Change, Changes, Row},
     step::{Op, Step},
 };
@@ -225,15 +225,15 @@ impl LogScan {
             None if request.rebuilt.contains_key(&self.shard) => None,
             None => return,
             Some(anchor) => match anchor.as_ref().and_then(|it| it.attempts.get(&attempt)) {
-                Some(AttemptState::Committed) => Some(Fate::Completed),
+                Some(AttemptState::Committed) => Some(TxnOutcome::Completed),
                 Some(_) => return,
-                None => Some(Fate::InDoubt),
+                None => Some(TxnOutcome::InDoubt),
             },
         };
         let involved = [intent.anchor, self.shard].into_iter();
         let rebuilt = involved.filter(|shard| request.rebuilt.contains_key(shard)).collect();
         let finding = intent.describe(attempt, rebuilt, PartState::Pending);
-        self.report(Finding { fate, is_committed: fate == Some(Fate::Completed), ..finding });
+        self.report(Finding { fate, is_committed: fate == Some(TxnOutcome::Completed), ..finding });
     }
 
     /// An intent that this shard has resolved must agree with what its rebuilt anchor will know.
@@ -244,7 +244,7 @@ impl LogScan {
         // A commit that this shard anchored may have written a counter or a hash that they shared.
         let applied = rows().any(|row| !row.is_anchored || !intent.shares(row));
         let is_broken = match anchor.attempts.get(&attempt) {
-            None => applied && attempt.birth >= anchor.gc_threshold,
+            None => applied && attempt.start_ts >= anchor.gc_threshold,
             // The survivor has an entry that was never committed, and a later leader disagreed.
             Some(AttemptState::Committed) => rows().next().is_none() && intent.always_writes(),
             Some(_) => applied,
@@ -252,7 +252,7 @@ impl LogScan {
         if is_broken {
             let state = if applied { PartState::Applied } else { PartState::Aborted };
             let finding = intent.describe(attempt, vec![intent.anchor], state);
-            self.report(Finding { fate: Some(Fate::HalfApplied), ..finding });
+            self.report(Finding { fate: Some(TxnOutcome::HalfApplied), ..finding });
         }
     }
 
@@ -283,9 +283,11 @@ impl LogScan {
                     Some((Some(AttemptState::Prepared { .. }), _)) => {
                         let commit = record.commit_for(participant).expect("it committed");
                         self.audit.commits.push((shard, attempt, commit));
-                        Fate::Completed
+                        TxnOutcome::Completed
                     }
-                    Some((None, it)) if attempt.birth >= it.gc_threshold => Fate::HalfApplied,
+                    Some((None, it)) if attempt.start_ts >= it.gc_threshold => {
+                        TxnOutcome::HalfApplied
+                    }
                     // The survivor has applied it, or else the whole shard is reported as lost.
                     _ => continue,
                 };
@@ -313,9 +315,9 @@ impl LogScan {
         let ours = AttemptState::Prepared { anchor: self.shard };
         for (&shard, summary) in &request.rebuilt {
             for (&attempt, state) in summary.iter().flat_map(|summary| &summary.attempts) {
-                if *state == ours && attempt.birth < forgotten_before {
+                if *state == ours && attempt.start_ts < forgotten_before {
                     let finding = bare_finding(attempt, vec![shard], PartState::Pending);
-                    self.report(Finding { fate: Some(Fate::InDoubt), ..finding });
+                    self.report(Finding { fate: Some(TxnOutcome::InDoubt), ..finding });
                 }
             }
         }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use tallyport_model::{
     Timestamp, codec,
-    protocol::{ToCoordinator, Voucher},
+    protocol::{LeaderAck, ToCoordinator},
     rows::{Change, Changes},
 };
 
@@ -49,7 +49,7 @@ struct Unconfirmed {
 }
 
 fn is_leadership_notice(effect: &Effect) -> bool {
-    matches!(effect, Effect::Reply { message: ToCoordinator::Leading, .. })
+    matches!(effect, Effect::Reply { message: ToCoordinator::LeaderPong, .. })
 }
 
 impl Outbox {
@@ -149,14 +149,14 @@ impl Outbox {
         self.send_after_round(round, batch, effect);
     }
 
-    /// As [`Outbox::send_confirmed`], unless a voucher has done a round's work already.
+    /// As [`Outbox::send_confirmed`], unless a leader ack has done a round's work already.
     pub fn send_with_leader_ack(
         &mut self,
-        voucher: Option<Voucher>,
+        leader_ack: Option<LeaderAck>,
         batch: BatchId,
         effect: Effect,
     ) {
-        let round = if voucher.is_some() { RoundId::NONE } else { self.ask_for_round() };
+        let round = if leader_ack.is_some() { RoundId::NONE } else { self.ask_for_round() };
         self.send_after_round(round, batch, effect);
     }
 
@@ -211,15 +211,18 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{Address, NodeId, Place};
+    use tallyport_model::{Address, Endpoint, NodeId};
 
     use super::*;
 
     #[test]
     fn notices_of_who_leads_wait_for_a_round_without_counting_as_reads() {
         let mut outbox = Outbox::default();
-        let to = Address { node: NodeId(1), place: Place::Coordinator(0) };
-        outbox.send_confirmed(BatchId::NONE, Effect::Reply { to, message: ToCoordinator::Leading });
+        let to = Address { node: NodeId(1), place: Endpoint::Coordinator(0) };
+        outbox.send_confirmed(
+            BatchId::NONE,
+            Effect::Reply { to, message: ToCoordinator::LeaderPong },
+        );
         assert_eq!((outbox.unconfirmed(), outbox.ready.len()), (0, 0));
         assert!(outbox.take_round());
         outbox.confirmed(RoundId(1));

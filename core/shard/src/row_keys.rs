@@ -27,10 +27,10 @@ use smallvec::SmallVec;
 use tallyport_model::{
     Blob, Slot, Timestamp,
     codec::Malformed,
+    key_scan::Cursor,
     order::{Order, Stage},
     protocol::{Attempt, ToShard},
     step::UnixMillis,
-    survey::Cursor,
 };
 
 use crate::{mvcc::fields::FieldKey, txn::retention::made_at};
@@ -81,8 +81,11 @@ impl RecordRow {
     pub fn parse(name: &[u8]) -> Result<RecordRow, Malformed> {
         let number = |bytes: &[u8]| bytes.try_into().map(u64::from_be_bytes).map_err(|_| Malformed);
         let attempt = |bytes: &[u8]| {
-            let (birth, incarnation) = bytes.split_at_checked(8).ok_or(Malformed)?;
-            Ok(Attempt { birth: Timestamp(number(birth)?), incarnation: number(incarnation)? })
+            let (start_ts, incarnation) = bytes.split_at_checked(8).ok_or(Malformed)?;
+            Ok(Attempt {
+                start_ts: Timestamp(number(start_ts)?),
+                incarnation: number(incarnation)?,
+            })
         };
         match name {
             MARKS => Ok(RecordRow::Marks),
@@ -97,7 +100,7 @@ impl RecordRow {
 }
 
 pub fn intent(attempt: Attempt) -> RowName {
-    join(&[&[0, INTENT], &attempt.birth.0.to_be_bytes(), &attempt.incarnation.to_be_bytes()])
+    join(&[&[0, INTENT], &attempt.start_ts.0.to_be_bytes(), &attempt.incarnation.to_be_bytes()])
 }
 
 pub fn emptied(attempt: Attempt) -> RowName {
@@ -116,9 +119,11 @@ pub fn can_name(key: &Blob) -> bool {
 pub fn can_name_keys_of(message: &ToShard) -> bool {
     let (steps, id) = match message {
         ToShard::Prepare { steps, id, .. } => (&steps[..], id.as_ref()),
-        ToShard::Decide(decide) => (&decide.steps[..], decide.label.as_ref().map(|it| &it.id)),
+        ToShard::Decide(decide) => {
+            (&decide.steps[..], decide.idempotency_key.as_ref().map(|it| &it.id))
+        }
         ToShard::Read { steps, .. } => (&steps[..], None),
-        ToShard::Seal { id, .. } => (&[][..], Some(id)),
+        ToShard::FinalizeOutcome { id, .. } => (&[][..], Some(id)),
         ToShard::Order { order, .. } => match &**order {
             Order::Read(_, steps) | Order::ReadIfSmall(_, steps) => (&steps[..], None),
             Order::Restore(_, Stage::Fill(entries)) => {

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use tallyport_model::{
     Blob, Instant,
     codec::Malformed,
+    leader_transfer::Cached,
     rows::{Change, Changes, Row},
-    succession::Cached,
 };
 
 use crate::{
@@ -27,7 +27,7 @@ use crate::{
 const PAGES_PER_ENTRY: usize = 8;
 
 /// A follower's copy of a leader's memory, which [`Leader::succeed`](crate::Leader::succeed) takes over.
-pub struct Understudy {
+pub struct Standby {
     pub(crate) tuning: Tuning,
     pub(crate) txn_records: TxnRecords,
     pub(crate) cache: Cache,
@@ -40,21 +40,20 @@ pub struct Understudy {
     pub(crate) followed: BatchId,
 }
 
-impl Understudy {
+impl Standby {
     /// Starts from the answer to [`Leader::ledger_query`](crate::Leader::ledger_query). The engine
     /// must hold every entry that came before those rows, and no later one may go unfollowed.
-    pub fn new(rows: Vec<Row>, tuning: Tuning) -> Result<Understudy, Malformed> {
+    pub fn new(rows: Vec<Row>, tuning: Tuning) -> Result<Standby, Malformed> {
         let cache = Cache::tuned(&tuning);
         let (txn_records, restoration, others, unread, followed) = Default::default();
-        let mut understudy =
-            Understudy { tuning, txn_records, cache, restoration, rows: others, unread, followed };
+        let mut standby =
+            Standby { tuning, txn_records, cache, restoration, rows: others, unread, followed };
         for row in rows {
-            understudy.put(&row.name, row.value)?;
+            standby.put(&row.name, row.value)?;
         }
-        let Marks { highest_commit, key_count, .. } = understudy.txn_records.marks();
-        (understudy.cache.latest_deletion, understudy.cache.key_count) =
-            (highest_commit, key_count);
-        Ok(understudy)
+        let Marks { highest_commit, key_count, .. } = standby.txn_records.marks();
+        (standby.cache.latest_deletion, standby.cache.key_count) = (highest_commit, key_count);
+        Ok(standby)
     }
 
     /// Takes the next committed entry. Their numbers must rise.
@@ -79,7 +78,7 @@ impl Understudy {
             }
         }
         self.cache.follow_marks(self.txn_records.marks(), &deleted);
-        self.cache.forget(now, self.tuning.history);
+        self.cache.forget(now, self.tuning.undo_log);
         self.cache.trim(cache::LOAD_STEPS);
         self.read_pages(PAGES_PER_ENTRY, now)
     }
@@ -127,7 +126,7 @@ impl Understudy {
         outbox.ready
     }
 
-    /// The answer to a load that [`Understudy::warm`] returned.
+    /// The answer to a load that [`Standby::warm`] returned.
     pub fn loaded(&mut self, load: LoadId, rows: Vec<Row>) -> Result<(), Malformed> {
         let LoadId(LoadFor::Cache(load)) = load else { unreachable!("only its cache loads") };
         self.cache.loaded(load, rows).map(drop)

@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Address, Clock, Instant, NodeId, Place, Timestamp,
+    Address, Clock, Endpoint, Instant, NodeId, Timestamp,
     protocol::{Attempt, ToShard},
     rows::{Changes, Row},
 };
 use tallyport_shard::{Leader, Tuning};
 
-const COORDINATOR: Address = Address { node: NodeId(1), place: Place::Coordinator(0) };
+const COORDINATOR: Address = Address { node: NodeId(1), place: Endpoint::Coordinator(0) };
 
 /// An attempt from a fast clock is released, and this many seconds later a slow clock takes over.
 /// Returns how many rows the successor found.
@@ -17,7 +17,7 @@ fn fail_over_after(seconds: usize) -> usize {
     let fast = Timestamp(1 << 60);
     let mut clock = Clock::new(Instant(0), fast);
     let mut leader = Leader::new(Vec::new(), Tuning::default(), 0, &mut clock).unwrap();
-    let attempt = Attempt { birth: fast, incarnation: 1 };
+    let attempt = Attempt { start_ts: fast, incarnation: 1 };
     leader.receive(COORDINATOR, ToShard::Release { attempt }, &mut clock);
     let mut rows = BTreeMap::new();
     for _ in 0..seconds {

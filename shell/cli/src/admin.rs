@@ -12,7 +12,7 @@ use tallyport_model::placement::{AdminAnswer, Overview, RecoverRequest, Status};
 
 pub const ASK_EVERY: Duration = Duration::from_millis(100);
 /// How long a command that waits goes on trying a node that does not answer.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn reason_to_wait(answer: AdminAnswer) -> Result<String> {
     match answer {
@@ -27,11 +27,11 @@ pub struct Admin(Client);
 impl Admin {
     /// Gives up on the first failure to get an answer.
     pub fn once(client: Client) -> Admin {
-        Admin(client.with_patience(Duration::ZERO))
+        Admin(client.with_timeout(Duration::ZERO))
     }
 
     pub fn patient(client: Client) -> Admin {
-        Admin(client.with_patience(PATIENCE))
+        Admin(client.with_timeout(TIMEOUT))
     }
 
     pub fn status(&mut self) -> Result<Status> {

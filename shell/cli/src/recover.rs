@@ -12,7 +12,7 @@ use anyhow::{Result, bail, ensure};
 use tallyport_client::Client;
 use tallyport_model::{
     placement::{AdminAnswer, RecoverRequest},
-    recovery::{AffectedTxn, Fate, LostNode, PartState, RecoveryReport, ShardLoss},
+    recovery::{AffectedTxn, LostNode, PartState, RecoveryReport, ShardLoss, TxnOutcome},
 };
 
 use crate::{
@@ -166,7 +166,7 @@ fn describe_shard(
         None => writeln!(out, "  may lose: everything, since that replica has seen no commit")?,
     }
     let involved = report.transactions.iter().filter(|it| it.rebuilt.contains(&loss.shard));
-    match involved.filter(|it| it.fate != Fate::Completed).count() {
+    match involved.filter(|it| it.fate != TxnOutcome::Completed).count() {
         0 => writeln!(out, "  no transaction is known to be left half applied")?,
         count => writeln!(out, "  {count} transactions below are, or may be, left half applied")?,
     }
@@ -179,12 +179,18 @@ fn describe_shard(
 
 fn describe_transactions(report: &RecoveryReport, out: &mut impl Write) -> io::Result<()> {
     let headings = [
-        (Fate::HalfApplied, "HALF APPLIED: these took effect on some shards, and the rest is lost"),
         (
-            Fate::InDoubt,
+            TxnOutcome::HalfApplied,
+            "HALF APPLIED: these took effect on some shards, and the rest is lost",
+        ),
+        (
+            TxnOutcome::InDoubt,
             "IN DOUBT: these may be left half applied, and no shard can say; check their keys",
         ),
-        (Fate::Completed, "COMPLETED: these committed, and the recovery applies what is pending"),
+        (
+            TxnOutcome::Completed,
+            "COMPLETED: these committed, and the recovery applies what is pending",
+        ),
     ];
     for (fate, heading) in headings {
         let listed: Vec<_> = report.transactions.iter().filter(|it| it.fate == fate).collect();

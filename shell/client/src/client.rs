@@ -11,7 +11,7 @@ use crate::{Credentials, Outcome, RetryBudget, Transaction, retry::Backoff};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node that is running answers within 3 seconds.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// A new connection costs a busy cluster a handshake and a login, so the client stays with a node
 /// that says `OVERLOADED` until it has said so this many times in a row.
 const REFUSALS_PER_HOST: u32 = 4;
@@ -25,7 +25,7 @@ pub struct Client {
     current: usize,
     connection: Option<Connection>,
     reply_timeout: Duration,
-    patience: Duration,
+    timeout: Duration,
     retry_budget: RetryBudget,
     /// How many times in a row the current host has said `OVERLOADED`.
     refusals: u32,
@@ -74,7 +74,7 @@ impl Client {
             current: 0,
             connection: None,
             reply_timeout: REPLY_TIMEOUT,
-            patience: PATIENCE,
+            timeout: TIMEOUT,
             retry_budget: RetryBudget::default(),
             refusals: 0,
         }
@@ -91,8 +91,8 @@ impl Client {
     }
 
     /// How long to go on resending before giving up. The default is 30 seconds.
-    pub fn with_patience(self, patience: Duration) -> Client {
-        Client { patience, ..self }
+    pub fn with_timeout(self, timeout: Duration) -> Client {
+        Client { timeout, ..self }
     }
 
     /// Give all of a process's clients of one cluster the same budget. By default each has its own.
@@ -139,7 +139,7 @@ impl Client {
 
     /// Sends a command that is harmless to repeat, such as a read, until its answer is final.
     pub fn insist<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
-        let deadline = Instant::now() + self.patience;
+        let deadline = Instant::now() + self.timeout;
         let mut backoff = Backoff::new();
         let (mut unsettled, mut was_resent) = (None, false);
         loop {

@@ -51,7 +51,7 @@ fn callers_that_share_a_budget_resend_no_more_than_it_allows() {
     let budget = RetryBudget::default();
     thread::scope(|scope| {
         for _ in 0..CALLERS {
-            let client = Client::new([&host]).with_patience(Duration::from_secs(2));
+            let client = Client::new([&host]).with_timeout(Duration::from_secs(2));
             let mut client = client.with_retry_budget(budget.clone());
             scope.spawn(move || {
                 assert!(matches!(client.run(&payment()), Err(Error::Unsettled { .. })));

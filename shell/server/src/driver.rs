@@ -17,11 +17,11 @@ use tallyport_redis::{Call, LoadShedder, Location, Moment, Response};
 use crate::{
     admin,
     clients::{self, Clients},
+    console_requests::Heard,
     crash::TurnCounter,
-    inquiries::Heard,
     mail::{Mail, Notice},
-    mailbox::{MAIL, Sleeper},
-    meter::Meter,
+    mailbox::{MAIL, MailboxReceiver},
+    metrics::Metrics,
     monitor,
     pacing::Pacer,
     peers::{self, Copies, Lane, Peers, Target},
@@ -43,25 +43,25 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 pub struct Driver {
     worker: Worker,
-    sleeper: Sleeper<Mail>,
+    receiver: MailboxReceiver<Mail>,
     clients: Clients,
-    post: Post,
+    dispatcher: Dispatcher,
     scratch: Vec<u8>,
     mail: Vec<Mail>,
     pacer: Pacer,
     intake: IntakeBudget,
     winding_down: bool,
     exiting: bool,
-    meter: Meter,
+    metrics: Metrics,
 }
 
 /// Takes a turn's output to wherever it is going.
-struct Post {
+struct Dispatcher {
     node: Arc<Shared>,
     index: u16,
     peers: Peers,
     copies: Copies,
-    /// The roster's, without its lock.
+    /// The address book's, without its lock.
     ranks: HashMap<NodeId, usize>,
     for_siblings: Vec<Vec<Mail>>,
     for_disk: Vec<DiskRequest>,
@@ -75,24 +75,24 @@ impl Driver {
         node: Arc<Shared>,
         index: u16,
         worker: Worker,
-        sleeper: Sleeper<Mail>,
+        receiver: MailboxReceiver<Mail>,
     ) -> io::Result<Driver> {
-        let mailbox = sleeper.mailbox();
-        let on_resolved = move |resolved| mailbox.post(Mail::Resolved(Box::new(resolved)));
+        let mailbox = receiver.mailbox();
+        let on_resolved = move |resolved| mailbox.dispatcher(Mail::Resolved(Box::new(resolved)));
         Ok(Driver {
             worker,
             pacer: Pacer::new(node.activity.clone()),
             clients: Clients::new(
-                sleeper.registry().try_clone()?,
+                receiver.registry().try_clone()?,
                 node.clients.clone(),
                 index,
-                node.warden.policy(),
+                node.authenticator.policy(),
                 node.slow_log.clone(),
             ),
-            post: Post {
+            dispatcher: Dispatcher {
                 peers: Peers::new(
-                    node.roster.clone(),
-                    sleeper.registry().try_clone()?,
+                    node.address_book.clone(),
+                    receiver.registry().try_clone()?,
                     node.config.tls().cloned(),
                     on_resolved,
                 ),
@@ -105,20 +105,20 @@ impl Driver {
                 node,
                 index,
             },
-            sleeper,
+            receiver,
             scratch: vec![0; SCRATCH],
             mail: Vec::new(),
             intake: IntakeBudget::default(),
             winding_down: false,
             exiting: false,
-            meter: Meter::default(),
+            metrics: Metrics::default(),
         })
     }
 
     /// Acts on what the disk held. Worker 0 must do so before any client is let in, since the
     /// users are among it.
     pub fn recall(&mut self) {
-        self.turn(self.post.node.now());
+        self.turn(self.dispatcher.node.now());
     }
 
     pub fn run(mut self, turns: &TurnCounter) {
@@ -126,7 +126,7 @@ impl Driver {
         while !self.exiting {
             turns.begin_turn();
             self.await_input(&mut events);
-            let now = self.post.node.now();
+            let now = self.dispatcher.node.now();
             self.worker.set_wall(now, system::wall_time());
             let polled = self.pacer.polling_time();
             self.worker.measure_load(now, || system::thread_cpu_time().saturating_sub(polled));
@@ -135,12 +135,12 @@ impl Driver {
                 if event.token().0 < peers::FIRST_TOKEN {
                     self.clients.note(event);
                 } else {
-                    self.post.peers.note(event);
+                    self.dispatcher.peers.note(event);
                 }
             }
             self.open_mail(now);
             let refusing = self.turn(now);
-            let ended = self.post.node.now();
+            let ended = self.dispatcher.node.now();
             self.intake.end_turn(ended - now, refusing);
             self.worker.end_turn(now, ended);
             self.pacer.end_turn(now, ended);
@@ -150,11 +150,11 @@ impl Driver {
     /// Returns with the sockets' events and the mail, or when something falls due.
     fn await_input(&mut self, events: &mut Events) {
         let found = self.pacer.poll(self.time_to_spare(), || {
-            self.sleeper.sleep(Duration::ZERO, events, &mut self.mail);
+            self.receiver.sleep(Duration::ZERO, events, &mut self.mail);
             !events.is_empty() || !self.mail.is_empty()
         });
         if !found {
-            self.sleeper.sleep(self.time_to_spare(), events, &mut self.mail);
+            self.receiver.sleep(self.time_to_spare(), events, &mut self.mail);
         }
     }
 
@@ -162,19 +162,17 @@ impl Driver {
         if self.clients.is_busy() {
             return Duration::ZERO;
         }
-        let Post { peers, copies, .. } = &self.post;
+        let Dispatcher { peers, copies, .. } = &self.dispatcher;
         let deadlines =
             [self.worker.deadline(), peers.deadline(), copies.deadline(), self.clients.deadline()];
-        deadlines
-            .into_iter()
-            .flatten()
-            .min()
-            .map_or(LONGEST_SLEEP, |deadline| LONGEST_SLEEP.min(deadline - self.post.node.now()))
+        deadlines.into_iter().flatten().min().map_or(LONGEST_SLEEP, |deadline| {
+            LONGEST_SLEEP.min(deadline - self.dispatcher.node.now())
+        })
     }
 
     /// Returns the time that went on writing to clients, if requests are being refused.
     fn turn(&mut self, now: Instant) -> Duration {
-        self.worker.set_slow_threshold(self.post.node.slow_log.threshold());
+        self.worker.set_slow_threshold(self.dispatcher.node.slow_log.threshold());
         self.read_peers(now);
         self.trade_mail(now);
         self.take_calls(now);
@@ -183,33 +181,34 @@ impl Driver {
         if self.trade_mail(now) {
             self.work(now);
         }
-        self.post.flush(&self.worker, now);
-        if self.post.peers.take_sent_bulk() {
+        self.dispatcher.flush(&self.worker, now);
+        if self.dispatcher.peers.take_sent_bulk() {
             self.worker.note_bulk_transfer();
         }
-        while let Some((peer, count)) = self.post.peers.take_packet_count() {
+        while let Some((peer, count)) = self.dispatcher.peers.take_packet_count() {
             self.worker.note_packets(peer, count);
         }
-        let flush_began = self.worker.is_shedding(now).then(|| self.post.node.now());
+        let flush_began = self.worker.is_shedding(now).then(|| self.dispatcher.node.now());
         self.clients.flush(now);
-        let refusing = flush_began.map_or(Duration::ZERO, |began| self.post.node.now() - began);
+        let refusing =
+            flush_began.map_or(Duration::ZERO, |began| self.dispatcher.node.now() - began);
 
         if self.winding_down && self.clients.wind_down() {
             self.winding_down = false;
-            self.post.node.door.post(Notice::WoundDown);
+            self.dispatcher.node.acceptor.dispatcher(Notice::WoundDown);
         }
-        let tally = &self.post.node.tallies[usize::from(self.post.index)];
-        self.meter.publish_if_due(&self.worker, tally, now);
+        let tally = &self.dispatcher.node.tallies[usize::from(self.dispatcher.index)];
+        self.metrics.publish_if_due(&self.worker, tally, now);
         refusing
     }
 
     fn work(&mut self, now: Instant) {
         // An answer lets its client's next pipelined call start, in time for this turn's packets.
         loop {
-            let disk = &self.post.node.disk;
+            let disk = &self.dispatcher.node.disk;
             self.worker.turn(now, &mut |group, query| disk.try_load(group, query));
             for effect in self.worker.effects() {
-                self.post.carry_out(effect, &mut self.clients, now);
+                self.dispatcher.carry_out(effect, &mut self.clients, now);
             }
             if !self.take_calls(now) {
                 break;
@@ -218,7 +217,7 @@ impl Driver {
     }
 
     fn read_peers(&mut self, now: Instant) {
-        let Post { node, index, peers, for_siblings, .. } = &mut self.post;
+        let Dispatcher { node, index, peers, for_siblings, .. } = &mut self.dispatcher;
         peers.read(&mut self.scratch, now, |envelope| {
             let owner = envelope.to.place.worker(node.config.threads);
             if owner == *index {
@@ -231,8 +230,8 @@ impl Driver {
 
     /// Gives siblings their mail and opens our own. Says whether there was any.
     fn trade_mail(&mut self, now: Instant) -> bool {
-        self.post.flush_siblings();
-        self.sleeper.collect(&mut self.mail);
+        self.dispatcher.flush_siblings();
+        self.receiver.collect(&mut self.mail);
         let any = !self.mail.is_empty();
         self.open_mail(now);
         any
@@ -243,15 +242,17 @@ impl Driver {
         for mail in self.mail.drain(..) {
             match mail {
                 Mail::Input(input) => self.worker.handle(now, input),
-                Mail::Outgoing(lane, envelope) => self.post.for_peers.push((lane, envelope)),
+                Mail::Outgoing(lane, envelope) => self.dispatcher.for_peers.push((lane, envelope)),
                 Mail::Response(ticket, response) => self.clients.respond(ticket, *response),
                 Mail::Client(socket, id) => self.clients.accept(socket, id),
-                Mail::PolicyChanged => self.clients.enforce(self.post.node.warden.policy()),
+                Mail::PolicyChanged => {
+                    self.clients.enforce(self.dispatcher.node.authenticator.policy())
+                }
                 Mail::CacheAllowance(bytes) => self.worker.allow_cache(bytes),
-                Mail::Peer(guest) => self.post.peers.accept(*guest, now),
-                Mail::Resolved(resolved) => self.post.peers.resolved(*resolved, now),
+                Mail::Peer(guest) => self.dispatcher.peers.accept(*guest, now),
+                Mail::Resolved(resolved) => self.dispatcher.peers.resolved(*resolved, now),
                 Mail::DialFailed(peer) => {
-                    self.post.peers.close_ping_link(peer, now);
+                    self.dispatcher.peers.close_ping_link(peer, now);
                     self.worker.handle(now, Input::Unreachable(peer));
                 }
                 Mail::WindDown => self.winding_down = true,
@@ -265,10 +266,10 @@ impl Driver {
     fn take_calls(&mut self, now: Instant) -> bool {
         let mut given = false;
         while self.clients.may_have_calls() && !self.intake.is_spent() {
-            let began = self.post.node.now();
+            let began = self.dispatcher.node.now();
             self.worker.catch_up_clock(began);
             given |= self.take_a_few_calls(now);
-            let ended = self.post.node.now();
+            let ended = self.dispatcher.node.now();
             self.worker.catch_up_clock(ended);
             self.intake.spend(ended - began);
         }
@@ -295,7 +296,8 @@ impl Driver {
                 }
                 Call::Admin { verb, arguments } => match admin::parse(&verb, &arguments) {
                     Ok(request) => {
-                        self.post.for_siblings[0].push(Mail::Input(Input::Admin(ticket, request)));
+                        self.dispatcher.for_siblings[0]
+                            .push(Mail::Input(Input::Admin(ticket, request)));
                         continue;
                     }
                     Err(complaint) => Response::Admin(Err(complaint)),
@@ -306,18 +308,27 @@ impl Driver {
                     continue;
                 }
                 Call::Verify { password, hashes } => {
-                    self.post.node.warden.verify(password, hashes, self.post.answer_later(ticket));
+                    self.dispatcher.node.authenticator.verify(
+                        password,
+                        hashes,
+                        self.dispatcher.answer_later(ticket),
+                    );
                     continue;
                 }
                 Call::EditUsers(edit) => {
-                    self.post.node.warden.edit(edit, self.post.answer_later(ticket));
+                    self.dispatcher
+                        .node
+                        .authenticator
+                        .edit(edit, self.dispatcher.answer_later(ticket));
                     continue;
                 }
                 Call::Moment => {
                     Response::Moment(Moment { now, wall: system::wall_time(), serial: ticket.0 })
                 }
-                Call::SlowLog(call) => Response::SlowLog(self.post.node.slow_log.serve(call)),
-                Call::Facts => Response::Facts(monitor::facts(&self.post.node)),
+                Call::SlowLog(call) => Response::SlowLog(self.dispatcher.node.slow_log.serve(call)),
+                Call::InfoFields => {
+                    Response::InfoFields(monitor::info_fields(&self.dispatcher.node))
+                }
             };
             self.clients.respond(ticket, response);
         }
@@ -325,14 +336,14 @@ impl Driver {
     }
 }
 
-impl Post {
+impl Dispatcher {
     fn carry_out(&mut self, effect: Effect, clients: &mut Clients, now: Instant) {
         match effect {
             Effect::Answer(ticket, answer) if clients::is_inquiry(ticket) => {
-                self.node.inquiries.answer(ticket, Heard::Answer(answer));
+                self.node.console_requests.answer(ticket, Heard::Answer(answer));
             }
             Effect::Admin(ticket, answer) if clients::is_inquiry(ticket) => {
-                self.node.inquiries.answer(ticket, Heard::Admin(answer));
+                self.node.console_requests.answer(ticket, Heard::Admin(answer));
             }
             Effect::Answer(ticket, answer) => {
                 clients.times.finish(ticket, &answer, now);
@@ -360,32 +371,38 @@ impl Post {
                 self.peers.send(Target::Address(address), Lane::FOR_STRANGERS, &envelope, now);
             }
             Effect::Disk(request) => self.for_disk.push(request),
-            Effect::Note(worker, note) => self.hand_to(worker, Mail::Input(Input::Note(note))),
+            Effect::WorkerMessage(worker, note) => {
+                self.hand_to(worker, Mail::Input(Input::WorkerMessage(note)))
+            }
             Effect::Map(map) => {
                 self.node.events.set_map(map.clone());
-                self.node.warden.learn(&map.users);
-                clients.enforce(self.node.warden.policy());
+                self.node.authenticator.learn(&map.users);
+                clients.enforce(self.node.authenticator.policy());
                 self.learn(map);
             }
-            Effect::Dispose(garbage) => self.node.door.post(Notice::Dispose(garbage)),
-            Effect::Event(event) => self.node.door.post(Notice::Event(event)),
-            Effect::DeleteQuarantined(id) => self.node.door.post(Notice::DeleteQuarantined(id)),
+            Effect::Dispose(garbage) => self.node.acceptor.dispatcher(Notice::Dispose(garbage)),
+            Effect::Event(event) => self.node.acceptor.dispatcher(Notice::Event(event)),
+            Effect::DeleteQuarantined(id) => {
+                self.node.acceptor.dispatcher(Notice::DeleteQuarantined(id))
+            }
             Effect::Delivered(_) => unreachable!("no echo was asked for"),
-            Effect::Stop(stop) => self.node.door.post(Notice::Stop(stop)),
+            Effect::Stop(stop) => self.node.acceptor.dispatcher(Notice::Stop(stop)),
         }
     }
 
     fn send(&mut self, envelope: Envelope) {
-        let (roster, workers) = (&self.node.roster, self.node.config.threads);
+        let (address_book, workers) = (&self.node.address_book, self.node.config.threads);
         let next_hop = envelope.next_hop();
-        if next_hop == roster.node {
+        if next_hop == address_book.node {
             let owner = envelope.to.place.worker(workers);
             return self.hand_to(owner, Mail::Input(Input::Envelope(envelope)));
         }
-        let lane = Lane::of(&envelope, workers, roster.peers());
+        let lane = Lane::of(&envelope, workers, address_book.peers());
         let rank = match self.ranks.entry(next_hop) {
             Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(new) => roster.rank_of(*new.key()).map_or(0, |rank| *new.insert(rank)),
+            Entry::Vacant(new) => {
+                address_book.rank_of(*new.key()).map_or(0, |rank| *new.insert(rank))
+            }
         };
         match lane.owner(rank, workers) {
             owner if owner == self.index => self.for_peers.push((lane, envelope)),
@@ -395,7 +412,7 @@ impl Post {
 
     fn answer_later(&self, ticket: Ticket) -> users::Answer {
         let mailbox = self.node.mailboxes[usize::from(self.index)].clone();
-        Box::new(move |response| mailbox.post(Mail::Response(ticket, Box::new(response))))
+        Box::new(move |response| mailbox.dispatcher(Mail::Response(ticket, Box::new(response))))
     }
 
     fn hand_to(&mut self, worker: u16, mail: Mail) {
@@ -404,11 +421,11 @@ impl Post {
 
     /// Takes only what has changed, since a node that has moved greets us before the map knows.
     fn learn(&mut self, map: Arc<ShardMap>) {
-        self.node.roster.join(map.cluster);
+        self.node.address_book.join(map.cluster);
         for (&id, member) in &map.members {
             let before = self.map.as_ref().and_then(|before| before.profile(id));
             if before.is_none_or(|before| before.peer != member.profile.peer) {
-                self.node.roster.learn(id, &member.profile.peer);
+                self.node.address_book.learn(id, &member.profile.peer);
             }
         }
         self.map = Some(map);
@@ -424,24 +441,27 @@ impl Post {
         }
         self.flush_siblings();
         for (lane, mut envelope) in self.for_peers.drain(..) {
-            worker.vouch(&mut envelope);
+            worker.attach_leader_ack(&mut envelope);
             self.peers.send(Target::Node(envelope.next_hop()), lane, &envelope, now);
         }
         self.peers.flush(now);
         while let Some(peer) = self.peers.take_exit() {
-            self.node.mailboxes.iter().for_each(|it| it.post(Mail::Input(Input::PeerExited(peer))));
+            self.node
+                .mailboxes
+                .iter()
+                .for_each(|it| it.dispatcher(Mail::Input(Input::PeerExited(peer))));
         }
         while let Some(peer) = self.peers.take_failed_dial() {
-            let rank = self.node.roster.rank_of(peer).unwrap_or(0);
+            let rank = self.node.address_book.rank_of(peer).unwrap_or(0);
             let owner = Lane::PING.owner(rank, self.node.config.threads);
-            self.node.mailbox(owner).post(Mail::DialFailed(peer));
+            self.node.mailbox(owner).dispatcher(Mail::DialFailed(peer));
         }
     }
 
     fn flush_siblings(&mut self) {
         for (mailbox, batch) in self.node.mailboxes.iter().zip(&mut self.for_siblings) {
             if !batch.is_empty() {
-                mailbox.post_with(|waiting| {
+                mailbox.dispatcher_with(|waiting| {
                     let unread = waiting.len();
                     if unread >= BUSY_MAILBOX {
                         batch.retain(|mail| mail.is_worth_queueing_behind(unread));

@@ -1,9 +1,9 @@
 //! A running node: the threads and sockets around the pure [`tallyport_node::Worker`]s.
 //!
 //! ```text
-//! door (main thread)   accepts connections, checks peers' greetings, hears signals
+//! acceptor (main thread)   accepts connections, checks peers' greetings, hears signals
 //! driver × T           one Worker, its clients and its links; waits for nothing but events
-//! porter, warden       TLS handshakes and password hashes, which are too slow for a worker
+//! tls handshaker, authenticator       TLS handshakes and password hashes, which are too slow for a worker
 //! watchdog             ends the process if a worker stays in one turn for many seconds
 //! disk threads         tallyport_storage; their results come back as mail
 //! ```
@@ -11,23 +11,22 @@
 //! `life.rs` starts and stops them, `mail.rs` is what they tell each other, and `shared.rs` is what
 //! they have in common. Start with `driver.rs`, which is one turn of a worker from wake-up to sleep.
 
+mod acceptor;
 mod admin;
 mod clients;
 mod config;
+mod console_requests;
 mod crash;
-mod door;
 mod driver;
 mod files;
-mod inquiries;
-mod life;
+mod lifecycle;
 mod mail;
 mod mailbox;
 mod memory;
-mod meter;
+mod metrics;
 mod monitor;
 mod pacing;
 mod peers;
-mod porter;
 mod ports;
 #[cfg(target_os = "linux")]
 mod scheduling;
@@ -35,19 +34,20 @@ mod shared;
 mod slowlog;
 mod socket;
 mod system;
+mod tls_handshaker;
 mod users;
 mod web;
 
 use anyhow::{Result, ensure};
 use tallyport_redis::Hasher;
 
+use crate::{acceptor::Acceptor, files::DataFiles};
 pub use crate::{
     config::{Config, FIRST_ADMIN, Security},
     files::salvage,
     system::once_released,
     users::new_password,
 };
-use crate::{door::Door, files::DataFiles};
 
 /// Runs a node until it is told to stop. If its files prove old or damaged, and the cluster can do
 /// without them, the node sets them aside and carries on, in the same process, as a new member that
@@ -66,9 +66,9 @@ pub fn run(config: &Config) -> Result<()> {
              refuse it; make another with `tallyport certs --node {host}`"
         );
     }
-    let mut door = Door::open(config)?;
+    let mut acceptor = Acceptor::open(config)?;
     let mut files = DataFiles::new(config);
-    while let Some(stop) = life::live(config, &mut files, &mut door)?
+    while let Some(stop) = lifecycle::live(config, &mut files, &mut acceptor)?
         && files.prepare_restart(stop)?
     {}
     tracing::info!("stopped");

@@ -7,7 +7,7 @@ use tallyport_node::{Input, Stop};
 use tallyport_redis::Response;
 
 use crate::{
-    peers::{Guest, Lane, Resolved},
+    peers::{AcceptedPeer, Lane, Resolved},
     socket::Socket,
 };
 
@@ -16,7 +16,7 @@ pub enum Mail {
     Input(Input),
     /// For a peer, on a lane that this worker owns.
     Outgoing(Lane, Envelope),
-    /// From worker 0 or the warden, for a client of this worker's.
+    /// From worker 0 or the authenticator, for a client of this worker's.
     Response(Ticket, Box<Response>),
     /// A new connection, and its `CLIENT ID`.
     Client(Socket, u64),
@@ -24,16 +24,16 @@ pub enum Mail {
     PolicyChanged,
     /// The bytes that this worker's caches may now hold.
     CacheAllowance(usize),
-    Peer(Box<Guest>),
+    Peer(Box<AcceptedPeer>),
     Resolved(Box<Resolved>),
     /// For the worker that holds the ping lane to this peer, which some worker could not dial.
     DialFailed(NodeId),
-    /// Read no more from clients, and tell the door once the last of them is answered and closed.
+    /// Read no more from clients, and tell the acceptor once the last of them is answered and closed.
     WindDown,
     Exit,
 }
 
-/// For the door.
+/// For the acceptor.
 pub enum Notice {
     /// SIGTERM: stop, once others have taken over.
     Terminate,
@@ -50,7 +50,7 @@ pub enum Notice {
     Dispose(Box<dyn std::any::Any + Send>),
 }
 
-/// For the porter: a client that the door has counted in.
+/// For the tls handshaker: a client that the acceptor has counted in.
 pub struct Arrival {
     pub socket: Socket,
     pub id: u64,

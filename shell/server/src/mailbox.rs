@@ -27,12 +27,12 @@ struct State<T> {
 }
 
 impl<T> Mailbox<T> {
-    pub fn post(&self, mail: T) {
-        self.post_with(|waiting| waiting.push(mail));
+    pub fn dispatcher(&self, mail: T) {
+        self.dispatcher_with(|waiting| waiting.push(mail));
     }
 
     /// Lets `add` see what is waiting, and add to it.
-    pub fn post_with(&self, add: impl FnOnce(&mut Vec<T>)) {
+    pub fn dispatcher_with(&self, add: impl FnOnce(&mut Vec<T>)) {
         let mut state = self.lock();
         add(&mut state.mail);
         let wake = std::mem::take(&mut state.asleep);
@@ -48,17 +48,17 @@ impl<T> Mailbox<T> {
 }
 
 /// The owner's side of a [`Mailbox`].
-pub struct Sleeper<T> {
+pub struct MailboxReceiver<T> {
     poll: Poll,
     mailbox: Arc<Mailbox<T>>,
 }
 
-impl<T> Sleeper<T> {
-    pub fn new() -> io::Result<Sleeper<T>> {
+impl<T> MailboxReceiver<T> {
+    pub fn new() -> io::Result<MailboxReceiver<T>> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), MAIL)?;
         let state = Mutex::new(State { mail: Vec::new(), asleep: false });
-        Ok(Sleeper { poll, mailbox: Arc::new(Mailbox { state, waker }) })
+        Ok(MailboxReceiver { poll, mailbox: Arc::new(Mailbox { state, waker }) })
     }
 
     pub fn mailbox(&self) -> Arc<Mailbox<T>> {
@@ -113,24 +113,24 @@ mod tests {
     #[test]
     fn no_wake_up_is_lost() {
         const ROUNDS: u32 = 5_000;
-        let (left, right) = (Sleeper::new().unwrap(), Sleeper::new().unwrap());
+        let (left, right) = (MailboxReceiver::new().unwrap(), MailboxReceiver::new().unwrap());
         let (to_left, to_right) = (left.mailbox(), right.mailbox());
         // With one piece of mail in play, a lost wake-up leaves both sides asleep until the limit.
-        let play = |mut sleeper: Sleeper<u32>, other: Arc<Mailbox<u32>>| {
+        let play = |mut receiver: MailboxReceiver<u32>, other: Arc<Mailbox<u32>>| {
             let (mut events, mut mail) = (Events::with_capacity(4), Vec::new());
             loop {
                 let began = std::time::Instant::now();
-                sleeper.sleep(Duration::from_secs(60), &mut events, &mut mail);
+                receiver.sleep(Duration::from_secs(60), &mut events, &mut mail);
                 assert!(began.elapsed() < Duration::from_secs(60));
                 if let Some(round) = mail.pop() {
-                    other.post(round + 1);
+                    other.dispatcher(round + 1);
                     if round >= ROUNDS {
                         return;
                     }
                 }
             }
         };
-        to_left.post(0);
+        to_left.dispatcher(0);
         std::thread::scope(|scope| {
             scope.spawn(|| play(left, to_right));
             scope.spawn(|| play(right, to_left));

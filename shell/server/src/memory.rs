@@ -2,7 +2,7 @@
 //!
 //! Each user of memory has a share and counts its own bytes. What none of them can count, above
 //! all the allocator's half-empty pages, shows only in the resident size. So that is watched too,
-//! and the leaders' caches, which can always let go, give up whatever it takes. A [`Lookout`]
+//! and the leaders' caches, which can always let go, give up whatever it takes. A [`MemoryMonitor`]
 //! meets a burst: first with the pages that the allocator has spare, and then with the caches.
 
 use std::time::Duration;
@@ -73,14 +73,14 @@ impl Shares {
 }
 
 /// Looks at the resident size more often, the nearer that is to the bound.
-pub struct Lookout {
+pub struct MemoryMonitor {
     brink: usize,
     last: usize,
 }
 
-impl Lookout {
-    pub fn new(memory: usize) -> Lookout {
-        Lookout { brink: Shares::of(memory).brink, last: 0 }
+impl MemoryMonitor {
+    pub fn new(memory: usize) -> MemoryMonitor {
+        MemoryMonitor { brink: Shares::of(memory).brink, last: 0 }
     }
 
     /// Calls `relieve` if need be, and says how soon to look again.
@@ -119,11 +119,11 @@ mod tests {
     }
 
     #[test]
-    fn a_lookout_hurries_only_near_the_bound_and_only_while_something_is_happening() {
-        let mut lookout = Lookout::new(1600 * MIB);
+    fn a_memory_monitor_hurries_only_near_the_bound_and_only_while_something_is_happening() {
+        let mut memory_monitor = MemoryMonitor::new(1600 * MIB);
         let mut look = |resident| {
             let mut released = false;
-            (lookout.look(resident * MIB, || released = true).as_millis(), released)
+            (memory_monitor.look(resident * MIB, || released = true).as_millis(), released)
         };
         let looks = [100, 1400, 1550, 1550].map(&mut look);
         assert_eq!(looks, [(500, false), (104, false), (20, true), (500, false)]);

@@ -15,37 +15,37 @@ use tallyport_storage::Disk;
 use crate::{
     clients::ClientLoad,
     config::Config,
-    inquiries::Inquiries,
+    console_requests::ConsoleRequests,
     mail::{Arrival, Mail, Notice},
     mailbox::Mailbox,
     memory::{self, Shares},
-    meter::Tally,
+    metrics::WorkerMetrics,
     monitor::EventLog,
     pacing::WorkerActivity,
-    peers::{CopyBudget, Roster},
+    peers::{AddressBook, CopyBudget},
     slowlog::SlowLog,
-    users::Warden,
+    users::Authenticator,
 };
 
 pub struct Shared {
     pub config: Config,
     pub born: Instant,
-    pub roster: Arc<Roster>,
+    pub address_book: Arc<AddressBook>,
     pub copying: CopyBudget,
     pub disk: Disk,
     pub clients: Arc<ClientLoad>,
-    pub door: Arc<Mailbox<Notice>>,
-    pub porter: Arc<Mailbox<Option<Arrival>>>,
-    pub warden: Arc<Warden>,
+    pub acceptor: Arc<Mailbox<Notice>>,
+    pub tls_handshaker: Arc<Mailbox<Option<Arrival>>>,
+    pub authenticator: Arc<Authenticator>,
     pub activity: Arc<WorkerActivity>,
-    pub inquiries: Inquiries,
+    pub console_requests: ConsoleRequests,
     pub slow_log: Arc<SlowLog>,
     pub events: EventLog,
     /// What the workers' caches may hold between them just now.
     pub cache_allowance: AtomicUsize,
     /// These two have an entry for each worker.
     pub mailboxes: Vec<Arc<Mailbox<Mail>>>,
-    pub tallies: Vec<Mutex<Tally>>,
+    pub tallies: Vec<Mutex<WorkerMetrics>>,
 }
 
 impl Shared {
@@ -58,8 +58,9 @@ impl Shared {
     }
 
     /// A copy of what each worker last published.
-    pub fn tallies(&self) -> Vec<Tally> {
-        let copy = |tally: &Mutex<Tally>| tally.lock().expect("a panic stops the node").clone();
+    pub fn tallies(&self) -> Vec<WorkerMetrics> {
+        let copy =
+            |tally: &Mutex<WorkerMetrics>| tally.lock().expect("a panic stops the node").clone();
         self.tallies.iter().map(copy).collect()
     }
 
@@ -92,6 +93,6 @@ impl Shared {
     }
 
     pub fn tell_all(&self, mail: impl Fn() -> Mail) {
-        self.mailboxes.iter().for_each(|mailbox| mailbox.post(mail()));
+        self.mailboxes.iter().for_each(|mailbox| mailbox.dispatcher(mail()));
     }
 }

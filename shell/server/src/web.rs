@@ -17,7 +17,7 @@ const MAX_CONNECTIONS: usize = 64;
 /// So is one whose request is longer, or slower.
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const MAX_HEADERS: usize = 64;
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// How soon to accept again after running out of file descriptors.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -86,11 +86,11 @@ fn exchange(
     respond: impl Fn(&Request) -> Reply,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(PATIENCE))?;
-    stream.set_write_timeout(Some(PATIENCE))?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    stream.set_write_timeout(Some(TIMEOUT))?;
     let (began, mut received, mut buffer) = (Instant::now(), Vec::new(), [0; 4096]);
     let reply = loop {
-        if received.len() > MAX_REQUEST_BYTES || began.elapsed() > PATIENCE {
+        if received.len() > MAX_REQUEST_BYTES || began.elapsed() > TIMEOUT {
             return Ok(());
         }
         received.extend_from_slice(match &mut tunnel {

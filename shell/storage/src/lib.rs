@@ -5,9 +5,9 @@
 //! submit ─┬─ log writer      all that is queued, in one write and one fsync
 //!         ├─ engine writer   checkpoints, staged and then spilled ── copier: reads snapshots
 //!         └─ readers         loads that missed the cache, and old log entries
-//!            janitor         flushes, trims the log, watches free space
+//!            maintenance         flushes, trims the log, watches free space
 //!            reclaimer       compacts deleted rows away
-//!            shredder        frees dead files gently
+//!            delete scheduler        frees dead files gently
 //! ```
 //!
 //! No caller ever waits for I/O. A disk that cannot prove that it still holds all that it
@@ -15,19 +15,19 @@
 //! [`quarantine`] sets files aside, and deletes them, when the cluster has said that it may.
 
 mod config;
+mod delete_scheduler;
 mod directory;
 mod engine;
 mod error;
 mod evidence;
-mod janitor;
 mod log;
+mod maintenance;
 mod notifier;
 pub mod quarantine;
 mod queue;
 mod reader;
 mod recovery;
 mod salvage;
-mod shredder;
 mod space;
 mod unused;
 
@@ -151,11 +151,16 @@ impl Disk {
         let (reads, read_queue) = queue::new();
         let (fetches, fetch_queue) = queue::new();
         let (_shredding, stop) = unbounded();
-        let (chores, chore_queue) = unbounded();
-        let log_chores = chores.clone();
-        threads.spawn("log", move |shared| log_writer.run(shared, &log_queue, &log_chores))?;
-        threads.spawn("engine", move |shared| engine::write(shared, &engine_queue, &chores))?;
-        threads.spawn("janitor", move |shared| janitor::run(shared, &chore_queue))?;
+        let (maintenance_tasks, maintenance_task_queue) = unbounded();
+        let log_maintenance_tasks = maintenance_tasks.clone();
+        threads.spawn("log", move |shared| {
+            log_writer.run(shared, &log_queue, &log_maintenance_tasks)
+        })?;
+        threads.spawn("engine", move |shared| {
+            engine::write(shared, &engine_queue, &maintenance_tasks)
+        })?;
+        threads
+            .spawn("janitor", move |shared| maintenance::run(shared, &maintenance_task_queue))?;
         if !config.is_damaged {
             let stop = stop.clone();
             threads.spawn("reclaimer", move |shared| {
@@ -164,7 +169,8 @@ impl Disk {
             })?;
         }
         let dir = config.dir.join(directory::ENGINE);
-        threads.spawn("shredder", move |shared| shredder::run(&dir, &shared.space, &stop))?;
+        threads
+            .spawn("shredder", move |shared| delete_scheduler::run(&dir, &shared.space, &stop))?;
         let fetchers = repeat_n(fetch_queue, config.fetchers());
         for queue in repeat_n(read_queue, config.readers.max(1)).chain(fetchers) {
             threads.spawn("reader", move |shared| reader::run(shared, &queue))?;

@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use tallyport_model::{GroupId, Place, disk::DiskEvent};
+use tallyport_model::{Endpoint, GroupId, disk::DiskEvent};
 
 use crate::{Config, error::DiskError};
 
@@ -25,8 +25,8 @@ impl Notifier {
         for event in events {
             let place = match event {
                 DiskEvent::Replica { group, .. }
-                | DiskEvent::Damaged { group: Some(group), .. } => Place::Group(group),
-                DiskEvent::NodeSaved { .. } => Place::Agent,
+                | DiskEvent::Damaged { group: Some(group), .. } => Endpoint::Group(group),
+                DiskEvent::NodeSaved { .. } => Endpoint::Agent,
                 DiskEvent::Space { .. }
                 | DiskEvent::Reserve { .. }
                 | DiskEvent::Damaged { group: None, .. }

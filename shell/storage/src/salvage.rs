@@ -20,7 +20,7 @@ use crate::{
     Config, OpenError,
     directory::{self, CONTENTS, Directory, ENGINE, LOG},
     engine::Engine,
-    log::{self, Files, Remains},
+    log::{self, Files, SurvivingState},
     notifier::Notifier,
     recovery::Access,
     space::Space,
@@ -46,22 +46,22 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     let space = Arc::new(Space::new(config, notifier.clone()));
     let mut stored =
         Engine::open(config, &directory, space.clone(), Access::ReadOnly)?.flushed()?;
-    let mut remains = log::scan(&config.dir.join(LOG), &directory.secret())?;
+    let mut surviving = log::scan(&config.dir.join(LOG), &directory.secret())?;
     let no_map = || OpenError::Damaged("the log has no copy of the shard map left".into());
-    let node = remains.node.take().ok_or_else(no_map)?;
+    let node = surviving.node.take().ok_or_else(no_map)?;
 
     let mut replicas = Vec::new();
-    for (group, header) in std::mem::take(&mut remains.headers) {
+    for (group, header) in std::mem::take(&mut surviving.headers) {
         let last = header.entries.map_or(0, |entries| *entries.end());
         let rows = stored.remove(&group).filter(|rows| rows.replica == header.record.replica);
-        replicas.push(Replica::from_log(group, header.record, last, rows, &remains));
+        replicas.push(Replica::from_log(group, header.record, last, rows, &surviving));
     }
     replicas.extend(stored.into_iter().map(|(group, rows)| Replica::from_rows(group, rows)));
     let losses = replicas.iter().map(|replica| (replica.group, replica.lost)).collect();
 
     // The mark does not go back. The planner would take the whole disk for old, while the replicas
     // that have lost entries are found out one by one.
-    let mark = remains.mark.max(directory.witnessed().mark);
+    let mark = surviving.mark.max(directory.witnessed().mark);
     let (path, new_path) = (config.dir.join(LOG), config.dir.join(NEW_LOG));
     directory::if_found(fs::remove_dir_all(&new_path))?;
     let files = Files { space, notifier, access: Access::ReadWrite };
@@ -90,12 +90,12 @@ impl Replica {
         mut record: ReplicaRecord,
         last: u64,
         rows: Option<Applied>,
-        remains: &Remains,
+        surviving: &SurvivingState,
     ) -> Replica {
         let entries_after = |start: Position| -> Vec<Entry> {
             let entry = |index| {
                 let term = record.terms.iter().rfind(|run| run.index <= index)?.term;
-                remains.entries.get(&(group, Position { term, index })).cloned()
+                surviving.entries.get(&(group, Position { term, index })).cloned()
             };
             (start.index + 1..=last).map_while(entry).collect()
         };

@@ -19,9 +19,9 @@ use super::{Call, Coordinator};
 use crate::{
     Effect,
     admission::{Admission, LimiterId, Limiters, Permit, QueuedRequest, Resource},
+    context::TaskContext,
     progress::Progress,
     routes::Routes,
-    world::World,
 };
 
 /// What a call holds of admission control, or waits for.
@@ -75,16 +75,16 @@ impl Coordinator {
     ///
     /// If the worker `has_time` to read them all, the likely losers of a race are heard out.
     pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, has_time: bool, now: Instant) -> bool {
-        let count = self.world.routes.shards();
+        let count = self.context.routes.shards();
         let shards = keys.iter().map(|key| Slot::of(key).shard(count));
         let limiters = self.admission.limiters_for(shards, keys.iter().copied(), is_read);
         let is_refused = self.admission.bottleneck(&limiters, 1, 0).is_some_and(|id| {
-            self.admission.refuses_unheard(id, has_time, &self.world.tuning, now)
+            self.admission.refuses_unheard(id, has_time, &self.context.tuning, now)
                 && self.refusal(id, now) == Answer::Overloaded
         });
         if is_refused {
             self.admission.note_demand(&limiters);
-            self.world.counters.overloaded += 1;
+            self.context.counters.overloaded += 1;
         }
         is_refused
     }
@@ -100,7 +100,7 @@ impl Coordinator {
         if call.queues_passed == 0 {
             self.admission.note_demand(&limiters);
         }
-        let tuning = &self.world.tuning;
+        let tuning = &self.context.tuning;
         match self.admission.bottleneck(&limiters, cost, call.queues_passed) {
             None => {
                 call.granted = now;
@@ -117,7 +117,7 @@ impl Coordinator {
                 self.admission.enqueue(id, request, now);
                 call.queued = Some((id, request));
                 if let Resource::Key { .. } = self.admission.resource(id) {
-                    self.add_contender(place, clock);
+                    self.add_txn_meta(place, clock);
                 }
                 None
             }
@@ -142,12 +142,13 @@ impl Coordinator {
     fn shed(&mut self, place: usize, id: LimiterId, now: Instant) -> Progress {
         probe::reached("a request is shed");
         let error = self.refusal(id, now);
-        self.calls[place].task.shed(error, &self.world)
+        self.calls[place].task.shed(error, &self.context)
     }
 
     /// The answer to a request for which this limiter has no room.
     fn refusal(&self, id: LimiterId, now: Instant) -> Answer {
-        let is_down = |shard| outage(&self.world.routes, shard, self.world.tuning.unanswered, now);
+        let is_down =
+            |shard| outage(&self.context.routes, shard, self.context.tuning.unanswered, now);
         match self.admission.resource(id) {
             Resource::Shard(shard) if is_down(shard).is_some() => Answer::Unavailable,
             _ => Answer::Overloaded,
@@ -156,7 +157,7 @@ impl Coordinator {
 
     /// Starts the queued calls for which there is now room.
     pub(super) fn start_admitted(&mut self, clock: &mut Clock) {
-        while let Some(place) = self.admission.next_admitted(&self.world.tuning, clock.now()) {
+        while let Some(place) = self.admission.next_admitted(&self.context.tuning, clock.now()) {
             self.leave_queue(place);
             let passed = &mut self.calls[place].admission.queues_passed;
             *passed = passed.saturating_add(1);
@@ -170,7 +171,7 @@ impl Coordinator {
         if let Some((id, request)) = self.calls[place].admission.queued.take() {
             self.admission.withdraw(id, request);
             if let Resource::Key { .. } = self.admission.resource(id) {
-                self.remove_contender(place);
+                self.remove_txn_meta(place);
             }
         }
     }
@@ -182,7 +183,7 @@ impl Coordinator {
         if call.large.take().is_some()
             && let Some(permit) = call.permits.pop()
         {
-            self.admission.complete(permit, now - call.granted, &self.world.tuning, now);
+            self.admission.complete(permit, now - call.granted, &self.context.tuning, now);
         }
     }
 
@@ -194,7 +195,7 @@ impl Coordinator {
         pressure: Pressure,
         now: Instant,
     ) -> Option<usize> {
-        let (&place, tuning) = (self.current.get(&name)?, &self.world.tuning);
+        let (&place, tuning) = (self.current.get(&name)?, &self.context.tuning);
         let Call { admission: call, locked_on, task, .. } = &mut self.calls[place];
         locked_on.take_if(|it| *it == shard);
         let id = Admission::shard(shard);
@@ -224,11 +225,11 @@ impl Coordinator {
     ) {
         self.release_permits(place, |_, resource| matches!(resource, Resource::Shard(_)));
         let (Call { admission: call, task, .. }, tuning) =
-            (&mut self.calls[place], &self.world.tuning);
+            (&mut self.calls[place], &self.context.tuning);
         let Some(Contention { key, waiting, pressure }) = contention else { return };
         let Some(id) = self.admission.note_key(key, task.is_read(), tuning, now) else { return };
         let crowd = self.admission.take_news_of_crowd(id, *waiting);
-        self.world.effects.extend(crowd.map(|it| Effect::Event(Event::hot_key(key, it))));
+        self.context.effects.extend(crowd.map(|it| Effect::Event(Event::hot_key(key, it))));
         if call.queued.is_none() && call.large.is_none() {
             if call.permits.iter().all(|permit| permit.limiter != id) {
                 call.permits.push(self.admission.acquire(id, 1));
@@ -241,7 +242,7 @@ impl Coordinator {
     /// A call that one shard is holding up must not use up the windows of its other shards and keys.
     pub(super) fn release_idle_permits(&mut self, place: usize, now: Instant) {
         let call = &self.calls[place].admission;
-        let World { routes, tuning, .. } = &self.world;
+        let TaskContext { routes, tuning, .. } = &self.context;
         let is_down = |permit: &Permit| match self.admission.resource(permit.limiter) {
             Resource::Shard(shard) => outage(routes, shard, tuning.quiet, now).is_some(),
             _ => false,
@@ -272,7 +273,7 @@ impl Coordinator {
 
     /// Gives back what a call still holds at its end. Its keys were in use until then.
     pub(super) fn end_admission(&mut self, call: CallAdmission, answer: &Answer, now: Instant) {
-        let tuning = &self.world.tuning;
+        let tuning = &self.context.tuning;
         for permit in call.permits {
             if !matches!(self.admission.resource(permit.limiter), Resource::Key { .. }) {
                 self.admission.release(permit);
@@ -295,9 +296,9 @@ impl Coordinator {
 
     /// Refuses the calls that have queued until their deadlines, and tells the log of all refusals.
     pub(super) fn sweep_queues(&mut self, clock: &mut Clock) {
-        let (now, world) = (clock.now(), &self.world);
-        let outage = |shard| outage(&world.routes, shard, world.tuning.quiet, now);
-        for (id, place) in self.admission.sweep(&world.tuning, now, outage) {
+        let (now, context) = (clock.now(), &self.context);
+        let outage = |shard| outage(&context.routes, shard, context.tuning.quiet, now);
+        for (id, place) in self.admission.sweep(&context.tuning, now, outage) {
             let progress = self.shed(place, id, now);
             self.proceed(place, Some(progress), clock);
         }
@@ -306,7 +307,7 @@ impl Coordinator {
 
     /// This goes by the count of answers, so the log misses none, whatever their cause was.
     fn log_shedding(&mut self, now: Instant) {
-        let (log, count) = (&mut self.shedding, self.world.counters.overloaded);
+        let (log, count) = (&mut self.shedding, self.context.counters.overloaded);
         let before = std::mem::replace(&mut log.counted, count);
         let event = match &mut log.episode {
             None if count > before => {
@@ -315,20 +316,20 @@ impl Coordinator {
                 Event::SheddingBegan { queued: self.admission.queued(), delay }
             }
             Some((_, last, _)) if count > before => return *last = now,
-            &mut Some((began, last, first)) if now - last >= self.world.tuning.deadline / 2 => {
+            &mut Some((began, last, first)) if now - last >= self.context.tuning.deadline / 2 => {
                 log.episode = None;
                 Event::SheddingEnded { refused: count - first, lasted: last - began }
             }
             _ => return,
         };
-        self.world.effects.push(Effect::Event(event));
+        self.context.effects.push(Effect::Event(event));
     }
 
     /// Whether admission control needs no sweep.
     pub(super) fn is_admission_idle(&self) -> bool {
         self.admission.is_idle()
             && self.shedding.episode.is_none()
-            && self.shedding.counted == self.world.counters.overloaded
+            && self.shedding.counted == self.context.counters.overloaded
     }
 
     /// Checks that the calls, the limiters and the totals agree. It is too slow for a server.

@@ -17,7 +17,7 @@ impl Coordinator {
         let Call { ticket, submitted, timer, .. } = &self.calls[place];
         if self.slow_threshold.is_some_and(|threshold| now - *submitted >= threshold) {
             let stages = timer.times_until(now);
-            self.world.effects.push(Effect::Slow { ticket: *ticket, stages });
+            self.context.effects.push(Effect::Slow { ticket: *ticket, stages });
         }
     }
 }
@@ -30,8 +30,8 @@ impl Call {
             _ if self.awaits_leader.is_some() => Stage::Leader,
             _ if self.locked_on.is_some() => Stage::Lock,
             Task::Write(write) => write.stage(),
-            Task::Seal(_) => Stage::Outcome,
-            Task::Read(_) | Task::Survey(_) | Task::Canvass(_) => Stage::Read,
+            Task::FinalizeOutcome(_) => Stage::Outcome,
+            Task::Read(_) | Task::KeyScan(_) | Task::Broadcast(_) => Stage::Read,
         };
         self.timer.enter(stage, now);
         if let Task::Write(write) = &self.task {

@@ -5,7 +5,7 @@
 
 use tallyport_model::{
     Threshold,
-    step::{Edit, MAX_VALUE_BYTES, Op, Step},
+    step::{MAX_VALUE_BYTES, Op, Step, WriteOp},
 };
 
 /// Writes that touch no more rows than this are bounded well enough by their number.
@@ -38,7 +38,7 @@ impl Cost {
 
 fn rows_of(step: &Step) -> usize {
     match &step.op {
-        Op::Edit { edit, .. } if let Edit::Pop { count, .. } = **edit => {
+        Op::WriteOp { edit, .. } if let WriteOp::Pop { count, .. } = **edit => {
             count.clamp(1, MOST_POPPED) as usize
         }
         _ => 1,
@@ -49,12 +49,12 @@ fn rows_of(step: &Step) -> usize {
 pub fn weigh(steps: &[Step]) -> usize {
     let weight = |step: &Step| match &step.op {
         Op::Set { value, .. } => step.key.len() + value.len(),
-        Op::Edit { edit, .. } => match &**edit {
-            Edit::Store { value, .. } => step.key.len() + value.len(),
-            Edit::Splice { offset, text } => {
+        Op::WriteOp { edit, .. } => match &**edit {
+            WriteOp::Store { value, .. } => step.key.len() + value.len(),
+            WriteOp::Splice { offset, text } => {
                 step.key.len() + MAX_VALUE_BYTES.min(offset.unwrap_or(0) as usize + text.len())
             }
-            Edit::SetBit { offset, .. } => {
+            WriteOp::SetBit { offset, .. } => {
                 step.key.len() + MAX_VALUE_BYTES.min(*offset as usize / 8)
             }
             _ => step.key.len(),

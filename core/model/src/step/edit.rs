@@ -32,7 +32,7 @@ pub enum Kind {
 
 /// A question about a whole key.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Look {
+pub enum ReadOp {
     Kind,
     /// When it expires: -1 if never, and -2 if it is missing.
     Expiry,
@@ -77,7 +77,7 @@ pub enum Look {
 
 /// A write. Only `Store` and `AddFloat` can act on a field.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Edit {
+pub enum WriteOp {
     /// Sets the key or field, unless whether it exists differs from `if_exists`. 1 if it did.
     Store { value: Blob, if_exists: Option<bool>, lifetime: Lifetime },
     /// Writes at `offset` or else at the end, padding with zeros. The new length.

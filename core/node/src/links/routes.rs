@@ -74,7 +74,7 @@ impl PeerRoutes {
 /// for it, so replies start no timer, and a node that only answers never pings.
 fn expects_reply(message: &Message) -> bool {
     use placement::Message::{
-        Changes, DeclaredLost, Inspected, Invite, Map, Present, RoomNeeded, Started,
+        Changes, DeclaredLost, Inspected, Invite, Map, RoomNeeded, Started, StatusResponse,
     };
     match message {
         Message::Coordinator(_) => false,
@@ -84,12 +84,15 @@ fn expects_reply(message: &Message) -> bool {
         ),
         Message::Replication(message) => !matches!(
             message.body,
-            Body::Accepted { .. } | Body::Rejected { .. } | Body::Alive | Body::Confirmed { .. }
+            Body::AppendAccepted { .. }
+                | Body::AppendRejected { .. }
+                | Body::HeartbeatResponse
+                | Body::ReadIndexResponse { .. }
         ),
         Message::Placement(message) => !matches!(
             **message,
             Changes { .. }
-                | Present { .. }
+                | StatusResponse { .. }
                 | Map(_)
                 | Invite
                 | RoomNeeded

@@ -4,7 +4,7 @@
 //! has no leader and holds up no other work.
 
 use tallyport_model::{
-    Address, GroupId, Message, NodeId, Place,
+    Address, Endpoint, GroupId, Message, NodeId,
     codec::Malformed,
     disk::{DiskRequest, Done, Entry, EntryKind, Position, Work},
     placement,
@@ -15,7 +15,7 @@ use tallyport_replication::LogState;
 use tallyport_shard::{Leader, LogScan};
 
 use super::Replica;
-use crate::{Effect, surroundings::Surroundings};
+use crate::{Effect, context::WorkerContext};
 
 const PAGE_BYTES: usize = 1 << 20;
 const PAGE_ENTRIES: u64 = 4096;
@@ -48,13 +48,13 @@ impl Replica {
 
     /// Tells a rebuilt shard's leader of the commits that the recovery found, before it can ask
     /// their anchors and be told that they have forgotten. A repeated outcome has no effect.
-    pub(super) fn replay_recovered_commits(&mut self, around: &mut Surroundings) {
+    pub(super) fn replay_recovered_commits(&mut self, ctx: &mut WorkerContext) {
         let Some(rebuild) = &self.assignment.rebuild else { return };
-        let Some(leader) = self.office.leader_mut() else { return };
-        let from = Address { node: around.post.node, place: Place::Agent };
+        let Some(leader) = self.leader_state.leader_mut() else { return };
+        let from = Address { node: ctx.router.node, place: Endpoint::Agent };
         for (attempt, commit) in rebuild.commits.iter().cloned() {
             let message = ToShard::Status { attempt, status: Status::Committed(commit) };
-            leader.receive(from, message, &mut around.post.clock);
+            leader.receive(from, message, &mut ctx.router.clock);
         }
     }
 
@@ -64,22 +64,22 @@ impl Replica {
         asker: NodeId,
         run: u64,
         inspection: Inspection,
-        around: &mut Surroundings,
+        ctx: &mut WorkerContext,
     ) {
         let Some(log) = self.raft.log_state().filter(|_| self.inspector.is_none()) else { return };
         if !log.has_rows || self.group == GroupId::MAP {
             if let Inspection::Summarize = inspection {
                 let survivor = self.survivor(log, log.has_rows.then(TxnSummary::default));
-                self.answer(asker, run, InspectionResult::Survivor(survivor), around);
+                self.answer(asker, run, InspectionResult::Survivor(survivor), ctx);
             }
             return;
         }
-        let tag = around.seeds.u64(..);
+        let tag = ctx.seeds.u64(..);
         self.inspector = Some(Box::new(Inspector {
             asker,
             run,
             inspection,
-            shards: around.desk.shards(),
+            shards: ctx.coordinator_host.shards(),
             tag,
             stored: None,
             scan: None,
@@ -88,9 +88,9 @@ impl Replica {
             is_whole_log: false,
         }));
         let query = Leader::ledger_query();
-        self.ask_disk(Work::OpenSnapshot { snapshot: tag }, around);
-        self.ask_disk(Work::LoadSnapshot { snapshot: tag, load: tag, query }, around);
-        self.ask_disk(Work::CloseSnapshot { snapshot: tag }, around);
+        self.ask_disk(Work::OpenSnapshot { snapshot: tag }, ctx);
+        self.ask_disk(Work::LoadSnapshot { snapshot: tag, load: tag, query }, ctx);
+        self.ask_disk(Work::CloseSnapshot { snapshot: tag }, ctx);
     }
 
     pub(super) fn is_for_inspector(&self, done: &Done) -> bool {
@@ -104,7 +104,7 @@ impl Replica {
     }
 
     /// Takes an inspection one step on. One that cannot go on is dropped, and will be asked again.
-    pub(super) fn continue_inspection(&mut self, done: Done, around: &mut Surroundings) {
+    pub(super) fn continue_inspection(&mut self, done: Done, ctx: &mut WorkerContext) {
         let Some(mut inspector) = self.inspector.take() else { return };
         let Some(log) = self.raft.log_state().filter(|log| log.has_rows) else { return };
         match done {
@@ -135,14 +135,14 @@ impl Replica {
         }
         let (first, last) = (inspector.next, inspector.last.index.min(log.last.index));
         if first > last {
-            return self.finish_inspection(*inspector, log, around);
+            return self.finish_inspection(*inspector, log, ctx);
         }
         let (fetch, last) = (inspector.tag, last.min(first + PAGE_ENTRIES));
-        self.ask_disk(Work::Fetch { fetch, first, last, max_bytes: PAGE_BYTES }, around);
+        self.ask_disk(Work::Fetch { fetch, first, last, max_bytes: PAGE_BYTES }, ctx);
         self.inspector = Some(inspector);
     }
 
-    fn finish_inspection(&self, inspector: Inspector, log: LogState, around: &mut Surroundings) {
+    fn finish_inspection(&self, inspector: Inspector, log: LogState, ctx: &mut WorkerContext) {
         let Inspector { asker, run, inspection, scan, last, is_whole_log, .. } = inspector;
         let scan = scan.expect("the ledger has been loaded");
         let result = match inspection {
@@ -154,7 +154,7 @@ impl Replica {
             }
         };
         if let Ok(result) = result {
-            self.answer(asker, run, result, around);
+            self.answer(asker, run, result, ctx);
         }
     }
 
@@ -164,15 +164,15 @@ impl Replica {
         Survivor { replica: self.id(), last, membership, can_vote, transactions }
     }
 
-    fn answer(&self, asker: NodeId, run: u64, result: InspectionResult, around: &mut Surroundings) {
+    fn answer(&self, asker: NodeId, run: u64, result: InspectionResult, ctx: &mut WorkerContext) {
         let message = placement::Message::Inspected { run, group: self.group, result };
-        let to = Address { node: asker, place: Place::Agent };
-        around.post.send(Place::Group(self.group), to, Message::Placement(Box::new(message)));
+        let to = Address { node: asker, place: Endpoint::Agent };
+        ctx.router.send(Endpoint::Group(self.group), to, Message::Placement(Box::new(message)));
     }
 
-    fn ask_disk(&self, work: Work, around: &mut Surroundings) {
+    fn ask_disk(&self, work: Work, ctx: &mut WorkerContext) {
         let request = DiskRequest::Replica { group: self.group, replica: self.id(), work };
-        around.post.emit(Effect::Disk(request));
+        ctx.router.emit(Effect::Disk(request));
     }
 }
 

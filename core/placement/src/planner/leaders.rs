@@ -10,7 +10,7 @@ use tallyport_model::{
     GroupId, HashMap, HashSet, NodeId, ReplicaId, event::Event, placement::ShardMap, probe,
 };
 
-use super::{ledger::Ledger, seating::Seating};
+use super::{cluster_load::ClusterLoad, map_store::MapStore};
 
 /// How many workers a search for a chain of handovers may visit.
 const CHAIN_SEARCH: usize = 16;
@@ -20,39 +20,41 @@ type Handover = (GroupId, ReplicaId);
 type Led = HashMap<(NodeId, usize), Vec<GroupId>>;
 
 /// Returns the groups whose preference it changed.
-pub(super) fn choose(seating: &mut Seating, ledger: &mut Ledger) -> Vec<GroupId> {
-    let groups: Vec<GroupId> = ledger.draft().groups.keys().copied().collect();
+pub(super) fn choose(cluster_load: &mut ClusterLoad, map_store: &mut MapStore) -> Vec<GroupId> {
+    let groups: Vec<GroupId> = map_store.draft().groups.keys().copied().collect();
     let mut led = Led::default();
     for &group in groups.iter().filter(|&&group| group != GroupId::MAP) {
-        let worker = worker(seating, group, preferred(ledger.draft(), group));
+        let worker = worker(cluster_load, group, preferred(map_store.draft(), group));
         led.entry(worker).or_default().push(group);
     }
-    let open = seating.seats.iter().filter(|seat| seat.open && !seat.slow);
-    let workers: usize = open.map(|seat| seat.leaders.workers()).sum();
-    let weight: u32 = led.values().flatten().map(|&group| seating.fleet.weight(group)).sum();
+    let open = cluster_load.node_loads.iter().filter(|node_load| node_load.open && !node_load.slow);
+    let workers: usize = open.map(|node_load| node_load.leaders.workers()).sum();
+    let weight: u32 =
+        led.values().flatten().map(|&group| cluster_load.liveness.weight(group)).sum();
     let fair_share = weight.div_ceil(workers.max(1) as u32);
 
-    let is_shaken = seating.has_just_lost_a_node();
+    let is_shaken = cluster_load.has_just_lost_a_node();
     let (mut involved, mut changed) = (HashSet::default(), Vec::new());
     for group in groups {
-        let map = ledger.draft();
+        let map = map_store.draft();
         let from = preferred(map, group);
-        let handovers = if seating.is_unfit(group, from) || seating.seat(from.node()).slow {
-            Vec::from_iter(successor(seating, map, group))
-        } else if group == GroupId::MAP || is_shaken || involved.contains(&from.node()) {
-            continue;
-        } else if let Some(handover) = improvement(seating, map, group, &involved) {
-            vec![handover]
-        } else if seating.seat(from.node()).leaders.with(group, 0).0 > fair_share {
-            chain(seating, map, group, &led, &involved)
-        } else {
-            continue;
-        };
+        let handovers =
+            if cluster_load.is_unfit(group, from) || cluster_load.node_load(from.node()).slow {
+                Vec::from_iter(successor(cluster_load, map, group))
+            } else if group == GroupId::MAP || is_shaken || involved.contains(&from.node()) {
+                continue;
+            } else if let Some(handover) = improvement(cluster_load, map, group, &involved) {
+                vec![handover]
+            } else if cluster_load.node_load(from.node()).leaders.with(group, 0).0 > fair_share {
+                chain(cluster_load, map, group, &led, &involved)
+            } else {
+                continue;
+            };
         for (group, to) in handovers {
             probe::reached("placement: a leader moves");
-            let from = preferred(ledger.draft(), group);
-            let reason = seating.reason_to_move(group, from);
-            seating.events.push(Event::PreferredLeaderChanged {
+            let from = preferred(map_store.draft(), group);
+            let reason = cluster_load.reason_to_move(group, from);
+            cluster_load.events.push(Event::PreferredLeaderChanged {
                 group,
                 from: from.node(),
                 to: to.node(),
@@ -60,7 +62,8 @@ pub(super) fn choose(seating: &mut Seating, ledger: &mut Ledger) -> Vec<GroupId>
             });
             involved.extend([from.node(), to.node()]);
             changed.push(group);
-            seating.edit(ledger, group, |assignment| assignment.target.sort_by_key(|&it| it != to));
+            cluster_load
+                .edit(map_store, group, |assignment| assignment.target.sort_by_key(|&it| it != to));
         }
     }
     changed
@@ -70,18 +73,22 @@ fn preferred(map: &ShardMap, group: GroupId) -> ReplicaId {
     map.groups[&group].target[0]
 }
 
-fn worker(seating: &Seating, group: GroupId, replica: ReplicaId) -> (NodeId, usize) {
-    (replica.node(), seating.seat(replica.node()).leaders.worker(group))
+fn worker(cluster_load: &ClusterLoad, group: GroupId, replica: ReplicaId) -> (NodeId, usize) {
+    (replica.node(), cluster_load.node_load(replica.node()).leaders.worker(group))
 }
 
 /// The replicas that could take over now.
-fn able(seating: &Seating, map: &ShardMap, group: GroupId) -> impl Iterator<Item = ReplicaId> {
-    let leading = seating.state(group).map(|state| &state.leading);
+fn able(
+    cluster_load: &ClusterLoad,
+    map: &ShardMap,
+    group: GroupId,
+) -> impl Iterator<Item = ReplicaId> {
+    let leading = cluster_load.state(group).map(|state| &state.leading);
     map.groups[&group].target[1..].iter().copied().filter(move |replica| {
-        let seat = seating.seat(replica.node());
-        seat.open
-            && !seat.slow
-            && seat.full_for.is_none()
+        let node_load = cluster_load.node_load(replica.node());
+        node_load.open
+            && !node_load.slow
+            && node_load.full_for.is_none()
             && leading.is_some_and(|it| {
                 it.membership.voters.contains(replica) && it.caught_up.contains(replica)
             })
@@ -90,66 +97,73 @@ fn able(seating: &Seating, map: &ShardMap, group: GroupId) -> impl Iterator<Item
 
 /// Those of them that may be asked to merely for balance.
 fn willing(
-    seating: &Seating,
+    cluster_load: &ClusterLoad,
     map: &ShardMap,
     group: GroupId,
     involved: &HashSet<NodeId>,
 ) -> impl Iterator<Item = ReplicaId> {
-    let at_rest = seating.is_at_rest(group, &map.groups[&group]);
-    able(seating, map, group).filter(move |replica| {
-        at_rest && seating.seat(replica.node()).steady && !involved.contains(&replica.node())
+    let at_rest = cluster_load.is_at_rest(group, &map.groups[&group]);
+    able(cluster_load, map, group).filter(move |replica| {
+        at_rest
+            && cluster_load.node_load(replica.node()).steady
+            && !involved.contains(&replica.node())
     })
 }
 
 /// Whoever has taken over already is left to it: a failure is no time for a second election.
-fn successor(seating: &Seating, map: &ShardMap, group: GroupId) -> Option<Handover> {
-    let (leader, weight) = (seating.state(group)?.leader, seating.fleet.weight(group));
-    let best = able(seating, map, group).min_by_key(|replica| {
-        (replica.node() != leader, seating.seat(replica.node()).leaders.with(group, weight))
+fn successor(cluster_load: &ClusterLoad, map: &ShardMap, group: GroupId) -> Option<Handover> {
+    let (leader, weight) = (cluster_load.state(group)?.leader, cluster_load.liveness.weight(group));
+    let best = able(cluster_load, map, group).min_by_key(|replica| {
+        (
+            replica.node() != leader,
+            cluster_load.node_load(replica.node()).leaders.with(group, weight),
+        )
     });
     Some((group, best?))
 }
 
 fn improvement(
-    seating: &Seating,
+    cluster_load: &ClusterLoad,
     map: &ShardMap,
     group: GroupId,
     involved: &HashSet<NodeId>,
 ) -> Option<Handover> {
-    let level = |replica: ReplicaId, added| seating.seat(replica.node()).leaders.with(group, added);
-    let weight = seating.fleet.weight(group);
-    let best = willing(seating, map, group, involved).min_by_key(|&it| level(it, weight))?;
+    let level = |replica: ReplicaId, added| {
+        cluster_load.node_load(replica.node()).leaders.with(group, added)
+    };
+    let weight = cluster_load.liveness.weight(group);
+    let best = willing(cluster_load, map, group, involved).min_by_key(|&it| level(it, weight))?;
     (level(best, weight) < level(preferred(map, group), 0)).then_some((group, best))
 }
 
 /// A worker with too much may share no shard with one that has too little. Then it hands a shard to
 /// a third, which hands on another of the same weight, and so on. Empty if no such chain is near.
 fn chain(
-    seating: &Seating,
+    cluster_load: &ClusterLoad,
     map: &ShardMap,
     first: GroupId,
     led: &Led,
     involved: &HashSet<NodeId>,
 ) -> Vec<Handover> {
-    let (start, weight) = (preferred(map, first), seating.fleet.weight(first));
-    let (here, _) = seating.seat(start.node()).leaders.with(first, 0);
-    let mut visited = vec![worker(seating, first, start)];
+    let (start, weight) = (preferred(map, first), cluster_load.liveness.weight(first));
+    let (here, _) = cluster_load.node_load(start.node()).leaders.with(first, 0);
+    let mut visited = vec![worker(cluster_load, first, start)];
     // The handovers so far, and a shard that the last receiver could hand on.
     let mut queue = VecDeque::from([(Vec::new(), first)]);
     while let Some((handovers, group)) = queue.pop_front() {
-        for to in willing(seating, map, group, involved) {
-            let receiver = worker(seating, group, to);
+        for to in willing(cluster_load, map, group, involved) {
+            let receiver = worker(cluster_load, group, to);
             if visited.contains(&receiver) || visited.len() == CHAIN_SEARCH {
                 continue;
             }
             visited.push(receiver);
             let handovers: Vec<_> =
                 handovers.iter().copied().chain(iter::once((group, to))).collect();
-            if seating.seat(to.node()).leaders.with(group, weight).0 < here {
+            if cluster_load.node_load(to.node()).leaders.with(group, weight).0 < here {
                 return handovers;
             }
             let onward = led.get(&receiver).into_iter().flatten();
-            let onward = onward.filter(|&&next| seating.fleet.weight(next) == weight);
+            let onward = onward.filter(|&&next| cluster_load.liveness.weight(next) == weight);
             queue.extend(onward.map(|&next| (handovers.clone(), next)));
         }
     }

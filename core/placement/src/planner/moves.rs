@@ -2,7 +2,7 @@
 //!
 //! A place is better if it shares fewer machines with the group's other replicas, then fewer zones,
 //! then if its worker holds less, then if it has more shards in common with those replicas, which
-//! keeps crews together, and then if its node holds less.
+//! keeps copysets together, and then if its node holds less.
 //!
 //! No replica goes to a disk that is full, or that it would fill. Replicas leave a full disk a few
 //! at a time, until it is full no longer.
@@ -25,13 +25,13 @@ use tallyport_model::{
 };
 
 use super::{
-    fleet::Group,
-    ledger::Ledger,
-    seating::{Seat, Seating},
+    cluster_load::{ClusterLoad, NodeLoad},
+    liveness::Group,
+    map_store::MapStore,
 };
 use crate::{
     Tuning,
-    layout::{self, Level, Site, Tally},
+    layout::{self, FailureDomain, Level, Tally},
 };
 
 /// Finding a place means looking at every node, and the planner shares its thread with shards.
@@ -50,15 +50,17 @@ const SPACE_FOR_BALANCE: u8 = 200;
 /// Returns the nodes that have finished their copies, and lack only the room to take a replica for
 /// which there is no other place.
 pub(super) fn repair(
-    seating: &mut Seating,
-    ledger: &mut Ledger,
+    cluster_load: &mut ClusterLoad,
+    map_store: &mut MapStore,
     tuning: &Tuning,
 ) -> BTreeSet<NodeId> {
-    let active = seating.seats.iter().filter(|seat| seat.role == Role::Active).count();
+    let active =
+        cluster_load.node_loads.iter().filter(|node_load| node_load.role == Role::Active).count();
     let mut needs = Vec::new();
-    for (&group, assignment) in &ledger.draft().groups {
-        let Some(state) = seating.state(group) else { continue };
-        let is_doomed = |replica: &ReplicaId| is_doomed(seating, group, state, *replica, tuning);
+    for (&group, assignment) in &map_store.draft().groups {
+        let Some(state) = cluster_load.state(group) else { continue };
+        let is_doomed =
+            |replica: &ReplicaId| is_doomed(cluster_load, group, state, *replica, tuning);
         needs.extend(
             assignment
                 .target
@@ -74,41 +76,42 @@ pub(super) fn repair(
     // The map's own group first, since every other repair depends on it.
     needs.sort_by_key(|&(group, ..)| group != GroupId::MAP);
 
-    let mut searches = REPAIR_BUDGET.div_ceil(seating.seats.len());
+    let mut searches = REPAIR_BUDGET.div_ceil(cluster_load.node_loads.len());
     let mut short_of_room = BTreeSet::new();
     for (group, leader, doomed) in needs {
-        let is_busy = |seat: &Seat| seat.copies >= tuning.repairs_per_node;
-        if searches == 0 || is_busy(seating.seat(leader)) {
+        let is_busy = |node_load: &NodeLoad| node_load.copies >= tuning.repairs_per_node;
+        if searches == 0 || is_busy(cluster_load.node_load(leader)) {
             continue;
         }
         searches -= 1;
-        let assignment = &ledger.draft().groups[&group];
-        let place = best_place(seating, group, assignment, doomed, tuning);
+        let assignment = &map_store.draft().groups[&group];
+        let place = best_place(cluster_load, group, assignment, doomed, tuning);
         if place.is_none() {
-            let idle = candidates(seating, group, assignment, doomed).filter(|it| it.copies == 0);
-            short_of_room.extend(idle.map(|seat| seat.node));
+            let idle =
+                candidates(cluster_load, group, assignment, doomed).filter(|it| it.copies == 0);
+            short_of_room.extend(idle.map(|node_load| node_load.node));
         }
         match (place, doomed) {
-            (Some(seat), _) if !is_busy(seat) => {
+            (Some(node_load), _) if !is_busy(node_load) => {
                 probe::reached("placement: a replica is rebuilt");
-                let to = seat.node;
-                start(seating, ledger, group, leader, doomed, to);
+                let to = node_load.node;
+                start(cluster_load, map_store, group, leader, doomed, to);
             }
             (None, Some(doomed)) if assignment.target.len() > layout::REPLICAS.max(active) => {
                 probe::reached("placement: the map's group shrinks");
-                seating.edit(ledger, group, |assignment| dismiss(assignment, doomed));
+                cluster_load.edit(map_store, group, |assignment| dismiss(assignment, doomed));
             }
             (None, Some(doomed)) => {
-                if let Some(veteran) = veteran(seating, group, assignment, doomed) {
+                if let Some(veteran) = veteran(cluster_load, group, assignment, doomed) {
                     probe::reached("placement: a move is called off");
-                    seating.edit(ledger, group, |assignment| {
+                    cluster_load.edit(map_store, group, |assignment| {
                         dismiss(assignment, doomed);
                         assignment.leaving.retain(|&other| other != veteran);
                         assignment.target.push(veteran);
                     });
-                } else if is_mere_addition(seating, group, assignment, doomed) {
+                } else if is_mere_addition(cluster_load, group, assignment, doomed) {
                     probe::reached("placement: an addition is called off");
-                    seating.edit(ledger, group, |assignment| dismiss(assignment, doomed));
+                    cluster_load.edit(map_store, group, |assignment| dismiss(assignment, doomed));
                 }
             }
             _ => {}
@@ -120,45 +123,46 @@ pub(super) fn repair(
 /// A group of two voters stops if either fails, so a second replica at first stays a learner. It is
 /// promoted along with a third, or else here, once every such copy is complete. Until then a new node
 /// that fails while it is being filled stops nothing, and can be replaced without an operator.
-pub(super) fn promote_second_replicas(seating: &mut Seating, ledger: &mut Ledger) {
-    let groups = &ledger.draft().groups;
+pub(super) fn promote_second_replicas(cluster_load: &mut ClusterLoad, map_store: &mut MapStore) {
+    let groups = &map_store.draft().groups;
     let deferred = groups.iter().filter(|(_, it)| it.defers_promotion).map(|(&group, _)| group);
     let deferred: Vec<_> = deferred.collect();
     let is_unfinished = |(&group, assignment): (&GroupId, &Arc<Assignment>)| {
-        let Some(state) = seating.state(group) else { return false };
+        let Some(state) = cluster_load.state(group) else { return false };
         let is_filling = assignment.target.iter().any(|it| !state.leading.caught_up.contains(it));
-        let may_grow = || vacancies(seating, group, assignment, None).next().is_some();
+        let may_grow = || vacancies(cluster_load, group, assignment, None).next().is_some();
         assignment.defers_promotion && is_filling || assignment.target.len() == 1 && may_grow()
     };
     if !deferred.is_empty() && !groups.iter().any(is_unfinished) {
         probe::reached("placement: second replicas are promoted");
         for group in deferred {
-            seating.edit(ledger, group, |assignment| assignment.defers_promotion = false);
+            cluster_load.edit(map_store, group, |assignment| assignment.defers_promotion = false);
         }
     }
 }
 
 /// The node that should get the replica which replaces `doomed`, or is added if that is `None`.
 fn best_place<'a>(
-    seating: &'a Seating,
+    cluster_load: &'a ClusterLoad,
     group: GroupId,
     assignment: &'a Assignment,
     doomed: Option<ReplicaId>,
     tuning: &Tuning,
-) -> Option<&'a Seat> {
-    let is_busy = |seat: &Seat| seat.copies >= tuning.repairs_per_node;
-    let others = sites_without(seating, assignment, doomed);
+) -> Option<&'a NodeLoad> {
+    let is_busy = |node_load: &NodeLoad| node_load.copies >= tuning.repairs_per_node;
+    let others = sites_without(cluster_load, assignment, doomed);
     // A new disk at the old address restores the layout as it was.
-    let vacated = doomed.map(|replica| seating.seat(replica.node()).site);
-    let is_heir = |seat: &Seat| vacated.is_some_and(|site| site.is_at(seat.site));
-    vacancies(seating, group, assignment, doomed).min_by_key(|seat| {
-        let (worker, average) = seat.replicas.with(group, 1);
-        let kinship = Reverse(seating.kinship(seat.node, assignment, doomed));
+    let vacated = doomed.map(|replica| cluster_load.node_load(replica.node()).site);
+    let is_transferee =
+        |node_load: &NodeLoad| vacated.is_some_and(|site| site.is_at(node_load.site));
+    vacancies(cluster_load, group, assignment, doomed).min_by_key(|node_load| {
+        let (worker, average) = node_load.replicas.with(group, 1);
+        let kinship = Reverse(cluster_load.kinship(node_load.node, assignment, doomed));
         (
-            seat.site.clashes(&others),
-            !is_heir(seat),
-            seat.slow,
-            is_busy(seat),
+            node_load.site.clashes(&others),
+            !is_transferee(node_load),
+            node_load.slow,
+            is_busy(node_load),
             worker,
             kinship,
             average,
@@ -168,14 +172,19 @@ fn best_place<'a>(
 
 /// Moves replicas off full disks. A group that takes no writes moves one at once. The others wait
 /// until the disk has stayed full for a while, since some other program may be about to free it.
-pub(super) fn relieve_full_disks(seating: &mut Seating, ledger: &mut Ledger, tuning: &Tuning) {
+pub(super) fn relieve_full_disks(
+    cluster_load: &mut ClusterLoad,
+    map_store: &mut MapStore,
+    tuning: &Tuning,
+) {
     let mut leaving = HashMap::<NodeId, usize>::default();
     let mut needs = Vec::new();
-    for (&group, assignment) in &ledger.draft().groups {
+    for (&group, assignment) in &map_store.draft().groups {
         assignment.leaving.iter().for_each(|it| *leaving.entry(it.node()).or_default() += 1);
-        let is_full = |replica: &&ReplicaId| seating.seat(replica.node()).full_for.is_some();
+        let is_full =
+            |replica: &&ReplicaId| cluster_load.node_load(replica.node()).full_for.is_some();
         let full = assignment.target.iter().filter(is_full).count();
-        if let Some(state) = seating.state(group).filter(|_| full > 0)
+        if let Some(state) = cluster_load.state(group).filter(|_| full > 0)
             && assignment.leaving.is_empty()
             && assignment.is_met_by(&state.leading.membership)
         {
@@ -184,26 +193,29 @@ pub(super) fn relieve_full_disks(seating: &mut Seating, ledger: &mut Ledger, tun
     }
     needs.sort_by_key(|&(is_urgent, ..)| !is_urgent);
 
-    let is_busy = |seat: &Seat| seat.copies >= tuning.repairs_per_node;
-    let mut searches = REPAIR_BUDGET.div_ceil(seating.seats.len());
+    let is_busy = |node_load: &NodeLoad| node_load.copies >= tuning.repairs_per_node;
+    let mut searches = REPAIR_BUDGET.div_ceil(cluster_load.node_loads.len());
     for (is_urgent, group, leader) in needs {
-        let assignment = &ledger.draft().groups[&group];
+        let assignment = &map_store.draft().groups[&group];
         let left = |replica: &ReplicaId| leaving.get(&replica.node()).copied().unwrap_or(0);
         let may_leave = |replica: &ReplicaId| {
-            seating.seat(replica.node()).full_for.is_some_and(|full_for| {
+            cluster_load.node_load(replica.node()).full_for.is_some_and(|full_for| {
                 is_urgent || full_for >= tuning.settle_for && left(replica) < tuning.moves_per_node
             })
         };
         let from = assignment.target.iter().copied().filter(may_leave).min_by_key(left);
-        let Some(from) = from.filter(|_| searches > 0 && !is_busy(seating.seat(leader))) else {
+        let Some(from) = from.filter(|_| searches > 0 && !is_busy(cluster_load.node_load(leader)))
+        else {
             continue;
         };
         searches -= 1;
-        let best = best_place(seating, group, assignment, Some(from), tuning);
-        if let Some(to) = best.filter(|seat| !is_busy(seat)).map(|seat| seat.node) {
+        let best = best_place(cluster_load, group, assignment, Some(from), tuning);
+        if let Some(to) =
+            best.filter(|node_load| !is_busy(node_load)).map(|node_load| node_load.node)
+        {
             probe::reached("placement: a replica leaves a full disk");
             *leaving.entry(from.node()).or_default() += 1;
-            start(seating, ledger, group, leader, Some(from), to);
+            start(cluster_load, map_store, group, leader, Some(from), to);
         }
     }
 }
@@ -211,19 +223,19 @@ pub(super) fn relieve_full_disks(seating: &mut Seating, ledger: &mut Ledger, tun
 /// A leaving voter that could stay after all, because the newcomer meant to replace it is doomed
 /// and there is nowhere else to go. At worst a late report then drops that newcomer early.
 fn veteran(
-    seating: &Seating,
+    cluster_load: &ClusterLoad,
     group: GroupId,
     assignment: &Assignment,
     doomed: ReplicaId,
 ) -> Option<ReplicaId> {
-    let membership = &seating.state(group)?.leading.membership;
+    let membership = &cluster_load.state(group)?.leading.membership;
     let never_voted = !membership.voters.contains(&doomed) && membership.outgoing.is_empty();
     assignment.leaving.iter().copied().find(|&replica| {
         never_voted
             && membership.voters.contains(&replica)
-            && seating.seat(replica.node()).open
+            && cluster_load.node_load(replica.node()).open
             && assignment.replica_on(replica.node()) == Some(replica)
-            && !seating.is_lost(group, replica)
+            && !cluster_load.is_lost(group, replica)
     })
 }
 
@@ -231,12 +243,12 @@ fn veteran(
 /// With nowhere else to put it, the group is better off without it: a learner that has failed counts
 /// against the majority that its node is waiting for, before it may set its bad files aside.
 fn is_mere_addition(
-    seating: &Seating,
+    cluster_load: &ClusterLoad,
     group: GroupId,
     assignment: &Assignment,
     doomed: ReplicaId,
 ) -> bool {
-    seating.state(group).is_some_and(|state| {
+    cluster_load.state(group).is_some_and(|state| {
         let Membership { voters, outgoing, .. } = &state.leading.membership;
         outgoing.is_empty()
             && assignment.target.len() > 1
@@ -246,39 +258,40 @@ fn is_mere_addition(
 }
 
 fn is_doomed(
-    seating: &Seating,
+    cluster_load: &ClusterLoad,
     group: GroupId,
     state: &Group,
     replica: ReplicaId,
     tuning: &Tuning,
 ) -> bool {
-    let seat = seating.seat(replica.node());
+    let node_load = cluster_load.node_load(replica.node());
     let is_newcomer = !state.leading.membership.voters.contains(&replica);
-    seat.role != Role::Active
-        || seat.silence >= tuning.dead_after
-        || (is_newcomer && seat.silence >= tuning.down_after * STALLED_AFTER)
-        || (is_newcomer && seat.full_for.is_some())
-        || (is_newcomer && seat.disk_damaged)
-        || (seating.is_lost(group, replica) && is_role_known(seating, state, replica))
+    node_load.role != Role::Active
+        || node_load.silence >= tuning.dead_after
+        || (is_newcomer && node_load.silence >= tuning.down_after * STALLED_AFTER)
+        || (is_newcomer && node_load.full_for.is_some())
+        || (is_newcomer && node_load.disk_damaged)
+        || (cluster_load.is_lost(group, replica) && is_role_known(cluster_load, state, replica))
 }
 
 /// A report that does not list a damaged replica as a voter may be from just before it became one.
-fn is_role_known(seating: &Seating, state: &Group, lost: ReplicaId) -> bool {
+fn is_role_known(cluster_load: &ClusterLoad, state: &Group, lost: ReplicaId) -> bool {
     state.leading.membership.voters.contains(&lost)
-        || seating.fleet.is_report_after_loss(state, lost)
+        || cluster_load.liveness.is_report_after_loss(state, lost)
 }
 
 /// Whether the group's leader has noticed that a damaged replica has stopped, and has heard from a
 /// sound majority since. Only then may a new replica on the same node delete the damaged one's data.
-fn is_held_without(seating: &Seating, group: GroupId, lost: ReplicaId) -> bool {
-    let Some(state) = seating.state(group) else { return false };
+fn is_held_without(cluster_load: &ClusterLoad, group: GroupId, lost: ReplicaId) -> bool {
+    let Some(state) = cluster_load.state(group) else { return false };
     let Leading { membership, caught_up, .. } = &state.leading;
-    let is_sound =
-        |voter: &&ReplicaId| caught_up.contains(voter) && seating.fleet.is_sound(group, **voter);
+    let is_sound = |voter: &&ReplicaId| {
+        caught_up.contains(voter) && cluster_load.liveness.is_sound(group, **voter)
+    };
     let has_majority = |voters: &[ReplicaId]| {
         voters.is_empty() || voters.iter().filter(is_sound).count() > voters.len() / 2
     };
-    is_role_known(seating, state, lost)
+    is_role_known(cluster_load, state, lost)
         && !caught_up.contains(&lost)
         && has_majority(&membership.voters)
         && has_majority(&membership.outgoing)
@@ -286,36 +299,43 @@ fn is_held_without(seating: &Seating, group: GroupId, lost: ReplicaId) -> bool {
 
 /// Moves replicas to better places, looking at the groups from `cursor` on. Returns where to go on.
 pub(super) fn balance(
-    seating: &mut Seating,
-    ledger: &mut Ledger,
+    cluster_load: &mut ClusterLoad,
+    map_store: &mut MapStore,
     cursor: GroupId,
     tuning: &Tuning,
 ) -> GroupId {
-    let groups = ledger.draft().groups.range(cursor..).take(balance_stride(seating));
+    let groups = map_store.draft().groups.range(cursor..).take(balance_stride(cluster_load));
     let groups: Vec<_> =
         groups.map(|(&group, assignment)| (group, Arc::clone(assignment))).collect();
-    let open = || seating.seats.iter().filter(|seat| seat.open).map(|seat| &seat.replicas);
-    let fair = Fair {
+    let open = || {
+        cluster_load
+            .node_loads
+            .iter()
+            .filter(|node_load| node_load.open)
+            .map(|node_load| &node_load.replicas)
+    };
+    let fair = FairShare {
         replicas: open().map(Tally::total).sum(),
         workers: open().map(Tally::workers).sum(),
     };
     // Only a few can start at once, so they should be the best.
     let possible = groups.iter().filter_map(|(group, assignment)| {
-        Some((best_move(seating, *group, assignment, fair)?.worth, *group, assignment))
+        Some((best_move(cluster_load, *group, assignment, fair)?.worth, *group, assignment))
     });
     let mut possible: Vec<_> = possible.collect();
     possible.sort_by_key(|&(worth, ..)| Reverse(worth));
     let first_is_lasting = possible.first().is_some_and(|(worth, ..)| worth.is_lasting);
     for (_, group, assignment) in possible {
-        let is_busy = |node| seating.seat(node).copies >= tuning.moves_per_node;
+        let is_busy = |node| cluster_load.node_load(node).copies >= tuning.moves_per_node;
         // Waiting for the best place costs less than moving twice.
-        if let Some(Move { leader, from, to, worth }) = best_move(seating, group, assignment, fair)
+        if let Some(Move { leader, from, to, worth }) =
+            best_move(cluster_load, group, assignment, fair)
             && (worth.is_lasting || !first_is_lasting)
             && !is_busy(leader)
             && !is_busy(to)
         {
             probe::reached("placement: a replica moves for balance");
-            start(seating, ledger, group, leader, Some(from), to);
+            start(cluster_load, map_store, group, leader, Some(from), to);
         }
     }
     // The map's group is the last, and wraps round to the first.
@@ -323,19 +343,19 @@ pub(super) fn balance(
 }
 
 /// How many groups a round looks at.
-pub(super) fn balance_stride(seating: &Seating) -> usize {
-    BALANCE_BUDGET.div_ceil(seating.seats.len())
+pub(super) fn balance_stride(cluster_load: &ClusterLoad) -> usize {
+    BALANCE_BUDGET.div_ceil(cluster_load.node_loads.len())
 }
 
 struct Move {
     leader: NodeId,
     from: ReplicaId,
     to: NodeId,
-    worth: Worth,
+    worth: MoveScore,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Worth {
+struct MoveScore {
     clashes_left: (usize, usize),
     /// It takes neither node past its fair share, so no later move has to make up for it.
     is_lasting: bool,
@@ -345,56 +365,57 @@ struct Worth {
 
 /// So many replicas are shared among so many workers.
 #[derive(Clone, Copy)]
-struct Fair {
+struct FairShare {
     replicas: usize,
     workers: usize,
 }
 
-impl Fair {
+impl FairShare {
     fn compare(self, node: &Tally) -> Ordering {
         (node.total() * self.workers).cmp(&(self.replicas * node.workers()))
     }
 }
 
 fn best_move(
-    seating: &Seating,
+    cluster_load: &ClusterLoad,
     group: GroupId,
     assignment: &Assignment,
-    fair: Fair,
+    fair: FairShare,
 ) -> Option<Move> {
-    let is_steady = |replica: &ReplicaId| seating.seat(replica.node()).steady;
-    if !seating.is_at_rest(group, assignment) || !assignment.target.iter().all(is_steady) {
+    let is_steady = |replica: &ReplicaId| cluster_load.node_load(replica.node()).steady;
+    if !cluster_load.is_at_rest(group, assignment) || !assignment.target.iter().all(is_steady) {
         return None;
     }
-    let leader = seating.state(group)?.leader;
+    let leader = cluster_load.state(group)?.leader;
     let improvements = assignment.target.iter().filter_map(|&from| {
-        let others = sites_without(seating, assignment, Some(from));
-        let merit = |seat: &Seat, added| {
+        let others = sites_without(cluster_load, assignment, Some(from));
+        let merit = |node_load: &NodeLoad, added| {
             let level =
-                if group == GroupId::MAP { (0, 0) } else { seat.replicas.with(group, added) };
-            (seat.site.clashes(&others), level)
+                if group == GroupId::MAP { (0, 0) } else { node_load.replicas.with(group, added) };
+            (node_load.site.clashes(&others), level)
         };
-        let kinship = |node| seating.kinship(node, assignment, Some(from));
-        let donor = seating.seat(from.node());
+        let kinship = |node| cluster_load.kinship(node, assignment, Some(from));
+        let donor = cluster_load.node_load(from.node());
         let here @ (clashes_left, level_left) = merit(donor, 0);
-        let has_room = |seat: &Seat| fair.compare(&seat.replicas).is_lt();
-        let vacancies = vacancies(seating, group, assignment, Some(from))
-            .filter(|seat| seating.has_space(seat, group, SPACE_FOR_BALANCE));
-        let best =
-            vacancies.filter(|seat| seat.steady && merit(seat, 1) < here).min_by_key(|seat| {
-                let (clashes, (worker, average)) = merit(seat, 1);
+        let has_room = |node_load: &NodeLoad| fair.compare(&node_load.replicas).is_lt();
+        let vacancies = vacancies(cluster_load, group, assignment, Some(from))
+            .filter(|node_load| cluster_load.has_space(node_load, group, SPACE_FOR_BALANCE));
+        let best = vacancies
+            .filter(|node_load| node_load.steady && merit(node_load, 1) < here)
+            .min_by_key(|node_load| {
+                let (clashes, (worker, average)) = merit(node_load, 1);
                 (
                     clashes,
                     worker,
-                    !has_room(seat),
-                    Reverse(kinship(seat.node)),
+                    !has_room(node_load),
+                    Reverse(kinship(node_load.node)),
                     average,
-                    seat.copies,
+                    node_load.copies,
                 )
             })?;
         let kinship_gained = kinship(best.node) - kinship(from.node());
         let is_lasting = fair.compare(&donor.replicas).is_gt() && has_room(best);
-        let worth = Worth { clashes_left, is_lasting, kinship_gained, level_left };
+        let worth = MoveScore { clashes_left, is_lasting, kinship_gained, level_left };
         Some(Move { leader, from, to: best.node, worth })
     });
     improvements.max_by_key(|it| it.worth)
@@ -402,58 +423,59 @@ fn best_move(
 
 /// The nodes that could take a new replica of this group.
 fn vacancies<'a>(
-    seating: &'a Seating,
+    cluster_load: &'a ClusterLoad,
     group: GroupId,
     assignment: &'a Assignment,
     replaced: Option<ReplicaId>,
-) -> impl Iterator<Item = &'a Seat> {
-    candidates(seating, group, assignment, replaced)
-        .filter(move |seat| seating.has_space(seat, group, SPACE_FOR_REPAIR))
+) -> impl Iterator<Item = &'a NodeLoad> {
+    candidates(cluster_load, group, assignment, replaced)
+        .filter(move |node_load| cluster_load.has_space(node_load, group, SPACE_FOR_REPAIR))
 }
 
 /// The nodes that could take one if they had the space.
 fn candidates<'a>(
-    seating: &'a Seating,
+    cluster_load: &'a ClusterLoad,
     group: GroupId,
     assignment: &'a Assignment,
     replaced: Option<ReplicaId>,
-) -> impl Iterator<Item = &'a Seat> {
+) -> impl Iterator<Item = &'a NodeLoad> {
     // A lost replica makes room only as it leaves the target, or its node would be there twice.
     let yields = move |held| {
-        seating.is_lost(group, held)
-            && is_held_without(seating, group, held)
+        cluster_load.is_lost(group, held)
+            && is_held_without(cluster_load, group, held)
             && (Some(held) == replaced || !assignment.target.contains(&held))
     };
-    seating.seats.iter().filter(move |seat| {
-        seat.open
-            && !seat.disk_damaged
+    cluster_load.node_loads.iter().filter(move |node_load| {
+        node_load.open
+            && !node_load.disk_damaged
             && assignment.generation < u16::MAX
-            && assignment.replica_on(seat.node).is_none_or(yields)
+            && assignment.replica_on(node_load.node).is_none_or(yields)
     })
 }
 
 fn sites_without(
-    seating: &Seating,
+    cluster_load: &ClusterLoad,
     assignment: &Assignment,
     replica: Option<ReplicaId>,
-) -> Vec<Site> {
+) -> Vec<FailureDomain> {
     let others = assignment.target.iter().filter(|&&other| Some(other) != replica);
-    others.map(|other| seating.seat(other.node()).site).collect()
+    others.map(|other| cluster_load.node_load(other.node()).site).collect()
 }
 
 fn start(
-    seating: &mut Seating,
-    ledger: &mut Ledger,
+    cluster_load: &mut ClusterLoad,
+    map_store: &mut MapStore,
     group: GroupId,
     leader: NodeId,
     from: Option<ReplicaId>,
     to: NodeId,
 ) {
-    let reason = from.map_or(MoveReason::UnderReplicated, |it| seating.reason_to_move(group, it));
+    let reason =
+        from.map_or(MoveReason::UnderReplicated, |it| cluster_load.reason_to_move(group, it));
     let event = Event::ReplicaMoveBegan { group, from: from.map(ReplicaId::node), to, reason };
-    seating.events.push(event);
-    seating.count_copy(leader, to);
-    seating.edit(ledger, group, |assignment| {
+    cluster_load.events.push(event);
+    cluster_load.count_copy(leader, to);
+    cluster_load.edit(map_store, group, |assignment| {
         from.into_iter().for_each(|replica| dismiss(assignment, replica));
         assignment.generation += 1;
         assignment.target.push(ReplicaId::new(to, assignment.generation));

@@ -49,7 +49,7 @@ impl Poll {
         for &node in map.members.keys().filter(|node| is_member(node)) {
             let polled = self.nodes.entry(node).or_default();
             polled.unanswered += 1;
-            out.send(node, Message::RollCall { call });
+            out.send(node, Message::StatusRequest { call });
             let version = polled.report.as_ref().map_or(map.version, |report| report.version);
             if version > map.version {
                 let holds = Some((map.cluster, map.version));

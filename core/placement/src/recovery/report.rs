@@ -7,8 +7,8 @@ use tallyport_model::{
     placement::ShardMap,
     protocol::Attempt,
     recovery::{
-        AffectedTxn, Audit, Fate, Finding, LostNode, PartState, RecoveryPlan, RecoveryReport,
-        ShardLoss, Survivor, TxnPart,
+        AffectedTxn, Audit, Finding, LostNode, PartState, RecoveryPlan, RecoveryReport, ShardLoss,
+        Survivor, TxnOutcome, TxnPart,
     },
 };
 
@@ -70,14 +70,14 @@ fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
             earlier.next_back()?.1.first_start
         };
         let first_start = findings.iter().find_map(|(_, it)| it.first_start).or_else(retried);
-        let first = Attempt { birth: first_start.unwrap_or(attempt.birth), ..attempt };
-        let Some(mut later) = describe_attempt(first.birth, &findings) else { continue };
+        let first = Attempt { start_ts: first_start.unwrap_or(attempt.start_ts), ..attempt };
+        let Some(mut later) = describe_attempt(first.start_ts, &findings) else { continue };
         if let Some(earlier) = transactions.remove(&first) {
             // A survivor that was a deposed leader can revive an attempt that was retried. The two
             // attempts may then fill each other's gaps, or may not.
-            let both_took_effect = earlier.fate.min(later.fate) > Fate::InDoubt;
+            let both_took_effect = earlier.fate.min(later.fate) > TxnOutcome::InDoubt;
             later.fate =
-                if both_took_effect { Fate::InDoubt } else { earlier.fate.max(later.fate) };
+                if both_took_effect { TxnOutcome::InDoubt } else { earlier.fate.max(later.fate) };
             later.id = later.id.or(earlier.id);
             later.rebuilt.extend(earlier.rebuilt);
             later.parts.splice(..0, earlier.parts);

@@ -10,7 +10,7 @@ use tallyport_model::{
 };
 
 use super::*;
-use crate::{Effect, Tuning, layout, reporter::Reporter};
+use crate::{Effect, Tuning, heartbeater::Heartbeater, layout};
 
 /// Five nodes, all of which hold the only shard and the map's group. Node 1 runs the recovery.
 struct Script {
@@ -19,7 +19,7 @@ struct Script {
     out: Outbox,
     now: Instant,
     silent: BTreeSet<u64>,
-    /// These answer roll calls, but have yet to start their replicas.
+    /// These answer status requests, but have yet to start their replicas.
     starting: BTreeSet<u64>,
     /// Where each node's logs end, unless at the start.
     logs: BTreeMap<u64, Position>,
@@ -80,7 +80,7 @@ impl Script {
         for (NodeId(node), group, message) in own.chain(others).collect::<Vec<_>>() {
             match (message, group) {
                 _ if self.silent.contains(&node) => {}
-                (Message::RollCall { call }, _) => {
+                (Message::StatusRequest { call }, _) => {
                     self.recoveries.present(call, &self.report(node))
                 }
                 (Message::Inspect { .. }, _) if self.starting.contains(&node) => {}
@@ -94,9 +94,10 @@ impl Script {
     }
 
     fn report(&self, node: u64) -> Report {
-        let mut reporter = Reporter::new(0, 1, 0, ROUND_INTERVAL, self.now);
-        let record = crate::keeper::Record { map: Some(self.map.clone()), ..Default::default() };
-        let mut report = reporter.report(&record, &profile(node)).expect("it has a map");
+        let mut heartbeater = Heartbeater::new(0, 1, 0, ROUND_INTERVAL, self.now);
+        let record =
+            crate::local_map_store::Record { map: Some(self.map.clone()), ..Default::default() };
+        let mut report = heartbeater.report(&record, &profile(node)).expect("it has a map");
         let running = self.map.replicas_on(NodeId(node)).filter(|_| !self.starting.contains(&node));
         let idle = |(group, replica)| ReplicaReport {
             group,

@@ -12,8 +12,9 @@ use crate::View;
 /// Up to `most` nodes, those that share the most shards with `me`. They have much the same work, so
 /// they are a fair comparison. The shard map's group counts only for a node that holds no shard.
 pub fn choose(me: NodeId, view: &View, most: usize) -> Vec<NodeId> {
-    let groups = view.duties.iter().map(|duty| duty.group);
-    let counted = groups.filter(|&group| group != GroupId::MAP || view.duties.len() == 1);
+    let groups = view.replica_assignments.iter().map(|replica_assignment| replica_assignment.group);
+    let counted =
+        groups.filter(|&group| group != GroupId::MAP || view.replica_assignments.len() == 1);
     let mut shared = BTreeMap::<NodeId, usize>::new();
     for node in counted.flat_map(|group| view.map.nodes_of(group)).filter(|&node| node != me) {
         *shared.entry(node).or_default() += 1;

@@ -20,9 +20,9 @@ const LONGEST_HOLD_DOWN: Duration = Duration::from_secs(300);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub struct Verdict {
+pub struct SlowState {
     /// The latest from each neighbour, and when it came.
-    opinions: BTreeMap<NodeId, (Option<Slowness>, Instant)>,
+    suspicion_reports: BTreeMap<NodeId, (Option<Slowness>, Instant)>,
     slow: Option<Episode>,
     /// The last episode that has ended, and when it did.
     recovered: Option<(Episode, Instant)>,
@@ -37,18 +37,18 @@ struct Episode {
     hold_down: Duration,
 }
 
-impl Verdict {
+impl SlowState {
     pub fn slowness(&self) -> Option<Slowness> {
         self.slow.map(|episode| episode.slowness)
     }
 
     pub fn hear(&mut self, from: NodeId, suspicion: Option<Slowness>, now: Instant) {
-        self.opinions.insert(from, (suspicion, now));
+        self.suspicion_reports.insert(from, (suspicion, now));
     }
 
     /// Returns the event if the node has become slow, or has recovered.
     pub fn update(&mut self, now: Instant) -> Option<Event> {
-        self.opinions.retain(|_, (_, heard)| now - *heard < MESSAGE_TTL);
+        self.suspicion_reports.retain(|_, (_, heard)| now - *heard < MESSAGE_TTL);
         match (self.shared_suspicion(), &mut self.slow) {
             (Some(slowness), Some(episode)) => {
                 (episode.slowness, episode.suspected) = (slowness, now);
@@ -73,9 +73,9 @@ impl Verdict {
     /// Two are enough about a disk, since the node measured that itself, and neighbours that write
     /// less have nothing to compare it with.
     fn shared_suspicion(&self) -> Option<Slowness> {
-        let suspicions = self.opinions.values().filter_map(|(suspicion, _)| *suspicion);
+        let suspicions = self.suspicion_reports.values().filter_map(|(suspicion, _)| *suspicion);
         let count = suspicions.clone().count();
-        let is_widespread = 2 * count >= self.opinions.len();
+        let is_widespread = 2 * count >= self.suspicion_reports.len();
         let mut counted = suspicions.filter(|it| is_widespread || it.cause == Cause::Disk);
         counted.next().filter(|_| counted.next().is_some())
     }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{GroupId, disk::DiskUsage};
 
-use crate::rig::{Rig, seconds};
+use crate::harness::{Harness, seconds};
 
 const SHARD_BYTES: u64 = 100;
 
@@ -22,49 +22,53 @@ impl Disks {
         Disks { capacities: capacities.into(), estimate: SHARD_BYTES, ever_full }
     }
 
-    fn run(&mut self, rig: &mut Rig, time: Duration) {
-        let end = rig.now + time;
-        while rig.now < end {
-            for node in 0..rig.nodes.len() {
-                let held = shards_on(rig, node);
+    fn run(&mut self, harness: &mut Harness, time: Duration) {
+        let end = harness.now + time;
+        while harness.now < end {
+            for node in 0..harness.nodes.len() {
+                let held = shards_on(harness, node);
                 let room = self.capacities[node].checked_sub(held.len() as u64 * SHARD_BYTES);
                 self.ever_full[node] |= room.is_none();
                 let size = if node < 3 { self.estimate } else { SHARD_BYTES };
                 let sizes = held.into_iter().map(|shard| (shard, size)).collect();
-                rig.with_agent(node, |agent, _| {
+                harness.with_agent(node, |agent, _| {
                     agent.set_disk_full(room.is_none());
                     agent.set_disk_usage(Arc::new(DiskUsage { room: room.unwrap_or(0), sizes }));
                 });
             }
-            rig.step();
+            harness.step();
         }
     }
 }
 
-fn shards_on(rig: &Rig, node: usize) -> Vec<GroupId> {
-    let duties = rig.nodes[node].view.iter().flat_map(|view| &view.duties);
-    duties.map(|duty| duty.group).filter(|&group| group != GroupId::MAP).collect()
+fn shards_on(harness: &Harness, node: usize) -> Vec<GroupId> {
+    let replica_assignments =
+        harness.nodes[node].view.iter().flat_map(|view| &view.replica_assignments);
+    replica_assignments
+        .map(|replica_assignment| replica_assignment.group)
+        .filter(|&group| group != GroupId::MAP)
+        .collect()
 }
 
 /// Three nodes hold twelve shards, and then the other nodes of `disks` are added.
-fn grow(disks: &mut Disks) -> Rig {
-    let mut rig = Rig::formed(3);
-    disks.run(&mut rig, seconds(2));
-    (3..disks.capacities.len()).for_each(|_| rig.add());
-    disks.run(&mut rig, seconds(90));
-    rig
+fn grow(disks: &mut Disks) -> Harness {
+    let mut harness = Harness::formed(3);
+    disks.run(&mut harness, seconds(2));
+    (3..disks.capacities.len()).for_each(|_| harness.add());
+    disks.run(&mut harness, seconds(90));
+    harness
 }
 
 #[test]
 fn nodes_added_to_full_ones_take_more_than_an_even_share_if_they_must() {
     let mut disks = Disks::new(&[350, 350, 350, 5000, 5000, 5000]);
-    let mut rig = grow(&mut disks);
-    let status = rig.status();
+    let mut harness = grow(&mut disks);
+    let status = harness.status();
     assert!(status.healthy && status.shards.moving == 0, "{}", status.verdict);
 
-    let version = rig.map().version;
-    disks.run(&mut rig, seconds(30));
-    assert_eq!(rig.map().version, version, "replicas keep moving");
+    let version = harness.map().version;
+    disks.run(&mut harness, seconds(30));
+    assert_eq!(harness.map().version, version, "replicas keep moving");
 }
 
 #[test]
@@ -78,60 +82,60 @@ fn one_added_node_cures_three_full_ones() {
 #[test]
 fn neither_balance_nor_repair_fills_a_small_disk() {
     let mut disks = Disks::new(&[5000, 5000, 5000, 450]);
-    let mut rig = grow(&mut disks);
-    assert_eq!(shards_on(&rig, 3).len(), 3);
-    rig.kill(2);
-    disks.run(&mut rig, seconds(60));
-    assert_eq!((shards_on(&rig, 3).len(), disks.ever_full[3]), (4, false));
+    let mut harness = grow(&mut disks);
+    assert_eq!(shards_on(&harness, 3).len(), 3);
+    harness.kill(2);
+    disks.run(&mut harness, seconds(60));
+    assert_eq!((shards_on(&harness, 3).len(), disks.ever_full[3]), (4, false));
 }
 
 #[test]
 fn a_dead_nodes_replicas_are_not_rebuilt_on_a_full_one() {
-    let mut rig = Rig::formed(3);
-    rig.add();
-    rig.with_agent(3, |agent, _| agent.set_disk_full(true));
-    rig.kill(2);
-    rig.run(seconds(60));
-    assert_eq!(shards_on(&rig, 3), []);
+    let mut harness = Harness::formed(3);
+    harness.add();
+    harness.with_agent(3, |agent, _| agent.set_disk_full(true));
+    harness.kill(2);
+    harness.run(seconds(60));
+    assert_eq!(shards_on(&harness, 3), []);
 
-    rig.with_agent(3, |agent, _| agent.set_disk_full(false));
-    rig.run(seconds(20));
-    assert_eq!(shards_on(&rig, 3).len(), 12);
+    harness.with_agent(3, |agent, _| agent.set_disk_full(false));
+    harness.run(seconds(20));
+    assert_eq!(shards_on(&harness, 3).len(), 12);
 }
 
 #[test]
 fn a_copy_that_is_larger_than_estimated_is_called_off_and_not_repeated() {
     let mut disks = Disks { estimate: 1, ..Disks::new(&[5000, 5000, 5000, 50]) };
-    let mut rig = Rig::formed(3);
-    rig.tuning.dead_after = seconds(600);
-    rig.groups.values_mut().for_each(|group| group.copy_time = Some(seconds(5)));
-    (0..3).for_each(|node| rig.restart_with(node, rig.nodes[node].disk.clone()));
-    rig.add();
-    disks.run(&mut rig, seconds(120));
-    let version = rig.map().version;
-    disks.run(&mut rig, seconds(60));
-    assert!(disks.ever_full[3] && rig.status().healthy);
-    assert_eq!((rig.map().version, shards_on(&rig, 3)), (version, vec![]));
+    let mut harness = Harness::formed(3);
+    harness.tuning.dead_after = seconds(600);
+    harness.groups.values_mut().for_each(|group| group.copy_time = Some(seconds(5)));
+    (0..3).for_each(|node| harness.restart_with(node, harness.nodes[node].disk.clone()));
+    harness.add();
+    disks.run(&mut harness, seconds(120));
+    let version = harness.map().version;
+    disks.run(&mut harness, seconds(60));
+    assert!(disks.ever_full[3] && harness.status().healthy);
+    assert_eq!((harness.map().version, shards_on(&harness, 3)), (version, vec![]));
 }
 
 /// Node 2 has rejoined beside its old files, which take the room of twelve shards. Returns how many
 /// shards it held when it deleted them.
 fn shards_copied_before_quarantine_is_deleted(capacity: u64) -> usize {
-    let (mut rig, mut disks) = (Rig::formed(3), Disks::new(&[5000, 5000, capacity]));
-    disks.run(&mut rig, seconds(2));
-    let mut disk = rig.empty_disk();
-    disk.quarantined = vec![rig.cluster.unwrap()];
-    rig.restart_with(2, disk);
+    let (mut harness, mut disks) = (Harness::formed(3), Disks::new(&[5000, 5000, capacity]));
+    disks.run(&mut harness, seconds(2));
+    let mut disk = harness.empty_disk();
+    disk.quarantined = vec![harness.cluster.unwrap()];
+    harness.restart_with(2, disk);
     disks.capacities[2] -= 12 * SHARD_BYTES;
-    let end = rig.now + seconds(60);
-    while !rig.nodes[2].disk.quarantined.is_empty() {
-        assert!(rig.now < end, "the old files are kept for ever");
-        disks.run(&mut rig, Duration::from_millis(100));
+    let end = harness.now + seconds(60);
+    while !harness.nodes[2].disk.quarantined.is_empty() {
+        assert!(harness.now < end, "the old files are kept for ever");
+        disks.run(&mut harness, Duration::from_millis(100));
     }
-    let copied = shards_on(&rig, 2).len();
+    let copied = shards_on(&harness, 2).len();
     disks.capacities[2] = capacity;
-    disks.run(&mut rig, seconds(30));
-    assert_eq!((shards_on(&rig, 2).len(), disks.ever_full[2]), (12, false));
+    disks.run(&mut harness, seconds(30));
+    assert_eq!((shards_on(&harness, 2).len(), disks.ever_full[2]), (12, false));
     copied
 }
 

@@ -5,178 +5,187 @@ use std::collections::BTreeSet;
 use tallyport_model::{GroupId, placement::AdminAnswer};
 use tallyport_placement::Stop;
 
-use crate::rig::{Rig, seconds, spread};
+use crate::harness::{Harness, seconds, spread};
 
 #[test]
 fn three_nodes_grow_to_nine_and_shrink_back_and_are_healthy_throughout() {
-    let mut rig = Rig::formed(3);
-    (0..6).for_each(|_| rig.add());
+    let mut harness = Harness::formed(3);
+    (0..6).for_each(|_| harness.add());
     for _ in 0..100 {
-        rig.run(seconds(1) / 4);
-        assert!(rig.status().healthy);
+        harness.run(seconds(1) / 4);
+        assert!(harness.status().healthy);
         for node in 0..9 {
-            let copies = rig.groups.values().flat_map(|group| group.learners.keys());
-            assert!(copies.filter(|copy| copy.node() == rig.nodes[node].disk.id).count() <= 2);
+            let copies = harness.groups.values().flat_map(|group| group.learners.keys());
+            assert!(copies.filter(|copy| copy.node() == harness.nodes[node].disk.id).count() <= 2);
         }
     }
-    let status = rig.await_rest(seconds(60));
+    let status = harness.await_rest(seconds(60));
     assert_eq!(spread(status.nodes.iter().map(|node| node.replicas)), (4, 4));
     assert_eq!(spread(status.nodes.iter().map(|node| node.leaders)), (1, 2));
-    assert_eq!(spread(rig.leaders_by_worker()), (0, 1));
+    assert_eq!(spread(harness.leaders_by_worker()), (0, 1));
 
     // The founders go, and the map's group with them. Each is asked about itself.
     for node in 0..6 {
-        assert_eq!(rig.decommission(node, node), AdminAnswer::Decommissioned);
-        assert!(rig.status_at(8).healthy);
+        assert_eq!(harness.decommission(node, node), AdminAnswer::Decommissioned);
+        assert!(harness.status_at(8).healthy);
     }
-    assert_eq!(rig.await_rest(seconds(30)).nodes.len(), 3);
-    assert_eq!(rig.leaders_by_worker(), [2; 6]);
-    assert!(rig.nodes[..6].iter().all(|node| node.stops == [Stop::Removed]));
-    assert!(matches!(rig.decommission(8, 7), AdminAnswer::Refused(_)));
+    assert_eq!(harness.await_rest(seconds(30)).nodes.len(), 3);
+    assert_eq!(harness.leaders_by_worker(), [2; 6]);
+    assert!(harness.nodes[..6].iter().all(|node| node.stops == [Stop::Removed]));
+    assert!(matches!(harness.decommission(8, 7), AdminAnswer::Refused(_)));
 }
 
 #[test]
 fn a_node_that_restarts_knows_the_nodes_that_have_just_come_to_share_its_shards() {
-    let mut rig = Rig::formed(1);
-    (0..2).for_each(|_| rig.add());
-    rig.await_status(seconds(5), |status| status.tolerates == 1);
-    rig.kill(0);
-    rig.start(0);
-    assert_eq!(rig.nodes[0].view.as_ref().unwrap().map.members.len(), 3);
+    let mut harness = Harness::formed(1);
+    (0..2).for_each(|_| harness.add());
+    harness.await_status(seconds(5), |status| status.tolerates == 1);
+    harness.kill(0);
+    harness.start(0);
+    assert_eq!(harness.nodes[0].view.as_ref().unwrap().map.members.len(), 3);
 }
 
 #[test]
 fn a_single_node_gains_replicas_as_others_join() {
-    let mut rig = Rig::formed(1);
-    assert_eq!(rig.status().tolerates, 0);
-    rig.add();
-    rig.add();
-    assert_eq!(rig.await_rest(seconds(60)).tolerates, 1);
-    assert_eq!(rig.voters_of(GroupId::MAP).len(), 3);
+    let mut harness = Harness::formed(1);
+    assert_eq!(harness.status().tolerates, 0);
+    harness.add();
+    harness.add();
+    assert_eq!(harness.await_rest(seconds(60)).tolerates, 1);
+    assert_eq!(harness.voters_of(GroupId::MAP).len(), 3);
 }
 
 #[test]
 fn the_maps_group_has_five_replicas_only_while_there_are_nodes_for_them() {
-    let mut rig = Rig::formed(16);
-    assert_eq!(rig.voters_of(GroupId::MAP).len(), 5);
+    let mut harness = Harness::formed(16);
+    assert_eq!(harness.voters_of(GroupId::MAP).len(), 5);
     for node in 3..16 {
-        assert_eq!(rig.decommission(0, node), AdminAnswer::Decommissioned);
+        assert_eq!(harness.decommission(0, node), AdminAnswer::Decommissioned);
     }
-    assert_eq!(rig.voters_of(GroupId::MAP).len(), 3);
+    assert_eq!(harness.voters_of(GroupId::MAP).len(), 3);
 }
 
 #[test]
 fn a_node_decommissioned_while_dead_does_not_come_back() {
-    let mut rig = Rig::formed(4);
-    rig.kill(2);
-    assert_eq!(rig.decommission(0, 2), AdminAnswer::Decommissioned);
-    rig.start(2);
-    rig.run(seconds(5));
-    assert_eq!(rig.nodes[2].stops, [Stop::Removed]);
+    let mut harness = Harness::formed(4);
+    harness.kill(2);
+    assert_eq!(harness.decommission(0, 2), AdminAnswer::Decommissioned);
+    harness.start(2);
+    harness.run(seconds(5));
+    assert_eq!(harness.nodes[2].stops, [Stop::Removed]);
 }
 
 /// Node 3 has left, and node 4 has joined with its client address while node `absent` was down.
-fn rig_with_a_reused_address(seed: u64, absent: Option<usize>) -> Rig {
-    let mut rig = Rig::unformed(seed, 4);
-    rig.form();
-    assert_eq!(rig.decommission(0, 3), AdminAnswer::Decommissioned);
-    rig.run(seconds(12));
-    absent.into_iter().for_each(|node| rig.kill(node));
-    rig.add();
-    rig.kill(4);
-    rig.nodes[4].identity.client = rig.nodes[3].identity.client.clone();
-    rig.nodes[4].identity.join = vec![rig.nodes[1].identity.peer.clone()];
-    rig.wipe(4);
-    rig.run(seconds(15));
-    rig
+fn harness_with_a_reused_address(seed: u64, absent: Option<usize>) -> Harness {
+    let mut harness = Harness::unformed(seed, 4);
+    harness.form();
+    assert_eq!(harness.decommission(0, 3), AdminAnswer::Decommissioned);
+    harness.run(seconds(12));
+    absent.into_iter().for_each(|node| harness.kill(node));
+    harness.add();
+    harness.kill(4);
+    harness.nodes[4].identity.client = harness.nodes[3].identity.client.clone();
+    harness.nodes[4].identity.join = vec![harness.nodes[1].identity.peer.clone()];
+    harness.wipe(4);
+    harness.run(seconds(15));
+    harness
 }
 
 #[test]
 fn decommission_is_not_done_because_an_earlier_node_at_that_address_has_left() {
     for seed in 0..8 {
-        let mut rig = rig_with_a_reused_address(seed, None);
-        let newcomer = rig.nodes[4].disk.id;
-        assert!(rig.map().replicas_on(newcomer).count() > 0);
-        assert_eq!(rig.decommission(0, 4), AdminAnswer::Decommissioned);
-        assert_eq!(rig.map().replicas_on(newcomer).count(), 0);
+        let mut harness = harness_with_a_reused_address(seed, None);
+        let newcomer = harness.nodes[4].disk.id;
+        assert!(harness.map().replicas_on(newcomer).count() > 0);
+        assert_eq!(harness.decommission(0, 4), AdminAnswer::Decommissioned);
+        assert_eq!(harness.map().replicas_on(newcomer).count(), 0);
     }
 }
 
 #[test]
 fn nor_does_a_node_say_so_that_may_have_missed_the_newcomer() {
-    let mut rig = rig_with_a_reused_address(1, Some(2));
-    [0, 1, 4].into_iter().for_each(|node| rig.kill(node));
-    rig.start(2);
-    assert!(matches!(rig.decommission(2, 4), AdminAnswer::Waiting(_)));
+    let mut harness = harness_with_a_reused_address(1, Some(2));
+    [0, 1, 4].into_iter().for_each(|node| harness.kill(node));
+    harness.start(2);
+    assert!(matches!(harness.decommission(2, 4), AdminAnswer::Waiting(_)));
 }
 
 #[test]
 fn moves_to_a_node_that_dies_are_called_off() {
-    let mut rig = Rig::formed(3);
-    rig.add();
-    rig.await_status(seconds(10), |status| status.shards.moving > 0);
-    rig.kill(3);
-    assert_eq!(rig.await_rest(seconds(60)).nodes[3].replicas, 0);
+    let mut harness = Harness::formed(3);
+    harness.add();
+    harness.await_status(seconds(10), |status| status.shards.moving > 0);
+    harness.kill(3);
+    assert_eq!(harness.await_rest(seconds(60)).nodes[3].replicas, 0);
 }
 
 #[test]
 fn replicas_leave_a_shared_machine_as_soon_as_there_is_a_choice() {
-    let mut rig = Rig::new(1);
-    (0..3).for_each(|_| rig.add_on(0, "", 2));
-    rig.form();
-    rig.add_on(1, "", 2);
-    rig.add_on(2, "", 2);
-    rig.await_rest(seconds(120));
-    for &group in rig.groups.keys() {
+    let mut harness = Harness::new(1);
+    (0..3).for_each(|_| harness.add_on(0, "", 2));
+    harness.form();
+    harness.add_on(1, "", 2);
+    harness.add_on(2, "", 2);
+    harness.await_rest(seconds(120));
+    for &group in harness.groups.keys() {
         let machines: BTreeSet<_> =
-            rig.voters_of(group).iter().map(|node| node.max(&2) - 2).collect();
+            harness.voters_of(group).iter().map(|node| node.max(&2) - 2).collect();
         assert_eq!(machines.len(), 3);
     }
 }
 
 #[test]
 fn a_node_with_more_threads_leads_more() {
-    let mut rig = Rig::new(1);
-    [2, 2, 8].into_iter().enumerate().for_each(|(at, workers)| rig.add_on(at, "", workers));
-    rig.form();
-    assert_eq!(rig.leaders_by_worker(), [2; 12]);
+    let mut harness = Harness::new(1);
+    [2, 2, 8].into_iter().enumerate().for_each(|(at, workers)| harness.add_on(at, "", workers));
+    harness.form();
+    assert_eq!(harness.leaders_by_worker(), [2; 12]);
 }
 
 #[test]
 fn a_draining_node_gives_up_its_leaders_at_once_and_gets_them_back_after_its_restart() {
-    let mut rig = Rig::formed(3);
-    let planner = rig.leader_of(GroupId::MAP).unwrap();
-    rig.with_agent(planner, |agent, now| agent.drain(now));
-    rig.run(seconds(1) / 2);
-    assert!(rig.groups.keys().all(|&group| rig.leader_of(group).is_some_and(|it| it != planner)));
+    let mut harness = Harness::formed(3);
+    let planner = harness.leader_of(GroupId::MAP).unwrap();
+    harness.with_agent(planner, |agent, now| agent.drain(now));
+    harness.run(seconds(1) / 2);
+    assert!(
+        harness
+            .groups
+            .keys()
+            .all(|&group| harness.leader_of(group).is_some_and(|it| it != planner))
+    );
 
-    rig.restart_with(planner, rig.nodes[planner].disk.clone());
-    rig.await_rest(seconds(30));
-    assert_eq!(rig.leaders_by_worker(), [2; 6]);
+    harness.restart_with(planner, harness.nodes[planner].disk.clone());
+    harness.await_rest(seconds(30));
+    assert_eq!(harness.leaders_by_worker(), [2; 6]);
 }
 
 #[test]
 fn hot_shards_get_threads_of_their_own_and_noise_moves_nothing() {
-    let mut rig = Rig::formed(3);
+    let mut harness = Harness::formed(3);
     let hot = [GroupId(0), GroupId(2), GroupId(4), GroupId(6)];
-    let hot: Vec<_> =
-        hot.into_iter().filter(|&group| rig.leader_of(group) == rig.leader_of(hot[0])).collect();
+    let hot: Vec<_> = hot
+        .into_iter()
+        .filter(|&group| harness.leader_of(group) == harness.leader_of(hot[0]))
+        .collect();
     assert_eq!(hot.len(), 2, "these two share a thread");
-    let at_rest = rig.map().version;
+    let at_rest = harness.map().version;
 
     for _ in 0..30 {
-        rig.groups.values_mut().for_each(|group| group.rate = rig.rng.u64(6_000..14_000));
-        rig.run(seconds(1));
+        harness.groups.values_mut().for_each(|group| group.rate = harness.rng.u64(6_000..14_000));
+        harness.run(seconds(1));
     }
-    assert_eq!(rig.map().version, at_rest);
+    assert_eq!(harness.map().version, at_rest);
 
-    hot.iter().for_each(|group| rig.groups.get_mut(group).unwrap().rate = 80_000);
-    rig.run(seconds(5));
-    rig.await_rest(seconds(60));
+    hot.iter().for_each(|group| harness.groups.get_mut(group).unwrap().rate = 80_000);
+    harness.run(seconds(5));
+    harness.await_rest(seconds(60));
     for group in hot {
-        let same_worker = rig.groups.keys().filter(|other| other.0 % 2 == group.0 % 2);
+        let same_worker = harness.groups.keys().filter(|other| other.0 % 2 == group.0 % 2);
         assert_eq!(
-            same_worker.filter(|&&other| rig.leader_of(other) == rig.leader_of(group)).count(),
+            same_worker
+                .filter(|&&other| harness.leader_of(other) == harness.leader_of(group))
+                .count(),
             1
         );
     }
@@ -184,65 +193,65 @@ fn hot_shards_get_threads_of_their_own_and_noise_moves_nothing() {
 
 #[test]
 fn a_copy_that_cannot_finish_does_not_hold_up_its_own_repair() {
-    let mut rig = Rig::new(1);
-    (rig.tuning.repairs_per_node, rig.tuning.moves_per_node) = (1, 1);
-    (0..3).for_each(|_| rig.add());
-    rig.form();
-    rig.add();
-    rig.await_status(seconds(10), |status| status.shards.moving > 0);
-    rig.wipe(3);
-    assert_eq!(rig.await_rest(seconds(90)).nodes[3].replicas, 9);
+    let mut harness = Harness::new(1);
+    (harness.tuning.repairs_per_node, harness.tuning.moves_per_node) = (1, 1);
+    (0..3).for_each(|_| harness.add());
+    harness.form();
+    harness.add();
+    harness.await_status(seconds(10), |status| status.shards.moving > 0);
+    harness.wipe(3);
+    assert_eq!(harness.await_rest(seconds(90)).nodes[3].replicas, 9);
 }
 
 /// How many others each running node shares a shard with, on average.
-fn mates(rig: &Rig) -> f64 {
+fn mates(harness: &Harness) -> f64 {
     let mut pairs = BTreeSet::new();
-    for &group in rig.groups.keys().filter(|&&group| group != GroupId::MAP) {
-        let voters = rig.voters_of(group);
+    for &group in harness.groups.keys().filter(|&&group| group != GroupId::MAP) {
+        let voters = harness.voters_of(group);
         pairs.extend(voters.iter().flat_map(|&a| voters.iter().map(move |&b| (a, b))));
     }
-    let running = rig.nodes.iter().filter(|node| node.agent.is_some()).count();
+    let running = harness.nodes.iter().filter(|node| node.agent.is_some()).count();
     pairs.len() as f64 / running as f64 - 1.0
 }
 
-/// Moves that ignored crews left 17 and 20.
+/// Moves that ignored copysets left 17 and 20.
 #[test]
 fn a_fleet_that_doubles_or_replaces_a_third_of_its_nodes_keeps_few_mates() {
     let thirty = || {
-        let mut rig = Rig::new(1);
-        (0..30).for_each(|machine| rig.add_on(machine, "", 4));
-        rig.form();
-        rig
+        let mut harness = Harness::new(1);
+        (0..30).for_each(|machine| harness.add_on(machine, "", 4));
+        harness.form();
+        harness
     };
-    let mut rig = thirty();
-    (30..60).for_each(|machine| rig.add_on(machine, "", 4));
-    rig.run(seconds(8));
-    let status = rig.await_rest(seconds(400));
+    let mut harness = thirty();
+    (30..60).for_each(|machine| harness.add_on(machine, "", 4));
+    harness.run(seconds(8));
+    let status = harness.await_rest(seconds(400));
     assert_eq!(spread(status.nodes.iter().map(|node| node.replicas)), (12, 12));
-    assert!(mates(&rig) < 12.0, "{}", mates(&rig));
+    assert!(mates(&harness) < 12.0, "{}", mates(&harness));
 
-    let mut rig = thirty();
+    let mut harness = thirty();
     for nth in 0..10 {
-        rig.kill(3 * nth + 1);
-        rig.run(seconds(40));
-        rig.add_on(30 + nth, "", 4);
-        rig.run(seconds(60));
+        harness.kill(3 * nth + 1);
+        harness.run(seconds(40));
+        harness.add_on(30 + nth, "", 4);
+        harness.run(seconds(60));
     }
-    assert!(mates(&rig) < 12.0, "{}", mates(&rig));
+    assert!(mates(&harness) < 12.0, "{}", mates(&harness));
 }
 
 #[test]
 fn a_machine_that_starts_on_an_empty_disk_as_its_decommission_ends_leaves_no_member_behind() {
     // Node 0 is in the machine's `--join`, and node 1 is not.
     for asked in [0, 1] {
-        let mut rig = Rig::formed(4);
-        rig.kill(2);
-        assert_eq!(rig.decommission(asked, 2), AdminAnswer::Decommissioned);
-        rig.wipe(2);
+        let mut harness = Harness::formed(4);
+        harness.kill(2);
+        assert_eq!(harness.decommission(asked, 2), AdminAnswer::Decommissioned);
+        harness.wipe(2);
         // Its first greeting is on its way.
-        rig.step();
-        assert_eq!(rig.decommission(asked, 2), AdminAnswer::Decommissioned);
-        rig.kill(2);
-        assert_eq!(rig.await_rest(seconds(30)).nodes.len(), 3);
+        harness.step();
+        assert_eq!(harness.decommission(asked, 2), AdminAnswer::Decommissioned);
+        harness.kill(2);
+        assert_eq!(harness.await_rest(seconds(30)).nodes.len(), 3);
     }
 }

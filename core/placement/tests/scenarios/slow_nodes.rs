@@ -7,9 +7,9 @@ use tallyport_model::{
     event::Event,
     health::{Cause, Load, Message, Slowness},
 };
-use tallyport_placement::slow_nodes::{Detector, Effect};
+use tallyport_placement::slow_nodes::{Effect, SlowNodeDetector};
 
-use crate::rig::{Rig, seconds, spread};
+use crate::harness::{Harness, seconds, spread};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -18,7 +18,7 @@ const fn millis(count: u64) -> Duration {
 /// The detectors of a formed cluster, on a network that only delays.
 struct Detectors {
     ids: Vec<NodeId>,
-    detectors: Vec<Detector>,
+    detectors: Vec<SlowNodeDetector>,
     /// How late each node sends its messages, and what it has measured of itself.
     delays: Vec<Duration>,
     loads: Vec<Load>,
@@ -31,15 +31,16 @@ struct Detectors {
 }
 
 impl Detectors {
-    fn of(rig: &Rig) -> Detectors {
-        let detectors = rig.nodes.iter().zip(0..).map(|(node, seed)| {
-            let mut detector = Detector::new(node.disk.id, seed, &rig.tuning, Instant(0));
+    fn of(harness: &Harness) -> Detectors {
+        let detectors = harness.nodes.iter().zip(0..).map(|(node, seed)| {
+            let mut detector =
+                SlowNodeDetector::new(node.disk.id, seed, &harness.tuning, Instant(0));
             detector.set_view(node.view.as_ref().unwrap(), Instant(0));
             detector
         });
-        let nodes = rig.nodes.len();
+        let nodes = harness.nodes.len();
         Detectors {
-            ids: rig.nodes.iter().map(|node| node.disk.id).collect(),
+            ids: harness.nodes.iter().map(|node| node.disk.id).collect(),
             detectors: detectors.collect(),
             delays: vec![Duration::ZERO; nodes],
             loads: vec![Load::default(); nodes],
@@ -95,7 +96,7 @@ impl Detectors {
 
 /// What is found in a cluster of three whose node 0 answers 200 ms late, and has this load.
 fn late_node_with(load: Load) -> Vec<(usize, Cause)> {
-    let mut cluster = Detectors::of(&Rig::formed(3));
+    let mut cluster = Detectors::of(&Harness::formed(3));
     (cluster.delays[0], cluster.loads[0]) = (millis(200), load);
     cluster.run(seconds(10));
     cluster.found_slow()
@@ -113,7 +114,7 @@ fn a_node_that_is_late_because_of_its_own_work_is_not_slow() {
 
 #[test]
 fn a_node_that_keeps_pausing_is_found_although_load_makes_every_answer_late() {
-    let mut cluster = Detectors::of(&Rig::formed(3));
+    let mut cluster = Detectors::of(&Harness::formed(3));
     cluster.loads.fill(Load { working: millis(150).into(), ..Load::default() });
     cluster.loads[0] = Load { paused: millis(190).into(), ..Load::default() };
     cluster.delays = vec![millis(300), millis(150), millis(150)];
@@ -124,7 +125,7 @@ fn a_node_that_keeps_pausing_is_found_although_load_makes_every_answer_late() {
 #[test]
 fn a_disk_is_slow_only_beside_disks_that_write_as_much() {
     for (log_rate, expected) in [(1 << 20, vec![(0, Cause::Disk)]), (10 << 20, vec![])] {
-        let mut cluster = Detectors::of(&Rig::formed(3));
+        let mut cluster = Detectors::of(&Harness::formed(3));
         cluster.loads.fill(Load {
             sync: Some(millis(1).into()),
             log_rate: 1 << 20,
@@ -139,7 +140,7 @@ fn a_disk_is_slow_only_beside_disks_that_write_as_much() {
 #[test]
 fn a_node_that_alone_retransmits_is_slow_although_its_pings_are_on_time() {
     let found = |usual, sending_bulk| {
-        let mut cluster = Detectors::of(&Rig::formed(5));
+        let mut cluster = Detectors::of(&Harness::formed(5));
         cluster.loads.fill(Load { retransmitted: usual, ..Load::default() });
         cluster.loads[0] = Load { retransmitted: Some(45_000), sending_bulk, ..Load::default() };
         cluster.run(seconds(4));
@@ -153,7 +154,7 @@ fn a_node_that_alone_retransmits_is_slow_although_its_pings_are_on_time() {
 
 #[test]
 fn one_slow_link_makes_neither_of_its_ends_slow() {
-    let mut cluster = Detectors::of(&Rig::formed(3));
+    let mut cluster = Detectors::of(&Harness::formed(3));
     cluster.link_delays.insert((0, 1), millis(200));
     cluster.run(seconds(20));
     assert_eq!(cluster.found_slow(), []);
@@ -161,7 +162,7 @@ fn one_slow_link_makes_neither_of_its_ends_slow() {
 
 #[test]
 fn a_node_whose_links_to_half_of_its_neighbours_are_choked_is_slow() {
-    let mut cluster = Detectors::of(&Rig::formed(5));
+    let mut cluster = Detectors::of(&Harness::formed(5));
     cluster.link_delays.extend([((0, 1), millis(200)), ((0, 2), millis(200))]);
     cluster.run(seconds(4));
     assert_eq!(cluster.found_slow(), [(0, Cause::Delay)]);
@@ -169,7 +170,7 @@ fn a_node_whose_links_to_half_of_its_neighbours_are_choked_is_slow() {
 
 #[test]
 fn only_one_of_three_is_ever_slow_at_once() {
-    let mut cluster = Detectors::of(&Rig::formed(3));
+    let mut cluster = Detectors::of(&Harness::formed(3));
     cluster.delays[0] = millis(100);
     cluster.run(seconds(5));
     cluster.delays[1] = millis(600);
@@ -179,10 +180,10 @@ fn only_one_of_three_is_ever_slow_at_once() {
 
 #[test]
 fn a_node_alone_in_a_distant_zone_is_judged_against_its_own_past() {
-    let mut rig = Rig::new(1);
-    (0..3).for_each(|machine| rig.add_on(machine, ["a", "b", "c"][machine], 2));
-    rig.form();
-    let mut cluster = Detectors::of(&rig);
+    let mut harness = Harness::new(1);
+    (0..3).for_each(|machine| harness.add_on(machine, ["a", "b", "c"][machine], 2));
+    harness.form();
+    let mut cluster = Detectors::of(&harness);
     cluster.delays[2] = millis(80);
     cluster.run(seconds(20));
     assert_eq!(cluster.found_slow(), []);
@@ -193,7 +194,7 @@ fn a_node_alone_in_a_distant_zone_is_judged_against_its_own_past() {
 
 #[test]
 fn a_node_that_relapses_whenever_it_recovers_is_given_work_ever_more_rarely() {
-    let mut cluster = Detectors::of(&Rig::formed(3));
+    let mut cluster = Detectors::of(&Harness::formed(3));
     for _ in 0..600 {
         let is_leading = cluster.recoveries() == cluster.found_slow().len();
         cluster.delays[0] = millis(if is_leading { 100 } else { 0 });
@@ -205,10 +206,10 @@ fn a_node_that_relapses_whenever_it_recovers_is_given_work_ever_more_rarely() {
 #[test]
 fn a_node_sends_as_few_pings_among_a_hundred_as_among_nine() {
     let most_sent = |nodes| {
-        let mut rig = Rig::new(1);
-        (0..nodes).for_each(|machine| rig.add_on(machine, ["a", "b", "c"][machine % 3], 2));
-        rig.form();
-        let mut cluster = Detectors::of(&rig);
+        let mut harness = Harness::new(1);
+        (0..nodes).for_each(|machine| harness.add_on(machine, ["a", "b", "c"][machine % 3], 2));
+        harness.form();
+        let mut cluster = Detectors::of(&harness);
         cluster.run(seconds(9));
         spread(cluster.sent).1
     };
@@ -216,45 +217,47 @@ fn a_node_sends_as_few_pings_among_a_hundred_as_among_nine() {
     assert!(few <= 9 * 25 && many <= 9 * 25, "{few} and {many} messages in 9 s");
 }
 
-fn call_slow(rig: &mut Rig, reporter: usize, slow: Option<usize>) {
+fn call_slow(harness: &mut Harness, heartbeater: usize, slow: Option<usize>) {
     let slowness =
         Slowness { cause: Cause::Disk, measured: millis(50).into(), others: millis(1).into() };
-    let slow_nodes = slow.map(|node| (rig.nodes[node].disk.id, slowness));
-    rig.with_agent(reporter, |agent, _| agent.set_slow_nodes(slow_nodes.into_iter().collect()));
+    let slow_nodes = slow.map(|node| (harness.nodes[node].disk.id, slowness));
+    harness
+        .with_agent(heartbeater, |agent, _| agent.set_slow_nodes(slow_nodes.into_iter().collect()));
 }
 
 #[test]
 fn the_planner_spreads_a_slow_nodes_leaders_and_leaves_its_replicas() {
-    let mut rig = Rig::formed(9);
-    let (victim, before) = (rig.leader_of(GroupId::MAP).unwrap(), rig.status());
-    let place = before.nodes.iter().position(|it| it.addr == rig.nodes[victim].identity.client);
+    let mut harness = Harness::formed(9);
+    let (victim, before) = (harness.leader_of(GroupId::MAP).unwrap(), harness.status());
+    let place = before.nodes.iter().position(|it| it.addr == harness.nodes[victim].identity.client);
     let place = place.unwrap();
-    call_slow(&mut rig, victim, Some(victim));
-    rig.run(seconds(2));
-    assert!(rig.groups.keys().all(|&group| rig.leader_of(group) != Some(victim)));
-    let status = rig.await_rest(seconds(60));
+    call_slow(&mut harness, victim, Some(victim));
+    harness.run(seconds(2));
+    assert!(harness.groups.keys().all(|&group| harness.leader_of(group) != Some(victim)));
+    let status = harness.await_rest(seconds(60));
     let node = &status.nodes[place];
     assert_eq!((node.slow, node.leaders, node.replicas), (true, 0, before.nodes[place].replicas));
     assert!(status.healthy && status.verdict.contains("is slow"), "{}", status.verdict);
 
-    call_slow(&mut rig, victim, None);
-    rig.run(seconds(2));
-    let status = rig.await_rest(seconds(60));
+    call_slow(&mut harness, victim, None);
+    harness.run(seconds(2));
+    let status = harness.await_rest(seconds(60));
     assert_eq!(status.nodes[place].leaders, before.nodes[place].leaders);
     assert!(status.verdict.starts_with("HEALTHY"), "{}", status.verdict);
 }
 
 #[test]
 fn two_neighbours_can_tell_status_that_a_silent_node_is_slow() {
-    let mut rig = Rig::formed(3);
-    let slow = |rig: &mut Rig| rig.status().nodes.iter().filter(|node| node.slow).count();
-    call_slow(&mut rig, 0, Some(2));
-    call_slow(&mut rig, 1, Some(2));
-    assert_eq!(slow(&mut rig), 0, "it answers, and says that it is well");
-    rig.kill(2);
-    assert_eq!(slow(&mut rig), 1);
-    call_slow(&mut rig, 1, None);
-    assert_eq!(slow(&mut rig), 0);
+    let mut harness = Harness::formed(3);
+    let slow =
+        |harness: &mut Harness| harness.status().nodes.iter().filter(|node| node.slow).count();
+    call_slow(&mut harness, 0, Some(2));
+    call_slow(&mut harness, 1, Some(2));
+    assert_eq!(slow(&mut harness), 0, "it answers, and says that it is well");
+    harness.kill(2);
+    assert_eq!(slow(&mut harness), 1);
+    call_slow(&mut harness, 1, None);
+    assert_eq!(slow(&mut harness), 0);
 }
 
 #[test]
@@ -265,7 +268,7 @@ fn a_node_that_fills_its_link_with_large_values_is_not_slow() {
 #[test]
 fn large_values_excuse_a_queue_that_grows_and_shrinks_but_not_a_fixed_delay() {
     for (swing, expected) in [(0, vec![(0, Cause::Delay)]), (5, vec![])] {
-        let mut cluster = Detectors::of(&Rig::formed(3));
+        let mut cluster = Detectors::of(&Harness::formed(3));
         cluster.loads.fill(Load { serving: true, ..Load::default() });
         cluster.loads[0].sending_bulk = true;
         for step in 0..200 {

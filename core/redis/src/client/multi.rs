@@ -6,8 +6,8 @@
 
 use tallyport_model::{
     Blob, Timestamp, codec,
-    request::{Label, MAX_RECEIPT_BYTES, Request},
-    step::{Fault, Op, Reason, Step},
+    request::{IdempotencyKey, MAX_RECEIPT_BYTES, Request},
+    step::{Op, Reason, Step, StepError},
 };
 
 use crate::{
@@ -122,25 +122,30 @@ impl Block {
         self.deferred.push(Deferred { number, place, compile, arguments: arguments.keep() });
     }
 
-    pub fn label(&self, reply_formats: &[ReplyFormat]) -> Option<Label> {
+    pub fn idempotency_key(&self, reply_formats: &[ReplyFormat]) -> Option<IdempotencyKey> {
         let (id, fingerprint) = (self.id.clone()?, self.fingerprint.0);
-        Some(Label { id, fingerprint, memo: Blob::new(&codec::encode(reply_formats)) })
+        Some(IdempotencyKey { id, fingerprint, memo: Blob::new(&codec::encode(reply_formats)) })
     }
 
     /// The block, now that all of its steps and reply formats are known.
     pub fn conclude(&self, steps: Vec<Step>, reply_formats: Vec<ReplyFormat>) -> Exec {
-        let abort = |label, reason| Request::Abort { label, fault: Fault { reason, position: 0 } };
+        let abort = |idempotency_key, reason| Request::Abort {
+            idempotency_key,
+            fault: StepError { reason, position: 0 },
+        };
         let only_reads = |step: &Step| {
             !step.op.writes() && !matches!(step.op, Op::Watch { .. } | Op::Unchanged { .. })
         };
-        let request = match self.label(&reply_formats) {
+        let request = match self.idempotency_key(&reply_formats) {
             // Only the receipt can say whether an earlier copy committed, so even these must ask.
-            Some(label) if self.watch_failed => abort(label, Reason::Watch),
-            Some(label) if label.memo.len() > MAX_RECEIPT_BYTES => abort(label, Reason::TooLarge),
+            Some(idempotency_key) if self.watch_failed => abort(idempotency_key, Reason::Watch),
+            Some(idempotency_key) if idempotency_key.memo.len() > MAX_RECEIPT_BYTES => {
+                abort(idempotency_key, Reason::TooLarge)
+            }
             None if self.watch_failed => return Exec::WatchFailed,
             None if steps.is_empty() => return Exec::Trivial(reply_formats),
             None if steps.iter().all(only_reads) => Request::Read(steps),
-            label => Request::Write { steps, label },
+            idempotency_key => Request::Write { steps, idempotency_key },
         };
         Exec::Ask(request, reply_formats)
     }

@@ -9,7 +9,7 @@
 use tallyport_model::{
     Timestamp, probe,
     request::{Answer, Request},
-    step::{Fault, Op, Output, Reason, Step},
+    step::{Op, Output, Reason, Step, StepError},
 };
 
 use crate::{
@@ -86,7 +86,7 @@ impl ReadModifyWrite {
                 };
             }
             (response, Some(ending)) => return Ok(Next::Finish(ending, response)),
-            (Response::Answer(answer @ (Answer::Snapshot { .. } | Answer::Survey(_))), None) => {
+            (Response::Answer(answer @ (Answer::Snapshot { .. } | Answer::KeyScan(_))), None) => {
                 self.read_phase().tell(answer);
             }
             (Response::Answer(refusal), None) => {
@@ -190,11 +190,11 @@ impl ReadModifyWrite {
 
     /// A command has refused to go on. Under an ID, that must be made final.
     fn fail(self: Box<Self>, number: usize, error: Error) -> Result<Next> {
-        let fault = Fault { reason: Reason::Error, position: self.plan.position };
-        match self.block.label(&[]) {
-            Some(label) => {
+        let fault = StepError { reason: Reason::Error, position: self.plan.position };
+        match self.block.idempotency_key(&[]) {
+            Some(idempotency_key) => {
                 let ending = Ending::Exec(Vec::new());
-                self.ask(Request::Abort { label, fault }, Some(ending))
+                self.ask(Request::Abort { idempotency_key, fault }, Some(ending))
             }
             None if self.block.open => Err(error.aborting(Some(number as u32))),
             None => Err(error),

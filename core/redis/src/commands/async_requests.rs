@@ -102,7 +102,7 @@ fn compile(
         Run::Write(compile) => {
             let reply_format = compile(arguments, &mut plan)?;
             (
-                Call::Request(Request::Write { steps: plan.steps, label: None }),
+                Call::Request(Request::Write { steps: plan.steps, idempotency_key: None }),
                 Awaited::Single(reply_format),
             )
         }

@@ -1,6 +1,6 @@
 //! Expiry times. Each becomes absolute here, by this node's wall clock, before any shard sees it.
 
-use tallyport_model::step::{Conditions, Edit, Lifetime, Look, Op, UnixMillis};
+use tallyport_model::step::{Conditions, Lifetime, Op, ReadOp, UnixMillis, WriteOp};
 
 use super::command::{
     Command, Keys,
@@ -90,7 +90,7 @@ impl Unit {
 
 /// Changes the expiry of a key that exists.
 pub fn change(lifetime: Lifetime, only: Conditions) -> Op {
-    Op::Edit { field: None, edit: Box::new(Edit::Expire { lifetime, only }) }
+    Op::WriteOp { field: None, edit: Box::new(WriteOp::Expire { lifetime, only }) }
 }
 
 pub fn removal() -> Op {
@@ -126,6 +126,6 @@ fn persist(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 }
 
 fn tell(unit: Unit, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    plan.ask(&arguments[0], Op::Look(Look::Expiry))?;
+    plan.ask(&arguments[0], Op::ReadOp(ReadOp::Expiry))?;
     Ok(ReplyFormat::Expiry { origin: unit.origin(plan)?, unit: unit.millis })
 }

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     Blob,
-    step::{self, Edit, Kind, Lifetime, Op},
+    step::{self, Kind, Lifetime, Op, WriteOp},
 };
 
 use super::{
@@ -120,7 +120,7 @@ fn hincrby(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 
 fn hsetnx(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (value, lifetime) = (arguments[2].into(), Lifetime::Unchanged);
-    edit(arguments, Edit::Store { value, if_exists: Some(false), lifetime }, plan)?;
+    edit(arguments, WriteOp::Store { value, if_exists: Some(false), lifetime }, plan)?;
     Ok(ReplyFormat::Value)
 }
 
@@ -129,7 +129,7 @@ fn hincrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     if amount.is_infinite() {
         return Err("ERR value is NaN or Infinity".into());
     }
-    edit(arguments, Edit::AddFloat { amount: amount.to_bits() }, plan)?;
+    edit(arguments, WriteOp::AddFloat { amount: amount.to_bits() }, plan)?;
     Ok(ReplyFormat::FloatSum { of_field: true })
 }
 
@@ -143,8 +143,8 @@ fn hrandfield(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     }
 }
 
-fn edit(arguments: Arguments, edit: Edit, plan: &mut Plan) -> Result {
-    plan.ask(&arguments[0], Op::Edit { field: Some(arguments[1].into()), edit: Box::new(edit) })
+fn edit(arguments: Arguments, edit: WriteOp, plan: &mut Plan) -> Result {
+    plan.ask(&arguments[0], Op::WriteOp { field: Some(arguments[1].into()), edit: Box::new(edit) })
 }
 
 /// Asks the same of each field after the key, and counts them.

@@ -1,6 +1,6 @@
 //! Commands on keys of any type.
 
-use tallyport_model::step::{Conditions, Kind, Lifetime, Look, Op, Output, Test};
+use tallyport_model::step::{Conditions, Kind, Lifetime, Op, Output, ReadOp, Test};
 
 use super::{
     command::{
@@ -50,7 +50,7 @@ pub fn exists(keys: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 }
 
 fn type_of(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    plan.ask(&arguments[0], Op::Look(Look::Kind))?;
+    plan.ask(&arguments[0], Op::ReadOp(ReadOp::Kind))?;
     Ok(ReplyFormat::Type)
 }
 
@@ -65,7 +65,7 @@ fn memory(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
         4 if is(&arguments[2], "SAMPLES") => drop(integer(&arguments[3])?),
         _ => return Err(SYNTAX.into()),
     }
-    plan.ask(&arguments[1], Op::Look(Look::Weight))?;
+    plan.ask(&arguments[1], Op::ReadOp(ReadOp::Weight))?;
     Ok(ReplyFormat::Value)
 }
 
@@ -96,8 +96,8 @@ fn copy(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 
 /// Returns whether there was something to copy, and room for it.
 fn duplicate(source: &[u8], destination: &[u8], replace: bool, plan: &mut Plan) -> Result<bool> {
-    let looks = [Look::Kind, Look::Expiry, Look::Contents];
-    let mut reads = Vec::from(looks.map(|look| (source, Op::Look(look))));
+    let looks = [ReadOp::Kind, ReadOp::Expiry, ReadOp::Contents];
+    let mut reads = Vec::from(looks.map(|look| (source, Op::ReadOp(look))));
     // A destination that is overwritten in any case may change meanwhile.
     reads.extend((!replace).then_some((destination, Op::Exists { field: None })));
     let found = plan.consult(reads)?;

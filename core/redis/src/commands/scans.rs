@@ -1,12 +1,12 @@
 //! Commands that find keys or fields without being told their names.
 //!
-//! A survey proposes keys, and then ordinary steps read or delete them all at once. So what these
+//! A key scan proposes keys, and then ordinary steps read or delete them all at once. So what these
 //! commands say of a key is true of one snapshot, but a key created while they run may be left out.
 
 use tallyport_model::{
     Blob, Slot,
-    step::{Kind, Look, Op, Output},
-    survey::{Cursor, Scope},
+    key_scan::{Cursor, Scope},
+    step::{Kind, Op, Output, ReadOp},
 };
 
 use super::command::{
@@ -76,20 +76,20 @@ pub fn slice(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<ReplyF
         return Err(SYNTAX.into());
     };
     let (key, from) = (&arguments[0], cursor.unwrap_or(u32::MAX));
-    plan.ask(key, Op::Look(Look::SliceEnd { kind, from, count }))?;
-    plan.ask(key, Op::Look(Look::Slice { kind, from, count }))?;
+    plan.ask(key, Op::ReadOp(ReadOp::SliceEnd { kind, from, count }))?;
+    plan.ask(key, Op::ReadOp(ReadOp::Slice { kind, from, count }))?;
     Ok(ReplyFormat::Page { kind, pattern: pattern.into() })
 }
 
 /// The keys that may exist from `from` on, after the steps so far, and where to go on.
 fn candidates(from: Cursor, count: u32, plan: &mut Plan) -> Result<(Vec<Blob>, Option<Cursor>)> {
-    let mut survey = plan.survey(Scope::Names { from, count })?;
-    let range = from..survey.next.unwrap_or(Cursor(Cursor::LIMIT));
+    let mut key_scan = plan.key_scan(Scope::Names { from, count })?;
+    let range = from..key_scan.next.unwrap_or(Cursor(Cursor::LIMIT));
     let is_within = |key: &Blob| range.contains(&Cursor::of(Slot::of(key), key));
-    survey.names.extend(plan.written_keys().into_iter().filter(is_within));
-    survey.names.sort_unstable();
-    survey.names.dedup();
-    Ok((survey.names, survey.next))
+    key_scan.names.extend(plan.written_keys().into_iter().filter(is_within));
+    key_scan.names.sort_unstable();
+    key_scan.names.dedup();
+    Ok((key_scan.names, key_scan.next))
 }
 
 fn everything(plan: &mut Plan) -> Result<Vec<Blob>> {
@@ -104,7 +104,7 @@ fn verify(mut names: Vec<Blob>, pattern: &[u8], plan: &mut Plan) -> Result<Vec<B
     let pattern = Pattern::new(pattern)?;
     names.retain(|name| pattern.matches(name));
     plan.afford(names.len(), names.iter().map(|name| name.len()).sum())?;
-    names.iter().try_for_each(|name| plan.ask(name, Op::Look(Look::Kind)))?;
+    names.iter().try_for_each(|name| plan.ask(name, Op::ReadOp(ReadOp::Kind)))?;
     Ok(names)
 }
 
@@ -155,11 +155,11 @@ fn randomkey(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 
 /// Keys that are being written, by others or by this block, are read and not taken on trust.
 fn dbsize(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    let survey = plan.survey(Scope::Count)?;
-    let (mut doubtful, mut written) = (survey.names, plan.written_keys());
+    let key_scan = plan.key_scan(Scope::Count)?;
+    let (mut doubtful, mut written) = (key_scan.names, plan.written_keys());
     doubtful.sort_unstable();
     written.retain(|key| doubtful.binary_search(key).is_err());
-    let others = survey.others.saturating_sub(plan.count_stored(&written)?);
+    let others = key_scan.others.saturating_sub(plan.count_stored(&written)?);
     let read = doubtful.len() + written.len();
     doubtful
         .iter()

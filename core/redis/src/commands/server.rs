@@ -13,7 +13,7 @@ use super::{
     slowlog,
 };
 use crate::{
-    api::{Call, Fact, Location, SlowLogCall},
+    api::{Call, InfoField, Location, SlowLogCall},
     client::{Awaited, Client},
     error::{Error, Limit, Result, quote},
     glob::Pattern,
@@ -43,7 +43,7 @@ pub const ADMIN_COMMANDS: &[Command] = &[Command::new("tallyport", -2, Keys::Non
 pub const REDIS_VERSION: &str = "7.0.15";
 
 /// The lines of `INFO` that are true of every node.
-const CONSTANT_FACTS: [(&str, &str, &str); 7] = [
+const CONSTANT_INFO_FIELDS: [(&str, &str, &str); 7] = [
     ("Server", "redis_version", REDIS_VERSION),
     ("Server", "tallyport_version", env!("CARGO_PKG_VERSION")),
     ("Server", "redis_mode", "standalone"),
@@ -109,17 +109,17 @@ fn admin(client: &mut Client, arguments: Arguments) -> Result {
 }
 
 fn info(client: &mut Client, sections: Arguments) -> Result {
-    client.call(Call::Facts, Awaited::Info(sections.iter().map(Blob::new).collect()))
+    client.call(Call::InfoFields, Awaited::Info(sections.iter().map(Blob::new).collect()))
 }
 
-pub fn reply_to_info(wanted: &[Blob], facts: Vec<Fact>, replies: &mut Replies) {
+pub fn reply_to_info(wanted: &[Blob], info_fields: Vec<InfoField>, replies: &mut Replies) {
     let is_named = |section| wanted.iter().any(|name| is(name, section));
     let everything =
         wanted.is_empty() || ["all", "default", "everything"].map(is_named).contains(&true);
-    let given = facts.iter().map(|fact| (fact.section, fact.name, &*fact.value));
+    let given = info_fields.iter().map(|fact| (fact.section, fact.name, &*fact.value));
 
     let mut sections: Vec<(&str, String)> = Vec::new();
-    for (section, name, value) in CONSTANT_FACTS.into_iter().chain(given) {
+    for (section, name, value) in CONSTANT_INFO_FIELDS.into_iter().chain(given) {
         let index = sections.iter().position(|(known, _)| *known == section).unwrap_or_else(|| {
             sections.push((section, format!("# {section}\r\n")));
             sections.len() - 1

@@ -4,7 +4,7 @@ mod probe;
 
 use tallyport_model::{
     Blob,
-    step::{Edit, Kind, Look, Op, Output},
+    step::{Kind, Op, Output, ReadOp, WriteOp},
 };
 
 use super::{
@@ -97,15 +97,15 @@ pub const COMMANDS: &[Command] = &[
 ];
 
 pub fn insert(member: Blob) -> Op {
-    Op::Edit { field: None, edit: Box::new(Edit::Insert(member)) }
+    Op::WriteOp { field: None, edit: Box::new(WriteOp::Insert(member)) }
 }
 
 fn remove(member: Blob) -> Op {
-    Op::Edit { field: None, edit: Box::new(Edit::Remove(member)) }
+    Op::WriteOp { field: None, edit: Box::new(WriteOp::Remove(member)) }
 }
 
 fn test(member: Blob) -> Op {
-    Op::Look(Look::IsMember(member))
+    Op::ReadOp(ReadOp::IsMember(member))
 }
 
 fn member(bytes: &[u8]) -> Result<Blob> {
@@ -120,7 +120,7 @@ fn each(op: fn(Blob) -> Op, arguments: Arguments, plan: &mut Plan) -> Result<usi
 }
 
 fn scard(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    plan.ask(&arguments[0], Op::Look(Look::Cardinality))?;
+    plan.ask(&arguments[0], Op::ReadOp(ReadOp::Cardinality))?;
     Ok(ReplyFormat::Value)
 }
 
@@ -137,8 +137,8 @@ pub fn sample(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<Reply
     if count.is_some_and(|count| count < -i64::from(i32::MAX)) {
         return Err("ERR value is out of range".into());
     }
-    let look = Look::Sample { kind, count: count.unwrap_or(1), seed: plan.seed()? };
-    plan.ask(&arguments[0], Op::Look(look))?;
+    let look = ReadOp::Sample { kind, count: count.unwrap_or(1), seed: plan.seed()? };
+    plan.ask(&arguments[0], Op::ReadOp(look))?;
     Ok(if count.is_some() { ReplyFormat::FieldNames } else { ReplyFormat::FieldName })
 }
 
@@ -152,8 +152,8 @@ fn spop(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
         }
         _ => return Err(SYNTAX.into()),
     };
-    let edit = Box::new(Edit::Pop { count, seed: plan.seed()? });
-    plan.ask(&arguments[0], Op::Edit { field: None, edit })?;
+    let edit = Box::new(WriteOp::Pop { count, seed: plan.seed()? });
+    plan.ask(&arguments[0], Op::WriteOp { field: None, edit })?;
     Ok(reply_format)
 }
 
@@ -165,7 +165,7 @@ fn smove(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let mut moves = is_member && source != destination;
     // If a block's later commands saw half of a move that fails, one of them could be blamed.
     if moves && plan.is_in_block() {
-        let size = plan.consult(vec![(destination, Op::Look(Look::Cardinality))])?;
+        let size = plan.consult(vec![(destination, Op::ReadOp(ReadOp::Cardinality))])?;
         moves = reply::failure(&size).is_none();
     }
     if moves {
@@ -173,7 +173,7 @@ fn smove(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
         plan.apply(destination, insert(member))?;
     } else if exists {
         // Nothing moves, but a destination of the wrong type is still an error.
-        plan.apply(destination, Op::Look(Look::Cardinality))?;
+        plan.apply(destination, Op::ReadOp(ReadOp::Cardinality))?;
     }
     Ok(ReplyFormat::Integer(is_member.into()))
 }
@@ -185,7 +185,7 @@ fn combine(algebra: Algebra, keys: Arguments, plan: &mut Plan) -> Result<ReplyFo
     {
         return Ok(ReplyFormat::Members(members));
     }
-    keys.iter().try_for_each(|key| plan.ask(key, Op::Look(Look::Members)))?;
+    keys.iter().try_for_each(|key| plan.ask(key, Op::ReadOp(ReadOp::Members)))?;
     Ok(ReplyFormat::Combined(algebra, keys.len()))
 }
 
@@ -208,7 +208,8 @@ fn sintercard(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 
 fn store(algebra: Algebra, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (destination, sources) = (&arguments[0], arguments.skip(1));
-    let sets = plan.consult(sources.iter().map(|key| (key, Op::Look(Look::Members))).collect())?;
+    let sets =
+        plan.consult(sources.iter().map(|key| (key, Op::ReadOp(ReadOp::Members))).collect())?;
     if reply::failure(&sets).is_some() {
         // The request will fail. Writes would be seen by a block's later commands, and get them blamed.
         return Ok(ReplyFormat::Integer(0));

@@ -45,12 +45,14 @@ const HELP: [&str; 11] = [
 impl RequestSummary {
     pub(crate) fn new(client: &Client, request: &Request, address: Option<SocketAddr>) -> Self {
         let (id, steps) = match request {
-            Request::Sequel { request, .. } => return Self::new(client, request, address),
-            Request::Write { steps, label } => (label.as_ref().map(|label| &label.id), &steps[..]),
+            Request::Continuation { request, .. } => return Self::new(client, request, address),
+            Request::Write { steps, idempotency_key } => {
+                (idempotency_key.as_ref().map(|idempotency_key| &idempotency_key.id), &steps[..])
+            }
             Request::Read(steps) | Request::MergedRead(steps) | Request::ReadPinned(_, steps) => {
                 (None, &steps[..])
             }
-            Request::Abort { label, .. } => (Some(&label.id), &[][..]),
+            Request::Abort { idempotency_key, .. } => (Some(&idempotency_key.id), &[][..]),
             Request::Outcome { id } | Request::Peek { id } => (Some(id), &[][..]),
             _ => (None, &[][..]),
         };

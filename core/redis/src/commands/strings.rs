@@ -1,6 +1,6 @@
 //! Strings and counters.
 
-use tallyport_model::step::{self, Conditions, Edit, Lifetime, Look, Op, Output};
+use tallyport_model::step::{self, Conditions, Lifetime, Op, Output, ReadOp, WriteOp};
 
 use super::{
     command::{
@@ -125,7 +125,7 @@ fn set(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
         None if options.timeless => Lifetime::Unchanged,
         None => Lifetime::Forever,
     };
-    let op = edit(Edit::Store { value: value.into(), if_exists: options.if_exists, lifetime });
+    let op = edit(WriteOp::Store { value: value.into(), if_exists: options.if_exists, lifetime });
     if options.get {
         get(arguments, plan)?;
         return plan.apply(key, op).map(|()| ReplyFormat::Value);
@@ -135,12 +135,12 @@ fn set(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 
 fn setnx(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (value, lifetime) = (arguments[1].into(), Lifetime::Forever);
-    change(arguments, Edit::Store { value, if_exists: Some(false), lifetime }, plan)
+    change(arguments, WriteOp::Store { value, if_exists: Some(false), lifetime }, plan)
 }
 
 fn setex(command: &str, unit: Unit, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (value, lifetime) = (arguments[2].into(), unit.positive(command, &arguments[1], plan)?);
-    plan.apply(&arguments[0], edit(Edit::Store { value, if_exists: None, lifetime }))?;
+    plan.apply(&arguments[0], edit(WriteOp::Store { value, if_exists: None, lifetime }))?;
     Ok(ReplyFormat::Ok)
 }
 
@@ -188,13 +188,13 @@ fn getdel(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 }
 
 fn strlen(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    plan.ask(&arguments[0], Op::Look(Look::Length))?;
+    plan.ask(&arguments[0], Op::ReadOp(ReadOp::Length))?;
     Ok(ReplyFormat::Value)
 }
 
 fn getrange(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (first, last) = (integer(&arguments[1])?, integer(&arguments[2])?);
-    plan.ask(&arguments[0], Op::Look(Look::Substring { first, last }))?;
+    plan.ask(&arguments[0], Op::ReadOp(ReadOp::Substring { first, last }))?;
     Ok(ReplyFormat::Value)
 }
 
@@ -217,7 +217,7 @@ fn store(key: &[u8], value: &[u8], plan: &mut Plan) -> Result {
 }
 
 fn append(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    change(arguments, Edit::Splice { offset: None, text: arguments[1].into() }, plan)
+    change(arguments, WriteOp::Splice { offset: None, text: arguments[1].into() }, plan)
 }
 
 fn setrange(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
@@ -225,26 +225,28 @@ fn setrange(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
         ..0 => return Err("ERR offset is out of range".into()),
         offset => Some(offset.try_into().unwrap_or(u32::MAX)),
     };
-    change(arguments, Edit::Splice { offset, text: arguments[2].into() }, plan)
+    change(arguments, WriteOp::Splice { offset, text: arguments[2].into() }, plan)
 }
 
 fn incrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let amount = step::float(&arguments[1]).ok_or(NOT_FLOAT)?.to_bits();
-    change(arguments, Edit::AddFloat { amount }, plan)?;
+    change(arguments, WriteOp::AddFloat { amount }, plan)?;
     Ok(ReplyFormat::FloatSum { of_field: false })
 }
 
 fn getbit(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let offset = bit_offset(&arguments[1])?;
     let byte = i64::from(offset / 8);
-    plan.ask(&arguments[0], Op::Look(Look::Substring { first: byte, last: byte }))?;
+    plan.ask(&arguments[0], Op::ReadOp(ReadOp::Substring { first: byte, last: byte }))?;
     Ok(ReplyFormat::Bit(offset % 8))
 }
 
 fn setbit(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let offset = bit_offset(&arguments[1])?;
     match &arguments[2] {
-        bit @ (b"0" | b"1") => change(arguments, Edit::SetBit { offset, bit: bit == b"1" }, plan),
+        bit @ (b"0" | b"1") => {
+            change(arguments, WriteOp::SetBit { offset, bit: bit == b"1" }, plan)
+        }
         _ => Err("ERR bit is not an integer or out of range".into()),
     }
 }
@@ -272,7 +274,7 @@ fn lcs(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     }
     // A block must know before it commits that the reply can be worked out.
     if plan.position > BLOCK_POSITIONS {
-        let reads = arguments.first(2).iter().map(|key| (key, Op::Look(Look::Length)));
+        let reads = arguments.first(2).iter().map(|key| (key, Op::ReadOp(ReadOp::Length)));
         if let [Output::Integer(one), Output::Integer(other)] = plan.consult(reads.collect())?[..] {
             Lcs::check_lengths(one as usize, other as usize)?;
         }
@@ -287,11 +289,11 @@ fn bit_offset(argument: &[u8]) -> Result<u32> {
 }
 
 /// Edits the first argument's key, and replies with the result.
-fn change(arguments: Arguments, change: Edit, plan: &mut Plan) -> Result<ReplyFormat> {
+fn change(arguments: Arguments, change: WriteOp, plan: &mut Plan) -> Result<ReplyFormat> {
     plan.ask(&arguments[0], edit(change))?;
     Ok(ReplyFormat::Value)
 }
 
-fn edit(edit: Edit) -> Op {
-    Op::Edit { field: None, edit: Box::new(edit) }
+fn edit(edit: WriteOp) -> Op {
+    Op::WriteOp { field: None, edit: Box::new(edit) }
 }

@@ -15,7 +15,9 @@ fn fingerprint(command: &str) -> u64 {
     let block = format!("WATCH\r\nMULTI\r\nTXID id\r\n{command}\r\nEXEC\r\n");
     session.receive(block.as_bytes(), Default::default());
     match session.poll(Default::default()) {
-        Some((_, Call::Request(Request::Abort { label, .. }))) => label.fingerprint,
+        Some((_, Call::Request(Request::Abort { idempotency_key, .. }))) => {
+            idempotency_key.fingerprint
+        }
         other => panic!("{command} led to {other:?}"),
     }
 }

@@ -45,8 +45,9 @@ const UNWATCH: Command =
     Command::new("unwatch", 1, Keys::None, Control(unwatch)).doc("", "Drops all watches.");
 
 fn run_txn(client: &mut Client, arguments: Arguments) -> Result {
-    let (steps, label) = txn::compile(arguments)?;
-    client.request(Request::Write { steps, label: Some(label) }, Awaited::Outcome)
+    let (steps, idempotency_key) = txn::compile(arguments)?;
+    client
+        .request(Request::Write { steps, idempotency_key: Some(idempotency_key) }, Awaited::Outcome)
 }
 
 fn ask_outcome(client: &mut Client, arguments: Arguments) -> Result {

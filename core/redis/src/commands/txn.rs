@@ -4,7 +4,7 @@
 
 use tallyport_model::{
     Blob,
-    request::Label,
+    request::IdempotencyKey,
     step::{Op, Step, Test},
 };
 
@@ -57,7 +57,7 @@ enum Verb {
     Delete,
 }
 
-pub fn compile(arguments: Arguments) -> Result<(Vec<Step>, Label)> {
+pub fn compile(arguments: Arguments) -> Result<(Vec<Step>, IdempotencyKey)> {
     let id = transaction_id(&arguments[0])?;
     let mut words = Words { rest: arguments.skip(1), clause: 0, fingerprint: Default::default() };
     // Nearly every clause has three words or more, so this is nearly always the only allocation.
@@ -71,7 +71,7 @@ pub fn compile(arguments: Arguments) -> Result<(Vec<Step>, Label)> {
         plan.position = words.clause;
         clause(&mut words, &mut plan)?;
     }
-    Ok((plan.steps, Label { id, fingerprint: words.fingerprint.0, memo: Blob::default() }))
+    Ok((plan.steps, IdempotencyKey { id, fingerprint: words.fingerprint.0, memo: Blob::default() }))
 }
 
 /// Finds the keys that the clauses name, without compiling them. It stops at a malformed clause.

@@ -2,9 +2,9 @@
 
 use tallyport_model::{
     Blob, HashSet,
+    key_scan::{KeyScan, Scope},
     request::{Answer, Request},
     step::{Op, Output, Reason, Step, UnixMillis},
-    survey::{Scope, Survey},
 };
 
 use super::Plan;
@@ -93,10 +93,10 @@ impl Plan {
         Ok(reply::ones(&outputs) as u64)
     }
 
-    pub fn survey(&mut self, scope: Scope) -> Result<Survey> {
-        match self.run_read_phase(|_| Request::Survey(scope))? {
-            Answer::Survey(survey) => Ok(survey),
-            answer => panic!("a survey got {answer:?}"),
+    pub fn key_scan(&mut self, scope: Scope) -> Result<KeyScan> {
+        match self.run_read_phase(|_| Request::KeyScan(scope))? {
+            Answer::KeyScan(key_scan) => Ok(key_scan),
+            answer => panic!("a key scan got {answer:?}"),
         }
     }
 

@@ -6,7 +6,7 @@
 use tallyport_model::{
     codec,
     request::{Answer, Outcome},
-    step::{Fault, Output, Reason},
+    step::{Output, Reason, StepError},
 };
 
 use crate::{
@@ -43,7 +43,7 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
         Answer::SnapshotLost => {
             "SNAPSHOTLOST a shard no longer holds this snapshot; send SNAPSHOT END and begin again"
         }
-        Answer::Survey(_) | Answer::Pinned(_) | Answer::Reports(_) | Answer::Outages(_) => {
+        Answer::KeyScan(_) | Answer::Pinned(_) | Answer::Reports(_) | Answer::Outages(_) => {
             panic!("{answer:?} is no outcome")
         }
         Answer::Overloaded | Answer::Outdated => OVERLOADED,
@@ -79,7 +79,7 @@ pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
 }
 
 /// Why a transaction aborted, as clients are told, and the clause or command at fault.
-pub fn explain(fault: &Fault) -> (&'static str, u32) {
+pub fn explain(fault: &StepError) -> (&'static str, u32) {
     let command = command_at_fault(fault);
     let reason = match fault.reason {
         Reason::TooLarge => "toolarge",
@@ -130,7 +130,7 @@ pub fn reply_to_exec(
 }
 
 /// Which command of a block is at fault, counted from 1.
-fn command_at_fault(fault: &Fault) -> Option<u32> {
+fn command_at_fault(fault: &StepError) -> Option<u32> {
     fault.position.checked_sub(BLOCK_POSITIONS).filter(|&number| number > 0)
 }
 

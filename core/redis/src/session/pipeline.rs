@@ -302,8 +302,10 @@ impl Pipeline {
 fn id_and_steps(request: &Request) -> (Option<&Blob>, &[Step]) {
     match request {
         Request::Read(steps) => (None, steps),
-        Request::Write { steps, label } => (label.as_ref().map(|label| &label.id), steps),
-        Request::Abort { label, .. } => (Some(&label.id), &[]),
+        Request::Write { steps, idempotency_key } => {
+            (idempotency_key.as_ref().map(|idempotency_key| &idempotency_key.id), steps)
+        }
+        Request::Abort { idempotency_key, .. } => (Some(&idempotency_key.id), &[]),
         Request::Outcome { id } | Request::Peek { id } => (Some(id), &[]),
         other => unreachable!("{other:?} is never queued"),
     }

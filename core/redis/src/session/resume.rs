@@ -82,8 +82,8 @@ impl Client {
             (Awaited::Admin, Response::Admin(result)) => {
                 replies.bulk(result.map_err(|complaint| format!("ERR {complaint}"))?);
             }
-            (Awaited::Info(sections), Response::Facts(facts)) => {
-                server::reply_to_info(&sections, facts, replies);
+            (Awaited::Info(sections), Response::InfoFields(info_fields)) => {
+                server::reply_to_info(&sections, info_fields, replies);
             }
             (Awaited::SlowLog, Response::SlowLog(response)) => slowlog::reply(self, response),
             (

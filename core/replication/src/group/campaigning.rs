@@ -50,7 +50,9 @@ impl Group {
 
     pub(super) fn tick_election(&mut self) {
         let (log_wait, engine_wait) = self.disk_waits();
-        if log_wait >= self.ctx.tuning.log_stall || engine_wait >= self.ctx.tuning.engine_stall {
+        if log_wait >= self.ctx.tuning.log_stall_timeout
+            || engine_wait >= self.ctx.tuning.engine_stall_timeout
+        {
             probe::reached("replication: disk stalled");
             self.transfer.note_disk_stall(&self.ctx);
         }
@@ -80,7 +82,7 @@ impl Group {
     }
 
     /// Transfers the leadership if a fit replica can take it, and declines to lead for a while.
-    pub fn hand_over(&mut self) {
+    pub fn resign(&mut self) {
         self.transfer.resign(&self.ctx);
         self.wants_turn = true;
         self.transfer_if_due();
@@ -91,12 +93,12 @@ impl Group {
         let node =
             NodeConditions { is_disk_full: self.disk_space.is_full, slow_nodes: &self.slow_nodes };
         if self.transfer.poll(&mut self.ctx, leadership, node) {
-            self.pass_lead();
+            self.start_leader_transfer();
         }
     }
 
     /// The replica that will be given the leadership, when the owner says so or has taken too long.
-    pub fn heir(&self) -> Option<ReplicaId> {
+    pub fn transferee(&self) -> Option<ReplicaId> {
         self.transfer.transferee()
     }
 
@@ -106,7 +108,7 @@ impl Group {
     }
 
     /// Starts the leader transfer, if a transferee has been chosen.
-    pub fn pass_lead(&mut self) {
+    pub fn start_leader_transfer(&mut self) {
         let node =
             NodeConditions { is_disk_full: self.disk_space.is_full, slow_nodes: &self.slow_nodes };
         if let Some(transferee) = self.transfer.start(&mut self.ctx, node) {
@@ -116,30 +118,30 @@ impl Group {
     }
 
     /// Whether a leader transfer has started. No proposal is taken meanwhile.
-    pub fn is_passing_lead(&self) -> bool {
+    pub fn is_transferring_leadership(&self) -> bool {
         self.ctx.raft.lead_transferee.is_some()
     }
 
     /// Begins a warm-up, unless there are no rows. Once the effects so far have been carried out,
     /// a view of the engine holds exactly the entries before those that will be followed.
-    pub fn rehearse(&mut self) -> bool {
+    pub fn warm_up(&mut self) -> bool {
         self.applier.checkpoint(&mut self.ctx);
         self.applier.warm_up = self.applier.has_rows().then(WarmUp::default);
-        self.is_rehearsing()
+        self.is_warming_up()
     }
 
     /// Whether a warm-up is under way. An election or a snapshot ends it.
-    pub fn is_rehearsing(&self) -> bool {
+    pub fn is_warming_up(&self) -> bool {
         self.applier.warm_up.is_some()
     }
 
     /// Abandons the warm-up, and drops the entries that the owner has not taken.
-    pub fn end_rehearsal(&mut self) {
+    pub fn end_warm_up(&mut self) {
         self.applier.warm_up = None;
     }
 
     /// The entries committed since the last call. From the first call on, an election is reported
-    /// as [`Effect::Succeeded`](crate::Effect::Succeeded).
+    /// as [`Effect::ElectedAfterWarmUp`](crate::Effect::ElectedAfterWarmUp).
     pub fn follow(&mut self) -> Vec<Followed> {
         self.applier.warm_up.as_mut().map(WarmUp::take).unwrap_or_default()
     }

@@ -18,7 +18,7 @@ impl Group {
     /// The durable state. It is missing just after a restart, while
     /// it is too early to say whether this replica will vote.
     pub fn log_state(&self) -> Option<LogState> {
-        let is_starting = self.ctx.age.0 < 2 * self.ctx.tuning.restart_patience.as_nanos() as u64;
+        let is_starting = self.ctx.age.0 < 2 * self.ctx.tuning.restart_timeout.as_nanos() as u64;
         if self.disk_status.is_silent() && is_starting && !self.disk_status.is_stopped() {
             return None;
         }

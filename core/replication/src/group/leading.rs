@@ -9,7 +9,7 @@ use raft::{
 use tallyport_model::{
     Instant, ReplicaId,
     disk::Position,
-    protocol::Voucher,
+    protocol::LeaderAck,
     replication::{Body, Message},
 };
 
@@ -99,7 +99,7 @@ impl Group {
     fn send_read_index_requests(&mut self, count: usize) {
         let Some(Leadership { read_index, peers, .. }) = &self.leadership else { return };
         for peer in &peers[..count] {
-            let request = Body::Confirm { round: read_index.latest() };
+            let request = Body::ReadIndexRequest { round: read_index.latest() };
             self.ctx.post(self.message(peer.id, self.ctx.raft.term, request));
         }
         // This replica may be the only voter, or the voters may now be ones that have answered.
@@ -116,9 +116,9 @@ impl Group {
     }
 
     /// What this replica would answer to a ReadIndex round that began now.
-    pub fn voucher(&self) -> Option<Voucher> {
+    pub fn leader_ack(&self) -> Option<LeaderAck> {
         let ctx = &self.ctx;
-        let ack = Voucher {
+        let ack = LeaderAck {
             replica: ctx.replica,
             incarnation: self.incarnations.own(),
             term: ctx.raft.term,
@@ -127,7 +127,7 @@ impl Group {
     }
 
     /// Whether `ack` proves that no other replica had been elected when it was given.
-    pub fn is_confirmed_by(&self, ack: Voucher) -> bool {
+    pub fn is_confirmed_by(&self, ack: LeaderAck) -> bool {
         self.ready_leadership().is_some_and(|leadership| leadership.term() == ack.term)
             && ack.incarnation >= self.incarnations.known(ack.replica)
             && self.ctx.is_quorum_with(|id| id == ack.replica)
@@ -137,11 +137,11 @@ impl Group {
     pub(super) fn note_response(&mut self, message: &Message) {
         let is_response = matches!(
             message.body,
-            Body::Accepted { .. }
-                | Body::Rejected { .. }
-                | Body::Alive
-                | Body::Confirmed { .. }
-                | Body::Pull { .. }
+            Body::AppendAccepted { .. }
+                | Body::AppendRejected { .. }
+                | Body::HeartbeatResponse
+                | Body::ReadIndexResponse { .. }
+                | Body::SnapshotFetch { .. }
         );
         if is_response
             && message.term == self.ctx.raft.term

@@ -71,7 +71,7 @@ impl Group {
             && let Some(leadership) = &mut self.leadership
             && let Some(mut warm_up) = self.applier.warm_up.take_if(|warm_up| warm_up.is_followed())
         {
-            leadership.become_ready(&mut self.ctx, Effect::Succeeded(warm_up.take()));
+            leadership.become_ready(&mut self.ctx, Effect::ElectedAfterWarmUp(warm_up.take()));
         }
     }
 

@@ -70,17 +70,17 @@ impl Group {
                 let is_known = commit.term > 0 && self.ctx.position(commit.index) == commit;
                 self.step_heartbeat(from, term, if is_known { commit.index } else { 0 });
             }
-            Body::Accepted { index } => self.on_append_response(from, term, index, None),
-            Body::Rejected { index, hint } => {
+            Body::AppendAccepted { index } => self.on_append_response(from, term, index, None),
+            Body::AppendRejected { index, hint } => {
                 self.on_append_response(from, term, index, Some(hint))
             }
-            Body::Alive => self.on_heartbeat_response(from, term),
+            Body::HeartbeatResponse => self.on_heartbeat_response(from, term),
 
             // Elections.
-            Body::Canvass { trial, invited, last, commit }
+            Body::RequestVote { pre_vote, invited, last, commit }
                 if self.disk_status.may_support(&self.ctx, last) =>
             {
-                let kind = if trial { Type::MsgRequestPreVote } else { Type::MsgRequestVote };
+                let kind = if pre_vote { Type::MsgRequestPreVote } else { Type::MsgRequestVote };
                 let mut request = addressed(kind, from, term);
                 (request.log_term, request.index) = (last.term, last.index);
                 (request.commit_term, request.commit) = (commit.term, commit.index);
@@ -90,8 +90,10 @@ impl Group {
                 }
                 self.step(request);
             }
-            Body::Vote { trial, granted, commit } if self.may_count_vote(trial, granted, term) => {
-                let kind = match trial {
+            Body::VoteResponse { pre_vote, granted, commit }
+                if self.may_count_vote(pre_vote, granted, term) =>
+            {
+                let kind = match pre_vote {
                     true => Type::MsgRequestPreVoteResponse,
                     false => Type::MsgRequestVoteResponse,
                 };
@@ -100,8 +102,8 @@ impl Group {
                 (vote.commit_term, vote.commit) = (commit.term, commit.index);
                 self.step(vote);
             }
-            Body::Canvass { .. } | Body::Vote { .. } => {}
-            Body::TakeOver => {
+            Body::RequestVote { .. } | Body::VoteResponse { .. } => {}
+            Body::TimeoutNow => {
                 self.apply();
                 if self.may_campaign() {
                     self.step(addressed(Type::MsgTimeoutNow, from, term));
@@ -109,19 +111,21 @@ impl Group {
             }
 
             // ReadIndex.
-            Body::Confirm { round } if term >= self.ctx.raft.term && !self.ctx.is_blank() => {
-                self.ctx.post(self.message(from, term, Body::Confirmed { round }));
+            Body::ReadIndexRequest { round }
+                if term >= self.ctx.raft.term && !self.ctx.is_blank() =>
+            {
+                self.ctx.post(self.message(from, term, Body::ReadIndexResponse { round }));
             }
-            Body::Confirm { .. } => {}
-            Body::Confirmed { round } => self.on_read_index_response(from, term, round),
+            Body::ReadIndexRequest { .. } => {}
+            Body::ReadIndexResponse { round } => self.on_read_index_response(from, term, round),
 
             // Snapshots.
-            Body::Offer { applied, log_start, bytes } => {
+            Body::SnapshotOffer { applied, log_start, bytes } => {
                 self.on_snapshot_offer(from, term, *applied, log_start, bytes)
             }
-            Body::Outdated { commit } => self.on_snapshot_outdated(from, commit),
-            Body::Pull { index, after } => self.on_snapshot_fetch(from, index, after),
-            Body::Chunk { index, after, rows, last } => {
+            Body::SnapshotOutdated { commit } => self.on_snapshot_outdated(from, commit),
+            Body::SnapshotFetch { index, after } => self.on_snapshot_fetch(from, index, after),
+            Body::SnapshotChunk { index, after, rows, last } => {
                 if self.snapshot_receiver.expects(from, index, &after) {
                     self.snapshot_receiver.ingest(&mut self.ctx, rows, last);
                     self.fetch_chunk_if_due();
@@ -145,11 +149,11 @@ impl Group {
     }
 
     /// A winner's log must be durable, and a pre-vote counts only for the term that it was asked for.
-    fn may_count_vote(&self, trial: bool, granted: bool, term: u64) -> bool {
+    fn may_count_vote(&self, pre_vote: bool, granted: bool, term: u64) -> bool {
         let raft_log = &self.ctx.raft.raft_log;
         !granted
             || raft_log.persisted == raft_log.last_index()
-                && (!trial || term == self.ctx.raft.term + 1)
+                && (!pre_vote || term == self.ctx.raft.term + 1)
     }
 
     pub(super) fn step(&mut self, message: eraftpb::Message) {

@@ -150,8 +150,10 @@ impl Group {
 
         // Nothing committed may be lost: our log must carry on from the rows, or end before them.
         if at.index <= self.committed() && self.ctx.position(at.index) != at {
-            return self
-                .send(leader, Body::Outdated { commit: self.ctx.position(self.committed()) });
+            return self.send(
+                leader,
+                Body::SnapshotOutdated { commit: self.ctx.position(self.committed()) },
+            );
         }
         if self.disk_space.is_full && !frees_space {
             return probe::reached("replication: no room for a snapshot");

@@ -82,13 +82,13 @@ impl Peer {
     }
 
     pub fn has_progressed_lately(&self, ctx: &Context) -> bool {
-        ctx.age - self.progressed_at <= ctx.tuning.catch_up_patience
+        ctx.age - self.progressed_at <= ctx.tuning.catch_up_timeout
     }
 
     /// Whether the log is worth keeping for this follower. Under pressure, it must also be gaining.
     pub fn is_catching_up(&self, ctx: &Context, pressure: LogPressure) -> bool {
         let is_gaining =
-            ctx.age - self.least_lag.1 <= ctx.tuning.catch_up_patience / GAINING_DIVISOR;
+            ctx.age - self.least_lag.1 <= ctx.tuning.catch_up_timeout / GAINING_DIVISOR;
         self.is_responsive
             && self.has_progressed_lately(ctx)
             && (pressure == LogPressure::Low || is_gaining || self.snapshot.is_open())

@@ -36,7 +36,7 @@ impl ReadIndex {
     /// Begins a round, and returns how many of the first `peers` must be asked to make a quorum.
     pub fn begin(&mut self, ctx: &Context, peers: &[Peer], now: Instant) -> usize {
         self.latest += 1;
-        self.widen_at.get_or_insert(now + ctx.tuning.confirm_patience);
+        self.widen_at.get_or_insert(now + ctx.tuning.confirm_timeout);
         let is_enough = |&count: &usize| {
             ctx.is_quorum_with(|id| peers[..count].iter().any(|peer| peer.id == id))
         };
@@ -48,7 +48,7 @@ impl ReadIndex {
         let is_due = self.widen_at.is_some_and(|due| due <= now);
         if is_due {
             probe::reached("replication: round put to everyone");
-            self.widen_at = Some(now + ctx.tuning.confirm_patience.max(ctx.tuning.tick));
+            self.widen_at = Some(now + ctx.tuning.confirm_timeout.max(ctx.tuning.tick));
         }
         is_due
     }

@@ -76,7 +76,7 @@ impl SnapshotReceiver {
     pub fn poll(&mut self, ctx: &Context, is_disk_full: bool) -> Option<(ReplicaId, Body)> {
         let download = self.download.as_mut()?;
         let least = ctx.min_election_timeout();
-        let timeout = download.retry_timeout.min(ctx.tuning.catch_up_patience / 2).max(least);
+        let timeout = download.retry_timeout.min(ctx.tuning.catch_up_timeout / 2).max(least);
         let has_room = download.chunks < download.ingested + MAX_INGESTING && !is_disk_full;
         let is_due = download.requested_at.is_none_or(|at| ctx.age - at >= timeout);
         if !has_room || !is_due || download.is_installing {
@@ -86,7 +86,7 @@ impl SnapshotReceiver {
             download.retry_timeout = timeout * 2;
         }
         let index = download.applied.position.index;
-        Some((download.source, Body::Pull { index, after: download.after.clone() }))
+        Some((download.source, Body::SnapshotFetch { index, after: download.after.clone() }))
     }
 
     /// Whether this is the chunk that was asked for last.

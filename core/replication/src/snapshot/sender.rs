@@ -63,7 +63,7 @@ impl SnapshotSender {
     /// The offer, once the view is open. Stating its size lets a full follower give up its rows.
     pub fn offer(&self, ctx: &Context, states_size: bool) -> Option<Body> {
         let view = self.view.as_ref()?;
-        Some(Body::Offer {
+        Some(Body::SnapshotOffer {
             applied: Box::new(view.applied.clone()?),
             log_start: ctx.log().start(),
             bytes: states_size.then_some(view.bytes),
@@ -86,6 +86,6 @@ impl SnapshotSender {
     /// The chunk to send, now that the disk has read its rows.
     pub fn on_read(&mut self, rows: Vec<Row>, last: bool) -> Option<Body> {
         let view = self.view.as_mut()?;
-        Some(Body::Chunk { index: view.index, after: view.reading.take()?, rows, last })
+        Some(Body::SnapshotChunk { index: view.index, after: view.reading.take()?, rows, last })
     }
 }

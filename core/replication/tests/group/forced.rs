@@ -6,108 +6,108 @@ use tallyport_model::{
 };
 use tallyport_replication::{Effect, Group, Tuning};
 
-use crate::harness::{Rig, replica};
+use crate::harness::{Harness, replica};
 
 const TERM: u64 = 1 << 32;
 
-fn force(rig: &mut Rig, node: usize) {
-    rig.group(node).force_sole_voter(TERM);
-    rig.set_target(&[node], None);
+fn force(harness: &mut Harness, node: usize) {
+    harness.group(node).force_sole_voter(TERM);
+    harness.set_target(&[node], None);
 }
 
 #[test]
 fn a_forced_survivor_keeps_the_commits_that_it_never_heard_were_committed() {
-    let mut rig = Rig::new();
-    rig.kill(1);
-    rig.write(5);
-    rig.kill(0);
-    let before = rig.report(2);
+    let mut harness = Harness::new();
+    harness.kill(1);
+    harness.write(5);
+    harness.kill(0);
+    let before = harness.report(2);
     assert!(before.committed < before.last_index);
-    rig.run(3000);
-    assert!(!rig.report(2).elected);
+    harness.run(3000);
+    assert!(!harness.report(2).elected);
 
-    force(&mut rig, 2);
+    force(&mut harness, 2);
     // The harness checks that a new leader has every committed row.
-    rig.within(1000, |rig| rig.leader() == Some(2));
-    rig.set_target(&[2, 3, 4], None);
-    rig.write(5);
-    rig.within(5000, |rig| rig.is_settled());
+    harness.within(1000, |harness| harness.leader() == Some(2));
+    harness.set_target(&[2, 3, 4], None);
+    harness.write(5);
+    harness.within(5000, |harness| harness.is_settled());
 }
 
 #[test]
 fn forcing_may_be_repeated_across_a_crash_at_any_moment() {
     for millis in (0..60).step_by(2).chain([300, 1000]) {
-        let mut rig = Rig::new();
-        rig.write(30);
-        rig.run(10);
-        rig.kill(0);
-        rig.kill(1);
-        force(&mut rig, 2);
-        rig.run(millis);
-        rig.restart(2);
-        force(&mut rig, 2);
-        rig.within(2000, |rig| rig.leader() == Some(2));
-        let term = rig.report(2).term;
-        force(&mut rig, 2);
-        rig.write(1);
-        assert_eq!(rig.report(2).term, term);
+        let mut harness = Harness::new();
+        harness.write(30);
+        harness.run(10);
+        harness.kill(0);
+        harness.kill(1);
+        force(&mut harness, 2);
+        harness.run(millis);
+        harness.restart(2);
+        force(&mut harness, 2);
+        harness.within(2000, |harness| harness.leader() == Some(2));
+        let term = harness.report(2).term;
+        force(&mut harness, 2);
+        harness.write(1);
+        assert_eq!(harness.report(2).term, term);
     }
 }
 
 #[test]
 fn a_group_can_be_forced_at_any_step_of_a_move() {
     for millis in (0..1500).step_by(25) {
-        let mut rig = Rig::new();
-        rig.write(3);
-        rig.set_target(&[0, 3, 4], None);
-        rig.run(millis);
-        (1..5).for_each(|node| rig.kill(node));
-        force(&mut rig, 0);
-        rig.within(2000, |rig| rig.report(0).term > TERM && rig.is_settled());
-        rig.write(1);
+        let mut harness = Harness::new();
+        harness.write(3);
+        harness.set_target(&[0, 3, 4], None);
+        harness.run(millis);
+        (1..5).for_each(|node| harness.kill(node));
+        force(&mut harness, 0);
+        harness.within(2000, |harness| harness.report(0).term > TERM && harness.is_settled());
+        harness.write(1);
     }
 }
 
 #[test]
 fn a_survivor_whose_files_look_restored_can_be_forced() {
-    let mut rig = Rig::new();
-    rig.write(3);
-    rig.run(10);
-    let copy = rig.nodes[2].disk.clone();
-    rig.kill(0);
-    rig.kill(1);
-    rig.restore(2, copy);
-    assert!(rig.group(2).log_state().is_none(), "it is too early to say");
-    rig.run(3000);
-    assert!(rig.group(2).log_state().is_some_and(|log| log.has_rows && !log.can_vote));
-    force(&mut rig, 2);
-    rig.write(1);
+    let mut harness = Harness::new();
+    harness.write(3);
+    harness.run(10);
+    let copy = harness.nodes[2].disk.clone();
+    harness.kill(0);
+    harness.kill(1);
+    harness.restore(2, copy);
+    assert!(harness.group(2).log_state().is_none(), "it is too early to say");
+    harness.run(3000);
+    assert!(harness.group(2).log_state().is_some_and(|log| log.has_rows && !log.can_vote));
+    force(&mut harness, 2);
+    harness.write(1);
 }
 
 /// Their nodes are fenced off as well, but the group does not depend on that.
 #[test]
 fn the_old_majority_cannot_disturb_the_rebuilt_group() {
-    let mut rig = Rig::new();
-    rig.write(3);
-    rig.run(10);
-    rig.kill(0);
-    rig.kill(1);
-    force(&mut rig, 2);
-    rig.write(3);
-    let term = rig.report(2).term;
+    let mut harness = Harness::new();
+    harness.write(3);
+    harness.run(10);
+    harness.kill(0);
+    harness.kill(1);
+    force(&mut harness, 2);
+    harness.write(3);
+    let term = harness.report(2).term;
 
     // Alone they elect a leader, whose entries and requests for votes then reach the survivor.
-    rig.checks_promises = false;
-    rig.isolate(2);
-    rig.restart(0);
-    rig.restart(1);
-    rig.within(3000, |rig| rig.report(0).elected || rig.report(1).elected);
-    rig.cuts.retain(|&(from, _)| from == 2);
-    rig.run(5000);
-    let after = rig.report(2);
+    harness.checks_promises = false;
+    harness.isolate(2);
+    harness.restart(0);
+    harness.restart(1);
+    harness.within(3000, |harness| harness.report(0).elected || harness.report(1).elected);
+    harness.cuts.retain(|&(from, _)| from == 2);
+    harness.run(5000);
+    let after = harness.report(2);
     assert_eq!((after.term, after.elected), (term, true));
     assert_eq!(after.membership.voters, [replica(2)]);
-    assert!(rig.has_everything(2));
+    assert!(harness.has_everything(2));
 }
 
 #[test]

@@ -39,14 +39,14 @@ pub struct Node {
     pub confirmed: u64,
 }
 
-pub struct Rig {
+pub struct Harness {
     pub nodes: [Node; NODES],
     /// Messages from the first to the second are lost.
     pub cuts: BTreeSet<(usize, usize)>,
     /// The chance, in percent, that a message is lost, and again that it is repeated much later.
     pub mischief: u8,
     pub checks_promises: bool,
-    pub heirs_are_ready: bool,
+    pub transferees_are_ready: bool,
     pub committed: BTreeSet<Blob>,
     pub messages_sent: u64,
     pub entry_bytes_sent: usize,
@@ -68,25 +68,25 @@ pub struct Rig {
     preferred: Option<usize>,
 }
 
-impl Rig {
+impl Harness {
     /// Returns once node 0 leads.
-    pub fn new() -> Rig {
-        Rig::seeded(1)
+    pub fn new() -> Harness {
+        Harness::seeded(1)
     }
 
     /// Its tail is short, so that entries are often read back from the disk.
-    pub fn seeded(seed: u64) -> Rig {
-        Rig::with_tail(seed, false)
+    pub fn seeded(seed: u64) -> Harness {
+        Harness::with_tail(seed, false)
     }
 
     /// A server keeps unapplied entries in memory, however short its tail.
-    pub fn with_tail(seed: u64, keeps_unapplied: bool) -> Rig {
-        let mut rig = Rig {
+    pub fn with_tail(seed: u64, keeps_unapplied: bool) -> Harness {
+        let mut harness = Harness {
             nodes: Default::default(),
             cuts: BTreeSet::new(),
             mischief: 0,
             checks_promises: true,
-            heirs_are_ready: true,
+            transferees_are_ready: true,
             committed: BTreeSet::new(),
             messages_sent: 0,
             entry_bytes_sent: 0,
@@ -109,9 +109,9 @@ impl Rig {
             target: vec![0, 1, 2],
             preferred: None,
         };
-        (0..NODES).for_each(|node| rig.restart(node));
-        rig.within(50, |rig| rig.leader() == Some(0));
-        rig
+        (0..NODES).for_each(|node| harness.restart(node));
+        harness.within(50, |harness| harness.leader() == Some(0));
+        harness
     }
 
     pub fn group(&mut self, node: usize) -> &mut Group {
@@ -209,11 +209,11 @@ impl Rig {
     pub fn write(&mut self, rows: usize) {
         for _ in 0..rows {
             let mut proposed = None;
-            self.within(2000, |rig| {
-                if proposed.as_ref().is_none_or(|(by, _)| rig.leader() != Some(*by)) {
-                    proposed = rig.leader().and_then(|by| Some((by, rig.propose(by)?)));
+            self.within(2000, |harness| {
+                if proposed.as_ref().is_none_or(|(by, _)| harness.leader() != Some(*by)) {
+                    proposed = harness.leader().and_then(|by| Some((by, harness.propose(by)?)));
                 }
-                proposed.as_ref().is_some_and(|(_, row)| rig.committed.contains(row))
+                proposed.as_ref().is_some_and(|(_, row)| harness.committed.contains(row))
             });
         }
     }
@@ -234,7 +234,7 @@ impl Rig {
     }
 
     #[track_caller]
-    pub fn within(&mut self, millis: u64, mut is_done: impl FnMut(&mut Rig) -> bool) {
+    pub fn within(&mut self, millis: u64, mut is_done: impl FnMut(&mut Harness) -> bool) {
         for _ in 0..millis / STEP_MS {
             if is_done(self) {
                 return;
@@ -262,8 +262,8 @@ impl Rig {
             arrived
                 .into_iter()
                 .for_each(|(_, message)| group.receive(message.from.node(), message));
-            if self.heirs_are_ready {
-                group.pass_lead();
+            if self.transferees_are_ready {
+                group.start_leader_transfer();
             }
             group.turn(self.now);
             group.verify().expect("a replica is consistent after each turn");
@@ -281,7 +281,7 @@ impl Rig {
             }
             Effect::Disk(DiskRequest::Replica { work, .. }) => node.disk.submit(work),
             Effect::Disk(request) => unreachable!("a group never asks for {request:?}"),
-            Effect::Succeeded(entries) => {
+            Effect::ElectedAfterWarmUp(entries) => {
                 let changes = entries.iter().flat_map(|(_, entry)| Changes::decode(entry));
                 changes.flatten().for_each(|change| change.apply(&mut node.disk.engine.rows));
                 self.perform(index, Effect::Elected);
@@ -321,12 +321,14 @@ impl Rig {
         if let Body::Append { entries, .. } = &message.body {
             self.entry_bytes_sent += entries.iter().map(|entry| entry.body.len()).sum::<usize>();
             delay_ms += self.append_delay_ms;
-        } else if let Body::Chunk { .. } = message.body {
+        } else if let Body::SnapshotChunk { .. } = message.body {
             self.chunks_sent += 1;
             delay_ms += self.chunk_delay_ms;
         }
-        self.votes_granted +=
-            u64::from(matches!(message.body, Body::Vote { trial: false, granted: true, .. }));
+        self.votes_granted += u64::from(matches!(
+            message.body,
+            Body::VoteResponse { pre_vote: false, granted: true, .. }
+        ));
         if self.cuts.contains(&link) || self.rng.u8(..100) < self.mischief {
             return;
         }

@@ -207,13 +207,13 @@ impl PinnedReads {
 
 /// The answer to a read that has nothing more to load.
 fn report_of(plan: &Plan, cache: &Cache, room: usize) -> Report {
-    let bulky = |bytes: usize| Report::Bulky { bytes: bytes.try_into().unwrap_or(u32::MAX) };
+    let large = |bytes: usize| Report::Large { bytes: bytes.try_into().unwrap_or(u32::MAX) };
     if let Some(bytes) = plan.excess().filter(|&bytes| bytes > room) {
-        return bulky(bytes);
+        return large(bytes);
     }
     let Some(outputs) = plan.read(Timestamp(u64::MAX), cache) else { return Report::Lost };
     match outputs.size() {
-        bytes if bytes > room => bulky(bytes),
+        bytes if bytes > room => large(bytes),
         _ => Report::Outputs(outputs.into_reply()),
     }
 }

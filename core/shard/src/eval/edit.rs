@@ -3,8 +3,8 @@
 use tallyport_model::{
     Blob,
     step::{
-        self, Conditions, Edit, Kind, Lifetime, Look, MAX_COPY_BYTES, MAX_COPY_FIELDS,
-        MAX_VALUE_BYTES, Op, Output, Reason,
+        self, Conditions, Kind, Lifetime, MAX_COPY_BYTES, MAX_COPY_FIELDS, MAX_VALUE_BYTES, Op,
+        Output, ReadOp, Reason, WriteOp,
     },
 };
 
@@ -29,68 +29,68 @@ impl Overlay {
         let size = self.value.fields() as u64;
         let candidates = if self.pool.is_some() && !self.deletes_all_fields { 0 } else { size };
         match op {
-            Op::Look(Look::Sample { count: repeating @ ..0, .. }) => {
+            Op::ReadOp(ReadOp::Sample { count: repeating @ ..0, .. }) => {
                 candidates.saturating_add(repeating.unsigned_abs())
             }
-            Op::Look(Look::Sample { .. }) => candidates,
-            Op::Look(Look::Slice { count, .. }) => size.min(slice_length(*count, size) as u64),
-            Op::Edit { edit, .. } if matches!(**edit, Edit::Pop { .. }) => candidates,
+            Op::ReadOp(ReadOp::Sample { .. }) => candidates,
+            Op::ReadOp(ReadOp::Slice { count, .. }) => size.min(slice_length(*count, size) as u64),
+            Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Pop { .. }) => candidates,
             _ => 0,
         }
     }
 
-    pub fn look(&mut self, key: &Key, look: &Look) -> Result {
+    pub fn look(&mut self, key: &Key, look: &ReadOp) -> Result {
         Ok(match *look {
-            Look::Kind => Output::Integer(self.kind() as i64),
-            Look::Expiry if self.value == Value::Missing => Output::Integer(-2),
-            Look::Expiry => Output::Integer(self.meta.expires.map_or(-1, |at| at.get())),
-            Look::Contents => self.contents(key)?,
-            Look::Weight if self.value == Value::Missing => Output::Nil,
-            Look::Weight => {
+            ReadOp::Kind => Output::Integer(self.kind() as i64),
+            ReadOp::Expiry if self.value == Value::Missing => Output::Integer(-2),
+            ReadOp::Expiry => Output::Integer(self.meta.expires.map_or(-1, |at| at.get())),
+            ReadOp::Contents => self.contents(key)?,
+            ReadOp::Weight if self.value == Value::Missing => Output::Nil,
+            ReadOp::Weight => {
                 Output::Integer((key.name.len() + self.bytes() + 2 * self.value.fields()) as i64)
             }
-            Look::Length => {
+            ReadOp::Length => {
                 self.expect(Kind::Text)?;
                 Output::Integer(self.bytes() as i64)
             }
-            Look::Substring { first, last } => {
+            ReadOp::Substring { first, last } => {
                 Output::Text(step::substring(self.text(key)?, first, last).into())
             }
-            Look::IsMember(ref member) => flag(self.has_member(key, member)?),
-            Look::Cardinality => {
+            ReadOp::IsMember(ref member) => flag(self.has_member(key, member)?),
+            ReadOp::Cardinality => {
                 self.expect(Kind::Set)?;
                 Output::Integer(self.count()? as i64)
             }
-            Look::Members => {
+            ReadOp::Members => {
                 self.expect(Kind::Set)?;
                 Output::Fields(self.pairs(key))
             }
-            Look::Sample { kind, count, seed } => {
+            ReadOp::Sample { kind, count, seed } => {
                 self.expect(kind)?;
                 Output::Fields(self.sample(key, count, seed)?)
             }
-            Look::Slice { kind, from, count } => {
+            ReadOp::Slice { kind, from, count } => {
                 self.expect(kind)?;
                 let end = self.slice_end(key, from, count);
                 let entries = self.entries_from(key, from.into());
                 Output::Fields(fields::pack(entries.take_while(|(place, ..)| *place < end)))
             }
-            Look::SliceEnd { kind, from, count } => {
+            ReadOp::SliceEnd { kind, from, count } => {
                 self.expect(kind)?;
                 Output::Integer((self.slice_end(key, from, count) % FieldKey::END) as i64)
             }
         })
     }
 
-    pub fn edit(&mut self, key: &Key, field: Option<&Blob>, edit: &Edit) -> Result {
-        use Edit::{AddFloat, Store};
+    pub fn edit(&mut self, key: &Key, field: Option<&Blob>, edit: &WriteOp) -> Result {
+        use WriteOp::{AddFloat, Store};
         if field.is_some()
             && !matches!(edit, Store { lifetime: Lifetime::Unchanged, .. } | AddFloat { .. })
         {
             return Err(Reason::Error);
         }
         Ok(match *edit {
-            Edit::Store { ref value, if_exists, lifetime } => {
+            WriteOp::Store { ref value, if_exists, lifetime } => {
                 let exists = self.exists(key, field)?;
                 let allowed = if_exists.is_none_or(|wanted| wanted == exists);
                 if allowed {
@@ -101,7 +101,7 @@ impl Overlay {
                 }
                 flag(allowed)
             }
-            Edit::Splice { offset, ref text } => {
+            WriteOp::Splice { offset, ref text } => {
                 let length = self.text(key)?.len();
                 let start = offset.map_or(length, |offset| offset as usize);
                 if text.is_empty() && offset.is_some() {
@@ -110,7 +110,7 @@ impl Overlay {
                 self.overwrite(key, start, text)?;
                 Output::Integer(length.max(start + text.len()) as i64)
             }
-            Edit::SetBit { offset, bit } => {
+            WriteOp::SetBit { offset, bit } => {
                 let (index, mask) = (offset as usize / 8, 0x80 >> (offset % 8));
                 let was = self.text(key)?.get(index).copied();
                 let byte = was.unwrap_or(0) & !mask | if bit { mask } else { 0 };
@@ -119,13 +119,13 @@ impl Overlay {
                 }
                 flag(was.unwrap_or(0) & mask != 0)
             }
-            Edit::AddFloat { amount } => {
+            WriteOp::AddFloat { amount } => {
                 let value = self.get(key, field)?.map_or(Some(0.0), step::float);
                 let sum = add(value.ok_or(Reason::NotFloat)?, f64::from_bits(amount))?;
                 self.set(key, field, Some(sum.clone()));
                 Output::Text(sum)
             }
-            Edit::Insert(ref member) => {
+            WriteOp::Insert(ref member) => {
                 let is_new = !self.has_member(key, member)?;
                 if is_new {
                     self.set(key, Some(member), Some(Blob::default()));
@@ -133,18 +133,18 @@ impl Overlay {
                 }
                 flag(is_new)
             }
-            Edit::Remove(ref member) => {
+            WriteOp::Remove(ref member) => {
                 let existed = self.has_member(key, member)?;
                 if existed {
                     self.set(key, Some(member), None);
                 }
                 flag(existed)
             }
-            Edit::Pop { count, seed } => {
+            WriteOp::Pop { count, seed } => {
                 self.expect(Kind::Set)?;
                 Output::Fields(self.pop(key, count, seed)?)
             }
-            Edit::Expire { lifetime, only } => {
+            WriteOp::Expire { lifetime, only } => {
                 let allowed = self.value != Value::Missing && self.allows(lifetime, only);
                 if allowed {
                     self.live(key, lifetime);

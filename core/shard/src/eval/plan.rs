@@ -15,7 +15,7 @@ use tallyport_model::{
     codec,
     protocol::Attempt,
     request::Receipt,
-    step::{Fault, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step},
+    step::{MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step, StepError},
 };
 
 use self::order::{Order, PlanIndex};
@@ -222,7 +222,7 @@ impl Plan {
 
     /// A guard that fails whatever happens to the intents that this plan is waiting for. Only the
     /// steps on keys and fields that no intent will write are tried.
-    pub fn certain_failure(&self, cache: &Cache, locks: &LockTable) -> Option<Fault> {
+    pub fn certain_failure(&self, cache: &Cache, locks: &LockTable) -> Option<StepError> {
         if !self.steps.iter().any(Step::is_condition) || self.may_be_outdated() {
             return None;
         }
@@ -238,8 +238,8 @@ impl Plan {
     }
 
     /// Runs the steps on the newest values, changing nothing.
-    pub fn evaluate(&self, cache: &Cache) -> Result<Evaluation, Fault> {
-        let too_large = Fault { reason: Reason::TooLarge, position: 0 };
+    pub fn evaluate(&self, cache: &Cache) -> Result<Evaluation, StepError> {
+        let too_large = StepError { reason: Reason::TooLarge, position: 0 };
         // An intent logs the steps themselves. A few always fit.
         let is_long = self.steps.len() > FEW_STEPS.get();
         if self.excess().is_some() || is_long && codec::encoded_size(&self.steps) > MAX_CHANGE_BYTES
@@ -275,14 +275,14 @@ impl Plan {
         &self,
         cache: &Cache,
         chosen: impl Fn(&Step, KeyId) -> bool,
-    ) -> Result<(Evaluation, Vec<Output>), Fault> {
+    ) -> Result<(Evaluation, Vec<Output>), StepError> {
         let mut overlays: Overlays =
             self.keys.iter().map(|&key| Overlay::of(&cache[key])).collect();
         self.fit_to_keys(&mut overlays, cache);
         let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
         let steps = self.steps.iter().zip(&self.places);
         for (step, &place) in steps.filter(|&(step, &it)| chosen(step, self.keys[it as usize])) {
-            let fault = |reason| Fault { reason, position: step.position };
+            let fault = |reason| StepError { reason, position: step.position };
             let key = &cache[self.keys[place as usize]];
             let output =
                 spent.run(&mut overlays[place as usize], key, step, &cache.cost).map_err(fault)?;
@@ -308,7 +308,7 @@ impl Plan {
     fn fit_to_keys(&self, overlays: &mut Overlays, cache: &Cache) {
         let in_bulk = self.deletes_in_bulk(cache);
         for (overlay, &key) in overlays.iter_mut().zip(&self.keys) {
-            overlay.vast = load::is_deleted_whole(key, in_bulk, cache);
+            overlay.huge = load::is_deleted_whole(key, in_bulk, cache);
         }
         if self.extras.is_none() {
             return;
@@ -429,7 +429,7 @@ impl Spent {
         key: &Key,
         step: &Step,
     ) -> Result<Output, Reason> {
-        if !matches!(step.op, Op::Look(_) | Op::Edit { .. }) {
+        if !matches!(step.op, Op::ReadOp(_) | Op::WriteOp { .. }) {
             return overlay.run(key, &step.op);
         }
         let effort = overlay.effort(&step.op);

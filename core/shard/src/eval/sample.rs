@@ -10,7 +10,7 @@
 use fastrand::Rng;
 use tallyport_model::{
     Blob,
-    step::{Edit, Look, Op, Pairs, Reason},
+    step::{Op, Pairs, ReadOp, Reason, WriteOp},
 };
 
 use crate::mvcc::{
@@ -45,8 +45,8 @@ impl Draws {
     #[inline]
     pub fn seed_of(op: &Op) -> Option<u64> {
         match op {
-            Op::Look(Look::Sample { seed, .. }) => Some(*seed),
-            Op::Edit { edit, .. } if let Edit::Pop { seed, .. } = **edit => Some(seed),
+            Op::ReadOp(ReadOp::Sample { seed, .. }) => Some(*seed),
+            Op::WriteOp { edit, .. } if let WriteOp::Pop { seed, .. } = **edit => Some(seed),
             _ => None,
         }
     }
@@ -57,10 +57,10 @@ impl Draws {
 
     pub fn include(&mut self, op: &Op) {
         self.count = self.count.saturating_add(match op {
-            Op::Look(Look::Sample { count, .. }) => count.unsigned_abs(),
-            Op::Edit { edit, .. } => match **edit {
-                Edit::Pop { count, .. } => count,
-                Edit::Remove(_) => 1,
+            Op::ReadOp(ReadOp::Sample { count, .. }) => count.unsigned_abs(),
+            Op::WriteOp { edit, .. } => match **edit {
+                WriteOp::Pop { count, .. } => count,
+                WriteOp::Remove(_) => 1,
                 _ => 0,
             },
             Op::Delete { .. } => 1,

@@ -93,7 +93,11 @@ impl Leader {
         if oldest_waiter.is_some_and(|waiter| waiter.attempt.incarnation == EXPIRY_INCARNATION) {
             return plan.finish(&mut self.cache);
         }
-        self.expire(Attempt { birth: clock.issue(), incarnation: EXPIRY_INCARNATION }, plan, clock);
+        self.expire(
+            Attempt { start_ts: clock.issue(), incarnation: EXPIRY_INCARNATION },
+            plan,
+            clock,
+        );
     }
 
     /// The job has its key, whose expiry may have changed since the job began.

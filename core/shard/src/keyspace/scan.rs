@@ -8,11 +8,11 @@ use slab::Slab;
 use tallyport_model::{
     Blob, HashSet, Threshold,
     codec::Malformed,
+    key_scan::{Cursor, KeyScan, Scope},
     order::{Pin, Report},
     probe,
     protocol::ToCoordinator,
     rows::{Query, Range, Row},
-    survey::{Cursor, Scope, Survey},
 };
 
 use crate::{
@@ -83,7 +83,7 @@ impl Scans {
         let Some(frozen) = pins.frozen(pin) else { return outbox.send(caller.reply(Report::Lost)) };
         let Scope::Names { from, count } = scope else {
             return outbox
-                .send(reply(caller, Survey { others: frozen.key_count, ..Survey::default() }));
+                .send(reply(caller, KeyScan { others: frozen.key_count, ..KeyScan::default() }));
         };
         // The view may lack the keys that were deleted just after the pin.
         let patched = frozen.patch.range(Blob::new(&row_keys::heads_from(from))..);
@@ -146,21 +146,21 @@ impl Scans {
 
 /// Counts the keys that are certain, and names those in doubt, for the coordinator to read.
 fn count_keys(caller: Caller, in_doubt: HashSet<KeyId>, ctx: &mut Context) {
-    let mut survey = Survey { others: ctx.cache.key_count, ..Survey::default() };
+    let mut key_scan = KeyScan { others: ctx.cache.key_count, ..KeyScan::default() };
     for id in in_doubt {
         let key = &ctx.cache[id];
         // An inherited intent is soon resolved, and the coordinator will ask again.
         if !key.has(&Part::Head) {
             return;
         }
-        survey.others = survey.others.saturating_sub((key.value != Value::Missing).into());
-        survey.names.push(key.name.clone());
+        key_scan.others = key_scan.others.saturating_sub((key.value != Value::Missing).into());
+        key_scan.names.push(key.name.clone());
     }
-    ctx.outbox.send_confirmed(ctx.outbox.open_batch(), reply(caller, survey));
+    ctx.outbox.send_confirmed(ctx.outbox.open_batch(), reply(caller, key_scan));
 }
 
-fn reply(Caller { from: to, call }: Caller, survey: Survey) -> Effect {
-    Effect::Reply { to, message: ToCoordinator::Surveyed { call, survey } }
+fn reply(Caller { from: to, call }: Caller, key_scan: KeyScan) -> Effect {
+    Effect::Reply { to, message: ToCoordinator::KeysScanned { call, key_scan } }
 }
 
 impl Scan {
@@ -179,13 +179,13 @@ impl Scan {
         self.count + 1
     }
 
-    fn finish(mut self, whole_below: Option<Cursor>) -> Survey {
+    fn finish(mut self, whole_below: Option<Cursor>) -> KeyScan {
         self.found.sort_unstable();
         self.found.dedup();
         let surplus = self.found.iter().skip(self.count).map(|(cursor, _)| *cursor);
         let enough_below = surplus.into_iter().find(|&cursor| cursor > self.start);
         let next = whole_below.into_iter().chain(enough_below).min();
         self.found.retain(|(cursor, _)| next.is_none_or(|next| *cursor < next));
-        Survey { names: self.found.into_iter().map(|(_, name)| name).collect(), others: 0, next }
+        KeyScan { names: self.found.into_iter().map(|(_, name)| name).collect(), others: 0, next }
     }
 }

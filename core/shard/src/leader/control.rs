@@ -3,9 +3,9 @@
 use tallyport_model::{
     Clock, Instant, Slot,
     codec::Malformed,
+    key_scan::Scope,
     order::{Order, Pin, Report},
     rows::Row,
-    survey::Scope,
 };
 
 use super::Leader;
@@ -52,9 +52,9 @@ impl Leader {
                 self.pinned_reads.read(caller, pin, steps, usize::MAX, &self.pins, ctx);
             }
             Order::ReadIfSmall(pin, steps) => {
-                self.pinned_reads.read(caller, pin, steps, self.tuning.bulky, &self.pins, ctx);
+                self.pinned_reads.read(caller, pin, steps, self.tuning.large, &self.pins, ctx);
             }
-            Order::Survey(pin, scope) => {
+            Order::KeyScan(pin, scope) => {
                 self.scans.scan_pinned(caller, pin, scope, &self.pins, ctx.outbox)
             }
             Order::Export(pin, bookmark) => {

@@ -48,7 +48,7 @@ impl Leader {
     #[inline]
     pub(crate) fn has_room_for(&self, evaluation: &Evaluation) -> bool {
         let bytes = evaluation.edited_bytes as usize + evaluation.outputs.size();
-        bytes <= self.tuning.bulky || !self.batch_is_half_full()
+        bytes <= self.tuning.large || !self.batch_is_half_full()
     }
 
     /// Large replies count as if they were logged, so that the pace of the log bounds their memory.

@@ -23,7 +23,7 @@ impl Leader {
     #[inline]
     pub(crate) fn admit_edits(&mut self, attempt: Attempt, plan: &Plan) -> bool {
         let bytes = plan.bytes_to_edit(&self.cache);
-        if bytes <= self.tuning.bulky {
+        if bytes <= self.tuning.large {
             return true;
         }
         // The job that is advancing is not among `jobs`, so this drops its own earlier entry.

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use tallyport_model::step::{Fault, Op, Reason, Step, Test};
+use tallyport_model::step::{Op, Reason, Step, StepError, Test};
 
 const MIN: i128 = i64::MIN as i128;
 const MAX: i128 = i64::MAX as i128;
@@ -20,8 +20,8 @@ pub struct Escrow {
     least: i128,
     most: i128,
     /// The steps that set those bounds.
-    too_low: Option<Fault>,
-    too_high: Option<Fault>,
+    too_low: Option<StepError>,
+    too_high: Option<StepError>,
     /// Whether any of the steps returns the counter's value.
     pub returns_value: bool,
 }
@@ -94,7 +94,7 @@ pub enum Verdict {
     /// Every guard holds, however the pending adds end.
     Granted,
     /// This step fails, however they end.
-    Refused(Fault),
+    Refused(StepError),
     /// It depends on how they end.
     Uncertain,
 }
@@ -127,7 +127,7 @@ impl Escrow {
                 },
                 _ => return None,
             };
-            let fault = Some(Fault { reason, position: step.position });
+            let fault = Some(StepError { reason, position: step.position });
             if least - escrow.amount > escrow.least {
                 (escrow.least, escrow.too_low) = (least - escrow.amount, fault);
             }
@@ -196,7 +196,7 @@ mod tests {
     fn the_last_unit_is_neither_oversold_nor_falsely_sold_out() {
         assert_eq!(take(1).judge(2, &pool_of(&[take(1)])), Verdict::Granted);
         assert_eq!(take(1).judge(2, &pool_of(&[take(1), take(1)])), Verdict::Uncertain);
-        let sold_out = Verdict::Refused(Fault { reason: Reason::Guard, position: 1 });
+        let sold_out = Verdict::Refused(StepError { reason: Reason::Guard, position: 1 });
         assert_eq!(take(3).judge(2, &pool_of(&[take(1)])), sold_out);
     }
 

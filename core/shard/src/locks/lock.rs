@@ -23,7 +23,7 @@ use super::{
 use crate::Tuning;
 
 const CROWD: Threshold = Threshold::new(16, 3);
-const LAST_ATTEMPT: Attempt = Attempt { birth: Timestamp(u64::MAX), incarnation: u64::MAX };
+const LAST_ATTEMPT: Attempt = Attempt { start_ts: Timestamp(u64::MAX), incarnation: u64::MAX };
 const LAST_OWNER: Owner = Owner { priority: LAST_ATTEMPT, attempt: LAST_ATTEMPT };
 
 /// Waiters that will hold the lock or will not, in one mode. If the oldest of a class must wait,
@@ -294,7 +294,7 @@ impl Lock {
         let Owner { priority, attempt } = waiter.owner;
         self.delegation.as_ref().filter(|delegation| {
             request.mode == Mode::Delegated
-                && (attempt == priority || attempt.birth <= delegation.id.began)
+                && (attempt == priority || attempt.start_ts <= delegation.id.began)
                 && waiter.anchor == Some(delegation.anchor)
                 && waiter.arrived <= self.held_since + tuning.delegation_interval
         })

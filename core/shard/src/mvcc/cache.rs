@@ -85,7 +85,7 @@ pub struct Cache {
     commits: VecDeque<(Instant, KeyId, usize, usize)>,
     /// Those bytes together. A key stays in memory for as long as its commit is remembered.
     committed_bytes: usize,
-    history: UndoLog,
+    undo_log: UndoLog,
     /// No key that is missing from both memory and the engine was deleted later than this.
     pub latest_deletion: Timestamp,
     /// Where the search for something to evict goes on.
@@ -99,8 +99,8 @@ pub struct Cache {
     stored: BatchId,
     key_bytes: usize,
     pub budget: usize,
-    /// See [`Tuning::vast`](crate::Tuning::vast).
-    pub vast: u64,
+    /// See [`Tuning::huge`](crate::Tuning::huge).
+    pub huge: u64,
     /// See [`Tuning::max_request_memory`](crate::Tuning::max_request_memory).
     pub max_request_memory: usize,
     reservations: Reservations,
@@ -118,7 +118,7 @@ impl Cache {
             blocked_requests: HashMap::default(),
             commits: VecDeque::new(),
             committed_bytes: 0,
-            history: UndoLog::default(),
+            undo_log: UndoLog::default(),
             latest_deletion: highest_commit,
             clock_hand: 0,
             key_count,
@@ -128,7 +128,7 @@ impl Cache {
             stored: BatchId::NONE,
             key_bytes: 0,
             budget: 16 << 20,
-            vast: u64::MAX,
+            huge: u64::MAX,
             max_request_memory: usize::MAX,
             reservations: Reservations::default(),
             cost: Cost::default(),
@@ -137,8 +137,8 @@ impl Cache {
 
     /// An empty cache with this tuning's limits.
     pub fn tuned(tuning: &Tuning) -> Cache {
-        let Tuning { vast, max_request_memory, .. } = *tuning;
-        Cache { vast, max_request_memory, ..Cache::new(Timestamp(0), 0) }
+        let Tuning { huge, max_request_memory, .. } = *tuning;
+        Cache { huge, max_request_memory, ..Cache::new(Timestamp(0), 0) }
     }
 
     /// The key of this name, which may not be loaded yet. Pin it before anything is evicted.
@@ -164,10 +164,10 @@ impl Cache {
     /// Whether the key is a hash that is loaded by pages, and deleted without loading or naming its
     /// fields. That depends on its head alone, so every leader judges alike.
     #[inline]
-    pub fn is_vast(&self, id: KeyId) -> bool {
+    pub fn is_huge(&self, id: KeyId) -> bool {
         let key = &self[id];
         let Value::Hash { fields, bytes } = key.value else { return false };
-        fields > self.vast
+        fields > self.huge
             || bytes > LARGE_BYTES.get() as u64
             || fields as usize * key.name.len() > MAX_REPEATED_NAME_BYTES
     }
@@ -176,7 +176,7 @@ impl Cache {
     /// misses an old string just starts again, so that is loaded only for a pin that is being made.
     pub fn part_to_delete(&self, id: KeyId) -> Part {
         match self[id].value {
-            Value::Hash { .. } if !self.is_vast(id) => Part::AllFields,
+            Value::Hash { .. } if !self.is_huge(id) => Part::AllFields,
             Value::LongText { .. } if self.held_since.is_some() => Part::LongText,
             _ => Part::Head,
         }
@@ -256,7 +256,7 @@ impl Cache {
             key.loads -= 1;
             match &part {
                 Part::Head if key.has(&Part::Head) => {
-                    probe::reached("the log overtakes an understudy's load");
+                    probe::reached("the log overtakes a standby's load");
                 }
                 Part::Head => {
                     let head = rows.pop().map(|row| header::decode(&row.value)).transpose()?;
@@ -296,25 +296,25 @@ impl Cache {
         outbox: &mut Outbox,
     ) {
         self.keep_count(id, &overlay, outbox.open_batch());
-        let (key, remembered) = (&mut self.keys[id.0 as usize], self.history.len());
+        let (key, remembered) = (&mut self.keys[id.0 as usize], self.undo_log.len());
         key.pins += 1;
         key.certain_after = key.certain_after.max(stamp.certain_after);
         self.key_bytes -= key.bytes();
         let logged = outbox.size();
-        key.commit(overlay, stamp.at, shared, &mut self.history, outbox);
+        key.commit(overlay, stamp.at, shared, &mut self.undo_log, outbox);
         self.key_bytes += key.bytes();
         let written = outbox.size() - logged;
         self.committed_bytes += written;
-        self.commits.push_back((stamp.now, id, self.history.len() - remembered, written));
+        self.commits.push_back((stamp.now, id, self.undo_log.len() - remembered, written));
     }
 
     /// The key as it was at `at`, unless that is too long ago.
     pub fn rewind(&self, id: KeyId, at: Timestamp) -> Option<Overlay> {
-        self[id].rewind(at, &self.history, &self.cost)
+        self[id].rewind(at, &self.undo_log, &self.cost)
     }
 
     pub fn bytes(&self) -> usize {
-        self.key_bytes + self.history.bytes
+        self.key_bytes + self.undo_log.bytes
     }
 
     fn keep_count(&mut self, id: KeyId, overlay: &Overlay, batch: BatchId) {
@@ -367,7 +367,7 @@ impl Cache {
             *self = Cache {
                 stored: self.stored,
                 budget: self.budget,
-                vast: self.vast,
+                huge: self.huge,
                 max_request_memory: self.max_request_memory,
                 ..Cache::new(latest_deletion, key_count)
             };
@@ -379,18 +379,18 @@ impl Cache {
         !self.commits.is_empty()
     }
 
-    /// Forgets the versions that were overwritten more than `history` ago, and younger ones too
+    /// Forgets the versions that were overwritten more than `undo_log` ago, and younger ones too
     /// while they and the values that replaced them fill half the cache.
     /// A read that wanted them starts again.
-    pub fn forget(&mut self, now: Instant, history: Duration) {
+    pub fn forget(&mut self, now: Instant, undo_log: Duration) {
         let held = self.held_since.map(|(since, _)| since);
         let room = (self.budget / 2).max(LEAST_FOR_HISTORY);
         while let Some((_, id, entries, written)) = self.commits.pop_front_if(|&mut (at, ..)| {
-            (at + history <= now || self.history.bytes + self.committed_bytes > room)
+            (at + undo_log <= now || self.undo_log.bytes + self.committed_bytes > room)
                 && held.is_none_or(|since| at < since)
         }) {
             self.committed_bytes -= written;
-            self.keys[id.0 as usize].forget(entries, &mut self.history);
+            self.keys[id.0 as usize].forget(entries, &mut self.undo_log);
             self.unpin(id);
         }
     }

@@ -142,10 +142,10 @@ impl Key {
     }
 
     /// The key as it was at `at`, unless that is too long ago.
-    pub fn rewind(&self, at: Timestamp, history: &UndoLog, cost: &Cost) -> Option<Overlay> {
+    pub fn rewind(&self, at: Timestamp, undo_log: &UndoLog, cost: &Cost) -> Option<Overlay> {
         let mut overlay = (at >= self.known_from).then(|| Overlay::of(self))?;
         let newer = if self.version > at { self.past } else { Chain::default() };
-        for past in history.walk(newer).take_while(|past| past.highest > at) {
+        for past in undo_log.walk(newer).take_while(|past| past.highest > at) {
             cost.charge(1, past.bytes());
             if past.at > at {
                 overlay.undo(self, &past.undo);
@@ -161,7 +161,7 @@ impl Key {
         overlay: Overlay,
         at: Timestamp,
         shared: impl Fn(Option<&Blob>) -> bool,
-        history: &mut UndoLog,
+        undo_log: &mut UndoLog,
         outbox: &mut Outbox,
     ) {
         let row = self.row();
@@ -178,13 +178,13 @@ impl Key {
             self.known_from = self.version;
         }
         if overlay.meta != self.meta {
-            self.remember(at, Undo::KeyMeta { was: self.meta }, history);
+            self.remember(at, Undo::KeyMeta { was: self.meta }, undo_log);
             self.change_meta(overlay.meta, &row, outbox);
         }
         // A key is never a string and a hash at once, in either direction of the undo log.
         let text = overlay.value.text();
         if let (Some(was), None) = (self.value.text(), text) {
-            self.remember(at, Undo::Text { was: Some(was.clone()) }, history);
+            self.remember(at, Undo::Text { was: Some(was.clone()) }, undo_log);
         }
         for (field, value) in overlay.fields {
             let (name, row) = (&field.name, &row_keys::field(&row, &field));
@@ -200,7 +200,7 @@ impl Key {
                 Some(amount) => Undo::Added { field: Some(name.clone()), amount },
                 None => Undo::Field { name: name.clone(), was, growth },
             };
-            self.remember(at, undo, history);
+            self.remember(at, undo, undo_log);
             self.fields.set(field, value, self.written_in);
         }
         if text.is_some() {
@@ -208,7 +208,7 @@ impl Key {
                 Some(amount) => Undo::Added { field: None, amount },
                 None => Undo::Text { was: self.value.text().cloned() },
             };
-            self.remember(at, undo, history);
+            self.remember(at, undo, undo_log);
         }
 
         let was = std::mem::replace(&mut self.value, overlay.value);
@@ -251,14 +251,14 @@ impl Key {
     }
 
     /// The oldest `count` entries of the undo log are this key's, and are to go.
-    pub fn forget(&mut self, count: usize, history: &mut UndoLog) {
+    pub fn forget(&mut self, count: usize, undo_log: &mut UndoLog) {
         for _ in 0..count {
-            self.known_from = self.known_from.max(history.forget(&mut self.past));
+            self.known_from = self.known_from.max(undo_log.forget(&mut self.past));
         }
     }
 
-    fn remember(&mut self, at: Timestamp, undo: Undo, history: &mut UndoLog) {
-        history.remember(&mut self.past, UndoRecord { at, highest: self.version, undo });
+    fn remember(&mut self, at: Timestamp, undo: Undo, undo_log: &mut UndoLog) {
+        undo_log.remember(&mut self.past, UndoRecord { at, highest: self.version, undo });
     }
 }
 

@@ -36,7 +36,7 @@ pub struct Overlay {
     pub written: bool,
     /// Whether the key is a hash too large to delete field by field, and whether it has been
     /// deleted: then none of its fields shows through.
-    pub vast: bool,
+    pub huge: bool,
     pub deletes_all_fields: bool,
     /// The string while it is being edited in place. It stands for `value` until [`Overlay::finish`].
     pub edited: Option<Box<Edited>>,
@@ -51,7 +51,7 @@ impl Overlay {
             meta: key.meta,
             fields: BTreeMap::new(),
             written: false,
-            vast: false,
+            huge: false,
             deletes_all_fields: false,
             edited: None,
             pool: None,
@@ -89,7 +89,7 @@ impl Overlay {
             Op::Delete { .. } => {
                 let existed = self.exists(key, field)?;
                 // Even so, none of a large hash's fields may be looked for afterwards.
-                if existed || self.vast && field.is_none() {
+                if existed || self.huge && field.is_none() {
                     self.set(key, field, None);
                 }
                 flag(existed)
@@ -99,8 +99,8 @@ impl Overlay {
                 self.set(key, field, Some(sum.into()));
                 Output::Integer(sum)
             }
-            Op::Look(look) => self.look(key, look)?,
-            Op::Edit { edit, .. } => self.edit(key, field, edit)?,
+            Op::ReadOp(look) => self.look(key, look)?,
+            Op::WriteOp { edit, .. } => self.edit(key, field, edit)?,
         })
     }
 
@@ -114,7 +114,7 @@ impl Overlay {
                 0
             }
             Op::Fields => self.value.fields(),
-            Op::Set { field: None, .. } | Op::Delete { field: None } if !self.vast => {
+            Op::Set { field: None, .. } | Op::Delete { field: None } if !self.huge => {
                 self.value.fields()
             }
             _ => 0,
@@ -282,7 +282,7 @@ impl Overlay {
             self.value = self.value.grown(growth);
             self.fields.insert(FieldKey::of(name.clone()), value);
         } else {
-            if self.vast {
+            if self.huge {
                 (self.deletes_all_fields, self.fields) = (true, BTreeMap::new());
             } else if let Value::Hash { .. } = self.value {
                 assert!(key.fields.is_complete(), "a hash is loaded before its fields are deleted");

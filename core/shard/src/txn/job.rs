@@ -7,12 +7,12 @@
 mod wound_wait;
 
 use tallyport_model::{
-    Address, Blob, Clock, Instant, NodeId, Place, Slot,
+    Address, Blob, Clock, Endpoint, Instant, NodeId, Slot,
     activity::{Action, Scope},
     probe,
-    protocol::{Attempt, Contender, Decide, Done, Refusal, ToCoordinator},
+    protocol::{Attempt, Decide, Done, Refusal, ToCoordinator, TxnMeta},
     request::{Outcome, Receipt, max_reply_bytes},
-    step::{Fault, Output, Reason, Step},
+    step::{Output, Reason, Step, StepError},
     work::Work,
 };
 
@@ -52,9 +52,9 @@ pub struct Job {
 }
 
 enum Task {
-    Prepare(Contender, Slot),
+    Prepare(TxnMeta, Slot),
     Decide(Box<Decide>),
-    Seal(Option<Receipt>),
+    FinalizeOutcome(Option<Receipt>),
     Expire,
 }
 
@@ -89,7 +89,7 @@ impl Job {
 
     /// A receipt counts here only if it merely fences an ID. For others, see [`crate::limits::full_disk`].
     fn may_add_data(&self) -> bool {
-        matches!(self.task, Task::Seal(None))
+        matches!(self.task, Task::FinalizeOutcome(None))
             || self.plan.steps.iter().any(|step| step.op.may_add_data())
     }
 
@@ -107,8 +107,10 @@ impl Job {
     fn enter(&self, cache: &Cache) -> Scope {
         let (action, id) = match &self.task {
             Task::Prepare(..) => (Action::Prepare, self.plan.id(cache)),
-            Task::Decide(decide) => (Action::Decide, decide.label.as_ref().map(|it| &*it.id)),
-            Task::Seal(_) => (Action::Seal, self.plan.id(cache)),
+            Task::Decide(decide) => {
+                (Action::Decide, decide.idempotency_key.as_ref().map(|it| &*it.id))
+            }
+            Task::FinalizeOutcome(_) => (Action::FinalizeOutcome, self.plan.id(cache)),
             Task::Expire => (Action::Expire, None),
         };
         self.plan.enter(action, self.attempt, id)
@@ -117,7 +119,7 @@ impl Job {
     fn waiter(&self) -> LockWaiter {
         let owner = Owner { priority: self.priority, attempt: self.attempt };
         let anchor = match &self.task {
-            Task::Prepare(contender, _) => Some(contender.anchor),
+            Task::Prepare(txn_meta, _) => Some(txn_meta.anchor),
             _ => None,
         };
         LockWaiter {
@@ -134,13 +136,13 @@ impl Leader {
     pub(crate) fn prepare(
         &mut self,
         requester: Requester,
-        contender: Contender,
+        txn_meta: TxnMeta,
         participant: Slot,
         steps: Vec<Step>,
         id: Option<Blob>,
         clock: &mut Clock,
     ) {
-        let attempt = contender.attempt;
+        let attempt = txn_meta.attempt;
         // A coordinator sends a Prepare once, so a second copy needs no answer.
         if self.intents.contains_key(&attempt) || self.txn_records.has_resolved(attempt) {
             return probe::reached("a Prepare comes again, or after its Resolve");
@@ -149,8 +151,8 @@ impl Leader {
         self.begin(
             requester,
             attempt,
-            contender.priority(),
-            Task::Prepare(contender, participant),
+            txn_meta.priority(),
+            Task::Prepare(txn_meta, participant),
             plan,
             clock,
         );
@@ -162,7 +164,7 @@ impl Leader {
         mut decide: Box<Decide>,
         clock: &mut Clock,
     ) {
-        let (attempt, priority) = (decide.contender.attempt, decide.contender.priority());
+        let (attempt, priority) = (decide.txn_meta.attempt, decide.txn_meta.priority());
         if let Some((record, batch)) = self.txn_records.record(attempt) {
             probe::reached("a Decide finds a record");
             let message = ToCoordinator::Decided { attempt, result: record.result.clone() };
@@ -173,12 +175,14 @@ impl Leader {
             return;
         }
         let steps = std::mem::take(&mut decide.steps);
-        let label = decide.label.as_ref().filter(|_| decide.receipt_at.is_none());
-        let plan = self.plan_unless_busy(steps, label.map(|label| &label.id));
+        let idempotency_key =
+            decide.idempotency_key.as_ref().filter(|_| decide.receipt_at.is_none());
+        let plan = self
+            .plan_unless_busy(steps, idempotency_key.map(|idempotency_key| &idempotency_key.id));
         self.begin(requester, attempt, priority, Task::Decide(decide), plan, clock);
     }
 
-    pub(crate) fn seal(
+    pub(crate) fn finalize_outcome(
         &mut self,
         requester: Requester,
         call: Attempt,
@@ -187,13 +191,13 @@ impl Leader {
         clock: &mut Clock,
     ) {
         let plan = Plan::new(Vec::new(), Some(id), &mut self.cache);
-        self.begin(requester, call, call, Task::Seal(receipt), plan, clock);
+        self.begin(requester, call, call, Task::FinalizeOutcome(receipt), plan, clock);
     }
 
     /// Nobody asked for this job, and nobody is told how it ends.
     pub(crate) fn expire(&mut self, attempt: Attempt, plan: Plan, clock: &mut Clock) {
-        let from = Address { node: NodeId(0), place: Place::Agent };
-        let nobody = Requester { from, deadline: clock.now() + self.tuning.suspicion };
+        let from = Address { node: NodeId(0), place: Endpoint::Agent };
+        let nobody = Requester { from, deadline: clock.now() + self.tuning.coordinator_timeout };
         let job = Job::new(nobody, attempt, EXPIRY_PRIORITY, Task::Expire, plan, clock.now());
         self.advance(job, clock);
     }
@@ -210,7 +214,7 @@ impl Leader {
         if self.jobs.contains_key(&attempt) || self.txn_records.record(attempt).is_some() {
             return plan.finish(&mut self.cache);
         }
-        clock.observe(attempt.birth);
+        clock.observe(attempt.start_ts);
         let job = Job::new(requester, attempt, priority, task, plan, clock.now());
         if self.is_busy() {
             probe::reached("a shard is too busy to write");
@@ -239,7 +243,7 @@ impl Leader {
     /// Counts each job once, when it first waits or runs. One that fails on arrival does not count,
     /// so a key that has sold out cools, and is then refused as a participant, with nothing logged.
     fn report_hot_keys(&mut self, job: &Job, must_wait: bool) {
-        if job.is_queued || matches!(job.task, Task::Seal(_) | Task::Expire) {
+        if job.is_queued || matches!(job.task, Task::FinalizeOutcome(_) | Task::Expire) {
             return;
         }
         for LockRequest { lock, mode, .. } in &job.requests {
@@ -343,7 +347,7 @@ impl Leader {
 
     /// Asked again on every waking, since the floor may have risen meanwhile.
     fn is_too_old(&self, job: &Job) -> bool {
-        !matches!(job.task, Task::Seal(_) | Task::Expire)
+        !matches!(job.task, Task::FinalizeOutcome(_) | Task::Expire)
             && self.txn_records.is_forgotten(job.attempt)
     }
 
@@ -353,14 +357,14 @@ impl Leader {
         self.note_edits_logged(job.attempt);
         let Job { from, attempt, task, plan, requests, arrived, .. } = job;
         let message = match task {
-            Task::Prepare(contender, participant) => {
+            Task::Prepare(txn_meta, participant) => {
                 self.counters.prepares += 1;
                 let delegated = delegation::delegated_counters(&plan, &requests);
-                self.log_intent(from, contender, participant, plan, requests, clock);
+                self.log_intent(from, txn_meta, participant, plan, requests, clock);
                 if arrived < clock.now() {
                     self.suspect_from(attempt, arrived);
                 }
-                self.join_delegations(contender.anchor, delegated, &mut evaluation.outputs, clock);
+                self.join_delegations(txn_meta.anchor, delegated, &mut evaluation.outputs, clock);
                 self.count_reply(evaluation.outputs.size());
                 let done = Done { at: clock.reading(), outputs: evaluation.outputs.into_reply() };
                 ToCoordinator::Prepared {
@@ -375,17 +379,17 @@ impl Leader {
                 ToCoordinator::Decided { attempt, result }
             }
             Task::Expire => return self.finish_expiry(attempt, plan, evaluation, &requests, clock),
-            Task::Seal(Some(receipt)) => {
+            Task::FinalizeOutcome(Some(receipt)) => {
                 let stamp = self.stamp(clock);
                 plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
                 plan.finish(&mut self.cache);
-                ToCoordinator::Sealed { call: attempt, result: Ok(Some(receipt)) }
+                ToCoordinator::OutcomeFinalized { call: attempt, result: Ok(Some(receipt)) }
             }
-            Task::Seal(None) => {
+            Task::FinalizeOutcome(None) => {
                 // "None yet" is a read: a successor may have stored one.
                 let batch = plan.certain_after(&self.cache);
                 plan.finish(&mut self.cache);
-                let message = ToCoordinator::Sealed { call: attempt, result: Ok(None) };
+                let message = ToCoordinator::OutcomeFinalized { call: attempt, result: Ok(None) };
                 return self.outbox.send_confirmed(batch, Effect::Reply { to: from, message });
             }
         };
@@ -409,8 +413,8 @@ impl Leader {
             return Err(self.record_refusal(&decide, plan, Refusal::Wounded, clock));
         };
         let reply_bytes: usize = outputs.iter().map(Output::size).sum();
-        if reply_bytes > max_reply_bytes(decide.label.as_ref()) {
-            let refusal = Refusal::Failed(Fault { reason: Reason::TooLarge, position: 0 });
+        if reply_bytes > max_reply_bytes(decide.idempotency_key.as_ref()) {
+            let refusal = Refusal::Failed(StepError { reason: Reason::TooLarge, position: 0 });
             return Err(self.record_refusal(&decide, plan, refusal, clock));
         }
         if !self.has_room_for_record(reply_bytes) {
@@ -424,13 +428,16 @@ impl Leader {
         self.delegated_sums.add(delegated, clock.now());
         plan.commit(evaluation, requests, stamp, &mut self.cache, &mut self.outbox);
         self.note_emptied(plan);
-        let receipt = match (decide.label, decide.receipt_at) {
-            (Some(label), Some(to)) => {
-                Some(OwedReceipt { to, fingerprint: label.fingerprint, memo: label.memo })
-            }
-            (Some(label), None) => {
-                let outcome = Outcome::Committed { outputs: outputs.clone(), memo: label.memo };
-                let receipt = Receipt { fingerprint: label.fingerprint, outcome };
+        let receipt = match (decide.idempotency_key, decide.receipt_at) {
+            (Some(idempotency_key), Some(to)) => Some(OwedReceipt {
+                to,
+                fingerprint: idempotency_key.fingerprint,
+                memo: idempotency_key.memo,
+            }),
+            (Some(idempotency_key), None) => {
+                let outcome =
+                    Outcome::Committed { outputs: outputs.clone(), memo: idempotency_key.memo };
+                let receipt = Receipt { fingerprint: idempotency_key.fingerprint, outcome };
                 plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
                 None
             }
@@ -440,11 +447,11 @@ impl Leader {
         let unresolved = decide.participants.into_iter().collect();
         let record = Record {
             result: Ok(self.keep_for_record(&done, reply_bytes)),
-            anchor: decide.contender.anchor,
+            anchor: decide.txn_meta.anchor,
             unresolved,
             receipt,
         };
-        self.txn_records.decide(decide.contender.attempt, record, &mut self.outbox);
+        self.txn_records.decide(decide.txn_meta.attempt, record, &mut self.outbox);
         Ok(done)
     }
 
@@ -471,13 +478,15 @@ impl Leader {
                 self.outbox.send_after(self.outbox.open_batch(), reply(message));
             }
             (Task::Expire, _) => {}
-            (Task::Seal(_), Refusal::Settled(receipt)) => {
+            (Task::FinalizeOutcome(_), Refusal::Settled(receipt)) => {
                 // A receipt never changes, but a successor may have called its ID expired.
-                let outcome = ToCoordinator::Sealed { call: attempt, result: Ok(Some(*receipt)) };
+                let outcome =
+                    ToCoordinator::OutcomeFinalized { call: attempt, result: Ok(Some(*receipt)) };
                 self.outbox.send_confirmed(batch, reply(outcome));
             }
-            (Task::Seal(_), refusal) => {
-                let message = ToCoordinator::Sealed { call: attempt, result: Err(refusal) };
+            (Task::FinalizeOutcome(_), refusal) => {
+                let message =
+                    ToCoordinator::OutcomeFinalized { call: attempt, result: Err(refusal) };
                 self.outbox.send_after(batch, reply(message));
             }
         }
@@ -497,23 +506,26 @@ impl Leader {
             // The coordinator cannot release its intents, and a retry that waited until they were
             // pushed would be too old in its turn.
             for &participant in &decide.participants {
-                self.send_final_status(decide.contender.attempt, participant);
+                self.send_final_status(decide.txn_meta.attempt, participant);
             }
             return refusal;
         }
         // With the receipt here and unclaimed, a failure can be made final in the same batch.
         let unclaimed = plan.receipt.is_some_and(|id| !self.locks.is_held(id));
-        if let (Refusal::Failed(fault), Some(label), true) = (&refusal, &decide.label, unclaimed)
+        if let (Refusal::Failed(fault), Some(idempotency_key), true) =
+            (&refusal, &decide.idempotency_key, unclaimed)
             && fault.reason != Reason::Outdated
         {
-            let receipt =
-                Receipt { fingerprint: label.fingerprint, outcome: Outcome::Aborted(*fault) };
+            let receipt = Receipt {
+                fingerprint: idempotency_key.fingerprint,
+                outcome: Outcome::Aborted(*fault),
+            };
             let stamp = self.stamp(clock);
             plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
             refusal = Refusal::Settled(Box::new(receipt));
         }
         let record = Record::refused(&refusal);
-        self.txn_records.decide(decide.contender.attempt, record, &mut self.outbox);
+        self.txn_records.decide(decide.txn_meta.attempt, record, &mut self.outbox);
         refusal
     }
 

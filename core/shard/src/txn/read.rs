@@ -12,7 +12,7 @@ use tallyport_model::{
     Address, Clock, Instant, Timestamp,
     activity::Action,
     probe,
-    protocol::{Attempt, Pass, Reading, Refusal, ToCoordinator, Voucher},
+    protocol::{Attempt, LeaderAck, Pass, Reading, Refusal, ToCoordinator},
     step::{Output, Step},
     work::Work,
 };
@@ -30,8 +30,8 @@ pub struct ReadRequest {
     pub call: Attempt,
     pub at: Timestamp,
     pub pass: Pass,
-    pub bulky: bool,
-    pub voucher: Option<Voucher>,
+    pub large: bool,
+    pub leader_ack: Option<LeaderAck>,
     pub deadline: Instant,
 }
 
@@ -74,7 +74,7 @@ impl Leader {
         }
         self.counters.reads += 1;
         // Asked for now, so that it is over by the time that any intents have been explained.
-        if reader.request.voucher.is_none() && reader.request.pass != Pass::Second {
+        if reader.request.leader_ack.is_none() && reader.request.pass != Pass::Second {
             reader.round = self.outbox.ask_for_round();
         }
         self.serve(reader, clock);
@@ -86,7 +86,7 @@ impl Leader {
         Work::ShardAttempt.count();
 
         // Load its keys. If it must wait for them or for a later turn, it starts again from the top.
-        let room = if reader.request.bulky { usize::MAX } else { self.tuning.bulky };
+        let room = if reader.request.large { usize::MAX } else { self.tuning.large };
         let blocked_request = BlockedRequest::Reader(reader.request.call);
         reader.loads =
             self.load_and_expire(&mut reader.plan, blocked_request, Limits::Read { room }, clock);
@@ -155,7 +155,7 @@ impl Leader {
 
     fn ask_for_room(&mut self, reader: Reader, bytes: usize) {
         probe::reached("a reply needs room");
-        self.refuse_read(reader, Refusal::Bulky { bytes: bytes.try_into().unwrap_or(u32::MAX) });
+        self.refuse_read(reader, Refusal::Large { bytes: bytes.try_into().unwrap_or(u32::MAX) });
     }
 
     /// Hides what a guard check found on the keys that an intent may have changed already.

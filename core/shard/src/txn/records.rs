@@ -221,8 +221,9 @@ impl TxnRecords {
     /// will be raised to, or the leader would find attempts too old that were born by its own clock.
     pub fn start(&self) -> Timestamp {
         let Marks { floor, ceiling, highest_commit, .. } = self.marks;
-        let births = self.records.keys().chain(&self.resolved).map(|attempt| attempt.birth);
-        births.fold(floor, Timestamp::max).max(ceiling.max(highest_commit))
+        let start_timestamps =
+            self.records.keys().chain(&self.resolved).map(|attempt| attempt.start_ts);
+        start_timestamps.fold(floor, Timestamp::max).max(ceiling.max(highest_commit))
     }
 
     pub fn marks(&self) -> Marks {
@@ -234,7 +235,7 @@ impl TxnRecords {
     }
 
     pub fn is_forgotten(&self, attempt: Attempt) -> bool {
-        attempt.birth < self.marks.floor
+        attempt.start_ts < self.marks.floor
     }
 
     pub fn has_resolved(&self, attempt: Attempt) -> bool {
@@ -393,7 +394,8 @@ impl TxnRecords {
         }
         let page = self.remove_page(number);
         for attempt in page.decided.iter().map(|stored| &stored.attempt).chain(&page.resolved) {
-            self.marks.floor = self.marks.floor.max(Timestamp(attempt.birth.0.saturating_add(1)));
+            self.marks.floor =
+                self.marks.floor.max(Timestamp(attempt.start_ts.0.saturating_add(1)));
         }
         outbox.log(Change::Delete { row: &row_keys::page(number) });
     }

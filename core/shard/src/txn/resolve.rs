@@ -12,7 +12,7 @@ use tallyport_model::{
     activity::Action,
     codec::{self, Malformed},
     probe,
-    protocol::{Attempt, Commit, Contender, Lookup, Refusal, Status, ToShard},
+    protocol::{Attempt, CheckStatus, Commit, Refusal, Status, ToShard, TxnMeta},
     rows::Change,
     step::{Op, Step, Test},
 };
@@ -83,26 +83,26 @@ impl Leader {
     pub(crate) fn log_intent(
         &mut self,
         coordinator: Address,
-        contender: Contender,
+        txn_meta: TxnMeta,
         participant: Slot,
         plan: Plan,
         requests: Vec<LockRequest>,
         clock: &Clock,
     ) {
         let id = plan.receipt.map(|id| &self.cache[id].name);
-        let row = (contender.first_birth, contender.anchor, participant, Steps(&plan.steps), id);
-        self.outbox.create(&row_keys::intent(contender.attempt), &row);
+        let row = (txn_meta.first_start_ts, txn_meta.anchor, participant, Steps(&plan.steps), id);
+        self.outbox.create(&row_keys::intent(txn_meta.attempt), &row);
         let batch = self.outbox.open_batch();
-        let intent = self.hold(contender, participant, plan, requests, clock.now(), batch);
+        let intent = self.hold(txn_meta, participant, plan, requests, clock.now(), batch);
         intent.coordinator = Some(coordinator);
-        self.unlogged_intents.push_back((batch, contender.attempt, clock.reading()));
+        self.unlogged_intents.push_back((batch, txn_meta.attempt, clock.reading()));
     }
 
     /// Counts an intent's time from when its Prepare arrived. If it ran from the grant, each Prepare
     /// that a dead coordinator had left in a lock's queue would hold the lock for that long in turn.
     pub(crate) fn suspect_from(&mut self, attempt: Attempt, arrived: Instant) {
         if let Some(intent) = self.intents.get_mut(&attempt) {
-            intent.suspect_at = arrived + self.tuning.suspicion;
+            intent.suspect_at = arrived + self.tuning.coordinator_timeout;
         }
     }
 
@@ -126,13 +126,13 @@ impl Leader {
         now: Instant,
     ) -> Result<(), Malformed> {
         probe::reached("a new leader inherits an intent");
-        let (first_birth, anchor, participant, steps, id): (_, _, _, Vec<Step>, Option<Blob>) =
+        let (first_start_ts, anchor, participant, steps, id): (_, _, _, Vec<Step>, Option<Blob>) =
             codec::decode(row)?;
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let requests = plan.lock_requests(|_, _| false);
         self.hold(
-            Contender { attempt, first_birth, anchor },
+            TxnMeta { attempt, first_start_ts, anchor },
             participant,
             plan,
             requests,
@@ -144,14 +144,14 @@ impl Leader {
 
     fn hold(
         &mut self,
-        contender: Contender,
+        txn_meta: TxnMeta,
         participant: Slot,
         plan: Plan,
         requests: Vec<LockRequest>,
         arrived: Instant,
         logged_in: BatchId,
     ) -> &mut Intent {
-        let (attempt, priority) = (contender.attempt, contender.priority());
+        let (attempt, priority) = (txn_meta.attempt, txn_meta.priority());
         let is_inherited = logged_in == BatchId::NONE;
         let commits_above = is_inherited.then_some(Timestamp(0));
         let owner = Owner { priority, attempt };
@@ -159,9 +159,10 @@ impl Leader {
             LockHolder { owner, status: HolderStatus::Running, is_inherited, commits_above };
         self.locks.grant(&holder, &requests, arrived);
         // An inherited intent has already stood through an election.
-        let suspect_at = arrived + self.tuning.suspicion / if is_inherited { 4 } else { 1 };
+        let suspect_at =
+            arrived + self.tuning.coordinator_timeout / if is_inherited { 4 } else { 1 };
         let intent = Intent {
-            anchor: contender.anchor,
+            anchor: txn_meta.anchor,
             participant,
             plan,
             requests,
@@ -318,7 +319,7 @@ impl Leader {
 
     /// The attempt will never commit. Its Prepare may be parked, or yet to arrive.
     pub(crate) fn abort(&mut self, attempt: Attempt, clock: &mut Clock) {
-        clock.observe(attempt.birth);
+        clock.observe(attempt.start_ts);
         self.cancel(attempt, clock);
         // "Too old" can follow a commit that this leader has heard of and not yet applied.
         if self.intents.get(&attempt).is_some_and(|intent| intent.commit.is_some()) {
@@ -384,12 +385,12 @@ impl Leader {
         let lookup = intent.lookup.get_or_insert(fresh);
         lookup.sent = now;
         let PendingLookup { serial, at, .. } = *lookup;
-        let message = ToShard::Lookup(Lookup {
+        let message = ToShard::CheckStatus(CheckStatus {
             attempt,
             asker: intent.participant,
             at,
             serial,
-            voucher: None,
+            leader_ack: None,
         });
         self.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
         self.counters.lookups += 1;
@@ -441,7 +442,7 @@ impl Leader {
 // The anchor's side.
 impl Leader {
     pub(crate) fn answer_push(&mut self, attempt: Attempt, asker: Slot, clock: &mut Clock) {
-        clock.observe(attempt.birth);
+        clock.observe(attempt.start_ts);
         self.cancel(attempt, clock);
         if self.txn_records.record(attempt).is_none() && !self.txn_records.is_forgotten(attempt) {
             probe::reached("a push aborts an attempt");
@@ -457,8 +458,8 @@ impl Leader {
         self.outbox.send_after(batch, Effect::Tell { to, message, routine: false });
     }
 
-    pub(crate) fn answer_lookup(&mut self, lookup: Lookup, clock: &mut Clock) {
-        let Lookup { attempt, asker, at, serial, voucher } = lookup;
+    pub(crate) fn answer_lookup(&mut self, lookup: CheckStatus, clock: &mut Clock) {
+        let CheckStatus { attempt, asker, at, serial, leader_ack } = lookup;
         let tell = |status| Effect::Tell {
             to: asker,
             message: ToShard::Status { attempt, status },
@@ -470,7 +471,7 @@ impl Leader {
         // "Undecided" is a read at `at`: neither this leader nor the next may commit below it.
         clock.observe(at);
         let batch = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
-        self.outbox.send_with_leader_ack(voucher, batch, tell(Status::Undecided { serial }));
+        self.outbox.send_with_leader_ack(leader_ack, batch, tell(Status::Undecided { serial }));
     }
 
     /// How the attempt ended, if it has, and the batch that makes that so. A record beats the floor.

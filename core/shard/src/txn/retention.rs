@@ -132,7 +132,7 @@ impl ReceiptGc {
         }
         // The clock that made the setting may be gone. The reply carries this one, so that a command
         // which seemed earlier is later when it is sent again.
-        clock.observe(self.logged.set_by.birth);
+        clock.observe(self.logged.set_by.start_ts);
         let report = Report::Retains { seconds: self.logged.seconds };
         outbox.send_after(outbox.open_batch(), caller.reply(report));
     }

@@ -6,8 +6,8 @@
 use tallyport_model::{
     Blob, GroupId, Slot, Timestamp,
     order::{Content, Entry, Order, Pin, Report, Retention, Stage},
-    request::{Answer, Label, Outcome, Request},
-    step::{Conditions, Edit, Kind, Lifetime, Look, Op, Output, Step, Test},
+    request::{Answer, IdempotencyKey, Outcome, Request},
+    step::{Conditions, Kind, Lifetime, Op, Output, ReadOp, Step, Test, WriteOp},
 };
 
 pub const SHARDS: u16 = 9;
@@ -57,7 +57,7 @@ pub fn operation(line: &str, pin: Option<Pin>) -> Option<Request> {
 
 /// `WATCH` watches from the snapshot at `watched`.
 pub fn request(line: &str, watched: Timestamp) -> Request {
-    let (mut steps, mut label) = (Vec::new(), None);
+    let (mut steps, mut idempotency_key) = (Vec::new(), None);
     for clause in line.split(", ") {
         let words: Vec<_> = clause.split(' ').collect();
         let (name, field) = match words[1].split_once('.') {
@@ -69,7 +69,8 @@ pub fn request(line: &str, watched: Timestamp) -> Request {
             ("PEEK", []) => return Request::Peek { id: key(name) },
             ("ID", []) => {
                 let fingerprint = line.bytes().map(u64::from).sum();
-                label = Some(Label { id: key(name), fingerprint, memo: Blob::default() });
+                idempotency_key =
+                    Some(IdempotencyKey { id: key(name), fingerprint, memo: Blob::default() });
                 continue;
             }
             ("GET", []) => Op::Get { field },
@@ -81,21 +82,21 @@ pub fn request(line: &str, watched: Timestamp) -> Request {
             ("SET", [value]) => Op::Set { field, value: (*value).into() },
             ("ADD", [amount]) => Op::Add { field, amount: integer(amount) },
             ("DRAW", [count]) => {
-                Op::Look(Look::Sample { kind: Kind::Hash, count: integer(count), seed: 1 })
+                Op::ReadOp(ReadOp::Sample { kind: Kind::Hash, count: integer(count), seed: 1 })
             }
-            ("TTL", []) => Op::Look(Look::Expiry),
+            ("TTL", []) => Op::ReadOp(ReadOp::Expiry),
             ("EXPIRE", at) => {
                 let at = at.first().map_or(i64::MAX, |at| integer(at));
                 let (lifetime, only) = (Lifetime::Until(at), Conditions::default());
-                Op::Edit { field, edit: Box::new(Edit::Expire { lifetime, only }) }
+                Op::WriteOp { field, edit: Box::new(WriteOp::Expire { lifetime, only }) }
             }
             ("DEL", []) => Op::Delete { field },
             _ => panic!("what is {clause:?}?"),
         };
-        let answered = matches!(op, Op::Get { .. } | Op::Fields | Op::Look(_));
+        let answered = matches!(op, Op::Get { .. } | Op::Fields | Op::ReadOp(_));
         steps.push(Step { key: key(name), op, position: steps.len() as u32 + 1, answered });
     }
-    if steps[0].answered { Request::Read(steps) } else { Request::Write { steps, label } }
+    if steps[0].answered { Request::Read(steps) } else { Request::Write { steps, idempotency_key } }
 }
 
 fn integer(word: &str) -> i64 {

@@ -40,8 +40,9 @@ pub struct Shard {
 
 impl Shard {
     pub fn elect(rows: BTreeMap<Blob, Blob>, tuning: &Tuning, mut clock: Clock) -> Shard {
-        let (ledger, seed) = (Leader::ledger_query().answer(&rows), clock.now().0);
-        let leader = Leader::new(ledger, tuning.clone(), seed, &mut clock).expect("rows decode");
+        let (txn_records, seed) = (Leader::ledger_query().answer(&rows), clock.now().0);
+        let leader =
+            Leader::new(txn_records, tuning.clone(), seed, &mut clock).expect("rows decode");
         Shard::new(leader, clock, rows)
     }
 
@@ -141,10 +142,10 @@ impl Shard {
         let left = report.open_intents + report.records + report.waiting + report.cached_bytes;
         assert_eq!(left, 0, "left over: {report:?}");
         assert_eq!(report.pins + self.views.len(), 0, "a pin is left");
-        let mut ledger = Leader::ledger_query().answer(&self.rows);
+        let mut txn_records = Leader::ledger_query().answer(&self.rows);
         // Marks have names of two bytes, and intents and pages longer ones.
-        ledger.retain(|row| row.name.len() > 2);
-        assert!(ledger.is_empty(), "more than the marks is left in {ledger:?}");
+        txn_records.retain(|row| row.name.len() > 2);
+        assert!(txn_records.is_empty(), "more than the marks is left in {txn_records:?}");
         assert_eq!(self.leader.deadline(), None, "an idle shard still wakes");
     }
 }

@@ -9,7 +9,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    rig::{Cluster, Traffic, eventually, fails, succeeds, tallyport},
+    harness::{Cluster, Traffic, eventually, fails, succeeds, tallyport},
     session::Session,
 };
 

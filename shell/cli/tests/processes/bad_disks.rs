@@ -9,8 +9,8 @@ use std::{
 use rustix::process::Signal;
 
 use crate::{
+    harness::{eventually, tallyport},
     nodes::{Nodes, files, keys},
-    rig::{eventually, tallyport},
     session::Session,
 };
 
@@ -137,7 +137,7 @@ fn damaged_files_stay_until_a_majority_is_there_and_are_kept_until_all_is_rebuil
     [0, 1].iter().for_each(|&node| flip_in_log(&nodes.dir(node), FIRST_WRITE));
     nodes.start(&ALL);
     [0, 1].iter().for_each(|&node| nodes.await_log(node, WAITS));
-    // Each of these takes a roll call, as the damaged nodes' questions do.
+    // Each of these takes a status request, as the damaged nodes' questions do.
     for _ in 0..5 {
         nodes.await_status(2, "no shard to serve", |it| it["shards"]["unavailable"] == 6);
     }

@@ -6,13 +6,13 @@ use std::{
 };
 
 use crate::{
-    rig::{Cluster, PATIENCE},
+    harness::{Cluster, TIMEOUT},
     session::Session,
 };
 
 fn connect(cluster: &Cluster, bytes: &[u8]) -> BufReader<TcpStream> {
     let mut stream = TcpStream::connect(cluster.host(0)).unwrap();
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     stream.write_all(bytes).unwrap();
     BufReader::new(stream)
 }

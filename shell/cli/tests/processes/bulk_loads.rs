@@ -9,7 +9,7 @@ use std::{
     thread,
 };
 
-use crate::rig::{Cluster, PATIENCE};
+use crate::harness::{Cluster, TIMEOUT};
 
 const MEMORY: usize = 256 << 20;
 const CLIENTS_A_NODE: usize = 48;
@@ -20,7 +20,7 @@ static WRITES: AtomicUsize = AtomicUsize::new(0);
 /// Pipelines a few values of 1 MiB, and counts those that were stored.
 fn write_large_values(host: &str, client: usize) -> usize {
     let mut stream = TcpStream::connect(host).unwrap();
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     for _ in 0..PIPELINE {
         // A value that has not changed is not logged again.
         let value = format!("{:08}", WRITES.fetch_add(1, Relaxed)).repeat(1 << 17);

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 use tallyport_client::{Client, Error, Outcome, Test, Transaction, redis::Value};
 
-use crate::rig::{Cluster, PATIENCE, eventually};
+use crate::harness::{Cluster, TIMEOUT, eventually};
 
 #[test]
 fn every_clause_and_every_kind_of_ending() {
@@ -42,7 +42,7 @@ fn every_clause_and_every_kind_of_ending() {
 #[test]
 fn each_payment_happens_once_though_the_node_in_use_is_killed() {
     let mut cluster = Cluster::start(3);
-    let connect = || Client::new(cluster.hosts()).with_patience(PATIENCE);
+    let connect = || Client::new(cluster.hosts()).with_timeout(TIMEOUT);
     let (payers, mut auditor) = ([(); 8].map(|()| connect()), connect());
     let (paid, done) = (&AtomicI64::new(0), &AtomicBool::new(false));
     std::thread::scope(|scope| {

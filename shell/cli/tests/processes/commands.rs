@@ -6,7 +6,7 @@ use redis::Commands;
 use tallyport_client::{Client, Error, Outcome, Test, Transaction};
 
 use crate::{
-    rig::{Cluster, eventually},
+    harness::{Cluster, eventually},
     session::{Session, had_no_effect},
 };
 
@@ -174,7 +174,7 @@ fn a_pipeline_runs_in_order_and_values_are_binary_safe() {
 #[test]
 fn the_client_locates_keys_and_trades_past_a_dead_node() {
     let mut cluster = Cluster::start(3);
-    let mut client = Client::new(cluster.hosts()).with_patience(crate::rig::PATIENCE);
+    let mut client = Client::new(cluster.hosts()).with_timeout(crate::harness::TIMEOUT);
     let places = ["a", "b", "c", "x{a}"].map(|key| client.locate(key).unwrap());
     assert_eq!(places[0].shard, places[3].shard);
     assert!(places.iter().any(|place| place.shard != places[0].shard));

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::rig::{Cluster, Traffic, succeeds};
+use crate::harness::{Cluster, Traffic, succeeds};
 
 const ALL: [usize; 5] = [0, 1, 2, 3, 4];
 

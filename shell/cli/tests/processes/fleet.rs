@@ -8,7 +8,7 @@ use std::{
 use serde_json::Value;
 
 use crate::{
-    rig::{Cluster, Traffic, fails, succeeds, tallyport},
+    harness::{Cluster, Traffic, fails, succeeds, tallyport},
     session::Session,
 };
 

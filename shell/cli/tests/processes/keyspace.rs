@@ -7,7 +7,7 @@ use std::{
 };
 
 use crate::{
-    rig::{Cluster, eventually},
+    harness::{Cluster, eventually},
     session::Session,
 };
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    rig::{Cluster, eventually},
+    harness::{Cluster, eventually},
     session::Session,
 };
 

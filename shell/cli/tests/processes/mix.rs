@@ -1,7 +1,7 @@
 //! The `mix` workload runs and checks clean, and its checks fail when they should.
 
 use crate::{
-    rig::{Cluster, Traffic, fails, succeeds},
+    harness::{Cluster, Traffic, fails, succeeds},
     session::Session,
     workloads::check_catches,
 };

@@ -14,7 +14,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::{
-    rig::{Ports, eventually, tallyport},
+    harness::{Ports, eventually, tallyport},
     session::{Session, had_no_effect},
 };
 

@@ -5,8 +5,8 @@ use std::{fs, thread::sleep, time::Duration};
 use rustix::process::Signal;
 
 use crate::{
+    harness::tallyport,
     nodes::{Nodes, keys},
-    rig::tallyport,
 };
 
 const ALL: [usize; 3] = [0, 1, 2];

@@ -5,7 +5,7 @@ use tallyport_model::disk::DiskRequest;
 use tallyport_storage::{Config, Disk};
 
 use crate::{
-    rig::{Cluster, eventually, fails, tallyport},
+    harness::{Cluster, eventually, fails, tallyport},
     session::Session,
 };
 

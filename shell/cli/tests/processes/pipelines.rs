@@ -13,7 +13,7 @@ use redis::{Value, cmd, pipe};
 use rustix::process::Signal;
 
 use crate::{
-    rig::{Cluster, Traffic, eventually, succeeds},
+    harness::{Cluster, Traffic, eventually, succeeds},
     session::Session,
 };
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use crate::{
-    rig::{Cluster, PATIENCE, eventually},
+    harness::{Cluster, TIMEOUT, eventually},
     session::Session,
 };
 
@@ -72,7 +72,7 @@ fn a_deep_pipeline_on_an_idle_node_is_never_refused() {
     let cluster = Cluster::start(3);
     Session::open(cluster.host(0)).expect("SET k v", "OK");
     let mut stream = TcpStream::connect(cluster.host(0)).unwrap();
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     stream.write_all("GET k\r\n".repeat(COMMANDS).as_bytes()).unwrap();
     let expected = "$1\r\nv\r\n".repeat(COMMANDS);
     let mut replies = vec![0; expected.len()];
@@ -88,7 +88,7 @@ fn clients_that_ask_for_gigabytes_and_read_nothing_leave_memory_within_its_bound
     bystander.expect(&format!("SET big {}", "v".repeat(1 << 20)), "OK");
     let hog = |nth: usize| {
         let mut stream = TcpStream::connect(cluster.host(nth % 3)).unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         stream.write_all(&b"GET big\r\n".repeat(100)).unwrap();
         stream
     };

@@ -5,7 +5,7 @@ use std::{fs, process::Output};
 use tallyport_client::{Client, Location, Transaction, redis};
 
 use crate::{
-    rig::{Cluster, PATIENCE, eventually, fails, succeeds, tallyport},
+    harness::{Cluster, TIMEOUT, eventually, fails, succeeds, tallyport},
     session::Session,
 };
 
@@ -23,7 +23,7 @@ fn recover(cluster: &Cluster, via: usize, lost: &[usize], flags: &str) -> std::p
 }
 
 fn client(cluster: &Cluster, node: usize) -> Client {
-    Client::new([cluster.host(node)]).with_patience(PATIENCE)
+    Client::new([cluster.host(node)]).with_timeout(TIMEOUT)
 }
 
 fn get(client: &mut Client, key: &str) -> Option<i64> {

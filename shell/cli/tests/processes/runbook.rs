@@ -8,8 +8,8 @@ use tallyport_model::ClusterId;
 use tallyport_storage::quarantine;
 
 use crate::{
+    harness::{Cluster, Process, eventually, fails, succeeds, tallyport},
     nodes::Nodes,
-    rig::{Cluster, Process, eventually, fails, succeeds, tallyport},
     session::Session,
 };
 

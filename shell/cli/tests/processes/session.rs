@@ -4,7 +4,7 @@ use std::fs;
 
 use redis::{Connection, TlsCertificates, Value};
 
-use crate::rig::{Cluster, PATIENCE, eventually};
+use crate::harness::{Cluster, TIMEOUT, eventually};
 
 pub struct Session(pub Connection);
 
@@ -46,7 +46,7 @@ impl Session {
 
     fn through(client: &redis::Client) -> Session {
         let connection = eventually("a connection", || client.get_connection().ok());
-        connection.set_read_timeout(Some(PATIENCE)).unwrap();
+        connection.set_read_timeout(Some(TIMEOUT)).unwrap();
         Session(connection)
     }
 

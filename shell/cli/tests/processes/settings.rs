@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::{
-    rig::{Cluster, Process, fails, tallyport},
+    harness::{Cluster, Process, fails, tallyport},
     session::Session,
 };
 

@@ -12,7 +12,7 @@ use std::{
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::rig::{Cluster, eventually};
+use crate::harness::{Cluster, eventually};
 
 /// The status line of the page, and its body.
 fn get(cluster: &Cluster, node: usize, path: &str) -> Option<(String, String)> {

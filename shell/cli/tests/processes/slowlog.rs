@@ -1,6 +1,6 @@
 //! `SLOWLOG` on a real node, as a stock client parses it.
 
-use crate::{rig::Cluster, session::Session};
+use crate::{harness::Cluster, session::Session};
 
 type Entry = (u64, u64, u64, Vec<String>, String, String);
 

@@ -12,7 +12,7 @@ use serde_json::Value;
 use tallyport_tls::{ClientTls, NODE_NAME, Pem};
 
 use crate::{
-    rig::{Cluster, PATIENCE, Process, Traffic, eventually, fails, succeeds, tallyport},
+    harness::{Cluster, Process, TIMEOUT, Traffic, eventually, fails, succeeds, tallyport},
     session::{Session, admin_password},
 };
 
@@ -24,7 +24,7 @@ fn make_certs(cluster: &Cluster, folder: &str, options: &str) {
 /// Sends `request` over TLS, and returns all that comes back until the server hangs up.
 fn converse(tls: &ClientTls, address: &str, name: &str, request: &[u8]) -> String {
     let mut stream = eventually("a connection", || TcpStream::connect(address).ok());
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     let (mut tunnel, mut unsent) = (tls.dial(name).unwrap(), request);
     let (mut heard, mut buffer) = (Vec::new(), [0; 4096]);
     while let Ok(sent) = tunnel.write(unsent, &mut stream)

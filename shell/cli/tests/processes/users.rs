@@ -6,7 +6,7 @@ use std::{
 };
 
 use crate::{
-    rig::{Cluster, eventually, fails, succeeds},
+    harness::{Cluster, eventually, fails, succeeds},
     session::{Session, admin_password},
 };
 

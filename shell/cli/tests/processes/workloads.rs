@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 
 use crate::{
-    rig::{Cluster, Traffic, fails, succeeds, tallyport},
+    harness::{Cluster, Traffic, fails, succeeds, tallyport},
     session::Session,
 };
 

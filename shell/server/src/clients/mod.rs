@@ -75,7 +75,7 @@ pub fn is_inquiry(ticket: Ticket) -> bool {
 
 /// What all of a node's clients hold between them.
 pub struct ClientLoad {
-    /// For each worker. The door counts a connection in, and its worker counts it out.
+    /// For each worker. The acceptor counts a connection in, and its worker counts it out.
     pub connections: Vec<AtomicUsize>,
     pub buffered: AtomicUsize,
     max_buffered: usize,

@@ -17,8 +17,8 @@ use tallyport_model::{
 use tallyport_node::{Input, Latency};
 use tallyport_redis::limits::MAX_ID_BYTES;
 
-use super::{events::RecordedEvent, vitals::Vitals, window::Window};
-use crate::{inquiries::Heard, meter::Pulse, web::Reply};
+use super::{events::RecordedEvent, node_handle::NodeHandle, vitals::Vitals};
+use crate::{console_requests::Heard, metrics::Rates, web::Reply};
 
 const JSON: &str = "application/json";
 /// An overview is reused for this long, and for longer in a larger cluster, where it costs more.
@@ -32,14 +32,14 @@ const LISTED_EVENTS: usize = 100;
 #[derive(Default)]
 pub struct Overviews(Mutex<Option<(String, Instant)>>);
 
-pub fn overview(window: &Window, overviews: &Overviews) -> Result<Reply, Reply> {
+pub fn overview(node_handle: &NodeHandle, overviews: &Overviews) -> Result<Reply, Reply> {
     let mut last = overviews.0.lock().expect("a panic stops the node");
     if let Some((page, _)) = last.as_ref().filter(|(_, expires)| Instant::now() < *expires) {
         return Ok(Reply::found(JSON, page));
     }
     let asked = Instant::now();
     let Heard::Admin(AdminAnswer::Overview(overview)) =
-        window.ask(|ticket| Input::Admin(ticket, AdminRequest::Overview))?
+        node_handle.ask(|ticket| Input::Admin(ticket, AdminRequest::Overview))?
     else {
         return Err(Reply::text(503, "the node is too busy to ask the others\n"));
     };
@@ -50,16 +50,16 @@ pub fn overview(window: &Window, overviews: &Overviews) -> Result<Reply, Reply> 
 }
 
 fn describe(Overview { status, vitals, shards }: &Overview, lasts: Duration) -> Value {
-    let mut total = Pulse::default();
+    let mut total = Rates::default();
     let mut events = Vec::new();
     let vitals: Vec<_> = (vitals.iter().zip(&status.nodes))
         .map(|(vitals, node)| {
             // A node of another release may say it differently. It is then shown without.
             let vitals: Vitals = codec::decode(vitals).ok()?;
-            total.add(&vitals.pulse);
+            total.add(&vitals.rates);
             events.extend(vitals.events.into_iter().map(|event| (node, event)));
             Some(json!({
-                "rates": rates(&vitals.pulse),
+                "rates": rates(&vitals.rates),
                 "clients": vitals.clients,
                 "uptime_seconds": vitals.uptime_seconds,
                 "disk": {"used": vitals.disk_used, "free": vitals.disk_free, "full": vitals.disk_full},
@@ -103,16 +103,16 @@ fn list_events(mut events: Vec<(&NodeStatus, RecordedEvent)>, nodes: &[NodeStatu
     events.iter().rev().map(describe).collect()
 }
 
-fn rates(pulse: &Pulse) -> Value {
+fn rates(rates: &Rates) -> Value {
     let latency = |counts| json!({"p50": percentile(counts, 0.5), "p99": percentile(counts, 0.99)});
     json!({
-        "committed": pulse.committed.round(),
-        "aborted": pulse.aborted.round(),
-        "values_read": pulse.values_read.round(),
-        "errors": pulse.errors.round(),
-        "conflicts": pulse.conflicts.round(),
-        "read_ms": latency(&pulse.read_latency),
-        "write_ms": latency(&pulse.write_latency),
+        "committed": rates.committed.round(),
+        "aborted": rates.aborted.round(),
+        "values_read": rates.values_read.round(),
+        "errors": rates.errors.round(),
+        "conflicts": rates.conflicts.round(),
+        "read_ms": latency(&rates.read_latency),
+        "write_ms": latency(&rates.write_latency),
     })
 }
 
@@ -127,14 +127,14 @@ fn percentile(counts: &[u64], share: f64) -> Option<f64> {
 }
 
 /// Looks an ID up without fencing it.
-pub fn transaction(window: &Window, query: &str) -> Result<Reply, Reply> {
+pub fn transaction(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply> {
     let id = query.strip_prefix("id=").map(|id| percent_encoding::percent_decode_str(id).collect());
     let id: Vec<u8> = id.unwrap_or_default();
     if !(1..=MAX_ID_BYTES).contains(&id.len()) {
         return Err(Reply::text(400, format!("an ID is 1 to {MAX_ID_BYTES} bytes\n")));
     }
     let peek = Request::Peek { id: Blob::new(&id) };
-    let outcome = match window.ask(|ticket| Input::Request(ticket, peek))? {
+    let outcome = match node_handle.ask(|ticket| Input::Request(ticket, peek))? {
         Heard::Answer(Answer::NoOutcome) => json!({"outcome": null}),
         Heard::Answer(Answer::Final(Outcome::Committed { outputs, .. })) => {
             json!({"outcome": "committed", "values": outputs.iter().map(value).collect::<Vec<_>>()})

@@ -4,14 +4,14 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use tallyport_node::Latency;
-use tallyport_redis::Fact;
+use tallyport_redis::InfoField;
 
-use crate::{memory, meter::Tally, shared::Shared};
+use crate::{memory, metrics::WorkerMetrics, shared::Shared};
 
 /// Every figure, under its heading in `INFO`. Names that begin with `total_` only rise.
-fn figures(node: &Shared, tallies: &[Tally]) -> Vec<(&'static str, &'static str, u64)> {
-    let sum = |figure: fn(&Tally) -> u64| tallies.iter().map(figure).sum();
-    let max = |figure: fn(&Tally) -> u64| tallies.iter().map(figure).max().unwrap_or(0);
+fn figures(node: &Shared, tallies: &[WorkerMetrics]) -> Vec<(&'static str, &'static str, u64)> {
+    let sum = |figure: fn(&WorkerMetrics) -> u64| tallies.iter().map(figure).sum();
+    let max = |figure: fn(&WorkerMetrics) -> u64| tallies.iter().map(figure).max().unwrap_or(0);
     let disk = node.disk.usage();
     vec![
         ("Server", "uptime_in_seconds", node.born.elapsed().as_secs()),
@@ -61,20 +61,24 @@ fn figures(node: &Shared, tallies: &[Tally]) -> Vec<(&'static str, &'static str,
     ]
 }
 
-pub fn facts(node: &Shared) -> Vec<Fact> {
+pub fn info_fields(node: &Shared) -> Vec<InfoField> {
     let port = node.config.advertise.rsplit(':').next().unwrap_or_default();
-    let mut facts = vec![
-        Fact { section: "Server", name: "process_id", value: std::process::id().to_string() },
-        Fact { section: "Server", name: "tcp_port", value: port.to_owned() },
-        Fact { section: "Server", name: "node_id", value: format!("{:?}", node.roster.node) },
+    let mut info_fields = vec![
+        InfoField { section: "Server", name: "process_id", value: std::process::id().to_string() },
+        InfoField { section: "Server", name: "tcp_port", value: port.to_owned() },
+        InfoField {
+            section: "Server",
+            name: "node_id",
+            value: format!("{:?}", node.address_book.node),
+        },
     ];
     let figures = figures(node, &node.tallies()).into_iter();
-    facts.extend(figures.map(|(section, name, value)| Fact {
+    info_fields.extend(figures.map(|(section, name, value)| InfoField {
         section,
         name,
         value: value.to_string(),
     }));
-    facts
+    info_fields
 }
 
 /// The same figures and the latencies, in Prometheus's text format.

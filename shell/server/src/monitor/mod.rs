@@ -3,7 +3,7 @@
 //!
 //! | module | story |
 //! |---|---|
-//! | `window` | how a page sees the node, and puts a question to it |
+//! | `node_handle` | how a page sees the node, and puts a question to it |
 //! | `figures` | the node's numbers, for `INFO` and Prometheus |
 //! | `events` | the log of elections, moves and other events, and the latest of them |
 //! | `vitals` | what it tells the other nodes' consoles |
@@ -12,17 +12,17 @@
 mod console;
 mod events;
 mod figures;
+mod node_handle;
 mod vitals;
-mod window;
 
 use std::{io, net::TcpListener, sync::Arc, time::Duration};
 
 use console::Overviews;
 pub use events::EventLog;
-pub use figures::facts;
+pub use figures::info_fields;
+pub use node_handle::NodeHandle;
 use tallyport_tls::NodeTls;
 pub use vitals::{VITALS_EVERY, take_vitals};
-pub use window::Window;
 
 use crate::{
     shared::Shared,
@@ -41,39 +41,39 @@ const SCRIPT: &str = include_str!("../../console/console.js");
 const DRAWING: &str = include_str!("../../console/draw.js");
 
 /// Serves the pages of whichever node is shown in the window that it returns.
-pub fn serve(listener: TcpListener, tls: Option<NodeTls>) -> io::Result<Arc<Window>> {
-    let (window, overviews) = (Arc::<Window>::default(), Overviews::default());
-    let node = window.clone();
+pub fn serve(listener: TcpListener, tls: Option<NodeTls>) -> io::Result<Arc<NodeHandle>> {
+    let (node_handle, overviews) = (Arc::<NodeHandle>::default(), Overviews::default());
+    let node = node_handle.clone();
     web::serve(listener, tls, move |request| {
         let page = admit(request, &node).and_then(|()| page(request.url, &node, &overviews));
         page.unwrap_or_else(|refusal| refusal)
     })?;
-    Ok(window)
+    Ok(node_handle)
 }
 
 /// A page that is not named here is for admins.
-fn admit(request: &Request, window: &Window) -> Result<(), Reply> {
+fn admit(request: &Request, node_handle: &NodeHandle) -> Result<(), Reply> {
     let need = match request.url {
         "/health" | "/ready" => return Ok(()),
         "/metrics" => Need::User,
         _ => Need::Admin,
     };
-    window.look(|node| node.warden.clone())?.authorize(request.authorization, need)
+    node_handle.look(|node| node.authenticator.clone())?.authorize(request.authorization, need)
 }
 
 /// The pages under `/api` may take a few seconds.
-fn page(url: &str, window: &Window, overviews: &Overviews) -> Result<Reply, Reply> {
+fn page(url: &str, node_handle: &NodeHandle, overviews: &Overviews) -> Result<Reply, Reply> {
     let (path, query) = url.split_once('?').unwrap_or((url, ""));
     match path {
         "/" => Ok(Reply::found("text/html; charset=utf-8", INDEX)),
         "/console.css" => Ok(Reply::found("text/css; charset=utf-8", STYLE)),
         "/console.js" => Ok(Reply::found(JAVASCRIPT, SCRIPT)),
         "/draw.js" => Ok(Reply::found(JAVASCRIPT, DRAWING)),
-        "/health" => Ok(verdict(window.look(stuck).unwrap_or(None))),
-        "/ready" => window.look(|node| verdict(stuck(node).or_else(|| unready(node)))),
-        "/metrics" => window.look(|node| Reply::found(PROMETHEUS, figures::prometheus(node))),
-        "/api/overview" => console::overview(window, overviews),
-        "/api/transaction" => console::transaction(window, query),
+        "/health" => Ok(verdict(node_handle.look(stuck).unwrap_or(None))),
+        "/ready" => node_handle.look(|node| verdict(stuck(node).or_else(|| unready(node)))),
+        "/metrics" => node_handle.look(|node| Reply::found(PROMETHEUS, figures::prometheus(node))),
+        "/api/overview" => console::overview(node_handle, overviews),
+        "/api/transaction" => console::transaction(node_handle, query),
         _ => Err(Reply::text(404, "try /, /metrics, /health or /ready\n")),
     }
 }
@@ -92,7 +92,7 @@ fn stuck(node: &Shared) -> Option<&'static str> {
 fn unready(node: &Shared) -> Option<&'static str> {
     let tallies = node.tallies();
     let holds_replicas = tallies.iter().any(|tally| tally.replicas > 0);
-    if node.roster.cluster().is_none() {
+    if node.address_book.cluster().is_none() {
         Some("not in a cluster yet")
     } else if tallies.iter().any(|tally| tally.draining) {
         Some("shutting down")

@@ -7,14 +7,14 @@ use tallyport_model::codec;
 use tallyport_node::Input;
 
 use super::events::RecordedEvent;
-use crate::{mail::Mail, meter::Pulse, shared::Shared};
+use crate::{mail::Mail, metrics::Rates, shared::Shared};
 
 pub const VITALS_EVERY: Duration = Duration::from_millis(500);
 
 /// What a node adds to its answer to a roll call.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Vitals {
-    pub pulse: Pulse,
+    pub rates: Rates,
     pub clients: usize,
     pub uptime_seconds: u64,
     pub disk_used: u64,
@@ -25,10 +25,10 @@ pub struct Vitals {
 
 /// Not for a worker to call, since asking the disk for its size may take a lock.
 pub fn take_vitals(node: &Shared) {
-    let (tallies, disk, mut pulse) = (node.tallies(), node.disk.usage(), Pulse::default());
-    tallies.iter().for_each(|tally| pulse.add(&tally.pulse));
+    let (tallies, disk, mut rates) = (node.tallies(), node.disk.usage(), Rates::default());
+    tallies.iter().for_each(|tally| rates.add(&tally.rates));
     let vitals = Vitals {
-        pulse,
+        rates,
         clients: node.clients.total_connections(),
         uptime_seconds: node.born.elapsed().as_secs(),
         disk_used: disk.log_bytes + disk.engine_bytes,
@@ -36,5 +36,5 @@ pub fn take_vitals(node: &Shared) {
         disk_full: tallies.iter().any(|tally| tally.disk_full),
         events: node.events.recent(),
     };
-    node.mailbox(0).post(Mail::Input(Input::Vitals(codec::encode(&vitals).into())));
+    node.mailbox(0).dispatcher(Mail::Input(Input::Vitals(codec::encode(&vitals).into())));
 }

@@ -34,8 +34,8 @@ impl CopyBudget {
     fn book(&self, envelope: &Envelope, now: Instant) -> Option<Instant> {
         let Message::Replication(message) = &envelope.message else { return Some(now) };
         let (taken, bytes) = match &message.body {
-            Body::Pull { .. } => (&self.receiving, self.chunk_bytes),
-            Body::Chunk { rows, .. } => {
+            Body::SnapshotFetch { .. } => (&self.receiving, self.chunk_bytes),
+            Body::SnapshotChunk { rows, .. } => {
                 (&self.sending, rows.iter().map(|row| row.name.len() + row.value.len()).sum())
             }
             _ => return Some(now),

@@ -42,7 +42,7 @@ pub struct Hello {
 }
 
 /// Who this node is and where the others are: what all its threads' links have in common.
-pub struct Roster {
+pub struct AddressBook {
     pub node: NodeId,
     address: String,
     cluster: OnceLock<ClusterId>,
@@ -65,13 +65,13 @@ struct PeerAddress {
     rank: usize,
 }
 
-impl Roster {
+impl AddressBook {
     /// `memory` is the whole node's, of which its links may take a part.
-    pub fn new(node: NodeId, address: String, memory: usize) -> Roster {
+    pub fn new(node: NodeId, address: String, memory: usize) -> AddressBook {
         let (cluster, addresses, known) = Default::default();
         let frame_budget = ReceiveBudget::for_node_with(memory);
         let fragment_budget = ReceiveBudget::for_node_with(memory);
-        Roster { node, address, cluster, addresses, known, frame_budget, fragment_budget }
+        AddressBook { node, address, cluster, addresses, known, frame_budget, fragment_budget }
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
@@ -163,44 +163,44 @@ impl Roster {
 }
 
 /// A connection to the peer port that has not yet said who it is.
-pub struct Stranger {
+pub struct PendingPeer {
     pub socket: Socket,
     received: Vec<u8>,
 }
 
 /// A connection whose greeting was accepted, on its way to the worker that will hold it.
-pub struct Guest {
+pub struct AcceptedPeer {
     pub socket: Socket,
     pub hello: Hello,
     /// Whatever followed the greeting.
     pub inbound: Inbound,
 }
 
-impl Stranger {
-    pub fn new(socket: Socket) -> Stranger {
-        Stranger { socket, received: Vec::new() }
+impl PendingPeer {
+    pub fn new(socket: Socket) -> PendingPeer {
+        PendingPeer { socket, received: Vec::new() }
     }
 
     /// Reads what has arrived. A greeting that is refused is told why.
-    pub fn listen(&mut self, roster: &Roster) -> Result<Option<Hello>, Fault> {
-        let result = self.read_hello(roster);
+    pub fn listen(&mut self, address_book: &AddressBook) -> Result<Option<Hello>, Fault> {
+        let result = self.read_hello(address_book);
         if let Err(fault) = &result {
-            let mut refusal = roster.opening(Greeting::Refused(fault.to_string()));
-            _ = refusal.flush(roster.cluster(), |bytes| self.socket.write(bytes));
+            let mut refusal = address_book.opening(Greeting::Refused(fault.to_string()));
+            _ = refusal.flush(address_book.cluster(), |bytes| self.socket.write(bytes));
         }
         result
     }
 
-    pub fn into_guest(self, hello: Hello) -> Guest {
-        Guest { socket: self.socket, hello, inbound: self.received.into() }
+    pub fn into_accepted(self, hello: Hello) -> AcceptedPeer {
+        AcceptedPeer { socket: self.socket, hello, inbound: self.received.into() }
     }
 
-    fn read_hello(&mut self, roster: &Roster) -> Result<Option<Hello>, Fault> {
+    fn read_hello(&mut self, address_book: &AddressBook) -> Result<Option<Hello>, Fault> {
         while self.socket.is_readable() {
             self.received.extend_from_slice(self.socket.read(&mut [0; MAX_GREETING])?);
             let mut rest = &self.received[..];
             if let Some(frame) = frame::take(&mut rest, MAX_GREETING)? {
-                let hello = roster.read_greeting(&frame)?;
+                let hello = address_book.read_greeting(&frame)?;
                 self.received = rest.to_vec();
                 return Ok(Some(hello));
             }

@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Envelope, Instant, Message, Place};
+use tallyport_model::{Endpoint, Envelope, Instant, Message};
 
 /// Up to this many peers, every worker has links of its own and writes to them on every turn.
 const FEW_PEERS: usize = 2;
@@ -55,7 +55,7 @@ impl Lane {
             _ => Class::Data,
         };
         let place = match (envelope.from.place, envelope.to.place) {
-            (shard @ Place::Group(_), Place::Coordinator(_)) => shard,
+            (shard @ Endpoint::Group(_), Endpoint::Coordinator(_)) => shard,
             (_, place) => place,
         };
         let of = match peers <= FEW_PEERS {
@@ -108,22 +108,22 @@ mod tests {
 
     use super::*;
 
-    fn lane(from: Place, to: Place, peers: usize) -> Lane {
+    fn lane(from: Endpoint, to: Endpoint, peers: usize) -> Lane {
         let (from, to) =
             (Address { node: NodeId(1), place: from }, Address { node: NodeId(13), place: to });
-        let message = Message::Shard(ToShard::Hail);
+        let message = Message::Shard(ToShard::LeaderPing);
         Lane::of(&Envelope::new(from, to, Timestamp(0), message), 8, peers)
     }
 
     fn lanes(peers: usize) -> HashSet<Lane> {
-        let shards = (0..64).map(|number| Place::Group(GroupId(number)));
+        let shards = (0..64).map(|number| Endpoint::Group(GroupId(number)));
         shards.map(|shard| lane(shard, shard, peers)).collect()
     }
 
     #[test]
     fn among_few_peers_a_shards_traffic_stays_with_its_owner() {
-        let coordinator = Place::Coordinator(3);
-        for shard in (0..64).map(|number| Place::Group(GroupId(number))) {
+        let coordinator = Endpoint::Coordinator(3);
+        for shard in (0..64).map(|number| Endpoint::Group(GroupId(number))) {
             for (from, to) in [(shard, shard), (shard, coordinator), (coordinator, shard)] {
                 assert_eq!(lane(from, to, 2).owner(1, 8), shard.worker(8));
             }

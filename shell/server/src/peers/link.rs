@@ -8,9 +8,9 @@ use std::time::Duration;
 use tallyport_model::{Envelope, Instant, Message, NodeId, codec, health::PacketCount};
 
 use super::{
-    Fault, Lane, Roster, Target,
+    AddressBook, Fault, Lane, Target,
     frame::{Inbound, Kind, MAX_PAYLOAD},
-    handshake::Guest,
+    handshake::AcceptedPeer,
     lanes::Spacing,
     receive_budget::{Reassembly, Reservation},
     send_queue::SendQueue,
@@ -59,14 +59,14 @@ impl Link {
         target: Target,
         address: String,
         lane: Lane,
-        roster: &Roster,
+        address_book: &AddressBook,
         now: Instant,
     ) -> Link {
         Link {
             socket: None,
-            outbound: SendQueue::new(roster.greet(target.node(), lane)),
-            inbound_memory: roster.frame_budget.empty_reservation(),
-            fragments: Reassembly::new(&roster.fragment_budget),
+            outbound: SendQueue::new(address_book.greet(target.node(), lane)),
+            inbound_memory: address_book.frame_budget.empty_reservation(),
+            fragments: Reassembly::new(&address_book.fragment_budget),
             dialled: Some(target),
             peer: None,
             address,
@@ -84,12 +84,16 @@ impl Link {
         }
     }
 
-    pub fn accept(Guest { socket, hello, inbound }: Guest, roster: &Roster, now: Instant) -> Link {
+    pub fn accept(
+        AcceptedPeer { socket, hello, inbound }: AcceptedPeer,
+        address_book: &AddressBook,
+        now: Instant,
+    ) -> Link {
         Link {
             socket: Some(socket),
-            outbound: SendQueue::new(roster.greet(Some(hello.from), hello.lane)),
-            inbound_memory: roster.frame_budget.empty_reservation(),
-            fragments: Reassembly::new(&roster.fragment_budget),
+            outbound: SendQueue::new(address_book.greet(Some(hello.from), hello.lane)),
+            inbound_memory: address_book.frame_budget.empty_reservation(),
+            fragments: Reassembly::new(&address_book.fragment_budget),
             dialled: None,
             peer: Some(hello.from),
             address: hello.address,
@@ -107,29 +111,29 @@ impl Link {
         }
     }
 
-    pub fn send(&mut self, envelope: &Envelope, roster: &Roster, now: Instant) {
-        self.outbound.push(envelope, roster.cluster());
+    pub fn send(&mut self, envelope: &Envelope, address_book: &AddressBook, now: Instant) {
+        self.outbound.push(envelope, address_book.cluster());
         self.waiting_since.get_or_insert(now);
         self.owing_since = None;
         self.carries_raft |= matches!(envelope.message, Message::Replication(_));
     }
 
     /// When what is unsent should be written.
-    pub fn due(&self, roster: &Roster) -> Instant {
-        self.spacing.due(self.lane.gap(roster.peers(), self.carries_raft))
+    pub fn due(&self, address_book: &AddressBook) -> Instant {
+        self.spacing.due(self.lane.gap(address_book.peers(), self.carries_raft))
     }
 
     /// Whether to [`flush`](Link::flush) now, or to let more gather.
-    pub fn take_turn(&mut self, roster: &Roster, now: Instant) -> bool {
-        self.spacing.admit(self.lane.gap(roster.peers(), self.carries_raft), now)
+    pub fn take_turn(&mut self, address_book: &AddressBook, now: Instant) -> bool {
+        self.spacing.admit(self.lane.gap(address_book.peers(), self.carries_raft), now)
     }
 
     /// Writes what it can, and says whether it could write more at once.
-    pub fn flush(&mut self, roster: &Roster) -> Result<bool, Fault> {
+    pub fn flush(&mut self, address_book: &AddressBook) -> Result<bool, Fault> {
         self.carries_raft = false;
         self.has_uncounted_packets = true;
         let Some(socket) = &mut self.socket else { return Ok(false) };
-        Ok(self.outbound.flush(roster.cluster(), |bytes| socket.write(bytes))?)
+        Ok(self.outbound.flush(address_book.cluster(), |bytes| socket.write(bytes))?)
     }
 
     pub fn take_sent_bulk(&mut self) -> bool {
@@ -154,7 +158,7 @@ impl Link {
     pub fn read(
         &mut self,
         scratch: &mut [u8],
-        roster: &Roster,
+        address_book: &AddressBook,
         now: Instant,
         deliver: &mut impl FnMut(Envelope),
     ) -> Result<bool, Fault> {
@@ -163,10 +167,10 @@ impl Link {
         let mut delivered = false;
         self.inbound.feed(fresh, MAX_PAYLOAD, |mut frame| {
             if self.peer.is_none() {
-                self.peer = Some(roster.read_greeting(&frame)?.from);
+                self.peer = Some(address_book.read_greeting(&frame)?.from);
                 return Ok(());
             }
-            roster.admit(&frame)?;
+            address_book.admit(&frame)?;
             if frame.kind != Kind::Messages {
                 self.fragments.push(frame.payload);
                 if frame.kind == Kind::LastFragment
@@ -210,10 +214,10 @@ impl Link {
         }
     }
 
-    /// The node that this link dialled, if no greeting has come for `patience`. A ping's dial does
+    /// The node that this link dialled, if no greeting has come for `timeout`. A ping's dial does
     /// not count, or a dead node would be pinged for ever.
-    pub fn unanswered_dial(&self, patience: Duration, now: Instant) -> Option<NodeId> {
-        let is_unanswered = self.peer.is_none() && now - self.last_heard >= patience;
+    pub fn unanswered_dial(&self, timeout: Duration, now: Instant) -> Option<NodeId> {
+        let is_unanswered = self.peer.is_none() && now - self.last_heard >= timeout;
         self.dialled.as_ref()?.node().filter(|_| is_unanswered && self.lane != Lane::PING)
     }
 

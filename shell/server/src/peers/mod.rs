@@ -23,7 +23,7 @@ use std::{
 };
 
 pub use copies::{Copies, CopyBudget};
-pub use handshake::{Guest, Roster, Stranger};
+pub use handshake::{AcceptedPeer, AddressBook, PendingPeer};
 pub use lanes::Lane;
 use link::Link;
 use mio::{Registry, Token, event::Event, net::TcpStream};
@@ -108,7 +108,7 @@ struct Backoff {
 }
 
 pub struct Peers {
-    roster: Arc<Roster>,
+    address_book: Arc<AddressBook>,
     registry: Registry,
     tls: Option<NodeTls>,
     /// Called from another thread; it must get its argument to [`Peers::resolved`].
@@ -133,13 +133,13 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(
-        roster: Arc<Roster>,
+        address_book: Arc<AddressBook>,
         registry: Registry,
         tls: Option<NodeTls>,
         on_resolved: impl Fn(Resolved) + Send + Sync + 'static,
     ) -> Peers {
         Peers {
-            roster,
+            address_book,
             registry,
             tls,
             on_resolved: Arc::new(on_resolved),
@@ -161,13 +161,13 @@ impl Peers {
     pub fn send(&mut self, target: Target, lane: Lane, envelope: &Envelope, now: Instant) {
         let route = (target, lane);
         if let Some(key) = self.routes.get(&route).copied().or_else(|| self.dial(route, now)) {
-            self.links[key].send(envelope, &self.roster, now);
+            self.links[key].send(envelope, &self.address_book, now);
             self.list_to_flush(key);
         }
     }
 
-    pub fn accept(&mut self, guest: Guest, now: Instant) {
-        let key = self.links.insert(Link::accept(guest, &self.roster, now));
+    pub fn accept(&mut self, guest: AcceptedPeer, now: Instant) {
+        let key = self.links.insert(Link::accept(guest, &self.address_book, now));
         self.greeted(key);
         self.list_to_read(key);
         self.register(key, now);
@@ -237,7 +237,7 @@ impl Peers {
             };
             link.listed_to_read = false;
             let was_greeted = link.peer.is_some();
-            match link.read(scratch, &self.roster, now, &mut deliver) {
+            match link.read(scratch, &self.address_book, now, &mut deliver) {
                 Err(fault) => self.close(key, fault, now),
                 Ok(more) => {
                     if !was_greeted {
@@ -259,13 +259,13 @@ impl Peers {
         }
         for position in (0..self.to_flush.len()).rev() {
             let link = self.links.get_mut(self.to_flush[position]);
-            if link.is_some_and(|link| !link.take_turn(&self.roster, now)) {
+            if link.is_some_and(|link| !link.take_turn(&self.address_book, now)) {
                 continue;
             }
             let key = self.to_flush.swap_remove(position);
             let Some(link) = self.links.get_mut(key) else { continue };
             link.listed_to_flush = false;
-            let flushed = link.flush(&self.roster);
+            let flushed = link.flush(&self.address_book);
             self.sent_bulk |= link.take_sent_bulk();
             match flushed {
                 Ok(false) => {}
@@ -282,7 +282,7 @@ impl Peers {
         }
         let gathering = self.to_flush.iter().filter_map(|&key| self.links.get(key));
         let check = (!self.links.is_empty()).then_some(self.next_check);
-        gathering.map(|link| link.due(&self.roster)).chain(check).min()
+        gathering.map(|link| link.due(&self.address_book)).chain(check).min()
     }
 
     fn dial(&mut self, (target, lane): (Target, Lane), now: Instant) -> Option<usize> {
@@ -290,10 +290,10 @@ impl Peers {
             return None;
         }
         let address = match &target {
-            Target::Node(node) => self.roster.address_of(*node)?,
+            Target::Node(node) => self.address_book.address_of(*node)?,
             Target::Address(address) => address.clone(),
         };
-        let link = Link::dial(target.clone(), address.clone(), lane, &self.roster, now);
+        let link = Link::dial(target.clone(), address.clone(), lane, &self.address_book, now);
         let key = self.links.insert(link);
         self.routes.insert((target, lane), key);
         match address.parse() {
@@ -349,7 +349,10 @@ impl Peers {
         // connection lets TCP's acknowledgements ride on replies.
         let route = (target, link.lane);
         let ours = self.routes.get(&route).is_some_and(|&key| self.links[key].dialled.is_some());
-        if link.dialled.is_none() && link.lane != Lane::PING && (!ours || peer < self.roster.node) {
+        if link.dialled.is_none()
+            && link.lane != Lane::PING
+            && (!ours || peer < self.address_book.node)
+        {
             self.routes.insert(route, key);
         }
     }
@@ -368,7 +371,7 @@ impl Peers {
             return tracing::debug!(peer = link.address, "link closed: {fault}");
         }
         if let Target::Node(peer) = target {
-            self.roster.unreachable_at(peer, &link.address);
+            self.address_book.unreachable_at(peer, &link.address);
         }
         let before = self.backoffs.get(&target).map_or(Duration::ZERO, |backoff| backoff.pause);
         if before.is_zero() && fault.is_refusal() {

@@ -6,7 +6,7 @@ use mio::{Events, Poll, Token, net::TcpStream};
 use tallyport_model::NodeId;
 use tallyport_tls::NodeTls;
 
-use super::{Fault, Lane, Roster, Stranger, resolve};
+use super::{AddressBook, Fault, Lane, PendingPeer, resolve};
 use crate::socket::Socket;
 
 /// An address that swallows packets delays a node's start by this much.
@@ -25,13 +25,14 @@ fn greet(address: &str, tls: Option<&NodeTls>) -> Result<NodeId, Fault> {
     let mut socket = Socket::new(TcpStream::connect(resolve(address)?)?).through(tunnel);
     socket.register(poll.registry(), Token(0))?;
 
-    let roster = Roster::new(NOBODY, String::new(), 0);
-    let (mut greeting, mut peer) = (roster.greet(None, Lane::FOR_STRANGERS), Stranger::new(socket));
+    let address_book = AddressBook::new(NOBODY, String::new(), 0);
+    let (mut greeting, mut peer) =
+        (address_book.greet(None, Lane::FOR_STRANGERS), PendingPeer::new(socket));
     let deadline = Instant::now() + ANSWER_WITHIN;
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {
         poll.poll(&mut events, Some(left))?;
         events.iter().for_each(|event| peer.socket.note(event));
-        if let Some(hello) = peer.listen(&roster)? {
+        if let Some(hello) = peer.listen(&address_book)? {
             return Ok(hello.from);
         }
         greeting.flush(None, |bytes| peer.socket.write(bytes))?;

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 
 use mio::{Events, Poll};
 use tallyport_model::{
-    Address, ClusterId, GroupId, Message, Place, ReplicaId, Timestamp,
+    Address, ClusterId, Endpoint, GroupId, Message, ReplicaId, Timestamp,
     disk::{Entry, EntryKind, Position},
     link,
     protocol::ToShard,
@@ -13,13 +13,13 @@ use tallyport_model::{
 
 use super::*;
 
-/// A node with one worker, which also minds the door.
+/// A node with one worker, which also minds the acceptor.
 struct End {
     poll: Poll,
     listener: TcpListener,
-    roster: Arc<Roster>,
+    address_book: Arc<AddressBook>,
     peers: Peers,
-    strangers: Vec<Stranger>,
+    strangers: Vec<PendingPeer>,
     refusals: Vec<Fault>,
     received: Vec<u64>,
     /// The most that one turn reads from a link.
@@ -31,12 +31,23 @@ impl End {
     fn new(node: u64, cluster: u64) -> End {
         let (poll, listener) = (Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         listener.set_nonblocking(true).unwrap();
-        let roster =
-            Arc::new(Roster::new(NodeId(node), listener.local_addr().unwrap().to_string(), 0));
-        roster.join(ClusterId(cluster));
-        let peers = Peers::new(roster.clone(), poll.registry().try_clone().unwrap(), None, drop);
+        let address_book =
+            Arc::new(AddressBook::new(NodeId(node), listener.local_addr().unwrap().to_string(), 0));
+        address_book.join(ClusterId(cluster));
+        let peers =
+            Peers::new(address_book.clone(), poll.registry().try_clone().unwrap(), None, drop);
         let (strangers, refusals, received, now) = Default::default();
-        End { poll, listener, roster, peers, strangers, refusals, received, read_size: 4096, now }
+        End {
+            poll,
+            listener,
+            address_book,
+            peers,
+            strangers,
+            refusals,
+            received,
+            read_size: 4096,
+            now,
+        }
     }
 
     fn address(&self) -> String {
@@ -44,9 +55,9 @@ impl End {
     }
 
     fn envelope(&self, to: u64, number: u64) -> Envelope {
-        let [from, to] =
-            [self.roster.node, NodeId(to)].map(|node| Address { node, place: Place::Agent });
-        let message = Message::Shard(ToShard::Hail);
+        let [from, to] = [self.address_book.node, NodeId(to)]
+            .map(|node| Address { node, place: Endpoint::Agent });
+        let message = Message::Shard(ToShard::LeaderPing);
         Envelope::new(from, to, Timestamp(number), message)
     }
 
@@ -55,7 +66,7 @@ impl End {
         self.peers.send(Target::Node(NodeId(to)), Lane::of(&envelope, 1, 1), &envelope, self.now);
     }
 
-    fn post(&mut self, envelope: &Envelope) {
+    fn dispatcher(&mut self, envelope: &Envelope) {
         self.peers.send(
             Target::Node(envelope.to.node),
             Lane::of(envelope, 1, 1),
@@ -66,9 +77,9 @@ impl End {
 
     /// A Raft message of this group for node 2.
     fn raft(&self, group: u16, number: u64, body: Body) -> Envelope {
-        let [from, to] = [self.roster.node, NodeId(2)].map(|node| ReplicaId::new(node, 0));
+        let [from, to] = [self.address_book.node, NodeId(2)].map(|node| ReplicaId::new(node, 0));
         let message = replication::Message::new(from, to, 1, Health::Fit, body);
-        let place = Place::Group(GroupId(group));
+        let place = Endpoint::Group(GroupId(group));
         let [from, to] = [from, to].map(|replica| Address { node: replica.node(), place });
         Envelope::new(from, to, Timestamp(number), Message::Replication(message))
     }
@@ -88,7 +99,7 @@ impl End {
             stream.set_nonblocking(true).unwrap();
             let mut socket = Socket::new(TcpStream::from_std(stream));
             socket.register(self.poll.registry(), Token(0)).unwrap();
-            self.strangers.push(Stranger::new(socket));
+            self.strangers.push(PendingPeer::new(socket));
         }
         let mut events = Events::with_capacity(16);
         self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
@@ -99,12 +110,12 @@ impl End {
             }
             let mut stranger = self.strangers.pop().unwrap();
             stranger.socket.note(event);
-            match stranger.listen(&self.roster) {
+            match stranger.listen(&self.address_book) {
                 Ok(None) => self.strangers.push(stranger),
                 Err(fault) => self.refusals.push(fault),
                 Ok(Some(hello)) => {
                     stranger.socket.deregister(self.poll.registry()).unwrap();
-                    self.peers.accept(stranger.into_guest(hello), self.now);
+                    self.peers.accept(stranger.into_accepted(hello), self.now);
                 }
             }
         }
@@ -127,7 +138,7 @@ fn run_until(a: &mut End, b: &mut End, done: impl Fn(&End, &End) -> bool) {
 
 fn linked() -> (End, End) {
     let (mut a, mut b) = (End::new(1, 7), End::new(2, 7));
-    a.roster.learn(NodeId(2), &b.address());
+    a.address_book.learn(NodeId(2), &b.address());
     a.send(2, 0);
     run_until(&mut a, &mut b, |a, b| b.received == [0] && a.peers.links[0].peer.is_some());
     (a, b)
@@ -145,8 +156,8 @@ fn a_reply_to_a_stranger_shares_its_connection() {
 #[test]
 fn when_both_dial_at_once_both_choose_the_same_link() {
     let (mut a, mut b) = (End::new(1, 7), End::new(2, 7));
-    a.roster.learn(NodeId(2), &b.address());
-    b.roster.learn(NodeId(1), &a.address());
+    a.address_book.learn(NodeId(2), &b.address());
+    b.address_book.learn(NodeId(1), &a.address());
     a.send(2, 1);
     b.send(1, 2);
     run_until(&mut a, &mut b, |a, b| a.received == [2] && b.received == [1]);
@@ -169,7 +180,7 @@ fn nodes_that_met_as_strangers_share_one_link_too() {
 fn nothing_reaches_another_cluster_or_an_addresss_new_owner() {
     for (node, cluster) in [(2, 8), (3, 7)] {
         let (mut a, mut b) = (End::new(1, 7), End::new(node, cluster));
-        a.roster.learn(NodeId(2), &b.address());
+        a.address_book.learn(NodeId(2), &b.address());
         a.send(2, 1);
         run_until(&mut a, &mut b, |a, _| a.peers.links.is_empty());
         assert!(matches!(
@@ -208,7 +219,7 @@ fn all_of_a_nodes_copies_share_one_rate_and_nothing_else_waits() {
     let (budget, mut workers) =
         (CopyBudget::new(1000, 100), [Copies::default(), Copies::default()]);
     let (from, to) = (ReplicaId::new(NodeId(1), 0), ReplicaId::new(NodeId(2), 0));
-    let body = Body::Pull { index: 1, after: None };
+    let body = Body::SnapshotFetch { index: 1, after: None };
     let pull = replication::Message::new(from, to, 1, Health::Empty, body);
     let pull = Envelope { message: Message::Replication(pull), ..end.envelope(2, 0) };
     let at_once = (0..100).filter_map(|nth| workers[nth % 2].pass(pull.clone(), &budget, end.now));
@@ -231,10 +242,10 @@ fn append(bytes: usize) -> Body {
 fn small_messages_overtake_a_large_one_but_its_groups_appends_do_not() {
     let (mut a, mut b) = linked();
     b.read_size = 1 << 20;
-    a.post(&a.raft(0, 1, append(20 << 20)));
+    a.dispatcher(&a.raft(0, 1, append(20 << 20)));
     a.turn();
-    a.post(&a.raft(0, 2, append(10)));
-    a.post(&a.raft(1, 3, append(10)));
+    a.dispatcher(&a.raft(0, 2, append(10)));
+    a.dispatcher(&a.raft(1, 3, append(10)));
     a.send(2, 4);
     run_until(&mut a, &mut b, |_, b| b.received.len() == 5);
     assert_eq!(b.received, [0, 3, 4, 1, 2]);
@@ -262,11 +273,11 @@ fn each_packet_is_counted_once() {
 fn a_message_of_any_size_arrives_and_a_resend_of_it_is_not_queued() {
     let (mut a, mut b) = linked();
     b.read_size = 1 << 20;
-    a.post(&a.raft(0, 1, append(1 << 20)));
-    a.post(&a.raft(0, 2, append(1 << 20)));
-    a.post(&a.raft(0, 3, append(70 << 20)));
+    a.dispatcher(&a.raft(0, 1, append(1 << 20)));
+    a.dispatcher(&a.raft(0, 2, append(1 << 20)));
+    a.dispatcher(&a.raft(0, 3, append(70 << 20)));
     // The queue of large messages is now full, and that of small ones is not.
-    a.post(&a.raft(1, 4, append(1 << 20)));
+    a.dispatcher(&a.raft(1, 4, append(1 << 20)));
     a.send(2, 5);
     run_until(&mut a, &mut b, |_, b| b.received.contains(&3));
     assert_eq!(b.received, [0, 5, 1, 3]);
@@ -276,9 +287,9 @@ fn a_message_of_any_size_arrives_and_a_resend_of_it_is_not_queued() {
 #[test]
 fn a_heartbeat_overtakes_data_that_has_already_been_written() {
     let (mut a, mut b) = linked();
-    (1..=1000).for_each(|number| a.post(&a.raft(0, number, append(5000))));
+    (1..=1000).for_each(|number| a.dispatcher(&a.raft(0, number, append(5000))));
     a.turn();
-    a.post(&a.raft(0, 9999, Body::Heartbeat { commit: Position::default() }));
+    a.dispatcher(&a.raft(0, 9999, Body::Heartbeat { commit: Position::default() }));
     run_until(&mut a, &mut b, |_, b| b.received.contains(&9999));
     assert!(!b.received.contains(&1000));
 }
@@ -290,13 +301,13 @@ fn a_node_that_cannot_dial_answers_no_ping_and_says_so() {
         message: Message::Link(link::Message::Pong { sent: 0 }),
         ..end.envelope(to, 1)
     };
-    a.roster.learn(NodeId(2), &b.address());
-    a.post(&ping(&a, 2));
+    a.address_book.learn(NodeId(2), &b.address());
+    a.dispatcher(&ping(&a, 2));
     run_until(&mut a, &mut b, |_, b| b.received == [1]);
 
     // From now on nothing listens at the address that `b` has for `a`.
-    b.roster.learn(NodeId(1), "127.0.0.1:1");
-    b.post(&ping(&b, 1));
+    b.address_book.learn(NodeId(1), "127.0.0.1:1");
+    b.dispatcher(&ping(&b, 1));
     run_until(&mut a, &mut b, |_, b| !b.peers.backoffs.is_empty());
     assert_eq!(b.peers.take_failed_dial(), None);
     b.now = b.now + LONGEST_BACKOFF;
@@ -311,7 +322,7 @@ fn send_raw(end: &mut End, bytes: Vec<u8>) -> std::net::TcpStream {
     use std::io::Write;
     let mut stream = std::net::TcpStream::connect(end.address()).unwrap();
     let writer = std::thread::spawn(move || {
-        let mut greeting = Roster::new(NodeId(1), String::new(), 0).greet(None, Lane::PING);
+        let mut greeting = AddressBook::new(NodeId(1), String::new(), 0).greet(None, Lane::PING);
         greeting.flush(None, |greeting| stream.write(greeting)).unwrap();
         // The other end may close the link.
         _ = stream.write_all(&bytes);
@@ -348,9 +359,9 @@ fn a_message_that_outgrows_the_nodes_budget_is_dropped_and_its_link_goes_on() {
     );
     let mut other = End::new(3, 7);
     run_until(&mut end, &mut other, |end, _| end.received == [9]);
-    assert_eq!(end.roster.fragment_budget.used(), 50 << 20);
+    assert_eq!(end.address_book.fragment_budget.used(), 50 << 20);
     drop(first);
-    run_until(&mut end, &mut other, |end, _| end.roster.fragment_budget.used() == 0);
+    run_until(&mut end, &mut other, |end, _| end.address_book.fragment_budget.used() == 0);
 }
 
 #[test]

@@ -80,10 +80,10 @@ pub fn monitor(workers: &WorkerActivity, may_pin: bool, stop: &Receiver<()>) {
     }
     let mut threads = Threads::default();
     let may_use_idle_class = threads::may_leave_idle_class();
-    let (mut meter, mut pinning) = (UsageMeter::default(), Debounced::default());
+    let (mut metrics, mut pinning) = (UsageMeter::default(), Debounced::default());
     let mut interval = IDLE_INTERVAL;
     while rest(interval) {
-        let busy = meter.read(workers, &mut threads);
+        let busy = metrics.read(workers, &mut threads);
         interval = if busy.is_some() { BUSY_INTERVAL } else { IDLE_INTERVAL };
         let (cores, usage) = busy.unwrap_or_default();
         let is_possible = may_pin && cores.can_dedicate(workers.count());

@@ -10,13 +10,17 @@ use std::{
 
 use tallyport_redis::{Response, UserEdit};
 
-use super::{passwords::Argon, policy::Register};
+use super::{passwords::Argon, policy::PolicyStore};
 
 pub const OVERLOADED: &str = "OVERLOADED too many logins or changes to users are waiting";
 const PROPOSE_EVERY: Duration = Duration::from_millis(200);
 
 /// An error is the line to answer with.
-pub fn commit(edit: &UserEdit, register: &Register, deadline: Instant) -> Result<Response, String> {
+pub fn commit(
+    edit: &UserEdit,
+    register: &PolicyStore,
+    deadline: Instant,
+) -> Result<Response, String> {
     let mut policy =
         register.settled_policy().ok_or("UNAVAILABLE this node is not yet part of a cluster")?;
     let mut failure = OVERLOADED;

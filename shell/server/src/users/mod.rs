@@ -20,7 +20,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use edit::OVERLOADED;
 use passwords::Proven;
 pub use passwords::{Argon, new_password};
-use policy::Register;
+use policy::PolicyStore;
 use tallyport_model::users::{DEFAULT_USER, Users};
 use tallyport_redis::{Password, Policy, Response, UserEdit, limits::MAX_CREDENTIAL_BYTES};
 
@@ -44,18 +44,18 @@ pub enum Need {
     Admin,
 }
 
-pub struct Warden {
-    register: Arc<Register>,
+pub struct Authenticator {
+    register: Arc<PolicyStore>,
     proven: Arc<Proven>,
     logins: Queue<(Password, Vec<String>)>,
     edits: Queue<UserEdit>,
 }
 
-impl Warden {
+impl Authenticator {
     /// Its threads end when it is dropped.
-    pub fn start(config: &Config, workers: Vec<Arc<Mailbox<Mail>>>) -> io::Result<Warden> {
+    pub fn start(config: &Config, workers: Vec<Arc<Mailbox<Mail>>>) -> io::Result<Authenticator> {
         let (register, proven) =
-            (Arc::new(Register::new(config, workers)), Arc::<Proven>::default());
+            (Arc::new(PolicyStore::new(config, workers)), Arc::<Proven>::default());
         let (for_logins, for_edits) = (proven.clone(), register.clone());
         let check = move |(password, hashes): (Password, Vec<String>), since: Instant| {
             // Of a crowd that came with one password, only the first is hashed.
@@ -68,7 +68,7 @@ impl Warden {
         let change = move |edit, since: Instant| {
             edit::commit(&edit, &for_edits, since + STALE_AFTER).unwrap_or_else(Response::Refused)
         };
-        Ok(Warden {
+        Ok(Authenticator {
             logins: Queue::start("passwords", LOGIN_NICENESS, MAX_LOGINS_WAITING, check)?,
             edits: Queue::start("users", 0, MAX_EDITS_WAITING, change)?,
             register,

@@ -23,7 +23,7 @@ use crate::{
     mailbox::Mailbox,
 };
 
-pub struct Register {
+pub struct PolicyStore {
     /// The hash of the founder's password, on a secure node.
     founder: Option<String>,
     require_ids: bool,
@@ -33,9 +33,9 @@ pub struct Register {
     changed: Condvar,
 }
 
-impl Register {
-    pub fn new(config: &Config, workers: Vec<Arc<Mailbox<Mail>>>) -> Register {
-        let mut register = Register {
+impl PolicyStore {
+    pub fn new(config: &Config, workers: Vec<Arc<Mailbox<Mail>>>) -> PolicyStore {
+        let mut register = PolicyStore {
             founder: config.security.as_ref().map(|security| security.admin_hash.clone()),
             require_ids: config.require_ids,
             workers,
@@ -67,14 +67,14 @@ impl Register {
         }
         *current = (self.derive(Some(users)), true);
         // Posted under the lock, so that an edit's answer cannot overtake its effect.
-        self.workers.iter().for_each(|worker| worker.post(Mail::PolicyChanged));
+        self.workers.iter().for_each(|worker| worker.dispatcher(Mail::PolicyChanged));
         self.changed.notify_all();
     }
 
     /// Offers the next edition, and returns the policy once it has got that far, or after `limit`.
     pub fn propose(&self, users: &Arc<Users>, limit: Duration) -> Arc<Policy> {
         let request = AdminRequest::ProposeUsers(users.clone());
-        self.workers[0].post(Mail::Input(Input::Admin(NOBODY, request)));
+        self.workers[0].dispatcher(Mail::Input(Input::Admin(NOBODY, request)));
         let current = self.current.lock().expect("a panic stops the node");
         let is_behind = |current: &mut (Arc<Policy>, bool)| current.0.users.edition < users.edition;
         let waited = self.changed.wait_timeout_while(current, limit, is_behind);

@@ -27,7 +27,7 @@ pub struct Cursor<'a> {
     runs: &'a [Arc<Run>],
     staged: Peekable<Outcomes<'a>>,
     /// How many more staged deletions it may step over before it gives up.
-    pub patience: u64,
+    pub timeout: u64,
 }
 
 impl<'a> Cursor<'a> {
@@ -38,7 +38,7 @@ impl<'a> Cursor<'a> {
         runs: &'a [Arc<Run>],
     ) -> Cursor<'a> {
         let staged = Outcomes::starting_at(&[], &[]).peekable();
-        Cursor { group, prefix, stored, behind: None, runs, staged, patience: u64::MAX }
+        Cursor { group, prefix, stored, behind: None, runs, staged, timeout: u64::MAX }
     }
 
     /// Goes to just before the first row that does not come before `name`.
@@ -76,7 +76,7 @@ impl<'a> Cursor<'a> {
                 return Ok(Some((staged.name, value)));
             }
             let spent = || DiskError::Failed("too many deleted rows to step over at once".into());
-            self.patience = self.patience.checked_sub(1).ok_or_else(spent)?;
+            self.timeout = self.timeout.checked_sub(1).ok_or_else(spent)?;
         }
     }
 }

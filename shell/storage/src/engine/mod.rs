@@ -57,7 +57,7 @@ pub(crate) struct Engine {
     space: Arc<Space>,
     /// Made once, since every transaction uses it.
     without_io: ReadOptions,
-    scan_luck: read::Luck,
+    scan_miss_estimator: read::MissEstimator,
     activity: Mutex<Activity>,
     /// Held for the whole of a flush, so that only one thread retries one.
     flushing: Mutex<()>,
@@ -93,7 +93,7 @@ impl Engine {
             cache,
             space,
             without_io,
-            scan_luck: Default::default(),
+            scan_miss_estimator: Default::default(),
             activity: Default::default(),
             flushing: Mutex::default(),
         };

@@ -47,14 +47,14 @@ impl<'a> Source<'a> {
 }
 
 /// Rows being gathered, until they use up an allowance of bytes.
-struct Harvest {
+struct RowBuffer {
     rows: Vec<Row>,
     allowance: usize,
 }
 
-impl Harvest {
-    fn new(allowance: usize) -> Harvest {
-        Harvest { rows: Vec::new(), allowance }
+impl RowBuffer {
+    fn new(allowance: usize) -> RowBuffer {
+        RowBuffer { rows: Vec::new(), allowance }
     }
 
     /// Gathers rows from `start` to the cursor's end. Returns whether it got that far.
@@ -74,26 +74,26 @@ impl Harvest {
 /// A scan that stops at an uncached block has cost nearly as much as one that finishes, and is
 /// then done again. So while most of them fail, workers try only a sample.
 #[derive(Default)]
-pub(super) struct Luck {
+pub(super) struct MissEstimator {
     /// Recent failures less successes. A lost update only blurs the estimate.
     debt: AtomicU32,
     passed_up: AtomicU32,
 }
 
-impl Luck {
+impl MissEstimator {
     const GIVE_UP_AT: u32 = 16;
     const SAMPLE_ONE_IN: u32 = 16;
 
     fn attempt<T>(&self, scan: impl FnOnce() -> Option<T>) -> Option<T> {
         let debt = self.debt.load(Relaxed);
-        if debt >= Luck::GIVE_UP_AT
-            && !self.passed_up.fetch_add(1, Relaxed).is_multiple_of(Luck::SAMPLE_ONE_IN)
+        if debt >= MissEstimator::GIVE_UP_AT
+            && !self.passed_up.fetch_add(1, Relaxed).is_multiple_of(MissEstimator::SAMPLE_ONE_IN)
         {
             return None;
         }
         let found = scan();
         let debt = if found.is_some() { debt.saturating_sub(1) } else { debt + 1 };
-        self.debt.store(debt.min(2 * Luck::GIVE_UP_AT), Relaxed);
+        self.debt.store(debt.min(2 * MissEstimator::GIVE_UP_AT), Relaxed);
         found
     }
 }
@@ -108,7 +108,7 @@ impl Engine {
             }
             Query::Range(_) => None,
             Query::Prefix(prefix) if Family::of(prefix) == Family::Ledger => None,
-            Query::Prefix(prefix) => self.scan_luck.attempt(|| {
+            Query::Prefix(prefix) => self.scan_miss_estimator.attempt(|| {
                 let options = || {
                     let mut options = for_whole_prefix(prefix, reading(ReadTier::BlockCache));
                     options.set_max_skippable_internal_keys(INLINE_SKIPS);
@@ -116,12 +116,12 @@ impl Engine {
                 };
                 let (source, families) =
                     (Source::Live(stage.runs_at_once()?), Family::under(prefix));
-                let mut harvest = Harvest::new(INLINE_BYTES);
+                let mut row_buffer = RowBuffer::new(INLINE_BYTES);
                 let whole = self.walk(group, prefix, families, source, options, |rows| {
-                    rows.patience = INLINE_SKIPS;
-                    harvest.reap(rows, prefix)
+                    rows.timeout = INLINE_SKIPS;
+                    row_buffer.reap(rows, prefix)
                 });
-                whole.ok()?.then_some(harvest.rows)
+                whole.ok()?.then_some(row_buffer.rows)
             }),
         }
     }
@@ -176,10 +176,10 @@ impl Engine {
             }
             Query::Prefix(prefix) => {
                 let options = || for_whole_prefix(prefix, ReadOptions::default());
-                let mut harvest = Harvest::new(usize::MAX);
-                let reap = |rows: &mut Cursor| harvest.reap(rows, prefix);
+                let mut row_buffer = RowBuffer::new(usize::MAX);
+                let reap = |rows: &mut Cursor| row_buffer.reap(rows, prefix);
                 self.walk(group, prefix, Family::under(prefix), source, options, reap)?;
-                Ok(harvest.rows)
+                Ok(row_buffer.rows)
             }
         }
     }
@@ -193,19 +193,19 @@ impl Engine {
         max_bytes: usize,
     ) -> Result<(Vec<Row>, bool), DiskError> {
         let start = after.map(|after| [after, &[0]].concat()).unwrap_or_default();
-        let mut harvest = Harvest::new(max_bytes.max(1));
+        let mut row_buffer = RowBuffer::new(max_bytes.max(1));
         let options = || {
             let mut options = ReadOptions::default();
             options.fill_cache(false);
             options
         };
         for families in Family::IN_ORDER {
-            let reap = |rows: &mut Cursor| harvest.reap(rows, &start);
+            let reap = |rows: &mut Cursor| row_buffer.reap(rows, &start);
             if !self.walk(group, &[], families, Source::View(view), options, reap)? {
-                return Ok((harvest.rows, false));
+                return Ok((row_buffer.rows, false));
             }
         }
-        Ok((harvest.rows, true))
+        Ok((row_buffer.rows, true))
     }
 
     /// The state that a group was in when it was last spilled.
@@ -290,15 +290,15 @@ fn page(cursor: &mut Cursor, range: &Range) -> Result<Vec<Row>, DiskError> {
 
 #[cfg(test)]
 mod tests {
-    use super::Luck;
+    use super::MissEstimator;
 
     #[test]
     fn inline_scans_thin_out_while_they_fail_and_return_when_they_succeed() {
-        let luck = Luck::default();
+        let miss_estimator = MissEstimator::default();
         let tries = |outcome: Option<()>| {
             let mut tries = 0;
             for _ in 0..1000 {
-                luck.attempt(|| {
+                miss_estimator.attempt(|| {
                     tries += 1;
                     outcome
                 });

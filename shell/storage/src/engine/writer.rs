@@ -12,7 +12,7 @@ use tallyport_model::{
 };
 
 use super::run::Net;
-use crate::{Asker, Shared, error::DiskError, janitor::Chore, send};
+use crate::{Asker, Shared, error::DiskError, maintenance::MaintenanceTask, send};
 
 /// Answers are held back for at most this many jobs, to share a worker's wake-up.
 const JOBS_PER_BATCH: usize = 16;
@@ -44,7 +44,7 @@ enum Wanted {
 
 struct Writer<'a> {
     shared: &'a Shared,
-    chores: &'a Sender<Chore>,
+    maintenance_tasks: &'a Sender<MaintenanceTask>,
     chunks: Sender<Chunk<'a>>,
     views: HashMap<(GroupId, u64), Arc<Snapshot<'a>>>,
     /// Groups that lost a checkpoint. No later one may be applied over the hole.
@@ -52,13 +52,17 @@ struct Writer<'a> {
     events: Vec<DiskEvent>,
 }
 
-pub(crate) fn write(shared: &Shared, jobs: &Receiver<(Asker, Job)>, chores: &Sender<Chore>) {
+pub(crate) fn write(
+    shared: &Shared,
+    jobs: &Receiver<(Asker, Job)>,
+    maintenance_tasks: &Sender<MaintenanceTask>,
+) {
     thread::scope(|scope| {
         let (chunks, chunk_queue) = unbounded();
         let copier = thread::Builder::new().name("disk-copier".into());
         copier.spawn_scoped(scope, move || copy(shared, &chunk_queue)).expect("a thread starts");
         let (views, broken, events) = Default::default();
-        let mut writer = Writer { shared, chores, chunks, views, broken, events };
+        let mut writer = Writer { shared, maintenance_tasks, chunks, views, broken, events };
         for first in jobs {
             for (asker, job) in std::iter::once(first).chain(jobs.try_iter()).take(JOBS_PER_BATCH) {
                 if let Err(damage) = writer.perform(asker, job) {
@@ -127,9 +131,12 @@ impl Writer<'_> {
             }
             Job::Install { applied } => {
                 engine.put(group, &[], Some(&applied))?;
-                // Earlier answers go first, since the janitor gives this one.
+                // Earlier answers go first, since the maintenance gives this one.
                 self.shared.notifier.notify(self.events.drain(..));
-                send(self.chores, Chore::Install(asker, applied.position.index));
+                send(
+                    self.maintenance_tasks,
+                    MaintenanceTask::Install(asker, applied.position.index),
+                );
             }
             Job::Drop => {
                 self.views.retain(|&(owner, _), _| owner != group);

@@ -20,7 +20,7 @@ use tallyport_model::{
 pub(crate) use self::{
     files::Files,
     recovery::{create, recover},
-    scan::{Remains, scan},
+    scan::{SurvivingState, scan},
     writer::{Job, Writer},
 };
 use crate::error::DiskError;

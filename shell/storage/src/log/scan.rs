@@ -25,7 +25,7 @@ const PREFIX_BYTES: usize = 16;
 
 /// The newest of all that could be read.
 #[derive(Default)]
-pub(crate) struct Remains {
+pub(crate) struct SurvivingState {
     pub headers: BTreeMap<GroupId, Header>,
     pub entries: BTreeMap<(GroupId, Position), Entry>,
     pub node: Option<Bytes>,
@@ -39,8 +39,8 @@ struct Write<'a> {
     items: &'a [u8],
 }
 
-pub(crate) fn scan(path: &Path, secret: &[u8]) -> io::Result<Remains> {
-    let mut remains = Remains::default();
+pub(crate) fn scan(path: &Path, secret: &[u8]) -> io::Result<SurvivingState> {
+    let mut surviving = SurvivingState::default();
     // What raft-engine has copied aside is older than anything in its main sequence of files.
     for extension in [".rewrite", ".raftlog"] {
         for file in directory::list(path, |name| name.ends_with(extension))? {
@@ -54,11 +54,11 @@ pub(crate) fn scan(path: &Path, secret: &[u8]) -> io::Result<Remains> {
             while at < bytes.len() {
                 let write = Write::parse(&bytes[at..], number as u32).filter(is_ours);
                 at += write.as_ref().map_or(1, |write| write.length);
-                write.and_then(|write| remains.absorb(write, secret));
+                write.and_then(|write| surviving.absorb(write, secret));
             }
         }
     }
-    Ok(remains)
+    Ok(surviving)
 }
 
 impl<'a> Write<'a> {
@@ -71,7 +71,7 @@ impl<'a> Write<'a> {
     }
 }
 
-impl Remains {
+impl SurvivingState {
     /// Returns `None` at an item that makes no sense, which an intact write does not have.
     fn absorb(&mut self, Write { entries, mut items, .. }: Write, secret: &[u8]) -> Option<()> {
         let (items, mut entries_read) = (&mut items, 0);

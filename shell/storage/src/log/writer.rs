@@ -14,7 +14,8 @@ use tallyport_model::{
 
 use super::{Header, Log, NODE, RECORD, Stamp, Stored, digest};
 use crate::{
-    Asker, Shared, error::DiskError, janitor::Chore, notifier::Notifier, queue::Queue, send,
+    Asker, Shared, error::DiskError, maintenance::MaintenanceTask, notifier::Notifier,
+    queue::Queue, send,
 };
 
 /// A write takes no more turns once it is this fraction of the log's budget, and the rest wait for
@@ -89,7 +90,12 @@ impl Writer {
         self.stamp.digest = self.stamp.digest.wrapping_sub(old).wrapping_add(new);
     }
 
-    pub fn run(mut self, shared: &Shared, turns: &Queue<Vec<Job>>, chores: &Sender<Chore>) {
+    pub fn run(
+        mut self,
+        shared: &Shared,
+        turns: &Queue<Vec<Job>>,
+        maintenance_tasks: &Sender<MaintenanceTask>,
+    ) {
         // What was recovered counts as written, or frequent restarts would put off trimming.
         if shared.log.size() > self.budget / 2 {
             self.written_this_stride = self.budget / STRIDES;
@@ -105,7 +111,7 @@ impl Writer {
             let _ = shared.directory.witness(|witness| witness.mark = self.stamp.mark);
             shared.space.note_written(self.written_this_stride - written_before);
             if self.written_this_stride >= self.budget / STRIDES {
-                send(chores, Chore::Trim(self.end_stride(shared.log.size())));
+                send(maintenance_tasks, MaintenanceTask::Trim(self.end_stride(shared.log.size())));
             }
         }
     }

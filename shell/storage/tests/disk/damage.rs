@@ -14,24 +14,24 @@ use tallyport_model::{
 use tallyport_storage::{OpenError, quarantine};
 use tempfile::TempDir;
 
-use crate::rig::*;
+use crate::harness::*;
 
 /// A crash just after `writes` appends, with a witness that has seen none of them.
 fn crashed_after(writes: u64) -> TempDir {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
+    let mut harness = Harness::open(dir.path());
     let witness = fs::read(dir.path().join("WITNESS")).unwrap();
     for index in 1..=writes {
-        rig.append(1, Discard::Nothing, vec![entry(1, index, 40)]);
+        harness.append(1, Discard::Nothing, vec![entry(1, index, 40)]);
     }
-    let image = rig.crash_image();
+    let image = harness.crash_image();
     fs::write(image.path().join("WITNESS"), witness).unwrap();
     image
 }
 
 fn closed_after(writes: u64) -> TempDir {
     let dir = crashed_after(writes);
-    Rig::open(dir.path());
+    Harness::open(dir.path());
     dir
 }
 
@@ -45,7 +45,7 @@ fn edit_log(dir: &Path, index: u64, edit: impl FnOnce(&mut Vec<u8>, usize)) {
 }
 
 fn refusal(dir: &Path) -> OpenError {
-    Rig::try_open(&config(dir)).err().expect("a refusal")
+    Harness::try_open(&config(dir)).err().expect("a refusal")
 }
 
 /// Every byte of the log and the engine.
@@ -75,9 +75,9 @@ fn a_torn_last_write_is_dropped() {
     for tear in tears {
         let dir = crashed_after(3);
         edit_log(dir.path(), 3, tear);
-        let mut rig = Rig::open(dir.path());
-        assert_eq!(rig.recovered.replicas[0].last_index, Some(2));
-        rig.append(1, Discard::Nothing, vec![entry(2, 3, 40)]);
+        let mut harness = Harness::open(dir.path());
+        assert_eq!(harness.recovered.replicas[0].last_index, Some(2));
+        harness.append(1, Discard::Nothing, vec![entry(2, 3, 40)]);
     }
 }
 
@@ -88,9 +88,9 @@ fn the_end_of_the_log_is_written_again_before_it_is_trusted() {
     let dir = crashed_after(3);
     let newest = ["raftlog", "rewrite"].map(|queue| files(dir.path(), queue).pop().unwrap());
     let found = newest.map(|path| fs::File::open(path).unwrap());
-    let mut rig = Rig::open(dir.path());
+    let mut harness = Harness::open(dir.path());
     assert!(found.iter().all(|file| file.metadata().unwrap().nlink() == 0));
-    assert_eq!(rig.fetch(1, 1, 3).len(), 3);
+    assert_eq!(harness.fetch(1, 1, 3).len(), 3);
 }
 
 #[test]
@@ -116,7 +116,7 @@ fn no_flipped_bit_in_the_log_goes_unnoticed() {
         copy(original.path(), dir.path()).unwrap();
         edit_log(dir.path(), 1, |bytes, _| bytes[at] ^= 1 << (at % 8));
         let fetch = Work::Fetch { fetch: 0, first: 1, last: 2, max_bytes: usize::MAX };
-        match Rig::try_open(&config(dir.path())).map(|mut rig| rig.try_ask(1, fetch)) {
+        match Harness::try_open(&config(dir.path())).map(|mut harness| harness.try_ask(1, fetch)) {
             Ok(Ok(Done::Fetched { entries, .. })) => {
                 assert_eq!(entries, [entry(1, 1, 40), entry(1, 2, 40)], "byte {at}");
             }
@@ -129,11 +129,11 @@ fn no_flipped_bit_in_the_log_goes_unnoticed() {
 #[test]
 fn a_bad_last_write_in_an_earlier_file_is_damage() {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
+    let mut harness = Harness::open(dir.path());
     for index in 1..=3 {
-        rig.append(1, Discard::Nothing, vec![entry(1, index, 70 << 10)]);
+        harness.append(1, Discard::Nothing, vec![entry(1, index, 70 << 10)]);
     }
-    drop(rig);
+    drop(harness);
     let path = files(dir.path(), "raftlog").remove(1);
     let mut bytes = fs::read(&path).unwrap();
     bytes[1000] ^= 1;
@@ -145,11 +145,11 @@ fn a_bad_last_write_in_an_earlier_file_is_damage() {
 fn a_missing_log_file_is_damage() {
     for missing in 0..3 {
         let dir = scratch();
-        let mut rig = Rig::open(dir.path());
+        let mut harness = Harness::open(dir.path());
         for group in 0..3 {
-            rig.append(group, Discard::Nothing, vec![entry(1, 1, 70 << 10)]);
+            harness.append(group, Discard::Nothing, vec![entry(1, 1, 70 << 10)]);
         }
-        drop(rig);
+        drop(harness);
         fs::remove_file(&files(dir.path(), "raftlog")[missing]).unwrap();
         assert_damaged(dir.path());
     }
@@ -159,18 +159,18 @@ fn a_missing_log_file_is_damage() {
 fn a_flipped_bit_in_a_row_is_reported_when_it_is_read() {
     for (extension, size) in [("sst", 100), ("blob", 2000)] {
         let dir = scratch();
-        let mut rig = Rig::open(dir.path());
+        let mut harness = Harness::open(dir.path());
         let value = &b"gold".repeat(size / 4);
-        rig.append(1, Discard::Nothing, vec![]);
-        rig.checkpoint(1, 1, vec![body([Change::Put { row: b"coins", value }])]);
-        drop(rig);
+        harness.append(1, Discard::Nothing, vec![]);
+        harness.checkpoint(1, 1, vec![body([Change::Put { row: b"coins", value }])]);
+        drop(harness);
         for path in files(dir.path(), extension) {
             let mut bytes = fs::read(&path).unwrap();
             memchr::memmem::find(&bytes, value).inspect(|&at| bytes[at] ^= 1);
             fs::write(path, bytes).unwrap();
         }
         let load = Work::Load { load: 0, query: Query::Row("coins".into()) };
-        Rig::open(dir.path()).try_ask(1, load).unwrap_err();
+        Harness::open(dir.path()).try_ask(1, load).unwrap_err();
     }
 }
 
@@ -179,10 +179,10 @@ fn a_half_that_is_missing_foreign_or_old_is_damage() {
     let (now, before, foreign, empty) = (scratch(), scratch(), closed_after(9), scratch());
     for index in 1..=2 {
         copy(now.path(), before.path()).unwrap();
-        let mut rig = Rig::open(now.path());
-        rig.append(1, Discard::Nothing, vec![entry(1, index, 40)]);
-        rig.ask(1, Work::Install { applied: applied(index) });
-        rig.append(1, Discard::Through(index), vec![]);
+        let mut harness = Harness::open(now.path());
+        harness.append(1, Discard::Nothing, vec![entry(1, index, 40)]);
+        harness.ask(1, Work::Install { applied: applied(index) });
+        harness.append(1, Discard::Through(index), vec![]);
     }
     for half in ["log", "engine"] {
         fs::create_dir(empty.path().join(half)).unwrap();
@@ -201,19 +201,19 @@ fn a_half_that_is_missing_foreign_or_old_is_damage() {
 /// A closed disk whose one row is in the engine and no longer in the log.
 fn with_a_flushed_row() -> TempDir {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
-    rig.append(1, Discard::Nothing, vec![entry(1, 1, 40)]);
-    rig.checkpoint(1, 1, vec![body([Change::Put { row: b"coins", value: b"70" }])]);
-    rig.ask(1, Work::Install { applied: applied(1) });
-    rig.append(1, Discard::Through(1), vec![entry(1, 2, 40)]);
-    drop(rig);
+    let mut harness = Harness::open(dir.path());
+    harness.append(1, Discard::Nothing, vec![entry(1, 1, 40)]);
+    harness.checkpoint(1, 1, vec![body([Change::Put { row: b"coins", value: b"70" }])]);
+    harness.ask(1, Work::Install { applied: applied(1) });
+    harness.append(1, Discard::Through(1), vec![entry(1, 2, 40)]);
+    drop(harness);
     dir
 }
 
 #[track_caller]
-fn assert_whole(mut rig: Rig) {
-    assert_eq!(rig.all_rows(1), [row(b"coins", b"70")]);
-    assert_eq!(rig.fetch(1, 2, 2), [entry(1, 2, 40)]);
+fn assert_whole(mut harness: Harness) {
+    assert_eq!(harness.all_rows(1), [row(b"coins", b"70")]);
+    assert_eq!(harness.fetch(1, 2, 2), [entry(1, 2, 40)]);
 }
 
 #[test]
@@ -232,14 +232,14 @@ fn any_one_file_may_be_missing_or_cut_short_without_the_loss_of_any_other() {
                 None => fs::remove_file(&file).unwrap(),
             }
             eprintln!("{name:?} cut to {kept:?} of {length}");
-            if let Ok(rig) = Rig::try_open(&config(dir.path())) {
-                assert_whole(rig);
+            if let Ok(harness) = Harness::try_open(&config(dir.path())) {
+                assert_whole(harness);
                 continue;
             }
             assert!(holds_data.contains(&true), "{}", refusal(dir.path()));
             assert_damaged(dir.path());
             fs::copy(&path, file).unwrap();
-            assert_whole(Rig::open(dir.path()));
+            assert_whole(Harness::open(dir.path()));
         }
     }
 }
@@ -257,12 +257,12 @@ fn a_manifest_that_has_lost_its_end_costs_no_table() {
         let manifest = dir.path().join(path.strip_prefix(original.path()).unwrap());
         fs::write(&manifest, &whole[..kept]).unwrap();
         // Its last record may be one that lists no table.
-        let rig = Rig::try_open(&config(dir.path())).unwrap_or_else(|_| {
+        let harness = Harness::try_open(&config(dir.path())).unwrap_or_else(|_| {
             assert_damaged(dir.path());
             fs::write(&manifest, &whole).unwrap();
-            Rig::open(dir.path())
+            Harness::open(dir.path())
         });
-        assert_whole(rig);
+        assert_whole(harness);
     }
 }
 
@@ -275,14 +275,14 @@ fn data_without_any_identity_is_kept() {
     }
     assert_damaged(dir.path());
     fs::write(dir.path().join("IDENTITY"), identity).unwrap();
-    assert_whole(Rig::open(dir.path()));
+    assert_whole(Harness::open(dir.path()));
 }
 
 #[test]
 fn files_that_are_set_aside_make_a_new_node_and_stay_whole_even_if_that_is_cut_short() {
     for cut_short in [false, true] {
         let (dir, cluster) = (with_a_flushed_row(), ClusterId(7));
-        let old = Rig::open(dir.path()).disk.node();
+        let old = Harness::open(dir.path()).disk.node();
         let set = quarantine::set_aside(dir.path(), cluster).unwrap();
         if cut_short {
             for name in ["engine", "IDENTITY"] {
@@ -290,13 +290,13 @@ fn files_that_are_set_aside_make_a_new_node_and_stay_whole_even_if_that_is_cut_s
             }
             fs::rename(&set, set.with_extension("moving")).unwrap();
         }
-        let rig = Rig::open(dir.path());
-        assert_ne!(rig.disk.node(), old);
-        assert!(rig.recovered.replicas.is_empty());
-        assert_eq!(rig.recovered.quarantined, [cluster]);
+        let harness = Harness::open(dir.path());
+        assert_ne!(harness.disk.node(), old);
+        assert!(harness.recovered.replicas.is_empty());
+        assert_eq!(harness.recovered.quarantined, [cluster]);
 
         assert!(quarantine::delete(dir.path(), ClusterId(8)).unwrap().is_empty());
-        assert_whole(Rig::open(&set));
+        assert_whole(Harness::open(&set));
         quarantine::delete(dir.path(), cluster).unwrap();
         assert!(!set.exists());
     }
@@ -305,10 +305,10 @@ fn files_that_are_set_aside_make_a_new_node_and_stay_whole_even_if_that_is_cut_s
 #[test]
 fn a_directory_that_is_busy_newer_or_not_ours_is_left_alone() {
     let dir = scratch();
-    let rig = Rig::open(dir.path());
+    let harness = Harness::open(dir.path());
     assert!(matches!(refusal(dir.path()), OpenError::Locked));
     assert!(matches!(quarantine::set_aside(dir.path(), ClusterId(7)), Err(OpenError::Locked)));
-    drop(rig);
+    drop(harness);
 
     let mut identity = b"tallyport\n\x63\0\0\0".to_vec();
     identity.extend(xxhash_rust::xxh3::xxh3_64(&identity).to_le_bytes());

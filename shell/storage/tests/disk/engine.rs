@@ -9,7 +9,7 @@ use tallyport_model::{
     rows::{Change, Query, Range, Row},
 };
 
-use crate::rig::*;
+use crate::harness::*;
 
 const MAP: u16 = GroupId::MAP.0;
 
@@ -37,9 +37,9 @@ fn random_checkpoints_read_back_like_a_map() {
     let mut models = groups.map(|_| BTreeMap::<Vec<u8>, Vec<u8>>::new());
     let mut index = 0;
     for _restart in 0..6 {
-        let mut rig = Rig::open(dir.path());
+        let mut harness = Harness::open(dir.path());
         for (group, model) in groups.into_iter().zip(&mut models) {
-            rig.append(group, Discard::Nothing, vec![]);
+            harness.append(group, Discard::Nothing, vec![]);
             let mut bodies = Vec::new();
             for _ in 0..200 {
                 let row = &some_name(&mut random);
@@ -59,15 +59,15 @@ fn random_checkpoints_read_back_like_a_map() {
                 bodies.push(body([change]));
                 if random.u8(..40) == 0 {
                     index += 1;
-                    rig.checkpoint(group, index, std::mem::take(&mut bodies));
+                    harness.checkpoint(group, index, std::mem::take(&mut bodies));
                 }
             }
-            rig.checkpoint(group, index, bodies);
+            harness.checkpoint(group, index, bodies);
             for _ in 0..100 {
                 let name = some_name(&mut random);
                 let matching = model.iter().filter(|(found, _)| found.starts_with(&name));
                 let mut expected: Vec<_> = matching.map(|(name, value)| row(name, value)).collect();
-                assert_eq!(rig.load(group, Query::Prefix(Blob::new(&name))), expected);
+                assert_eq!(harness.load(group, Query::Prefix(Blob::new(&name))), expected);
                 if let Some(prefix) = name.get(..1).map(Blob::new) {
                     let rest =
                         model.range(name.clone()..).filter(|(it, _)| it.starts_with(&prefix));
@@ -79,7 +79,7 @@ fn random_checkpoints_read_back_like_a_map() {
                         heads: false,
                     };
                     assert_eq!(
-                        rig.load(group, Query::Range(Box::new(whole))),
+                        harness.load(group, Query::Range(Box::new(whole))),
                         page[..page.len().min(9)]
                     );
                     page.retain(|row| !is_field(&row.name));
@@ -87,10 +87,10 @@ fn random_checkpoints_read_back_like_a_map() {
                     page.truncate(3);
                     let range =
                         Box::new(Range { from: Blob::new(&name), prefix, limit: 3, heads: true });
-                    assert_eq!(rig.load(group, Query::Range(range)), page);
+                    assert_eq!(harness.load(group, Query::Range(range)), page);
                 }
                 expected.retain(|row| *row.name == name);
-                assert_eq!(rig.load(group, Query::Row(Blob::new(&name))), expected);
+                assert_eq!(harness.load(group, Query::Row(Blob::new(&name))), expected);
             }
         }
     }
@@ -115,20 +115,20 @@ fn reads_and_crashes_meet_only_whole_checkpoints_while_stages_spill() {
     const CHECKPOINTS: u64 = 1500;
     let number = |rows: &[Row]| u64::from_be_bytes(rows[0].value[..].try_into().unwrap());
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
-    rig.append(1, Discard::Nothing, vec![]);
-    rig.checkpoint(1, 1, numbered(1).0);
+    let mut harness = Harness::open(dir.path());
+    harness.append(1, Discard::Nothing, vec![]);
+    harness.checkpoint(1, 1, numbered(1).0);
     for index in 2..=CHECKPOINTS {
-        rig.tell(1, Work::Checkpoint { bodies: numbered(index).0, applied: applied(index) });
+        harness.tell(1, Work::Checkpoint { bodies: numbered(index).0, applied: applied(index) });
     }
     let (mut stored, mut seen) = (1, 1);
     while seen < CHECKPOINTS {
         let query = Query::Prefix(b"\x01hash"[..].into());
         let least = stored.max(seen);
-        let inline = rig.disk.try_load(GroupId(1), &query);
-        rig.tell(1, Work::Load { load: 0, query });
+        let inline = harness.disk.try_load(GroupId(1), &query);
+        harness.tell(1, Work::Load { load: 0, query });
         let loaded = loop {
-            match rig.next_event() {
+            match harness.next_event() {
                 DiskEvent::Replica { done: Done::Stored { index }, .. } => stored = index,
                 DiskEvent::Replica { done: Done::Loaded { rows, .. }, .. } => break rows,
                 _ => {}
@@ -141,8 +141,8 @@ fn reads_and_crashes_meet_only_whole_checkpoints_while_stages_spill() {
         }
     }
 
-    let image = rig.crash_image();
-    let mut after = Rig::open(image.path());
+    let image = harness.crash_image();
+    let mut after = Harness::open(image.path());
     let index = after.recovered.replicas[0].applied.as_ref().unwrap().position.index;
     let rows = after.all_rows(1);
     assert_eq!((&rows[..4], rows.len()), (&numbered(index).1[..], 4 + index as usize));
@@ -151,15 +151,15 @@ fn reads_and_crashes_meet_only_whole_checkpoints_while_stages_spill() {
 #[test]
 fn an_inline_load_leaves_files_to_the_readers_and_then_hits() {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
-    rig.append(1, Discard::Nothing, vec![]);
-    rig.checkpoint(1, 1, vec![body([put(b"coins", b"5"), put(b"sword", &[1; 2000])])]);
-    drop(rig);
-    let mut rig = Rig::open(dir.path());
+    let mut harness = Harness::open(dir.path());
+    harness.append(1, Discard::Nothing, vec![]);
+    harness.checkpoint(1, 1, vec![body([put(b"coins", b"5"), put(b"sword", &[1; 2000])])]);
+    drop(harness);
+    let mut harness = Harness::open(dir.path());
     for query in [Query::Row("coins".into()), Query::Prefix("sword".into())] {
-        assert_eq!(rig.disk.try_load(GroupId(1), &query), None);
-        let rows = rig.load(1, query.clone());
-        assert_eq!((rows.len(), rig.disk.try_load(GroupId(1), &query)), (1, Some(rows)));
+        assert_eq!(harness.disk.try_load(GroupId(1), &query), None);
+        let rows = harness.load(1, query.clone());
+        assert_eq!((rows.len(), harness.disk.try_load(GroupId(1), &query)), (1, Some(rows)));
     }
 }
 
@@ -171,17 +171,17 @@ fn head(key: u16) -> Vec<u8> {
 #[test]
 fn reading_one_head_brings_its_neighbours_into_the_cache_however_large_their_hashes() {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
-    rig.append(1, Discard::Nothing, vec![]);
+    let mut harness = Harness::open(dir.path());
+    harness.append(1, Discard::Nothing, vec![]);
     let field = |key, nth: u8| [head(key), vec![0, nth]].concat();
     let hash = |key| (0..100).map(move |nth| field(key, nth)).chain([head(key)]);
     let names: Vec<_> = (0..30).flat_map(hash).collect();
-    rig.checkpoint(1, 1, vec![body(names.iter().map(|name| put(name, &[7; 48])))]);
-    drop(rig);
-    let mut rig = Rig::open(dir.path());
+    harness.checkpoint(1, 1, vec![body(names.iter().map(|name| put(name, &[7; 48])))]);
+    drop(harness);
+    let mut harness = Harness::open(dir.path());
     let query = |key| Query::Row(Blob::new(&head(key)));
-    rig.load(1, query(0));
-    assert!((1..30).all(|key| rig.disk.try_load(GroupId(1), &query(key)).is_some()));
+    harness.load(1, query(0));
+    assert!((1..30).all(|key| harness.disk.try_load(GroupId(1), &query(key)).is_some()));
 }
 
 /// The head counts the checkpoints, and so does its one field, which is in another family.
@@ -189,22 +189,23 @@ fn reading_one_head_brings_its_neighbours_into_the_cache_however_large_their_has
 fn a_head_and_its_fields_are_read_at_one_moment() {
     const CHECKPOINTS: u64 = 1500;
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
-    rig.append(1, Discard::Nothing, vec![]);
+    let mut harness = Harness::open(dir.path());
+    harness.append(1, Discard::Nothing, vec![]);
     let (head, field) = (head(1), [head(1), vec![0]].concat());
     for index in 1..=CHECKPOINTS {
         let number = index.to_be_bytes();
         // Deleting a range sends the checkpoint straight to RocksDB.
         let changes =
             [Change::DeleteAll { prefix: &head }, put(&head, &number), put(&field, &number)];
-        rig.tell(1, Work::Checkpoint { bodies: vec![body(changes)], applied: applied(index) });
+        harness.tell(1, Work::Checkpoint { bodies: vec![body(changes)], applied: applied(index) });
     }
     let query = Query::Prefix(Blob::new(&head));
     let mut seen = 0;
     while seen < CHECKPOINTS {
-        rig.tell(1, Work::Load { load: 0, query: query.clone() });
+        harness.tell(1, Work::Load { load: 0, query: query.clone() });
         let rows = loop {
-            if let DiskEvent::Replica { done: Done::Loaded { rows, .. }, .. } = rig.next_event() {
+            if let DiskEvent::Replica { done: Done::Loaded { rows, .. }, .. } = harness.next_event()
+            {
                 break rows;
             }
         };
@@ -217,16 +218,20 @@ fn a_head_and_its_fields_are_read_at_one_moment() {
 #[test]
 fn a_crash_goes_back_to_a_whole_checkpoint_and_only_that_is_called_flushed() {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
-    rig.append(1, Discard::Nothing, vec![]);
-    rig.checkpoint(1, 1, vec![body([put(b"\0intent", b"1"), put(b"coins", b"5")])]);
-    rig.ask(1, Work::Install { applied: applied(1) });
-    rig.checkpoint(1, 2, vec![body([Change::Delete { row: b"\0intent" }, put(b"coins", b"6")])]);
-    let event = rig.unasked.pop().unwrap_or_else(|| rig.next_event());
+    let mut harness = Harness::open(dir.path());
+    harness.append(1, Discard::Nothing, vec![]);
+    harness.checkpoint(1, 1, vec![body([put(b"\0intent", b"1"), put(b"coins", b"5")])]);
+    harness.ask(1, Work::Install { applied: applied(1) });
+    harness.checkpoint(
+        1,
+        2,
+        vec![body([Change::Delete { row: b"\0intent" }, put(b"coins", b"6")])],
+    );
+    let event = harness.unasked.pop().unwrap_or_else(|| harness.next_event());
     assert!(matches!(event, DiskEvent::Replica { done: Done::Flushed { index: 1 }, .. }));
 
-    let image = rig.crash_image();
-    let mut after = Rig::open(image.path());
+    let image = harness.crash_image();
+    let mut after = Harness::open(image.path());
     assert_eq!(after.recovered.replicas[0].applied, Some(applied(1)));
     assert_eq!(after.all_rows(1), [row(b"\0intent", b"1"), row(b"coins", b"5")]);
 }
@@ -234,7 +239,8 @@ fn a_crash_goes_back_to_a_whole_checkpoint_and_only_that_is_called_flushed() {
 #[test]
 fn a_snapshot_is_frozen_and_replaces_everything_where_it_is_installed() {
     let (source_dir, target_dir) = (scratch(), scratch());
-    let (mut source, mut target) = (Rig::open(source_dir.path()), Rig::open(target_dir.path()));
+    let (mut source, mut target) =
+        (Harness::open(source_dir.path()), Harness::open(target_dir.path()));
     let rows: Vec<Row> =
         (0..200u8).map(|n| row(&[n / 50, n], &vec![n; n.into()].repeat(9))).collect();
     source.checkpoint(MAP, 9, vec![body(rows.iter().map(|row| put(&row.name, &row.value)))]);
@@ -265,7 +271,7 @@ fn a_snapshot_is_frozen_and_replaces_everything_where_it_is_installed() {
     target.ask(MAP, Work::Install { applied: frozen.unwrap() });
 
     let image = target.crash_image();
-    let mut restarted = Rig::open(image.path());
+    let mut restarted = Harness::open(image.path());
     assert_eq!(restarted.recovered.replicas[1].applied, Some(applied(9)));
     assert_eq!(restarted.all_rows(MAP), rows);
     assert_eq!(restarted.all_rows(1).len(), 2);
@@ -274,25 +280,25 @@ fn a_snapshot_is_frozen_and_replaces_everything_where_it_is_installed() {
 #[test]
 fn rows_are_forgotten_when_their_replica_is_dropped_or_has_no_record() {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
-    rig.append(1, Discard::Nothing, vec![]);
+    let mut harness = Harness::open(dir.path());
+    harness.append(1, Discard::Nothing, vec![]);
     for group in [1, 2] {
-        rig.checkpoint(group, 1, vec![body([put(b"coins", b"5")])]);
+        harness.checkpoint(group, 1, vec![body([put(b"coins", b"5")])]);
     }
-    rig.tell(1, Work::Drop);
-    drop(rig);
-    let mut rig = Rig::open(dir.path());
-    assert!(rig.recovered.replicas.is_empty());
-    assert_eq!([rig.all_rows(1), rig.all_rows(2)], [[], []]);
+    harness.tell(1, Work::Drop);
+    drop(harness);
+    let mut harness = Harness::open(dir.path());
+    assert!(harness.recovered.replicas.is_empty());
+    assert_eq!([harness.all_rows(1), harness.all_rows(2)], [[], []]);
 }
 
 #[test]
 fn nothing_is_applied_after_a_malformed_entry() {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
+    let mut harness = Harness::open(dir.path());
     let bodies = vec![body([put(b"a", b"")]), b"\x00\xff\xff"[..].into()];
-    rig.try_ask(1, Work::Checkpoint { bodies, applied: applied(2) }).unwrap_err();
-    rig.tell(1, Work::Checkpoint { bodies: vec![body([put(b"b", b"")])], applied: applied(3) });
-    rig.checkpoint(2, 1, vec![]);
-    assert_eq!(rig.all_rows(1), []);
+    harness.try_ask(1, Work::Checkpoint { bodies, applied: applied(2) }).unwrap_err();
+    harness.tell(1, Work::Checkpoint { bodies: vec![body([put(b"b", b"")])], applied: applied(3) });
+    harness.checkpoint(2, 1, vec![]);
+    assert_eq!(harness.all_rows(1), []);
 }

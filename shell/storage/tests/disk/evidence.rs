@@ -10,22 +10,22 @@ use std::{
 use tallyport_model::disk::{Discard, Evidence};
 use tallyport_storage::Config;
 
-use crate::rig::{Rig, config, copy, listing};
+use crate::harness::{Harness, config, copy, listing};
 
 /// Evidence counts only if it is in memory.
 fn scratch() -> tempfile::TempDir {
     tempfile::tempdir_in("/dev/shm").unwrap()
 }
 
-fn open(dir: &Path, run_dir: &Path) -> Rig {
-    Rig::try_open(&Config { run_dir: Some(run_dir.join("run")), ..config(dir) }).unwrap()
+fn open(dir: &Path, run_dir: &Path) -> Harness {
+    Harness::try_open(&Config { run_dir: Some(run_dir.join("run")), ..config(dir) }).unwrap()
 }
 
 /// Opens the disk, writes once, and returns the evidence with which it opened.
 fn run(dir: &Path, run_dir: &Path) -> Evidence {
-    let mut rig = open(dir, run_dir);
-    rig.append(1, Discard::Nothing, vec![]);
-    rig.recovered.evidence
+    let mut harness = open(dir, run_dir);
+    harness.append(1, Discard::Nothing, vec![]);
+    harness.recovered.evidence
 }
 
 #[test]
@@ -54,11 +54,11 @@ fn a_copy_in_another_directory_has_none_of_its_originals_evidence() {
 
 #[test]
 fn a_copy_that_lacks_one_acknowledged_write_is_known_to_be_rolled_back() {
-    let (dir, run_dir) = (crate::rig::scratch(), scratch());
-    let mut rig = open(dir.path(), run_dir.path());
-    let (first, image) = (rig.recovered.evidence, rig.crash_image());
-    rig.append(1, Discard::Nothing, vec![]);
-    drop(rig);
+    let (dir, run_dir) = (crate::harness::scratch(), scratch());
+    let mut harness = open(dir.path(), run_dir.path());
+    let (first, image) = (harness.recovered.evidence, harness.crash_image());
+    harness.append(1, Discard::Nothing, vec![]);
+    drop(harness);
     fs::remove_dir_all(dir.path()).unwrap();
     fs::rename(image.path(), dir.path()).unwrap();
     for _start in 0..2 {
@@ -80,8 +80,8 @@ fn a_place_that_others_can_write_to_is_not_used() {
     let (dir, run_dir) = (scratch(), scratch());
     let first = run(dir.path(), run_dir.path());
     fs::set_permissions(run_dir.path().join("run"), fs::Permissions::from_mode(0o777)).unwrap();
-    let rig = open(dir.path(), run_dir.path());
-    assert!(rig.disk.evidence_error().is_some() && rig.recovered.evidence.id != first.id);
+    let harness = open(dir.path(), run_dir.path());
+    assert!(harness.disk.evidence_error().is_some() && harness.recovered.evidence.id != first.id);
 }
 
 #[test]

@@ -5,25 +5,25 @@ use std::collections::BTreeMap;
 use tallyport_model::{GroupId, disk::*};
 use tallyport_storage::Config;
 
-use crate::rig::*;
+use crate::harness::*;
 
 #[test]
 fn entries_and_records_survive_a_crash() {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
-    rig.append(1, Discard::Nothing, (1..=5).map(|index| entry(1, index, 50)).collect());
+    let mut harness = Harness::open(dir.path());
+    harness.append(1, Discard::Nothing, (1..=5).map(|index| entry(1, index, 50)).collect());
     let replacement = Entry { kind: EntryKind::Membership, ..entry(2, 4, 50) };
-    rig.append(1, Discard::Nothing, vec![replacement.clone()]);
-    rig.append(2, Discard::Nothing, vec![entry(1, 1, 50)]);
-    rig.append(2, Discard::Everything, vec![entry(3, 90, 50)]);
-    rig.append(3, Discard::Nothing, vec![entry(1, 1, 50)]);
-    rig.tell(3, Work::Drop);
-    rig.disk.submit([DiskRequest::SaveNode { save: 4, record: "node".into() }]);
-    let DiskEvent::NodeSaved { save: 4, mark } = rig.next_event() else { panic!() };
+    harness.append(1, Discard::Nothing, vec![replacement.clone()]);
+    harness.append(2, Discard::Nothing, vec![entry(1, 1, 50)]);
+    harness.append(2, Discard::Everything, vec![entry(3, 90, 50)]);
+    harness.append(3, Discard::Nothing, vec![entry(1, 1, 50)]);
+    harness.tell(3, Work::Drop);
+    harness.disk.submit([DiskRequest::SaveNode { save: 4, record: "node".into() }]);
+    let DiskEvent::NodeSaved { save: 4, mark } = harness.next_event() else { panic!() };
 
-    let image = rig.crash_image();
-    let mut after = Rig::open(image.path());
-    assert_eq!(after.disk.node(), rig.disk.node());
+    let image = harness.crash_image();
+    let mut after = Harness::open(image.path());
+    assert_eq!(after.disk.node(), harness.disk.node());
     assert_eq!((after.recovered.mark, &after.recovered.node), (mark, &Some("node".into())));
     let ends: Vec<_> = after.recovered.replicas.iter().map(|r| (r.group.0, r.last_index)).collect();
     assert_eq!(ends, [(1, Some(4)), (2, Some(90))]);
@@ -35,9 +35,9 @@ fn entries_and_records_survive_a_crash() {
 #[test]
 fn restarting_does_not_raise_the_mark() {
     let dir = scratch();
-    let mark = Rig::open(dir.path()).append(1, Discard::Nothing, vec![]);
+    let mark = Harness::open(dir.path()).append(1, Discard::Nothing, vec![]);
     for _ in 0..2 {
-        assert_eq!(Rig::open(dir.path()).recovered.mark, mark);
+        assert_eq!(Harness::open(dir.path()).recovered.mark, mark);
     }
 }
 
@@ -45,32 +45,32 @@ fn restarting_does_not_raise_the_mark() {
 #[test]
 fn the_log_stays_within_its_budget_and_every_crash_finds_what_was_promised() {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
+    let mut harness = Harness::open(dir.path());
     let (mut last, mut trimmed, mut flushed) = ([0; 4], [0; 4], BTreeMap::new());
     for round in 0..600 {
         let busy = usize::from(round % 10 == 0);
         let group = if round < 4 { round } else { busy };
         last[group] += 1;
-        rig.append(group as u16, Discard::Nothing, vec![entry(1, last[group], 32 << 10)]);
-        rig.checkpoint(group as u16, last[group], vec![]);
+        harness.append(group as u16, Discard::Nothing, vec![entry(1, last[group], 32 << 10)]);
+        harness.checkpoint(group as u16, last[group], vec![]);
         // As a real replica's are, our writes are paced by the disk's flushes.
         if round % 8 == 7 {
-            rig.ask(0, Work::Install { applied: applied(last[0]) });
+            harness.ask(0, Work::Install { applied: applied(last[0]) });
         }
-        for event in std::mem::take(&mut rig.unasked) {
+        for event in std::mem::take(&mut harness.unasked) {
             let DiskEvent::Replica { group: GroupId(group), done, .. } = event else { continue };
             match done {
                 Done::Flushed { index } => drop(flushed.insert(group, index)),
                 Done::Trim { through, .. } if group != 3 => {
                     trimmed[usize::from(group)] = through.min(flushed[&group]);
-                    rig.append(group, Discard::Through(trimmed[usize::from(group)]), vec![]);
+                    harness.append(group, Discard::Through(trimmed[usize::from(group)]), vec![]);
                 }
                 _ => {}
             }
         }
         if round % 100 == 99 {
-            let image = rig.crash_image();
-            let mut after = Rig::open(image.path());
+            let image = harness.crash_image();
+            let mut after = Harness::open(image.path());
             for (group, found) in after.recovered.replicas.clone().into_iter().enumerate() {
                 let kept = trimmed[group] + 1..=last[group];
                 assert_eq!(found.last_index, kept.clone().last());
@@ -88,14 +88,14 @@ fn the_log_stays_within_its_budget_and_every_crash_finds_what_was_promised() {
 #[test]
 fn a_replica_that_holds_its_entries_back_is_told_when_it_no_longer_may() {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
+    let mut harness = Harness::open(dir.path());
     let mut pressures = Vec::new();
     for index in 1..=3 * LOG_BUDGET / (32 << 10) {
-        rig.append(0, Discard::Nothing, vec![entry(1, index, 32 << 10)]);
-        rig.checkpoint(0, index, vec![]);
+        harness.append(0, Discard::Nothing, vec![entry(1, index, 32 << 10)]);
+        harness.checkpoint(0, index, vec![]);
         // This waits for the thread that decides, which so sees the log as it grows.
-        rig.ask(0, Work::Install { applied: applied(index) });
-        for event in std::mem::take(&mut rig.unasked) {
+        harness.ask(0, Work::Install { applied: applied(index) });
+        for event in std::mem::take(&mut harness.unasked) {
             if let DiskEvent::Replica { done: Done::Trim { pressure, .. }, .. } = event {
                 pressures.push(pressure);
             }
@@ -115,20 +115,21 @@ fn any_history_of_writes_and_restarts_recovers_exactly() {
     let mut dir = scratch();
     let mut logs = BTreeMap::<u16, Vec<Entry>>::new();
     for term in 1..=30 {
-        let mut rig = Rig::open(dir.path());
-        let found = rig.recovered.replicas.iter().map(|found| (found.group.0, found.last_index));
+        let mut harness = Harness::open(dir.path());
+        let found =
+            harness.recovered.replicas.iter().map(|found| (found.group.0, found.last_index));
         let ends = logs.iter().map(|(&group, log)| (group, log.last().map(|e| e.position.index)));
         assert_eq!(found.collect::<Vec<_>>(), ends.collect::<Vec<_>>());
         for (&group, log) in logs.iter().filter(|(_, log)| !log.is_empty()) {
             let (first, last) = (log[0].position.index, log[log.len() - 1].position.index);
-            assert!(rig.fetch(group, first, last) == *log);
-            assert_eq!(rig.fetch(group, first - 1, last), []);
+            assert!(harness.fetch(group, first, last) == *log);
+            assert_eq!(harness.fetch(group, first - 1, last), []);
         }
         for _ in 0..random.usize(..150) {
             // The higher groups are quiet for long enough to be copied aside.
             let group = random.u16(1..1 << 10).trailing_zeros() as u16;
             if random.u8(..8) == 0 {
-                rig.tell(group, Work::Drop);
+                harness.tell(group, Work::Drop);
                 logs.remove(&group);
                 continue;
             }
@@ -154,13 +155,13 @@ fn any_history_of_writes_and_restarts_recovers_exactly() {
             let new: Vec<_> = new.collect();
             log.retain(|entry| new.is_empty() || entry.position.index < first);
             log.extend(new.clone());
-            rig.append(group, discard, new);
+            harness.append(group, discard, new);
         }
-        rig.disk.submit([DiskRequest::SaveNode { save: 0, record: "sync".into() }]);
-        while !matches!(rig.next_event(), DiskEvent::NodeSaved { .. }) {}
+        harness.disk.submit([DiskRequest::SaveNode { save: 0, record: "sync".into() }]);
+        while !matches!(harness.next_event(), DiskEvent::NodeSaved { .. }) {}
         if random.bool() {
-            let image = rig.crash_image();
-            drop(rig);
+            let image = harness.crash_image();
+            drop(harness);
             dir = image;
         }
     }
@@ -170,9 +171,9 @@ fn any_history_of_writes_and_restarts_recovers_exactly() {
 fn a_disk_below_its_reserve_says_so_and_still_takes_a_vote() {
     let dir = scratch();
     let config = Config { reserve: Some(u64::MAX), ..config(dir.path()) };
-    let mut rig = Rig::try_open(&config).unwrap();
+    let mut harness = Harness::try_open(&config).unwrap();
     for _worker in 0..config.workers {
-        assert!(matches!(rig.next_event(), DiskEvent::Space { full: true }));
+        assert!(matches!(harness.next_event(), DiskEvent::Space { full: true }));
     }
-    rig.append(1, Discard::Nothing, vec![]);
+    harness.append(1, Discard::Nothing, vec![]);
 }

@@ -3,7 +3,7 @@
 mod damage;
 mod engine;
 mod evidence;
+mod harness;
 mod log;
 mod reclaim;
-mod rig;
 mod salvage;

@@ -9,7 +9,7 @@ use tallyport_model::{
 };
 use tallyport_storage::Config;
 
-use crate::rig::{Rig, applied, body, config, scratch};
+use crate::harness::{Harness, applied, body, config, scratch};
 
 const MIB: u64 = 1 << 20;
 /// What each test stores at first.
@@ -20,30 +20,32 @@ fn name(number: u64) -> Vec<u8> {
 }
 
 /// Stores rows of this size in group 0, and returns how many.
-fn fill(rig: &mut Rig, value_bytes: u64) -> u64 {
-    rig.append(0, Discard::Nothing, Vec::new());
+fn fill(harness: &mut Harness, value_bytes: u64) -> u64 {
+    harness.append(0, Discard::Nothing, Vec::new());
     let (rows, value) = (STORED / value_bytes, vec![7; value_bytes as usize]);
     let names: Vec<_> = (0..rows).map(name).collect();
     for (index, names) in (1..).zip(names.chunks(names.len() / 32)) {
         let puts = names.iter().map(|row| Change::Put { row, value: &value });
-        rig.ask(0, Work::Checkpoint { bodies: vec![body(puts)], applied: applied(index) });
+        harness.ask(0, Work::Checkpoint { bodies: vec![body(puts)], applied: applied(index) });
     }
-    rig.ask(0, Work::Install { applied: applied(50) });
-    assert!(rig.disk.usage().engine_bytes >= STORED);
+    harness.ask(0, Work::Install { applied: applied(50) });
+    assert!(harness.disk.usage().engine_bytes >= STORED);
     rows
 }
 
-fn delete(rig: &mut Rig, numbers: impl Iterator<Item = u64>) {
+fn delete(harness: &mut Harness, numbers: impl Iterator<Item = u64>) {
     let names: Vec<_> = numbers.map(name).collect();
     let deletes = names.iter().map(|row| Change::Delete { row });
-    rig.ask(0, Work::Checkpoint { bodies: vec![body(deletes)], applied: applied(100) });
+    harness.ask(0, Work::Checkpoint { bodies: vec![body(deletes)], applied: applied(100) });
 }
 
 #[track_caller]
-fn await_size(rig: &Rig, at_most: u64) {
+fn await_size(harness: &Harness, at_most: u64) {
     let began = Instant::now();
-    while rig.disk.space_usage().size_of(GroupId(0)).max(rig.disk.usage().engine_bytes) > at_most {
-        let usage = rig.disk.usage();
+    while harness.disk.space_usage().size_of(GroupId(0)).max(harness.disk.usage().engine_bytes)
+        > at_most
+    {
+        let usage = harness.disk.usage();
         assert!(began.elapsed() < Duration::from_secs(60), "the space is not freed: {usage:?}");
         std::thread::sleep(Duration::from_millis(50));
     }
@@ -53,11 +55,11 @@ fn await_size(rig: &Rig, at_most: u64) {
 fn a_mass_deletion_frees_the_space_of_small_values_and_of_large_ones() {
     for value_bytes in [512, 64 << 10] {
         let dir = scratch();
-        let mut rig = Rig::open(dir.path());
-        let rows = fill(&mut rig, value_bytes);
-        delete(&mut rig, (0..rows).filter(|number| number % 4 != 0));
-        await_size(&rig, STORED / 2);
-        let kept = rig.ask(0, Work::Load { load: 1, query: Query::Row(name(4)[..].into()) });
+        let mut harness = Harness::open(dir.path());
+        let rows = fill(&mut harness, value_bytes);
+        delete(&mut harness, (0..rows).filter(|number| number % 4 != 0));
+        await_size(&harness, STORED / 2);
+        let kept = harness.ask(0, Work::Load { load: 1, query: Query::Row(name(4)[..].into()) });
         assert!(matches!(kept, Done::Loaded { rows, .. } if rows.len() == 1));
     }
 }
@@ -66,20 +68,20 @@ fn a_mass_deletion_frees_the_space_of_small_values_and_of_large_ones() {
 fn on_a_full_disk_a_small_deletion_frees_its_space_once_no_view_needs_it() {
     let dir = scratch();
     let full = Config { reserve: Some(u64::MAX), ..config(dir.path()) };
-    let mut rig = Rig::try_open(&full).unwrap();
-    let rows = fill(&mut rig, 64 << 10);
-    rig.ask(0, Work::OpenSnapshot { snapshot: 1 });
-    delete(&mut rig, (0..rows).step_by(16));
+    let mut harness = Harness::try_open(&full).unwrap();
+    let rows = fill(&mut harness, 64 << 10);
+    harness.ask(0, Work::OpenSnapshot { snapshot: 1 });
+    delete(&mut harness, (0..rows).step_by(16));
     std::thread::sleep(Duration::from_secs(3));
-    rig.tell(0, Work::CloseSnapshot { snapshot: 1 });
-    await_size(&rig, STORED - MIB);
+    harness.tell(0, Work::CloseSnapshot { snapshot: 1 });
+    await_size(&harness, STORED - MIB);
 }
 
 #[test]
 fn a_dropped_replica_frees_its_space() {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
-    fill(&mut rig, 64 << 10);
-    rig.tell(0, Work::Drop);
-    await_size(&rig, MIB);
+    let mut harness = Harness::open(dir.path());
+    fill(&mut harness, 64 << 10);
+    harness.tell(0, Work::Drop);
+    await_size(&harness, MIB);
 }

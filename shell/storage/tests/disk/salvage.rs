@@ -6,48 +6,49 @@ use tallyport_model::{GroupId, disk::*, rows::Change};
 use tallyport_storage::{OpenError, salvage};
 use tempfile::TempDir;
 
-use crate::rig::*;
+use crate::harness::*;
 
 const GROUPS: u16 = 3;
 const ENTRIES: u64 = 4;
 
-fn append(rig: &mut Rig, group: u16, entries: Vec<Entry>) {
+fn append(harness: &mut Harness, group: u16, entries: Vec<Entry>) {
     let terms = vec![Position { term: 1, index: 0 }];
     let standing = tallyport_model::disk::Standing { evidence: Some(1), ..Default::default() };
     let record = Some(ReplicaRecord { terms, standing, commit: ENTRIES, ..record(1) });
-    rig.ask(group, Work::Append(Append { write: 1, discard: Discard::Nothing, record, entries }));
+    harness
+        .ask(group, Work::Append(Append { write: 1, discard: Discard::Nothing, record, entries }));
 }
 
 /// Each entry has a write of its own. Group 0's rows hold the effects of its first three.
 fn closed_disk(entry_bytes: usize) -> TempDir {
     let dir = scratch();
-    let mut rig = Rig::open(dir.path());
+    let mut harness = Harness::open(dir.path());
     for index in 1..=ENTRIES {
-        rig.disk.submit([DiskRequest::SaveNode { save: index, record: "the map".into() }]);
+        harness.disk.submit([DiskRequest::SaveNode { save: index, record: "the map".into() }]);
         (0..GROUPS).for_each(|group| {
-            append(&mut rig, group, vec![entry(1, index, entry_bytes + usize::from(group))])
+            append(&mut harness, group, vec![entry(1, index, entry_bytes + usize::from(group))])
         });
     }
-    (0..GROUPS).for_each(|group| append(&mut rig, group, Vec::new()));
-    rig.checkpoint(0, 3, vec![body([Change::Put { row: b"coins", value: b"70" }])]);
-    drop(rig);
+    (0..GROUPS).for_each(|group| append(&mut harness, group, Vec::new()));
+    harness.checkpoint(0, 3, vec![body([Change::Put { row: b"coins", value: b"70" }])]);
+    drop(harness);
     dir
 }
 
 /// Salvages the disk, checks every entry that is left, and returns each group's last index.
 fn salvaged(dir: &TempDir, entry_bytes: usize) -> Vec<u64> {
     let report = salvage(&config(dir.path())).unwrap();
-    let mut rig = Rig::open(dir.path());
-    assert!(rig.recovered.replicas.iter().all(|it| it.record.standing.evidence.is_none()));
-    assert!(rig.recovered.node == Some("the map".into()));
-    assert_eq!(rig.all_rows(0), [row(b"coins", b"70")]);
-    let replicas = rig.recovered.replicas.clone();
+    let mut harness = Harness::open(dir.path());
+    assert!(harness.recovered.replicas.iter().all(|it| it.record.standing.evidence.is_none()));
+    assert!(harness.recovered.node == Some("the map".into()));
+    assert_eq!(harness.all_rows(0), [row(b"coins", b"70")]);
+    let replicas = harness.recovered.replicas.clone();
     let last_index = |RecoveredReplica { group, record, last_index, .. }| {
         let (GroupId(number), start) = (group, record.terms[0].index);
         let last = last_index.unwrap_or(start);
         let size = entry_bytes + usize::from(number);
         let expected: Vec<_> = (start + 1..=last).map(|index| entry(1, index, size)).collect();
-        assert_eq!(rig.fetch(number, start + 1, last), expected);
+        assert_eq!(harness.fetch(number, start + 1, last), expected);
         assert!(record.commit == last && (start == 0 || (number, start) == (0, 3)));
         assert!(report.replicas.contains(&(group, ENTRIES - last)));
         last
@@ -96,12 +97,12 @@ fn the_files_after_a_missing_one_are_read_and_the_original_is_kept() {
     let lost = logs.iter().find(|path| holds(path, b"<1.2><1.2>")).unwrap();
     let bytes = fs::read(lost).unwrap();
     fs::remove_file(lost).unwrap();
-    assert!(matches!(Rig::try_open(&config(dir.path())), Err(OpenError::Damaged(_))));
+    assert!(matches!(Harness::try_open(&config(dir.path())), Err(OpenError::Damaged(_))));
     assert_eq!(salvaged(&dir, size), [4, 4, 4]);
 
     let is_original = |path: &std::path::PathBuf| path.to_str().unwrap().contains("before-salvage");
     let original = fs::read_dir(dir.path()).unwrap().map(|it| it.unwrap().path()).find(is_original);
     let original = original.unwrap();
     fs::write(original.join("log").join(lost.file_name().unwrap()), bytes).unwrap();
-    assert_eq!(Rig::open(&original).fetch(0, 1, ENTRIES).len() as u64, ENTRIES);
+    assert_eq!(Harness::open(&original).fetch(0, 1, ENTRIES).len() as u64, ENTRIES);
 }

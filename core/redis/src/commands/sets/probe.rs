@@ -7,7 +7,7 @@
 
 use tallyport_model::{
     Blob, HashSet,
-    step::{Look, Op, Output},
+    step::{Op, Output, ReadOp},
 };
 
 use crate::{
@@ -22,7 +22,7 @@ const MAX_TRIES: usize = 4;
 
 /// The result's members, unless the sets had better be read whole.
 pub fn combine(algebra: Algebra, keys: Arguments, plan: &mut Plan) -> Result<Option<Vec<Blob>>> {
-    let sizes = plan.read(keys.iter().map(|key| (key, Op::Look(Look::Cardinality))))?;
+    let sizes = plan.read(keys.iter().map(|key| (key, Op::ReadOp(ReadOp::Cardinality))))?;
     let size =
         |place: &usize| if let Output::Integer(it) = sizes[*place] { it as usize } else { 0 };
     let base = match algebra {
@@ -40,7 +40,7 @@ pub fn combine(algebra: Algebra, keys: Arguments, plan: &mut Plan) -> Result<Opt
     if large_keys().count() == 0 || !is_worth_it(size(&base)) {
         return Ok(None);
     }
-    let mut candidates = members(&plan.read([(&keys[base], Op::Look(Look::Members))])?[0]);
+    let mut candidates = members(&plan.read([(&keys[base], Op::ReadOp(ReadOp::Members))])?[0]);
     for _ in 0..MAX_TRIES {
         if !is_worth_it(candidates.len()) {
             break;
@@ -65,9 +65,9 @@ fn read_sets(
     let mut reads = Vec::new();
     for (key, &is_large) in keys.iter().zip(is_large) {
         // Counting a large set shows that it still is a set, even if there is nothing to look up.
-        reads.push((key, Op::Look(if is_large { Look::Cardinality } else { Look::Members })));
+        reads.push((key, Op::ReadOp(if is_large { ReadOp::Cardinality } else { ReadOp::Members })));
         let looked_up = candidates.iter().filter(|_| is_large);
-        reads.extend(looked_up.map(|member| (key, Op::Look(Look::IsMember(member.clone())))));
+        reads.extend(looked_up.map(|member| (key, Op::ReadOp(ReadOp::IsMember(member.clone())))));
     }
     let mut outputs = plan.read(reads)?.into_iter();
     let set = |&is_large: &bool| {

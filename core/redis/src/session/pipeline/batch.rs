@@ -101,7 +101,11 @@ impl Pipeline {
         let commands = || self.plain_entries().take(count).map(Entry::steps);
         let mut steps = Vec::with_capacity(commands().map(<[Step]>::len).sum());
         commands().for_each(|own| steps.extend_from_slice(own));
-        Some(if is_write { Request::Write { steps, label: None } } else { Request::Read(steps) })
+        Some(if is_write {
+            Request::Write { steps, idempotency_key: None }
+        } else {
+            Request::Read(steps)
+        })
     }
 
     /// Answers the commands in the batch, or leaves them to be tried again.

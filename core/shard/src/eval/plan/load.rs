@@ -136,7 +136,8 @@ impl Plan {
     /// About how long the strings that it edits in place are, as far as the heads in memory tell.
     #[inline]
     pub fn bytes_to_edit(&self, cache: &Cache) -> usize {
-        let edits = self.steps_with_keys().filter(|(step, _)| matches!(step.op, Op::Edit { .. }));
+        let edits =
+            self.steps_with_keys().filter(|(step, _)| matches!(step.op, Op::WriteOp { .. }));
         let (mut bytes, mut last) = (0, None);
         for (step, id) in edits {
             // Edits of one string in a row count once.
@@ -191,7 +192,7 @@ impl Plan {
             return false;
         }
         let deleted = self.steps_with_keys().filter(|(step, id)| {
-            matches!(Need::of(&step.op), Need::Deletion) && !cache.is_vast(*id)
+            matches!(Need::of(&step.op), Need::Deletion) && !cache.is_huge(*id)
         });
         let memory = deleted.map(|(_, id)| need::memory_for_all(&cache[id].value));
         memory.sum::<usize>() > BULK_DELETION_BYTES.get()
@@ -339,7 +340,7 @@ impl Loader<'_> {
                 }
                 None if wave.is_empty() => {
                     passed += 1;
-                    if let (Need::Field(name), true) = (need, cache.is_vast(id)) {
+                    if let (Need::Field(name), true) = (need, cache.is_huge(id)) {
                         field_bytes += cache[id].get(Some(name)).map_or(0, <[u8]>::len);
                     }
                 }
@@ -384,7 +385,7 @@ impl Loader<'_> {
                 demand.reply += need.reply_bytes(value);
             }
             match need {
-                Need::Field(_) if cache.is_vast(id) => {
+                Need::Field(_) if cache.is_huge(id) => {
                     demand.guessed_memory += need::memory_for_fields(value, 1);
                 }
                 Need::StringToEdit(end) => {
@@ -412,12 +413,12 @@ impl Loader<'_> {
 pub fn is_deleted_whole(id: KeyId, in_bulk: bool, cache: &Cache) -> bool {
     let Value::Hash { fields, bytes } = cache[id].value else { return false };
     let is_tiny = fields as usize <= MAX_PACKED_FIELDS.get() && bytes as usize <= MAX_PACKED_BYTES;
-    cache.is_vast(id) || in_bulk && !is_tiny
+    cache.is_huge(id) || in_bulk && !is_tiny
 }
 
 /// How many fields the key's pool has, unless draws are made from all of its fields.
 pub fn pool_size(id: KeyId, draws: &Draws, cache: &Cache) -> Option<usize> {
-    draws.pool_size(&cache[id].value).filter(|_| cache.is_vast(id))
+    draws.pool_size(&cache[id].value).filter(|_| cache.is_huge(id))
 }
 
 #[inline]
@@ -441,7 +442,7 @@ fn memory_for(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> usize {
         Need::Deletion => part_to_delete(id, in_bulk, cache) != Part::Head,
         // Any one field of a hash that is not large may be nearly all of it.
         Need::Field(_) => return if value.fields() > 0 { value.bytes() } else { 0 },
-        Need::Slice { count, .. } if cache.is_vast(id) => {
+        Need::Slice { count, .. } if cache.is_huge(id) => {
             let fields = edit::slice_length(count, value.fields() as u64);
             return need::memory_for_fields(value, fields).min(4 * MAX_SLICE_BYTES);
         }
@@ -460,7 +461,7 @@ fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> Option<P
         Need::Field(name) => return (!key.fields.knows(name)).then(|| Part::Field(name.clone())),
         Need::Contents if key.value.fields() == 0 => Part::LongText,
         Need::Contents if !edit::can_copy(&key.value) => return None,
-        Need::Slice { from, count, .. } if cache.is_vast(id) => {
+        Need::Slice { from, count, .. } if cache.is_huge(id) => {
             return missing_from_slice(key, from.into(), count);
         }
         Need::AllFields | Need::Contents | Need::Slice { .. } => rest_of_hash(id, cache),
@@ -471,7 +472,7 @@ fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> Option<P
 
 #[inline]
 fn rest_of_hash(id: KeyId, cache: &Cache) -> Part {
-    match cache.is_vast(id) {
+    match cache.is_huge(id) {
         true => page(cache[id].fields.known_until(0), MAX_PAGE_ROWS.get()),
         false => Part::AllFields,
     }

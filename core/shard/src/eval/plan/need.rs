@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     Blob,
-    step::{Edit, Lifetime, Look, MAX_VALUE_BYTES, Op, Test},
+    step::{Lifetime, MAX_VALUE_BYTES, Op, ReadOp, Test, WriteOp},
 };
 
 use crate::{
@@ -54,37 +54,41 @@ impl Need<'_> {
             }
             Op::Set { .. } | Op::Delete { .. } => Need::Deletion,
             Op::Fields => Need::AllFields,
-            Op::Look(look) => Need::of_look(look),
-            Op::Edit { edit, .. } => Need::of_edit(edit),
+            Op::ReadOp(look) => Need::of_look(look),
+            Op::WriteOp { edit, .. } => Need::of_edit(edit),
         }
     }
 
-    fn of_look(look: &Look) -> Need<'_> {
+    fn of_look(look: &ReadOp) -> Need<'_> {
         match *look {
-            Look::Kind | Look::Expiry | Look::Cardinality | Look::Weight | Look::Length => {
-                Need::Nothing
-            }
-            Look::Substring { .. } => Need::StringInside,
-            Look::IsMember(ref member) => Need::Field(member),
-            Look::Members => Need::AllFields,
-            Look::Contents => Need::Contents,
-            Look::Sample { count, .. } => Need::Draw(count),
-            Look::Slice { from, count, .. } => Need::Slice { from, count, is_returned: true },
-            Look::SliceEnd { from, count, .. } => Need::Slice { from, count, is_returned: false },
+            ReadOp::Kind
+            | ReadOp::Expiry
+            | ReadOp::Cardinality
+            | ReadOp::Weight
+            | ReadOp::Length => Need::Nothing,
+            ReadOp::Substring { .. } => Need::StringInside,
+            ReadOp::IsMember(ref member) => Need::Field(member),
+            ReadOp::Members => Need::AllFields,
+            ReadOp::Contents => Need::Contents,
+            ReadOp::Sample { count, .. } => Need::Draw(count),
+            ReadOp::Slice { from, count, .. } => Need::Slice { from, count, is_returned: true },
+            ReadOp::SliceEnd { from, count, .. } => Need::Slice { from, count, is_returned: false },
         }
     }
 
-    fn of_edit(edit: &Edit) -> Need<'_> {
+    fn of_edit(edit: &WriteOp) -> Need<'_> {
         match *edit {
-            Edit::Store { .. } | Edit::Expire { lifetime: Lifetime::Over(_), .. } => Need::Deletion,
-            Edit::Expire { .. } => Need::Nothing,
-            Edit::Splice { offset, ref text } => {
+            WriteOp::Store { .. } | WriteOp::Expire { lifetime: Lifetime::Over(_), .. } => {
+                Need::Deletion
+            }
+            WriteOp::Expire { .. } => Need::Nothing,
+            WriteOp::Splice { offset, ref text } => {
                 Need::StringToEdit(offset.unwrap_or(0) as usize + text.len())
             }
-            Edit::SetBit { offset, .. } => Need::StringToEdit(offset as usize / 8),
-            Edit::AddFloat { .. } => Need::StringInside,
-            Edit::Insert(ref member) | Edit::Remove(ref member) => Need::Field(member),
-            Edit::Pop { count, .. } => Need::Draw(count.try_into().unwrap_or(i64::MAX)),
+            WriteOp::SetBit { offset, .. } => Need::StringToEdit(offset as usize / 8),
+            WriteOp::AddFloat { .. } => Need::StringInside,
+            WriteOp::Insert(ref member) | WriteOp::Remove(ref member) => Need::Field(member),
+            WriteOp::Pop { count, .. } => Need::Draw(count.try_into().unwrap_or(i64::MAX)),
         }
     }
 

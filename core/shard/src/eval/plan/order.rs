@@ -113,7 +113,7 @@ fn place(step: &Step) -> Option<u32> {
 /// Whether one command does the same to two fields of a key.
 fn are_alike(a: &Step, b: &Step) -> bool {
     let is_same_op = match (&a.op, &b.op) {
-        (Op::Edit { edit: a, .. }, Op::Edit { edit: b, .. }) => {
+        (Op::WriteOp { edit: a, .. }, Op::WriteOp { edit: b, .. }) => {
             discriminant(&**a) == discriminant(&**b)
         }
         (a, b) => discriminant(a) == discriminant(b),

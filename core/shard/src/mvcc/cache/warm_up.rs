@@ -1,11 +1,11 @@
-//! Passing a cache on: the leader lists its keys, and the [understudy](crate::standby) loads
+//! Passing a cache on: the leader lists its keys, and the [standby](crate::standby) loads
 //! them and keeps them up with the log.
 
 use tallyport_model::{
     Blob, Instant, Threshold,
     codec::Malformed,
+    leader_transfer::{Cached, WarmupKeys},
     rows::Change,
-    succession::{Briefing, Cached},
 };
 
 use super::{BlockedRequest, Cache, KeyId};
@@ -21,22 +21,22 @@ use crate::{
     txn::records::Marks,
 };
 
-/// How many of the cache's places one briefing covers.
-const BRIEFING_PLACES: Threshold = Threshold::new(512, 6);
+/// How many of the cache's places one list of warm-up keys covers.
+const WARMUP_KEYS_PLACES: Threshold = Threshold::new(512, 6);
 
 impl Cache {
     /// Keys take the first free place, so those that are wanted most tend to come first.
-    pub fn brief(&self, from: u32) -> Briefing {
-        let end = self.keys.capacity().min(from as usize + BRIEFING_PLACES.get());
+    pub fn brief(&self, from: u32) -> WarmupKeys {
+        let end = self.keys.capacity().min(from as usize + WARMUP_KEYS_PLACES.get());
         let keys = (from..end as u32).map(KeyId).filter_map(|id| {
             let key = self.get(id)?;
             let is_hash = matches!(key.value, Value::Hash { .. });
-            let whole = is_hash && key.has(&Part::AllFields) && !self.is_vast(id);
+            let whole = is_hash && key.has(&Part::AllFields) && !self.is_huge(id);
             let is_useful = key.space == Space::Data && key.value != Value::Missing;
             is_useful.then(|| Cached { name: key.name.clone(), whole })
         });
         let next = (end < self.keys.capacity()).then_some(end as u32);
-        Briefing { from, keys: keys.collect(), next, total: self.keys.len() as u32 }
+        WarmupKeys { from, keys: keys.collect(), next, total: self.keys.len() as u32 }
     }
 
     /// A table that outgrows its room is copied whole, and all the worker's requests wait for that.

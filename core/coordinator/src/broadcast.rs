@@ -1,0 +1,260 @@
+//! Orders for one shard or for all, and the pinned snapshots that are made and read with them.
+//!
+//! A pin is taken at the highest clock of every shard's confirmed leader. A commit's timestamp
+//! came from its anchor's clock, so the pin is above every commit that was acknowledged before it
+//! was asked for, whatever this coordinator's own clock says.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{
+    Clock, GroupId, Instant,
+    order::{Order, Pin, Report},
+    probe,
+    protocol::{Attempt, ToCoordinator, ToShard},
+    request::Answer,
+    step::{Output, Reason, Step},
+};
+
+use crate::{
+    admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
+    routes::Sent, shard_batches::ShardBatches,
+};
+
+pub struct Broadcast {
+    purpose: Purpose,
+    /// The name of the round in flight, and the shards that have yet to answer it.
+    pub call: Option<Attempt>,
+    awaited: BTreeMap<GroupId, Option<Sent>>,
+    reports: BTreeMap<GroupId, Report>,
+    /// The shards that a partial pin leaves out.
+    without: Vec<GroupId>,
+}
+
+enum Purpose {
+    /// The pin takes the name of this round.
+    Open,
+    Fix(Pin),
+    /// Large replies are first only measured, and then asked for once there is room for their `bulk`.
+    Read {
+        pin: Pin,
+        shard_batches: ShardBatches,
+        bulk: Option<usize>,
+    },
+    Relay(Order),
+}
+
+impl Broadcast {
+    pub fn pin(shards: u16, without: Vec<GroupId>) -> Broadcast {
+        Broadcast::all_but(Purpose::Open, shards, without)
+    }
+
+    fn all_but(purpose: Purpose, shards: u16, without: Vec<GroupId>) -> Broadcast {
+        let broadcast =
+            Broadcast::new(purpose, all(shards).filter(|shard| !without.contains(shard)));
+        Broadcast { without, ..broadcast }
+    }
+
+    pub fn read(pin: Pin, steps: Vec<Step>, shards: u16) -> Broadcast {
+        let shard_batches = ShardBatches::divide(steps, shards);
+        let asked: Vec<_> = shard_batches.shard_batches.iter().map(|part| part.shard).collect();
+        Broadcast::new(Purpose::Read { pin, shard_batches, bulk: None }, asked.into_iter())
+    }
+
+    pub fn relay(order: Order, only: Option<GroupId>, shards: u16) -> Broadcast {
+        let asked = all(shards).filter(|&shard| only.is_none_or(|only| only == shard));
+        Broadcast::new(Purpose::Relay(order), asked)
+    }
+
+    fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Broadcast {
+        let awaited = shards.map(|shard| (shard, None)).collect();
+        Broadcast { purpose, call: None, awaited, reports: BTreeMap::new(), without: Vec::new() }
+    }
+
+    /// The steps of a pinned read. Making a pin and an operator's orders have none, and are never
+    /// held back for the sake of clients.
+    pub fn shard_batches(&self) -> Option<&ShardBatches> {
+        match &self.purpose {
+            Purpose::Read { shard_batches, .. } => Some(shard_batches),
+            _ => None,
+        }
+    }
+
+    pub fn sent_to(&self, shard: GroupId) -> Option<Sent> {
+        *self.awaited.get(&shard)?
+    }
+
+    /// `admitted` means that it has the permit that it last asked for.
+    pub fn poll(
+        &mut self,
+        deadline: Deadline,
+        admitted: bool,
+        context: &mut TaskContext,
+        clock: &mut Clock,
+    ) -> Progress {
+        let now = clock.now();
+        if self.awaited.is_empty() {
+            return self.conclude(deadline, context, clock);
+        }
+        let shards = self.awaited.keys().copied();
+        if let Some(shard) = shards.filter(|&shard| !context.reach(shard, now)).min() {
+            return Progress::Held(shard);
+        }
+        if deadline.ends_task(self.call.is_some(), now) {
+            self.let_go(context, now);
+            return self.give_up(Answer::Overloaded);
+        }
+        if let (Purpose::Read { bulk: Some(bytes), .. }, false) = (&self.purpose, admitted) {
+            return Progress::NeedsPermit(Resource::LargeReads, *bytes);
+        }
+        let call = *self.call.get_or_insert_with(|| context.name(clock));
+        for (&shard, sent) in &mut self.awaited {
+            if context.is_due(shard, *sent, now) {
+                let order = Box::new(match self.purpose.order(call, shard) {
+                    Order::Fix(pin) if !self.without.is_empty() => {
+                        let (shards, without) = (context.routes.shards(), self.without.clone());
+                        Order::FixPartial { pin, shards, without }
+                    }
+                    order => order,
+                });
+                *sent = context.send(shard, ToShard::Order { call, order }, now);
+            }
+        }
+        Progress::Waiting
+    }
+
+    pub fn receive(&mut self, shard: GroupId, reply: ToCoordinator) -> Option<Progress> {
+        let ToCoordinator::Report { report, .. } = reply else { return None };
+        self.awaited.remove(&shard)?;
+        if matches!((&self.purpose, &*report), (Purpose::Read { .. }, Report::Lost)) {
+            return Some(Progress::Done(Answer::SnapshotLost));
+        }
+        self.reports.insert(shard, *report);
+        // With thousands of shards, polling after each report would be quadratic.
+        (!self.awaited.is_empty()).then_some(Progress::Waiting)
+    }
+
+    /// `error` says "no effect", which is not known of an order that has been sent.
+    pub fn give_up(&self, error: Answer) -> Progress {
+        let in_doubt = matches!(self.purpose, Purpose::Relay(_)) && self.call.is_some();
+        Progress::Done(if in_doubt { Answer::Unknown } else { error })
+    }
+
+    fn conclude(
+        &mut self,
+        deadline: Deadline,
+        context: &mut TaskContext,
+        clock: &mut Clock,
+    ) -> Progress {
+        let mut reports = std::mem::take(&mut self.reports).into_iter();
+        let next = match &mut self.purpose {
+            Purpose::Relay(_) => {
+                return Progress::Done(Answer::Reports(reports.map(|(_, it)| it).collect()));
+            }
+            Purpose::Read { pin, shard_batches, bulk } => {
+                let mut measured = 0;
+                for (shard, report) in reports {
+                    match (shard_batches.find(shard), report) {
+                        (Some(place), Report::Outputs(outputs)) => {
+                            shard_batches.shard_batches[place].outputs = Some(outputs)
+                        }
+                        (_, Report::Large { bytes }) if bulk.is_none() => {
+                            measured += bytes as usize;
+                            self.awaited.insert(shard, None);
+                        }
+                        _ => {}
+                    }
+                }
+                if measured > context.tuning.max_reply_bytes {
+                    let outputs = vec![Output::Failed(Reason::TooLarge); shard_batches.answered()];
+                    return Progress::Done(Answer::Snapshot { at: pin.at, outputs });
+                }
+                if !self.awaited.is_empty() {
+                    (*bulk, self.call) = (Some(measured), None);
+                    return self.poll(deadline, false, context, clock);
+                }
+                let outputs = shard_batches.merge().collect::<Option<_>>();
+                let snapshot = outputs.map(|outputs| Answer::Snapshot { at: pin.at, outputs });
+                return Progress::Done(snapshot.unwrap_or(Answer::Unavailable));
+            }
+            Purpose::Open => {
+                // With every shard left out, none was asked.
+                let Some(name) = self.call else { return Progress::Done(Answer::Unavailable) };
+                let highest =
+                    reports.try_fold(name.start_ts, |highest, (_, report)| match report {
+                        Report::Clock(clock) => Ok(highest.max(clock)),
+                        Report::Full => Err(Answer::Overloaded),
+                        _ => Err(Answer::Unavailable),
+                    });
+                match highest {
+                    Ok(at) => Purpose::Fix(Pin { name, at }),
+                    Err(refusal) => {
+                        self.let_go(context, clock.now());
+                        return Progress::Done(refusal);
+                    }
+                }
+            }
+            Purpose::Fix(pin) if reports.all(|(_, report)| report == Report::Done) => {
+                context.pins.insert(pin.name, clock.now());
+                return Progress::Done(Answer::Pinned(*pin));
+            }
+            Purpose::Fix(_) => {
+                probe::reached("a pin is lost before it is made");
+                self.let_go(context, clock.now());
+                Purpose::Open
+            }
+        };
+        *self =
+            Broadcast::all_but(next, context.routes.shards(), std::mem::take(&mut self.without));
+        self.poll(deadline, false, context, clock)
+    }
+
+    /// Releases a pin that was never finished. It would lapse by itself, but only in seconds.
+    fn let_go(&self, context: &mut TaskContext, now: Instant) {
+        match (&self.purpose, self.call) {
+            (Purpose::Open, Some(name)) | (&Purpose::Fix(Pin { name, .. }), _) => {
+                context.unpin(name, now);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Purpose {
+    fn order(&self, call: Attempt, shard: GroupId) -> Order {
+        match self {
+            Purpose::Open => Order::Open(call),
+            Purpose::Fix(pin) => Order::Fix(*pin),
+            Purpose::Read { pin, shard_batches, bulk } => {
+                let place = shard_batches.find(shard).expect("only its parts' shards are asked");
+                let order = if bulk.is_some() { Order::Read } else { Order::ReadIfSmall };
+                order(*pin, shard_batches.shard_batches[place].steps.clone())
+            }
+            Purpose::Relay(order) => order.clone(),
+        }
+    }
+}
+
+impl TaskContext {
+    pub fn unpin(&mut self, name: Attempt, now: Instant) {
+        self.pins.remove(&name);
+        self.tell_all(name, Order::Release(name), now);
+    }
+
+    pub fn renew_pins(&mut self, now: Instant) {
+        let due = self.pins.iter().filter(|(_, due)| **due <= now).map(|(name, _)| *name);
+        for name in due.collect::<Vec<_>>() {
+            self.pins.insert(name, now + self.tuning.renewal);
+            self.tell_all(name, Order::Renew(name), now);
+        }
+    }
+
+    fn tell_all(&mut self, call: Attempt, order: Order, now: Instant) {
+        for shard in all(self.routes.shards()) {
+            self.send(shard, ToShard::Order { call, order: Box::new(order.clone()) }, now);
+        }
+    }
+}
+
+fn all(shards: u16) -> impl Iterator<Item = GroupId> {
+    (0..shards).map(GroupId)
+}

@@ -1,0 +1,122 @@
+//! What every task shares: routes, heat and names, and the way out for messages and answers.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyport_model::{
+    Clock, GroupId, Instant,
+    protocol::{Attempt, ToShard},
+    request::{Answer, Outcome, Ticket},
+};
+
+use crate::{
+    Counters, Effect, Tuning,
+    guard_check::CheckBudget,
+    heat::HotKeys,
+    routes::{Routes, Sent},
+    shard_batches::ShardBatch,
+};
+
+pub struct TaskContext {
+    pub tuning: Tuning,
+    pub routes: Routes,
+    pub heat: HotKeys,
+    pub check_budget: CheckBudget,
+    pub random: fastrand::Rng,
+    pub counters: Counters,
+    /// The pins that clients hold, and when each is next renewed. The shards cap their number.
+    pub pins: BTreeMap<Attempt, Instant>,
+    incarnation: u64,
+    pub effects: Vec<Effect>,
+}
+
+impl TaskContext {
+    pub fn new(incarnation: u64, tuning: Tuning) -> TaskContext {
+        TaskContext {
+            tuning,
+            routes: Routes::default(),
+            heat: HotKeys::default(),
+            check_budget: CheckBudget::default(),
+            random: fastrand::Rng::with_seed(incarnation),
+            counters: Counters::default(),
+            pins: BTreeMap::new(),
+            incarnation,
+            effects: Vec::new(),
+        }
+    }
+
+    /// A name that no other attempt or call has.
+    pub fn name(&self, clock: &mut Clock) -> Attempt {
+        Attempt { start_ts: clock.issue(), incarnation: self.incarnation }
+    }
+
+    /// Whether the shard has a leader. If not, one is sought.
+    pub fn reach(&mut self, shard: GroupId, now: Instant) -> bool {
+        self.routes.reach(shard, Duration::MAX, now, &mut self.effects)
+    }
+
+    /// Whether the shard's leader was heard from a moment ago. If not, it is pinged.
+    pub fn reach_fresh(&mut self, shard: GroupId, now: Instant) -> bool {
+        self.routes.reach(shard, self.tuning.fresh, now, &mut self.effects)
+    }
+
+    /// Whether the shard has shown, at `since` or later, that it has a majority. If not, it is pinged.
+    pub fn confirm_majority(&mut self, shard: GroupId, since: Instant, now: Instant) -> bool {
+        self.routes.confirm_majority(shard, since, now, &mut self.effects)
+    }
+
+    pub fn send(&mut self, shard: GroupId, message: ToShard, now: Instant) -> Option<Sent> {
+        let (to, sent) = self.routes.address(shard, now)?;
+        self.effects.push(Effect::Send { to, message });
+        Some(sent)
+    }
+
+    /// Whether a message has yet to be sent, or will probably never be answered.
+    pub fn is_due(&self, shard: GroupId, sent: Option<Sent>, now: Instant) -> bool {
+        sent.is_none_or(|sent| {
+            self.routes.is_overdue(shard, sent, self.tuning.resend, now)
+                || self.routes.went_astray(shard, sent)
+        })
+    }
+
+    /// Whether a Prepare will probably never be answered. One that is known to be waiting for a lock
+    /// is given longer, since its shard will answer when it has waited long enough.
+    pub fn is_lost(&self, part: &ShardBatch, now: Instant) -> bool {
+        let timeout = self.tuning.resend * if part.is_waiting { 2 } else { 1 };
+        part.sent.is_some_and(|sent| {
+            self.routes.is_overdue(part.shard, sent, timeout, now)
+                || self.routes.went_astray(part.shard, sent)
+        })
+    }
+
+    /// Answers a resent request that joined its first copy. A transaction is counted only once, but
+    /// every refusal is.
+    pub fn answer_copy(&mut self, ticket: Ticket, answer: Answer) {
+        self.counters.overloaded += u64::from(answer == Answer::Overloaded);
+        self.effects.push(Effect::Answer { ticket, answer });
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        let counters = &mut self.counters;
+        if let Answer::Snapshot { outputs, .. } = &answer {
+            counters.values_read += outputs.len() as u64;
+        }
+        *match answer {
+            Answer::Snapshot { .. }
+            | Answer::KeyScan(_)
+            | Answer::NoOutcome
+            | Answer::Pinned(_)
+            | Answer::Reports(_) => &mut counters.snapshots,
+            Answer::Outdated | Answer::Outages(_) => &mut counters.retries,
+            Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,
+            Answer::Final(Outcome::Aborted(_)) | Answer::IdReused | Answer::Expired => {
+                &mut counters.aborted
+            }
+            Answer::Unavailable | Answer::DiskFull | Answer::SnapshotLost => {
+                &mut counters.unavailable
+            }
+            Answer::Overloaded => &mut counters.overloaded,
+            Answer::Unknown => &mut counters.unknown,
+        } += 1;
+        self.effects.push(Effect::Answer { ticket, answer });
+    }
+}

@@ -1,0 +1,93 @@
+//! A key scan: names from one shard after another, or a count from all of them at once.
+
+use tallyport_model::{
+    Clock, GroupId,
+    key_scan::{KeyScan, Scope},
+    order::{Order, Pin},
+    protocol::{Attempt, ToCoordinator, ToShard},
+    request::Answer,
+};
+
+use crate::{context::TaskContext, deadline::Deadline, progress::Progress, routes::Sent};
+
+pub struct KeyScanTask {
+    /// What is still wanted.
+    scope: Scope,
+    pin: Option<Pin>,
+    /// The name of the round in flight, and the shards that have yet to answer it.
+    pub call: Option<Attempt>,
+    awaited: Vec<(GroupId, Option<Sent>)>,
+    found: KeyScan,
+}
+
+impl KeyScanTask {
+    pub fn new(scope: Scope, pin: Option<Pin>, shards: u16) -> KeyScanTask {
+        let awaited = match scope {
+            Scope::Names { from, .. } => vec![(from.shard(shards), None)],
+            Scope::Count => (0..shards).map(|shard| (GroupId(shard), None)).collect(),
+        };
+        KeyScanTask { scope, pin, call: None, awaited, found: KeyScan::default() }
+    }
+
+    /// The shards that have yet to answer.
+    pub fn shards(&self) -> impl Iterator<Item = GroupId> {
+        self.awaited.iter().map(|(shard, _)| *shard)
+    }
+
+    pub fn sent_to(&self, shard: GroupId) -> Option<Sent> {
+        self.awaited.iter().find(|(asked, _)| *asked == shard)?.1
+    }
+
+    pub fn poll(
+        &mut self,
+        deadline: Deadline,
+        context: &mut TaskContext,
+        clock: &mut Clock,
+    ) -> Progress {
+        let now = clock.now();
+        if let Some(shard) = self.shards().filter(|&shard| !context.reach(shard, now)).min() {
+            return Progress::Held(shard);
+        }
+        if deadline.has_passed(now) {
+            return Progress::Done(Answer::Overloaded);
+        }
+        let call = *self.call.get_or_insert_with(|| context.name(clock));
+        for (shard, sent) in &mut self.awaited {
+            if context.is_due(*shard, *sent, now) {
+                let message = match self.pin {
+                    Some(pin) => {
+                        ToShard::Order { call, order: Order::KeyScan(pin, self.scope).into() }
+                    }
+                    None => ToShard::KeyScan { call, scope: self.scope },
+                };
+                *sent = context.send(*shard, message, now);
+            }
+        }
+        Progress::Waiting
+    }
+
+    pub fn receive(
+        &mut self,
+        shard: GroupId,
+        reply: ToCoordinator,
+        context: &TaskContext,
+    ) -> Option<Progress> {
+        let ToCoordinator::KeysScanned { key_scan, .. } = reply else {
+            return self.pin.map(|_| Progress::Done(Answer::SnapshotLost));
+        };
+        self.awaited.swap_remove(self.awaited.iter().position(|(asked, _)| *asked == shard)?);
+        if let Scope::Names { from, count } = &mut self.scope {
+            let shards = context.routes.shards();
+            self.found.next = key_scan.next.or_else(|| from.next_shard(shards));
+            *count = count.saturating_sub(key_scan.names.len() as u32);
+            if let Some(next) = self.found.next.filter(|_| *count > 0) {
+                (*from, self.call) = (next, None);
+                self.awaited.push((next.shard(shards), None));
+            }
+        }
+        self.found.others = self.found.others.saturating_add(key_scan.others);
+        self.found.names.extend(key_scan.names);
+        let found = &mut self.found;
+        self.awaited.is_empty().then(|| Progress::Done(Answer::KeyScan(std::mem::take(found))))
+    }
+}

@@ -1,0 +1,69 @@
+//! Finding keys without knowing their names.
+//!
+//! A key scan only proposes: the keys that it names may not exist, and an ordinary read of them says
+//! which do. It misses no key that exists from its start to its end.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, GroupId, Slot};
+
+/// A place in the order of all keys: a slot, and then 16 bits of a hash of the key. It depends on
+/// nothing but the key, so it means the same to any node at any time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cursor(pub u32);
+
+impl Cursor {
+    /// Every cursor is below this.
+    pub const LIMIT: u32 = (Slot::COUNT as u32) << 16;
+
+    /// Rows are named by this, so how it is computed must never change.
+    #[inline]
+    pub fn of(slot: Slot, key: &[u8]) -> Cursor {
+        Cursor(u32::from(slot.0) << 16 | u32::from(xxhash_rust::xxh3::xxh3_64(key) as u16))
+    }
+
+    pub fn shard(self, shards: u16) -> GroupId {
+        Slot((self.0 >> 16) as u16).shard(shards)
+    }
+
+    /// Where the shard after this one's begins, if there is one.
+    pub fn next_shard(self, shards: u16) -> Option<Cursor> {
+        let next = u32::from(self.shard(shards).0) + 1;
+        let slot = (next * u32::from(Slot::COUNT)).div_ceil(shards.into());
+        (next < shards.into()).then_some(Cursor(slot << 16))
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scope {
+    /// The next `count` or so keys, or all that are left. Keys that share a cursor come together.
+    Names { from: Cursor, count: u32 },
+    /// Counts the keys, but names those that a transaction under way may create or delete.
+    Count,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyScan {
+    pub names: Vec<Blob>,
+    /// For a count, how many keys exist besides those named.
+    pub others: u64,
+    /// Where to go on, unless this was the end.
+    pub next: Option<Cursor>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_next_shard_begins_just_where_this_one_ends() {
+        for shards in [1, 3, 7, 48, 5000, Slot::COUNT] {
+            let starts = std::iter::successors(Some(Cursor(0)), |at| at.next_shard(shards));
+            assert_eq!(starts.clone().count(), shards.into());
+            for (start, shard) in starts.zip(0..).skip(1) {
+                assert_eq!(start.shard(shards), GroupId(shard));
+                assert_eq!(Cursor(start.0 - 1).shard(shards), GroupId(shard - 1));
+            }
+        }
+    }
+}

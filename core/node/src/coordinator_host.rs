@@ -1,0 +1,182 @@
+//! The front coordinator host: this worker's coordinator, and the map that it routes by. Every request that
+//! comes in here gets exactly one answer.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
+use tallyport_model::{
+    Address, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot,
+    placement::ShardMap,
+    protocol::{ToCoordinator, ToShard},
+    request::{Request, Ticket},
+};
+
+use crate::{Config, Effect, Location, router::Router};
+
+/// How long `LOCATE` waits for a shard that has not been heard from lately to answer a leader ping.
+const SEEK_TIMEOUT: Duration = Duration::from_millis(100);
+
+pub(crate) struct CoordinatorHost {
+    coordinator: Coordinator,
+    place: Endpoint,
+    map: Option<Arc<ShardMap>>,
+    is_draining: bool,
+    /// The `LOCATE`s that wait, at most one for each connection, and until when.
+    seekers: Vec<(Ticket, GroupId, Instant)>,
+}
+
+struct Routes(Arc<ShardMap>);
+
+impl Directory for Routes {
+    fn shards(&self) -> u16 {
+        self.0.shards
+    }
+
+    fn replicas(&self, group: GroupId) -> Vec<NodeId> {
+        self.0.nodes_of(group)
+    }
+}
+
+impl CoordinatorHost {
+    pub fn new(config: &Config, incarnation: u64) -> CoordinatorHost {
+        CoordinatorHost {
+            coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone()),
+            place: Endpoint::Coordinator(config.index),
+            map: None,
+            is_draining: false,
+            seekers: Vec::new(),
+        }
+    }
+
+    pub fn route_by(&mut self, map: &Arc<ShardMap>) {
+        self.coordinator.set_routes(Arc::new(Routes(map.clone())));
+        self.map = Some(map.clone());
+    }
+
+    /// Zero until the node has a map.
+    pub fn shards(&self) -> u16 {
+        self.map.as_ref().map_or(0, |map| map.shards)
+    }
+
+    pub fn is_shard(&self, group: GroupId) -> bool {
+        self.map.as_ref().is_some_and(|map| group.0 < map.shards)
+    }
+
+    /// The node is about to stop. It goes on serving for as long as its clients are connected.
+    pub fn begin_drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    pub fn submit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
+        self.coordinator.submit(ticket, request, &mut router.clock);
+    }
+
+    pub fn receive(
+        &mut self,
+        from: Address,
+        message: ToCoordinator,
+        pressure: Pressure,
+        router: &mut Router,
+    ) {
+        // The reply has waited for this worker too.
+        self.coordinator.receive(from, message, pressure.max(router.pressure), &mut router.clock);
+    }
+
+    pub fn note_exit(&mut self, node: NodeId, router: &Router) {
+        self.coordinator.note_exit(node, router.now());
+    }
+
+    /// Sends one shard's message to another, whose leader only the coordinator keeps track of.
+    /// With no leader known it is dropped, and the shard will send it again.
+    pub fn tell(
+        &mut self,
+        from: GroupId,
+        to: Slot,
+        message: ToShard,
+        routine: bool,
+        router: &mut Router,
+    ) {
+        if let Some(to) = self.coordinator.route(to, routine, &router.clock) {
+            router.send(Endpoint::Group(from), to, Message::Shard(message));
+        }
+    }
+
+    pub fn tick(&mut self, router: &mut Router) {
+        if self.deadline().is_some_and(|due| due <= router.now()) {
+            self.coordinator.tick(&mut router.clock);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.coordinator.deadline()
+    }
+
+    /// Posts whatever the coordinator has to say.
+    pub fn relay(&mut self, router: &mut Router) {
+        self.answer_seekers(router);
+        for effect in self.coordinator.effects() {
+            match effect {
+                coordinator::Effect::Send { to, message } => {
+                    router.send(self.place, to, Message::Shard(message));
+                }
+                coordinator::Effect::Slow { ticket, stages } => {
+                    router.emit(Effect::Slow(ticket, stages))
+                }
+                coordinator::Effect::Event(event) => router.record(event),
+                coordinator::Effect::Answer { ticket, answer } => {
+                    router.emit(Effect::Answer(ticket, answer));
+                }
+            }
+        }
+    }
+
+    pub fn set_slow_threshold(&mut self, threshold: Option<Duration>) {
+        self.coordinator.set_slow_threshold(threshold);
+    }
+
+    pub fn coordinator_mut(&mut self) -> &mut Coordinator {
+        &mut self.coordinator
+    }
+
+    pub fn coordinator(&self) -> &Coordinator {
+        &self.coordinator
+    }
+
+    /// `follows` tells whom this worker's own replica of a shard follows, if it has one.
+    pub fn locate(
+        &mut self,
+        ticket: Ticket,
+        key: &[u8],
+        follows: impl FnOnce(GroupId) -> Option<NodeId>,
+        router: &mut Router,
+    ) {
+        let Some(map) = &self.map else { return router.emit(Effect::Located(ticket, None)) };
+        let shard = Slot::of(key).shard(map.shards);
+        match follows(shard) {
+            None => self.seekers.push((ticket, shard, router.now() + SEEK_TIMEOUT)),
+            leader => router.emit(Effect::Located(ticket, Some(location(map, shard, leader)))),
+        }
+    }
+
+    fn answer_seekers(&mut self, router: &mut Router) {
+        let Some(map) = &self.map else { return };
+        self.seekers.retain(|&(ticket, shard, until)| {
+            let leader = self.coordinator.leader(shard, router.now());
+            let waits = leader.is_none() && router.now() < until;
+            if !waits {
+                router.emit(Effect::Located(ticket, Some(location(map, shard, leader))));
+            }
+            waits
+        });
+    }
+}
+
+fn location(map: &ShardMap, shard: GroupId, leader: Option<NodeId>) -> Location {
+    let name = |node| Some(map.profile(node)?.client.clone());
+    let replicas = map.nodes_of(shard).into_iter().filter_map(name).collect();
+    Location { shard, leader: leader.and_then(name), replicas }
+}

@@ -1,0 +1,321 @@
+//! A worker's replicas: exactly those that the latest [`View`] gives it, and which of them a turn
+//! must visit. A turn costs nothing for a replica that got no input and has no timer due.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyport_model::{
+    Endpoint, GroupId, Instant, NodeId, ReplicaId,
+    disk::{DiskRequest, DiskUsage, Evidence, Recovered, RecoveredReplica, Work},
+    probe, replication,
+};
+use tallyport_placement::{ReplicaAssignment, View};
+use tallyport_replication::{Group, Identity};
+
+use crate::{
+    Effect, QuickLoad, context::WorkerContext, log_budget::LogBudget, replica::Replica,
+    router::Router, worker_message::WorkerReport,
+};
+
+pub(crate) struct ReplicaSet {
+    running: BTreeMap<GroupId, Box<ReplicaSlot>>,
+    /// Found on the disk at the start. They wait for the first view to say whether they are wanted.
+    recovered: BTreeMap<GroupId, RecoveredReplica>,
+    /// Stopped until the process restarts. Their data stays until a view no longer lists them.
+    damaged: BTreeMap<GroupId, ReplicaId>,
+    /// Those that this turn visits, each once.
+    touched: Vec<GroupId>,
+    /// Each seat's `alarm`.
+    alarms: BTreeSet<(Instant, GroupId)>,
+    evidence: Evidence,
+    /// The node has run before this start, so its disk may have forgotten founding a group.
+    has_run_before: bool,
+    disk_full: bool,
+    has_spare_reserve: bool,
+    disk_usage: Arc<DiskUsage>,
+    slow_nodes: Vec<NodeId>,
+    pub log_budget: LogBudget,
+}
+
+struct ReplicaSlot {
+    replica: Replica,
+    touched: bool,
+    /// No later than the replica's deadline. It is not moved when that recedes, which under load
+    /// it does on every turn.
+    alarm: Option<Instant>,
+    /// Its part of the worker's [`LogBudget`].
+    log_bytes: usize,
+}
+
+impl ReplicaSet {
+    pub fn new(recovered: &Recovered, router: &Router) -> ReplicaSet {
+        let ours =
+            recovered.replicas.iter().filter(|found| router.owns(Endpoint::Group(found.group)));
+        ReplicaSet {
+            running: BTreeMap::new(),
+            recovered: ours.map(|found| (found.group, found.clone())).collect(),
+            damaged: BTreeMap::new(),
+            touched: Vec::new(),
+            alarms: BTreeSet::new(),
+            evidence: recovered.evidence,
+            has_run_before: recovered.node.is_some(),
+            disk_full: false,
+            has_spare_reserve: false,
+            disk_usage: Arc::default(),
+            slow_nodes: Vec::new(),
+            log_budget: LogBudget::default(),
+        }
+    }
+
+    pub fn get(&self, group: GroupId) -> Option<&Replica> {
+        self.running.get(&group).map(|slot| &slot.replica)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Replica> {
+        self.running.values().map(|slot| &slot.replica)
+    }
+
+    /// The only way to change a replica, so that the turn visits it afterwards.
+    pub fn touch(&mut self, group: GroupId) -> Option<&mut Replica> {
+        Some(self.running.get_mut(&group)?.touch(group, &mut self.touched))
+    }
+
+    /// Gives a replica a message of Raft's, whose entries are charged before the next is taken.
+    pub fn replicate(&mut self, group: GroupId, from: NodeId, message: replication::Message) {
+        let Some(slot) = self.running.get_mut(&group) else { return };
+        slot.touch(group, &mut self.touched);
+        slot.within_budget(&mut self.log_budget, |replica| replica.replicate(from, message));
+    }
+
+    pub fn touch_all(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.running.iter_mut().map(|(&group, slot)| slot.touch(group, &mut self.touched))
+    }
+
+    /// The start of a turn, for every replica that got input or whose alarm is due.
+    pub fn wake(&mut self, ctx: &mut WorkerContext) {
+        while let Some(&(alarm, group)) = self.alarms.first()
+            && alarm <= ctx.router.now()
+        {
+            self.alarms.pop_first();
+            let slot = self.running.get_mut(&group).expect("alarms end with their replica");
+            slot.alarm = None;
+            slot.touch(group, &mut self.touched);
+        }
+        for group in &self.touched {
+            let slot = self.running.get_mut(group).expect("only the running are touched");
+            slot.within_budget(&mut self.log_budget, |replica| replica.wake(ctx));
+        }
+    }
+
+    pub fn relay(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
+        self.each_touched(|replica| replica.relay(ctx, quick_load));
+    }
+
+    fn each_touched(&mut self, mut visit: impl FnMut(&mut Replica)) {
+        for group in &self.touched {
+            visit(&mut self.running.get_mut(group).expect("only the running are touched").replica);
+        }
+    }
+
+    /// The end of a turn. Afterwards no replica counts as touched.
+    pub fn flush(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
+        for group in self.touched.drain(..) {
+            let slot = self.running.get_mut(&group).expect("only the running are touched");
+            slot.touched = false;
+            slot.within_budget(&mut self.log_budget, |replica| replica.flush(ctx, quick_load));
+            let deadline = slot.replica.deadline();
+            if slot.alarm.is_none_or(|alarm| deadline < alarm) {
+                if let Some(later) = slot.alarm.replace(deadline) {
+                    self.alarms.remove(&(later, group));
+                }
+                self.alarms.insert((deadline, group));
+            }
+        }
+    }
+
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        if self.touched.is_empty() { self.alarms.first().map(|alarm| alarm.0) } else { Some(now) }
+    }
+
+    /// Drops the replicas that `view` does not list, and starts those that it does. A shard's replica
+    /// that has diverged stays, whatever the view says, and no other takes its place.
+    pub fn adopt(&mut self, view: &View, ctx: &mut WorkerContext) {
+        let ours = view.replica_assignments.iter().filter(|replica_assignment| {
+            ctx.router.owns(Endpoint::Group(replica_assignment.group))
+        });
+        let mut diverged = self.diverged();
+        // The map holds no client's data, and a recovery cannot finish without founding it anew.
+        let founds_map = |replica_assignment: &&ReplicaAssignment| {
+            replica_assignment.group == GroupId::MAP && !replica_assignment.founders.is_empty()
+        };
+        if let Some(founder) = view.replica_assignments.iter().find(founds_map) {
+            diverged.retain(|old| old.group != GroupId::MAP || old.replica == founder.replica);
+        }
+        let replica_assignments: BTreeMap<GroupId, &ReplicaAssignment> = ours
+            .chain(&diverged)
+            .map(|replica_assignment| (replica_assignment.group, replica_assignment))
+            .collect();
+
+        for (group, replica) in self.on_disk() {
+            if replica_assignments
+                .get(&group)
+                .is_none_or(|replica_assignment| replica_assignment.replica != replica)
+            {
+                self.stop(group, ctx);
+                self.recovered.remove(&group);
+                self.damaged.remove(&group);
+                let drop = DiskRequest::Replica { group, replica, work: Work::Drop };
+                ctx.router.emit(Effect::Disk(drop));
+            }
+        }
+        for (group, replica_assignment) in replica_assignments {
+            let assignment = &view.map.groups[&group];
+            if let Some(slot) = self.running.get_mut(&group) {
+                if slot.replica.reassign(assignment) {
+                    slot.touch(group, &mut self.touched);
+                }
+            } else if !self.damaged.contains_key(&group) {
+                let replica =
+                    Replica::new(group, self.start(replica_assignment, ctx), assignment.clone());
+                self.running.insert(
+                    group,
+                    Box::new(ReplicaSlot { replica, touched: false, alarm: None, log_bytes: 0 }),
+                );
+                self.touch(group);
+            }
+        }
+    }
+
+    fn diverged(&self) -> Vec<ReplicaAssignment> {
+        let running = self.running.iter().filter(|(_, slot)| slot.replica.is_diverged());
+        let running = running.map(|(&group, slot)| (group, slot.replica.id()));
+        let recovered = self.recovered.values().filter(|found| found.record.standing.is_diverged);
+        let all = running.chain(recovered.map(|found| (found.group, found.record.replica)));
+        all.map(|(group, replica)| ReplicaAssignment { group, replica, founders: Vec::new() })
+            .collect()
+    }
+
+    fn on_disk(&self) -> Vec<(GroupId, ReplicaId)> {
+        let running = self.running.iter().map(|(&group, slot)| (group, slot.replica.id()));
+        let recovered = self.recovered.iter().map(|(&group, found)| (group, found.record.replica));
+        let damaged = self.damaged.iter().map(|(&group, &replica)| (group, replica));
+        running.chain(recovered).chain(damaged).collect()
+    }
+
+    fn start(&mut self, replica_assignment: &ReplicaAssignment, ctx: &mut WorkerContext) -> Group {
+        let (tuning, now) = (ctx.tuning.replication.clone(), ctx.router.now());
+        let seed = ctx.seeds.u64(..);
+        let identity = Identity {
+            group: replica_assignment.group,
+            replica: replica_assignment.replica,
+            seed,
+            evidence: self.evidence,
+        };
+        let mut raft = match self.recovered.remove(&replica_assignment.group) {
+            Some(found) => Group::recover(found, self.evidence, seed, tuning, now),
+            None if replica_assignment.founders.is_empty() => Group::join(identity, tuning, now),
+            None if self.has_run_before && replica_assignment.replica.generation() == 0 => {
+                Group::found_late(identity, &replica_assignment.founders, tuning, now)
+            }
+            None => Group::found(identity, &replica_assignment.founders, tuning, now),
+        };
+        raft.set_start_time(ctx.router.clock.wall());
+        raft.set_disk_full(self.disk_full);
+        raft.set_spare_reserve(self.has_spare_reserve);
+        raft.set_stored_bytes(self.disk_usage.size_of(replica_assignment.group));
+        raft.set_slow_nodes(&self.slow_nodes);
+        raft
+    }
+
+    fn stop(&mut self, group: GroupId, ctx: &mut WorkerContext) -> Option<ReplicaId> {
+        let ReplicaSlot { replica, alarm, mut log_bytes, .. } = *self.running.remove(&group)?;
+        self.log_budget.recharge(&mut log_bytes, 0);
+        self.touched.retain(|&touched| touched != group);
+        if let Some(alarm) = alarm {
+            self.alarms.remove(&(alarm, group));
+        }
+        ctx.load_meter.abandon_timed_write();
+        let id = replica.id();
+        replica.stop(ctx);
+        Some(id)
+    }
+
+    /// Stops a replica whose data is damaged, and asks for another in its place.
+    pub fn lose(&mut self, group: GroupId, ctx: &mut WorkerContext) {
+        if let Some(replica) = self.stop(group, ctx) {
+            probe::reached("a damaged replica was stopped");
+            self.damaged.insert(group, replica);
+            ctx.router.tell_supervisor(WorkerReport::Lost(group, replica));
+        }
+    }
+
+    /// This gives no replica anything to do, so none counts as touched.
+    pub fn check_progress(&mut self, timeout: Duration, now: Instant) {
+        self.running.values_mut().for_each(|slot| slot.replica.check_progress(timeout, now));
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.disk_full
+    }
+
+    pub fn set_disk_full(&mut self, full: bool) {
+        self.disk_full = full;
+        self.touch_all().for_each(|replica| replica.set_disk_full(full));
+    }
+
+    pub fn set_spare_reserve(&mut self, spare: bool) {
+        self.has_spare_reserve = spare;
+        self.touch_all().for_each(|replica| replica.set_spare_reserve(spare));
+    }
+
+    pub fn set_disk_usage(&mut self, usage: Arc<DiskUsage>) {
+        self.touch_all().for_each(|replica| replica.set_disk_usage(&usage));
+        self.disk_usage = usage;
+    }
+
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.slow_nodes.contains(&node)
+    }
+
+    pub fn set_slow_nodes(&mut self, nodes: Vec<NodeId>) {
+        self.touch_all().for_each(|replica| replica.set_slow_nodes(&nodes));
+        self.slow_nodes = nodes;
+    }
+
+    /// The groups that `node` led take turns at which follower campaigns first. A random choice often
+    /// gives one worker all of them, and that worker then limits the whole cluster.
+    pub fn note_exit(&mut self, node: NodeId) {
+        let led = self.running.iter_mut().filter(|(_, slot)| slot.replica.leader() == Some(node));
+        for (turn, (&group, slot)) in led.enumerate() {
+            slot.touch(group, &mut self.touched).note_exit(node, turn);
+        }
+    }
+
+    /// Divides `bytes` of cache evenly among the shards that this worker leads, or is about to.
+    pub fn share_memory(&mut self, bytes: usize) {
+        let leaders = self.iter().filter(|replica| replica.has_cache()).count();
+        for (&group, slot) in &mut self.running {
+            if slot.replica.has_cache() {
+                slot.touch(group, &mut self.touched).set_memory(bytes / leaders);
+            }
+        }
+    }
+}
+
+impl ReplicaSlot {
+    fn within_budget(&mut self, budget: &mut LogBudget, work: impl FnOnce(&mut Replica)) {
+        budget.constrain(&mut self.replica);
+        work(&mut self.replica);
+        budget.recharge(&mut self.log_bytes, self.replica.log_memory());
+    }
+
+    fn touch(&mut self, group: GroupId, touched: &mut Vec<GroupId>) -> &mut Replica {
+        if !std::mem::replace(&mut self.touched, true) {
+            touched.push(group);
+        }
+        &mut self.replica
+    }
+}

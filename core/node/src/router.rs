@@ -1,0 +1,154 @@
+//! The way out of every part of a worker. Each envelope is stamped with the worker's clock here,
+//! and one for the same worker never reaches the driver.
+
+use std::{collections::VecDeque, vec::Drain};
+
+use tallyport_model::{
+    Address, Clock, Endpoint, Envelope, Instant, Message, NodeId, Pressure, event::Event,
+    link::RelayPath,
+};
+
+use crate::{
+    Config, Counters, Effect, Input, WorkerMessage,
+    event_limiter::EventLimiter,
+    links::PeerRoutes,
+    worker_message::{SupervisorCommand, WorkerMessageKind, WorkerReport},
+};
+
+pub(crate) struct Router {
+    pub node: NodeId,
+    pub clock: Clock,
+    pub counters: Counters,
+    pub routes: PeerRoutes,
+    /// This worker's, in this turn.
+    pub pressure: Pressure,
+    index: u16,
+    workers: u16,
+    echo_local: bool,
+    /// What this worker has sent to itself. Each pass of a turn empties it, so it needs no cap.
+    local: VecDeque<Input>,
+    effects: Vec<Effect>,
+    event_limiter: EventLimiter,
+}
+
+impl Router {
+    pub fn new(config: &Config, now: Instant) -> Router {
+        Router {
+            node: config.node,
+            clock: Clock::new(now, config.wall),
+            counters: Counters::default(),
+            routes: PeerRoutes::new(config.tuning.links.silence_timeout),
+            pressure: Pressure(0),
+            index: config.index,
+            workers: config.workers,
+            echo_local: config.echo_local,
+            local: VecDeque::new(),
+            effects: Vec::new(),
+            event_limiter: EventLimiter::default(),
+        }
+    }
+
+    pub fn now(&self) -> Instant {
+        self.clock.now()
+    }
+
+    /// Whether `place`, on this node, belongs to this worker.
+    pub fn owns(&self, place: Endpoint) -> bool {
+        place.worker(self.workers) == self.index
+    }
+
+    pub fn envelope(&self, from: Endpoint, to: Address, message: Message) -> Envelope {
+        let from = Address { node: self.node, place: from };
+        Envelope::new(from, to, self.clock.reading(), message)
+    }
+
+    pub fn send(&mut self, from: Endpoint, to: Address, message: Message) {
+        let mut envelope = self.envelope(from, to, message);
+        if let Endpoint::Coordinator(_) = to.place {
+            envelope.pressure = self.pressure;
+        }
+        if to.node != self.node {
+            self.routes.route(&mut envelope, self.clock.now());
+        }
+        if to.node != self.node || !self.owns(to.place) {
+            self.counters.sent += 1;
+            return self.emit(Effect::Send(envelope));
+        }
+        if self.echo_local {
+            self.emit(Effect::Delivered(envelope.clone()));
+        }
+        self.counters.delivered += 1;
+        self.local.push_back(Input::Envelope(envelope));
+    }
+
+    /// Passes on an envelope for another node, if this node is its next relay.
+    pub fn forward(&mut self, mut envelope: Envelope) {
+        match &mut envelope.relay {
+            Some(path)
+                if path.next_relay() == Some(self.node)
+                    && path.relays.len() <= RelayPath::MAX_RELAYS =>
+            {
+                path.forwarded += 1;
+                self.counters.relayed += 1;
+                self.emit(Effect::Send(envelope));
+            }
+            _ => self.counters.dropped += 1,
+        }
+    }
+
+    /// Tells the link monitor of every peer that has left this worker's messages unanswered.
+    pub fn report_silent_peers(&mut self) {
+        for peer in self.routes.take_silent(self.clock.now()) {
+            self.tell_supervisor(WorkerReport::Silent(peer));
+        }
+    }
+
+    pub fn tell_supervisor(&mut self, report: WorkerReport) {
+        self.worker_message(
+            Endpoint::Agent.worker(self.workers),
+            WorkerMessageKind::WorkerReport { worker: self.index, report },
+        );
+    }
+
+    pub fn tell_workers(&mut self, command: SupervisorCommand) {
+        for worker in 0..self.workers {
+            self.worker_message(worker, WorkerMessageKind::SupervisorCommand(command.clone()));
+        }
+    }
+
+    fn worker_message(&mut self, worker: u16, memo: WorkerMessageKind) {
+        if worker == self.index {
+            self.local.push_back(Input::WorkerMessage(WorkerMessage(memo)));
+        } else {
+            self.emit(Effect::WorkerMessage(worker, WorkerMessage(memo)));
+        }
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        self.effects.push(effect);
+    }
+
+    /// Emits the event, unless there have lately been too many of its kind.
+    pub fn record(&mut self, event: Event) {
+        if self.event_limiter.admit(event.kind(), self.now()) {
+            self.emit(Effect::Event(event));
+        }
+    }
+
+    pub fn report_suppressed_events(&mut self) {
+        let emit = |event| self.effects.push(Effect::Event(event));
+        self.event_limiter.end_window_if_due(self.clock.now(), emit);
+    }
+
+    pub fn has_local(&self) -> bool {
+        !self.local.is_empty()
+    }
+
+    pub fn next_local(&mut self) -> Option<Input> {
+        self.local.pop_front()
+    }
+
+    pub fn effects(&mut self) -> Drain<'_, Effect> {
+        self.effects.drain(..)
+    }
+}

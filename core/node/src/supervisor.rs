@@ -1,0 +1,251 @@
+//! What worker 0 does for the whole node. It runs the placement agent and the slow-node detector, gives every worker each new
+//! view, and gathers their worker statuses to decide when the node has drained.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tallyport_model::{
+    Address, Endpoint, Instant, Message, NodeId,
+    codec::Malformed,
+    disk::{DiskRequest, Recovered},
+    health,
+    link::{self, RelayPath},
+};
+use tallyport_placement::{
+    self as placement, Agent,
+    slow_nodes::{self, SlowNodeDetector},
+};
+
+use crate::{
+    Config, Effect, Stop,
+    links::{LinkEffect, LinkMonitor},
+    load_meter::NodeLoad,
+    router::Router,
+    worker_message::{SupervisorCommand, WorkerReport, WorkerStatus},
+};
+
+pub(crate) struct Supervisor {
+    agent: Agent,
+    links: LinkMonitor,
+    /// The agent has been called since its effects were last relayed.
+    may_have_changed: bool,
+    detector: SlowNodeDetector,
+    load: NodeLoad,
+    /// What the workers were last told.
+    slow_nodes: Vec<NodeId>,
+    /// For each worker, what its last worker status said.
+    drained: Vec<bool>,
+    drain: Drain,
+}
+
+#[derive(Clone, Copy)]
+enum Drain {
+    NotAsked,
+    Until(Instant),
+    Over,
+}
+
+impl Supervisor {
+    pub fn new(
+        config: &Config,
+        recovered: &Recovered,
+        seed: u64,
+        now: Instant,
+    ) -> Result<Supervisor, Malformed> {
+        let (identity, tuning) = (config.identity.clone(), config.tuning.placement.clone());
+        let agent =
+            Agent::new(config.node, config.workers, identity, recovered, seed, tuning, now)?;
+        let drained = vec![false; usize::from(config.workers)];
+        let links = LinkMonitor::new(config.node, config.tuning.links.clone());
+        Ok(Supervisor {
+            agent,
+            links,
+            may_have_changed: true,
+            detector: SlowNodeDetector::new(config.node, !seed, &config.tuning.placement, now),
+            load: NodeLoad::new(config.workers),
+            slow_nodes: Vec::new(),
+            drained,
+            drain: Drain::NotAsked,
+        })
+    }
+
+    pub fn agent(&mut self) -> &mut Agent {
+        self.may_have_changed = true;
+        &mut self.agent
+    }
+
+    /// The planner's next log entry. Taking it leaves the agent with nothing new to say.
+    pub fn take_batch(&mut self) -> Option<Bytes> {
+        self.agent.take_batch()
+    }
+
+    pub fn hear(&mut self, worker: u16, report: WorkerReport, router: &mut Router) {
+        match report {
+            WorkerReport::Silent(peer) => self.links.note_silence(peer, router.now()),
+            WorkerReport::Lost(group, replica) => self.agent().lose(group, replica),
+            WorkerReport::Load(load) => self.load.update(worker, load, router.now()),
+            WorkerReport::WorkerStatus(WorkerStatus { replicas, mark, drained }) => {
+                self.agent().synced(mark);
+                self.agent().observe(worker, replicas, router.now());
+
+                self.drained[usize::from(worker)] = drained;
+                if all(&self.drained) {
+                    self.end_drain(router);
+                }
+            }
+        }
+    }
+
+    /// `way_back` is the reverse of the path by which the message came.
+    pub fn receive_link_message(
+        &mut self,
+        from: NodeId,
+        way_back: Vec<NodeId>,
+        message: link::Message,
+        router: &mut Router,
+    ) {
+        self.links.receive(from, way_back, message, router.now());
+        self.post_link_effects(router);
+    }
+
+    fn post_link_effects(&mut self, router: &mut Router) {
+        for effect in self.links.effects() {
+            match effect {
+                LinkEffect::Send { to, relays, message } => {
+                    let to = Address { node: to, place: Endpoint::Agent };
+                    let mut envelope = router.envelope(Endpoint::Agent, to, Message::Link(message));
+                    envelope.relay = (!relays.is_empty()).then(|| RelayPath::through(relays));
+                    router.emit(Effect::Send(envelope));
+                }
+                LinkEffect::Event(event) => router.record(event),
+                LinkEffect::Reroute { peer, relays } => {
+                    // This worker may have a reply to send before it reads its own note.
+                    router.routes.set_relays(peer, relays.clone());
+                    router.tell_workers(SupervisorCommand::Reroute(peer, relays));
+                }
+            }
+        }
+        self.agent.set_broken_links(self.links.broken_links());
+    }
+
+    pub fn receive_health(&mut self, from: NodeId, message: health::Message, now: Instant) {
+        self.detector.receive(from, message, self.load.total(now), now);
+    }
+
+    pub fn drain(&mut self, limit: Duration, router: &mut Router) {
+        if let Drain::NotAsked = self.drain {
+            self.drain = Drain::Until(router.now() + limit);
+            self.agent().drain(router.now());
+            router.tell_workers(SupervisorCommand::Drain);
+        }
+    }
+
+    fn end_drain(&mut self, router: &mut Router) {
+        if let Drain::Until(_) = std::mem::replace(&mut self.drain, Drain::Over) {
+            router.emit(Effect::Stop(Stop::Drained));
+        }
+    }
+
+    pub fn tick(&mut self, router: &mut Router) {
+        let now = router.now();
+        if self.agent.deadline() <= now {
+            self.agent().tick(now);
+        }
+        if self.links.deadline().is_some_and(|due| due <= now) {
+            self.links.tick(now);
+            self.post_link_effects(router);
+        }
+        if self.detector.deadline().is_some_and(|due| due <= now) {
+            self.detector.tick(self.load.total(now), now);
+        }
+        if matches!(self.drain, Drain::Until(limit) if limit <= now) {
+            self.end_drain(router);
+        }
+    }
+
+    pub fn deadline(&self, now: Instant) -> Instant {
+        let timers = [self.links.deadline(), self.detector.deadline()];
+        let due = timers.into_iter().flatten().fold(self.agent.deadline(), Instant::min);
+        match self.drain {
+            _ if self.may_have_changed => now,
+            Drain::Until(limit) => limit.min(due),
+            Drain::NotAsked | Drain::Over => due,
+        }
+    }
+
+    /// Posts whatever the agent has to say. Returns whether it has done anything since last time,
+    /// in which case its planner may have something to log.
+    pub fn relay(&mut self, router: &mut Router) -> bool {
+        self.relay_detector(router);
+        if !std::mem::take(&mut self.may_have_changed) {
+            return false;
+        }
+        for effect in self.agent.effects() {
+            match effect {
+                placement::Effect::Send { to, message } => {
+                    router.send(
+                        Endpoint::Agent,
+                        agent_of(to),
+                        Message::Placement(Box::new(message)),
+                    );
+                }
+                placement::Effect::SendToAddress { address, message } => {
+                    let message = Message::Placement(Box::new(message));
+                    let envelope = router.envelope(Endpoint::Agent, agent_of(NodeId(0)), message);
+                    router.emit(Effect::SendToAddress(address, envelope));
+                }
+                placement::Effect::SendToReplica { node, group, message } => {
+                    let to = Address { node, place: Endpoint::Group(group) };
+                    router.send(Endpoint::Agent, to, Message::Placement(Box::new(message)));
+                }
+                placement::Effect::Save { save, record } => {
+                    router.emit(Effect::Disk(DiskRequest::SaveNode { save, record }));
+                }
+                placement::Effect::Publish(view) => {
+                    self.links.set_map(view.map.clone());
+                    self.detector.set_view(&view, router.now());
+                    router.emit(Effect::Map(view.map.clone()));
+                    router.tell_workers(SupervisorCommand::Adopt(Arc::new(view)));
+                }
+                placement::Effect::Event(event) => router.record(event),
+                placement::Effect::Answer { ticket, answer } => {
+                    router.emit(Effect::Admin(ticket, answer));
+                }
+                placement::Effect::DeleteQuarantined(cluster) => {
+                    router.emit(Effect::DeleteQuarantined(cluster));
+                }
+                placement::Effect::TrustDisk => router.tell_workers(SupervisorCommand::TrustDisk),
+                placement::Effect::Stop(why) => router.emit(Effect::Stop(why)),
+            }
+        }
+        true
+    }
+
+    fn relay_detector(&mut self, router: &mut Router) {
+        for effect in self.detector.effects() {
+            match effect {
+                slow_nodes::Effect::Send { to, message } => {
+                    router.send(Endpoint::Agent, agent_of(to), Message::Health(Box::new(message)));
+                }
+                slow_nodes::Effect::Event(event) => router.record(event),
+                slow_nodes::Effect::SlowNodes(slow) => {
+                    let nodes: Vec<_> = slow.iter().map(|&(node, _)| node).collect();
+                    if nodes != self.slow_nodes {
+                        self.slow_nodes.clone_from(&nodes);
+                        router.tell_workers(SupervisorCommand::SlowNodes(nodes));
+                    }
+                    self.agent.set_slow_nodes(slow);
+                    self.may_have_changed = true;
+                }
+            }
+        }
+    }
+}
+
+fn agent_of(node: NodeId) -> Address {
+    Address { node, place: Endpoint::Agent }
+}
+
+fn all(workers: &[bool]) -> bool {
+    !workers.contains(&false)
+}

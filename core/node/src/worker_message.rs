@@ -1,0 +1,50 @@
+//! What the workers of one node tell each other. They share no memory that changes.
+
+use std::sync::Arc;
+
+use tallyport_model::{GroupId, NodeId, ReplicaId, health::Load, placement::ReplicaReport};
+use tallyport_placement::View;
+
+/// A message between two workers of one node. The driver only carries it.
+#[derive(Debug, Clone)]
+pub struct WorkerMessage(pub(crate) WorkerMessageKind);
+
+#[derive(Debug, Clone)]
+pub(crate) enum WorkerMessageKind {
+    SupervisorCommand(SupervisorCommand),
+    WorkerReport { worker: u16, report: WorkerReport },
+}
+
+/// From the supervisor to every worker, its own included.
+#[derive(Debug, Clone)]
+pub(crate) enum SupervisorCommand {
+    Adopt(Arc<View>),
+    Drain,
+    /// An operator says that the disk is current.
+    TrustDisk,
+    /// Reach this peer through these relays, or directly if there are none.
+    Reroute(NodeId, Vec<NodeId>),
+    /// These nodes, perhaps this one among them, should not lead.
+    SlowNodes(Vec<NodeId>),
+}
+
+/// From a worker to the supervisor.
+#[derive(Debug, Clone)]
+pub(crate) enum WorkerReport {
+    WorkerStatus(WorkerStatus),
+    /// This replica is damaged and has been stopped.
+    Lost(GroupId, ReplicaId),
+    /// This peer has left the worker's messages unanswered, or could not be dialled.
+    Silent(NodeId),
+    Load(Load),
+}
+
+/// All that the supervisor needs to know of one worker.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct WorkerStatus {
+    pub replicas: Vec<ReplicaReport>,
+    /// The highest sync mark that the disk has reported.
+    pub mark: u64,
+    /// The worker was told to drain, and has nothing left to hand over.
+    pub drained: bool,
+}

@@ -1,0 +1,91 @@
+//! How a worker keeps the supervisor informed: promptly of a new leadership, every so often of its
+//! counters, and rarely while nothing changes. A worker that leads repeats itself, because its
+//! silence is how the node knows that its thread is stuck.
+
+use std::time::Duration;
+
+use tallyport_model::{Instant, placement::ReplicaReport};
+
+use crate::{
+    ReplicaState, Tuning,
+    replica::Replica,
+    replica_set::ReplicaSet,
+    router::Router,
+    worker_message::{WorkerReport, WorkerStatus},
+};
+
+pub(crate) struct StatusReporter {
+    every: Duration,
+    stall_timeout: Duration,
+    next: Instant,
+    sent_at: Instant,
+    /// Something may have changed, so the next worker status is worth waking for. Otherwise it waits for
+    /// a turn that would have happened anyway.
+    may_have_changed: bool,
+    mark: u64,
+    sent: Option<WorkerStatus>,
+}
+
+impl StatusReporter {
+    pub fn new(tuning: &Tuning, mark: u64, now: Instant) -> StatusReporter {
+        StatusReporter {
+            every: tuning.report_every,
+            stall_timeout: tuning.placement.stall_timeout,
+            next: now,
+            sent_at: now,
+            may_have_changed: false,
+            mark,
+            sent: None,
+        }
+    }
+
+    pub fn note_change(&mut self) {
+        self.may_have_changed = true;
+    }
+
+    /// Sends one at the end of this turn.
+    pub fn send_this_turn(&mut self) {
+        self.next = Instant::default();
+        self.note_change();
+    }
+
+    pub fn synced(&mut self, mark: u64) {
+        self.mark = self.mark.max(mark);
+        self.note_change();
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.may_have_changed.then_some(self.next)
+    }
+
+    pub fn send_if_due(
+        &mut self,
+        replica_set: &mut ReplicaSet,
+        is_draining: bool,
+        router: &mut Router,
+    ) {
+        let now = router.now();
+        let drained = is_draining && !replica_set.iter().any(Replica::could_transfer);
+        if now < self.next && drained == self.sent.as_ref().is_some_and(|sent| sent.drained) {
+            return;
+        }
+        self.next = now + self.every;
+        replica_set.check_progress(self.stall_timeout, now);
+        let report = |replica: &Replica| {
+            let ReplicaState { group, replica, leading, participation, .. } = replica.state(now);
+            ReplicaReport { group, replica, leading, participation }
+        };
+        let worker_status = WorkerStatus {
+            replicas: replica_set.iter().map(report).collect(),
+            mark: self.mark,
+            drained,
+        };
+        self.may_have_changed = self.sent.as_ref() != Some(&worker_status);
+        let leads = worker_status.replicas.iter().any(|replica| replica.leading.is_some());
+        if self.may_have_changed || leads && now - self.sent_at >= self.stall_timeout / 2 {
+            self.sent_at = now;
+            self.sent = Some(worker_status.clone());
+            router.tell_supervisor(WorkerReport::WorkerStatus(worker_status));
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! What a node tells the planner, and how it finds it.
+//!
+//! A report goes to the node that answered the last one. After an unanswered report, it goes to
+//! every replica of the map's group, and only the leader answers. While the planner lets it rest, a
+//! node leaves out any report that is the same as the last.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyport_model::{
+    GroupId, Instant, NodeId, ReplicaId,
+    disk::DiskUsage,
+    health::Slowness,
+    placement::{
+        Leading, Message, Participation, Profile, ReplicaReport, Report, ShardMap, StallCause,
+    },
+};
+
+use crate::{local_map_store::Record, outbox::Outbox};
+
+/// After this many unanswered reports, the map's group may have moved away altogether.
+const LOST_AFTER_REPORTS: u32 = 6;
+
+pub(crate) struct Heartbeater {
+    pub incarnation: u64,
+    pub mark: u64,
+    pub draining: bool,
+    pub disk_full: bool,
+    pub broken_links: Vec<NodeId>,
+    pub disk_usage: Option<Arc<DiskUsage>>,
+    pub disk_damaged: bool,
+    /// Not durable: the damage may have been a passing fault, and a restart tries each one again.
+    pub lost: Vec<(GroupId, ReplicaId)>,
+    pub slow_nodes: Vec<(NodeId, Slowness)>,
+    boot_mark: u64,
+    sequence: u64,
+    /// Each worker's replicas.
+    replicas: Vec<Vec<ReplicaReport>>,
+    /// When each worker last said so.
+    observed_at: Vec<Instant>,
+    every: Duration,
+    last: Instant,
+    next: Instant,
+    planner: Option<NodeId>,
+    unanswered: u32,
+    last_sent: Option<Report>,
+    rest_until: Instant,
+}
+
+impl Heartbeater {
+    pub fn new(
+        incarnation: u64,
+        workers: u16,
+        mark: u64,
+        every: Duration,
+        now: Instant,
+    ) -> Heartbeater {
+        Heartbeater {
+            incarnation,
+            mark,
+            draining: false,
+            disk_full: false,
+            broken_links: Vec::new(),
+            disk_usage: None,
+            disk_damaged: false,
+            lost: Vec::new(),
+            slow_nodes: Vec::new(),
+            boot_mark: mark,
+            sequence: 0,
+            replicas: vec![Vec::new(); usize::from(workers)],
+            observed_at: vec![now; usize::from(workers)],
+            every,
+            last: now,
+            next: now,
+            planner: None,
+            unanswered: 0,
+            last_sent: None,
+            rest_until: now,
+        }
+    }
+
+    pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
+        // The planner acts on who leads, who votes and which learners are filled, so it should hear of those soon.
+        let led = |replicas: &[ReplicaReport]| -> Vec<_> {
+            let leaders = replicas.iter().filter_map(|it| Some((it.group, it.leading.as_ref()?)));
+            let summary = |(group, Leading { membership, caught_up, .. }): (_, &Leading)| {
+                let filled = membership.learners.iter().filter(|it| caught_up.contains(it));
+                (group, membership.clone(), filled.count())
+            };
+            leaders.map(summary).collect()
+        };
+        let worker = usize::from(worker);
+        if led(&self.replicas[worker]) != led(&replicas) {
+            self.hurry();
+        }
+        (self.replicas[worker], self.observed_at[worker]) = (replicas, now);
+    }
+
+    /// A worker that is stuck cannot report that its leaders are, so its silence says it.
+    pub fn mark_silent_workers(&mut self, timeout: Duration, now: Instant) {
+        let workers = self.replicas.iter_mut().zip(&self.observed_at);
+        let silent = workers.filter(|(_, at)| now - **at >= timeout).flat_map(|(led, _)| led);
+        for leading in silent.filter_map(|replica| replica.leading.as_mut()) {
+            leading.stall = Some(StallCause::Worker);
+        }
+    }
+
+    pub fn waiting_replicas(&self) -> usize {
+        let replicas = self.replicas.iter().flatten();
+        replicas.filter(|replica| replica.participation == Participation::Waiting).count()
+    }
+
+    pub fn hurry(&mut self) {
+        self.next = self.next.min(self.last + self.every / 10);
+    }
+
+    pub fn report(&mut self, record: &Record, me: &Profile) -> Option<Report> {
+        let map = record.map.as_ref()?;
+        self.sequence += 1;
+        self.lost.retain(|(group, lost)| {
+            map.groups.get(group).and_then(|group| group.replica_on(me.id)) == Some(*lost)
+        });
+        Some(Report {
+            cluster: map.cluster,
+            profile: me.clone(),
+            version: map.version,
+            incarnation: self.incarnation,
+            sequence: self.sequence,
+            boot_mark: self.boot_mark,
+            mark: self.mark,
+            accepted: self.planner.is_some(),
+            draining: self.draining,
+            disk_full: self.disk_full,
+            disk_usage: self.disk_usage.clone(),
+            disk_damaged: self.disk_damaged,
+            replicas: self.replicas.concat(),
+            broken_links: self.broken_links.clone(),
+            lost: self.lost.clone(),
+            slow_nodes: self.slow_nodes.clone(),
+        })
+    }
+
+    pub fn tell_planner(&self, map: &ShardMap, message: Message, out: &mut Outbox) {
+        match self.planner {
+            Some(planner) if self.unanswered == 0 => out.send(planner, message),
+            _ => {
+                map.nodes_of(GroupId::MAP).into_iter().for_each(|to| out.send(to, message.clone()))
+            }
+        }
+    }
+
+    pub fn answered_by(&mut self, planner: NodeId, rest_until: Instant) {
+        (self.planner, self.unanswered, self.rest_until) = (Some(planner), 0, rest_until);
+    }
+
+    /// The planner may have changed during the rest, with no unanswered report to show it.
+    pub fn rouse(&mut self, planner: NodeId, now: Instant) {
+        if now < self.rest_until {
+            (self.planner, self.rest_until) = (Some(planner), now);
+        }
+    }
+
+    /// Whether a planner has answered the last report or the one before, and so brought the map up
+    /// to date.
+    pub fn is_in_touch(&self) -> bool {
+        self.planner.is_some() && self.unanswered <= 1
+    }
+
+    pub fn has_lost_planner(&self) -> bool {
+        self.unanswered > LOST_AFTER_REPORTS
+    }
+
+    pub fn tick(&mut self, record: &Record, now: Instant, out: &mut Outbox) {
+        if now >= self.next
+            && let Some(map) = &record.map
+            && let Some(report) = self.report(record, &out.me)
+        {
+            (self.last, self.next) = (now, now + self.every);
+            let unnumbered = Some(Report { sequence: 0, ..report.clone() });
+            if now >= self.rest_until || self.unanswered > 0 || unnumbered != self.last_sent {
+                self.tell_planner(map, Message::Report(report), out);
+                (self.unanswered, self.last_sent) = (self.unanswered.saturating_add(1), unnumbered);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.next
+    }
+}

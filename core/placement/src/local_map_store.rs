@@ -1,0 +1,207 @@
+//! The node's durable record: its claim, its copy of the map, and where it last ran.
+//!
+//! A change to this node's own replica assignments is published only once it is durable. So after any crash the
+//! record never asks for a replica that was dropped, which would vote with no memory, and never
+//! disowns one that has run. So is a change to the users, so that no restart brings back one who was
+//! revoked, and so is the loss or departure of a node, so that no restart trusts it or waits for it
+//! again. Other changes are published at once.
+//! They are saved at leisure, unless they change which nodes share this node's
+//! groups: after a restart it could not reach a node that its record does not name.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    ClusterId, Instant, NodeId,
+    codec::{self, Malformed},
+    placement::{Claim, Role, ShardMap},
+};
+
+use crate::{Effect, ReplicaAssignment, View, outbox::Outbox};
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub claim: Option<Claim>,
+    pub map: Option<Arc<ShardMap>>,
+    /// The node's name, and its peer address.
+    pub owner: Option<(NodeId, String)>,
+    /// The cluster's ID before it last moved as a whole.
+    pub former_cluster: Option<ClusterId>,
+    /// A peer address at which these files were found to be a copy of a running node's.
+    pub duplicate_at: Option<String>,
+    /// A recovery has declared this node lost, so it must never run a replica of this cluster again.
+    pub declared_lost: bool,
+}
+
+impl Record {
+    pub fn decode(saved: Option<&[u8]>) -> Result<Record, Malformed> {
+        let record: Record = saved.map(codec::decode).transpose()?.unwrap_or_default();
+        if record.map.as_ref().is_some_and(|map| !map.is_sound()) {
+            return Err(Malformed);
+        }
+        Ok(record)
+    }
+
+    /// Whether this is the record of a member that last ran at another peer address.
+    pub fn has_moved(&self, peer: &str) -> bool {
+        self.map.is_some() && self.owner.as_ref().is_some_and(|(_, address)| address != peer)
+    }
+
+    pub fn claimed_by(&self) -> Option<ClusterId> {
+        self.claim.as_ref().map(|claim| claim.cluster)
+    }
+
+    fn view(&self, node: NodeId) -> Option<View> {
+        let map = self.map.clone().filter(|_| !self.declared_lost)?;
+        let replica_assignment = |(group, replica)| {
+            let founders = &map.groups[&group].founders;
+            let founders = if founders.contains(&replica) { founders.clone() } else { Vec::new() };
+            ReplicaAssignment { group, replica, founders }
+        };
+        Some(View {
+            replica_assignments: map.replicas_on(node).map(replica_assignment).collect(),
+            map,
+        })
+    }
+}
+
+pub(crate) struct LocalMapStore {
+    node: NodeId,
+    /// The newest, durable or not.
+    record: Record,
+    /// One save at a time: changes made meanwhile go into the next.
+    saving: Option<Record>,
+    saves: u64,
+    save_at: Option<Instant>,
+    save_within: Duration,
+    durable_claim: Option<ClusterId>,
+    published: Option<View>,
+}
+
+impl LocalMapStore {
+    pub fn new(mut record: Record, save_within: Duration, out: &mut Outbox) -> LocalMapStore {
+        let node = out.me.id;
+        record.owner = Some((node, out.me.peer.clone()));
+        let published = record.view(node);
+        out.effects.extend(published.clone().map(Effect::Publish));
+        let durable_claim = record.claimed_by();
+        LocalMapStore {
+            node,
+            record,
+            saving: None,
+            saves: 0,
+            save_at: None,
+            save_within,
+            durable_claim,
+            published,
+        }
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    /// The map that may be shown to others.
+    pub fn published(&self) -> Option<&Arc<ShardMap>> {
+        self.published.as_ref().map(|view| &view.map)
+    }
+
+    /// The claim that would survive a crash now.
+    pub fn durable_claim(&self) -> Option<ClusterId> {
+        self.durable_claim
+    }
+
+    pub fn claim(&mut self, claim: Claim, now: Instant, out: &mut Outbox) {
+        self.record.claim = Some(claim);
+        self.changed(now, out);
+    }
+
+    pub fn adopt(&mut self, map: Arc<ShardMap>, now: Instant, out: &mut Outbox) {
+        self.record.map = Some(map);
+        self.changed(now, out);
+    }
+
+    /// Publishes nothing more, so the replicas are left on the disk as they are.
+    pub fn declare_lost(&mut self, now: Instant, out: &mut Outbox) {
+        self.record.declared_lost = true;
+        self.changed(now, out);
+    }
+
+    /// Whether the record would survive a crash now.
+    pub fn is_saved(&self) -> bool {
+        self.saving.is_none() && self.save_at.is_none()
+    }
+
+    fn changed(&mut self, now: Instant, out: &mut Outbox) {
+        let old_peers = self.published.as_ref().map(peers);
+        let may_wait =
+            self.publish_if_harmless(out) && self.published.as_ref().map(peers) == old_peers;
+        let due = if may_wait { now + self.save_within } else { now };
+        self.save_at = Some(self.save_at.map_or(due, |at| at.min(due)));
+        self.tick(now, out);
+    }
+
+    /// Publishes the newest map, unless it changes this node's part, the users or the nodes that are gone.
+    fn publish_if_harmless(&mut self, out: &mut Outbox) -> bool {
+        let (Some(old), Some(new)) = (&self.published, self.record.view(self.node)) else {
+            return false;
+        };
+        let harmless = old.replica_assignments == new.replica_assignments
+            && old.map.users.edition == new.map.users.edition
+            && count_gone(&old.map) == count_gone(&new.map)
+            && !has_left(&new.map, self.node);
+        if harmless && new.map.version > old.map.version {
+            self.publish(new, out);
+        }
+        harmless
+    }
+
+    fn publish(&mut self, view: View, out: &mut Outbox) {
+        self.published = Some(view.clone());
+        out.effects.push(Effect::Publish(view));
+    }
+
+    pub fn saved(&mut self, save: u64, now: Instant, out: &mut Outbox) {
+        let Some(saved) = self.saving.take_if(|_| save == self.saves) else { return };
+        self.durable_claim = saved.claimed_by();
+        if let Some(new) = saved.view(self.node) {
+            let is_news =
+                self.published.as_ref().is_none_or(|old| new.map.version > old.map.version);
+            if is_news {
+                self.publish(new, out);
+            }
+        }
+        self.tick(now, out);
+    }
+
+    pub fn tick(&mut self, now: Instant, out: &mut Outbox) {
+        if self.deadline().is_some_and(|at| at <= now) {
+            self.save_at = None;
+            self.saves += 1;
+            self.saving = Some(self.record.clone());
+            let record = codec::encode(&self.record).into();
+            out.effects.push(Effect::Save { save: self.saves, record });
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.save_at.filter(|_| self.saving.is_none())
+    }
+}
+
+/// The nodes that are to hold the groups that this node holds.
+fn peers(view: &View) -> BTreeSet<NodeId> {
+    let replicas = view
+        .replica_assignments
+        .iter()
+        .flat_map(|replica_assignment| &view.map.groups[&replica_assignment.group].target);
+    replicas.map(|replica| replica.node()).collect()
+}
+
+fn count_gone(map: &ShardMap) -> usize {
+    map.members.values().filter(|member| member.role.is_gone()).count()
+}
+
+pub(crate) fn has_left(map: &ShardMap, node: NodeId) -> bool {
+    map.members.get(&node).is_some_and(|member| member.role == Role::Left)
+}

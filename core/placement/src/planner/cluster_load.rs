@@ -1,0 +1,247 @@
+//! The cluster as one round of planning sees it. It counts replicas and leaders where the map wants
+//! them, not where they are yet, so that moves under way are not planned twice.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    GroupId, HashMap, Instant, NodeId, ReplicaId,
+    event::{Event, MoveReason},
+    placement::{Assignment, Role, ShardMap},
+};
+
+use super::liveness::{Group, Liveness};
+use crate::layout::{FailureDomain, Tally};
+
+pub(super) struct NodeLoad {
+    pub node: NodeId,
+    pub site: FailureDomain,
+    pub role: Role,
+    pub silence: Duration,
+    /// Up, and staying: it may be given replicas and leaders.
+    pub open: bool,
+    /// Open for long enough to be given them merely for balance.
+    pub steady: bool,
+    /// It may still be given a replica if no other node can, but no leadership.
+    pub slow: bool,
+    /// Its disk is about to be replaced, so it is given no new replica.
+    pub disk_damaged: bool,
+    /// For how long its disk has been full.
+    pub full_for: Option<Duration>,
+    /// The bytes that its disk said it could take.
+    room: u64,
+    /// How much larger its replicas will be once they are all copied.
+    incoming_bytes: i128,
+    /// Known to be down, full or going.
+    unfit: bool,
+    pub replicas: Tally,
+    /// By weight.
+    pub leaders: Tally,
+    /// How many replicas it is sending or receiving.
+    pub copies: usize,
+}
+
+pub(super) struct ClusterLoad<'a> {
+    pub liveness: &'a Liveness,
+    pub now: Instant,
+    pub node_loads: Vec<NodeLoad>,
+    /// What this round has decided.
+    pub events: Vec<Event>,
+    index: HashMap<NodeId, usize>,
+    /// How many shards each pair of nodes has in common, lower ID first.
+    shared: HashMap<(NodeId, NodeId), i32>,
+}
+
+impl<'a> ClusterLoad<'a> {
+    pub fn new(map: &ShardMap, liveness: &'a Liveness, now: Instant) -> ClusterLoad<'a> {
+        let tuning = &liveness.tuning;
+        let sites = FailureDomain::of_each(map.members.values().map(|member| &member.profile));
+        let node_loads = map.members.iter().zip(sites).map(|((&id, member), site)| {
+            let node = liveness.node(id);
+            let staying = member.role == Role::Active && !node.draining;
+            let uptime = node.uptime(now, tuning).filter(|_| staying);
+            NodeLoad {
+                node: id,
+                site,
+                role: member.role,
+                silence: node.silence(now),
+                open: uptime.is_some(),
+                steady: uptime.is_some_and(|uptime| uptime >= tuning.settle_for) && !node.slow,
+                slow: node.slow,
+                disk_damaged: node.disk_damaged,
+                full_for: node.full_since.map(|since| now - since),
+                room: node.disk_usage.as_ref().map_or(u64::MAX, |usage| usage.room),
+                incoming_bytes: 0,
+                unfit: node.full_since.is_some()
+                    || !staying
+                    || node.silence(now) >= tuning.down_after,
+                replicas: Tally::new(member.profile.workers),
+                leaders: Tally::new(member.profile.workers),
+                copies: 0,
+            }
+        });
+        let index = map.members.keys().enumerate().map(|(index, &node)| (node, index)).collect();
+        let mut cluster_load = ClusterLoad {
+            liveness,
+            now,
+            node_loads: node_loads.collect(),
+            events: Vec::new(),
+            index,
+            shared: HashMap::default(),
+        };
+        for (&group, assignment) in &map.groups {
+            cluster_load.count(group, assignment);
+            if let Some(state) = cluster_load.state(group) {
+                let voters = &state.leading.membership.voters;
+                let is_filled = |it| state.leading.caught_up.contains(it);
+                let newcomers =
+                    assignment.target.iter().filter(|it| !voters.contains(it) && !is_filled(*it));
+                // A move that cannot finish must not take up the room that its own repair needs.
+                let is_failing = |it: &ReplicaId| {
+                    cluster_load.is_unfit(group, *it)
+                        || cluster_load.node_load(it.node()).disk_damaged
+                };
+                if !newcomers.clone().any(is_failing) {
+                    newcomers.for_each(|it| cluster_load.count_copy(state.leader, it.node()));
+                }
+            }
+        }
+        cluster_load
+    }
+
+    pub fn node_load(&self, node: NodeId) -> &NodeLoad {
+        &self.node_loads[self.index[&node]]
+    }
+
+    fn node_load_mut(&mut self, node: NodeId) -> &mut NodeLoad {
+        &mut self.node_loads[self.index[&node]]
+    }
+
+    /// `None` if the group has no leader that is known, and so cannot change.
+    pub fn state(&self, group: GroupId) -> Option<&'a Group> {
+        self.liveness.group(group, self.now).filter(|state| self.index.contains_key(&state.leader))
+    }
+
+    /// Whether the group is where the map wants it, whole, and has been left alone for a while.
+    pub fn is_at_rest(&self, group: GroupId, assignment: &Assignment) -> bool {
+        self.state(group).is_some_and(|state| {
+            assignment.leaving.is_empty()
+                && assignment.is_met_by(&state.leading.membership)
+                && state.undisturbed_for(self.now) >= self.liveness.tuning.settle_for
+        })
+    }
+
+    pub fn has_just_lost_a_node(&self) -> bool {
+        let tuning = &self.liveness.tuning;
+        let lately = tuning.down_after..tuning.down_after + 3 * tuning.settle_for;
+        self.node_loads
+            .iter()
+            .any(|node_load| node_load.role == Role::Active && lately.contains(&node_load.silence))
+    }
+
+    pub fn is_lost(&self, group: GroupId, replica: ReplicaId) -> bool {
+        self.liveness.node(replica.node()).lost.contains(&(group, replica))
+    }
+
+    pub fn is_unfit(&self, group: GroupId, replica: ReplicaId) -> bool {
+        self.node_load(replica.node()).unfit || self.is_lost(group, replica)
+    }
+
+    /// Why a replica, or its preference as leader, would be taken from its node.
+    pub fn reason_to_move(&self, group: GroupId, replica: ReplicaId) -> MoveReason {
+        let node_load = self.node_load(replica.node());
+        if self.is_lost(group, replica) {
+            MoveReason::ReplicaLost
+        } else if node_load.role != Role::Active || self.liveness.node(node_load.node).draining {
+            MoveReason::NodeLeaving
+        } else if node_load.silence >= self.liveness.tuning.down_after {
+            MoveReason::NodeDown
+        } else if node_load.full_for.is_some() {
+            MoveReason::DiskFull
+        } else if node_load.slow {
+            MoveReason::NodeSlow
+        } else {
+            MoveReason::Balance
+        }
+    }
+
+    /// How many shards `node` has in common with each of the group's replicas but `replaced`, in all.
+    pub fn kinship(
+        &self,
+        node: NodeId,
+        assignment: &Assignment,
+        replaced: Option<ReplicaId>,
+    ) -> i32 {
+        let others = assignment.target.iter().filter(|&&other| Some(other) != replaced);
+        others.filter_map(|other| self.shared.get(&pair(node, other.node()))).sum()
+    }
+
+    fn share(&mut self, group: GroupId, assignment: &Assignment, change: i32) {
+        let replicas = if group == GroupId::MAP { &[] } else { &assignment.target[..] };
+        for (nth, one) in replicas.iter().enumerate() {
+            for other in &replicas[..nth] {
+                *self.shared.entry(pair(one.node(), other.node())).or_default() += change;
+            }
+        }
+    }
+
+    /// Whether the node's disk can take this percentage of the group's size, besides all that is
+    /// already on its way there, and not be full.
+    pub fn has_space(&self, node_load: &NodeLoad, group: GroupId, percent: u8) -> bool {
+        let needed = i128::from(self.liveness.size(group, self.now)) * i128::from(percent) / 100;
+        node_load.full_for.is_none()
+            && needed + node_load.incoming_bytes.max(0) <= node_load.room.into()
+    }
+
+    fn count_bytes(&mut self, group: GroupId, assignment: &Assignment, sign: i128) {
+        let size = i128::from(self.liveness.size(group, self.now));
+        for node in assignment.target.iter().map(|replica| replica.node()) {
+            let missing = size - i128::from(self.liveness.node(node).size_of(group));
+            self.node_load_mut(node).incoming_bytes += sign * missing;
+        }
+    }
+
+    pub fn count_copy(&mut self, from: NodeId, to: NodeId) {
+        self.node_load_mut(from).copies += 1;
+        self.node_load_mut(to).copies += 1;
+    }
+
+    /// The map's own group is too light to count.
+    fn tally(
+        &mut self,
+        group: GroupId,
+        assignment: &Assignment,
+        change: fn(&mut Tally, GroupId, u32),
+    ) {
+        if group != GroupId::MAP {
+            for replica in &assignment.target {
+                change(&mut self.node_load_mut(replica.node()).replicas, group, 1);
+            }
+            let weight = self.liveness.weight(group);
+            change(&mut self.node_load_mut(assignment.target[0].node()).leaders, group, weight);
+        }
+    }
+
+    fn count(&mut self, group: GroupId, assignment: &Assignment) {
+        self.tally(group, assignment, Tally::add);
+        self.share(group, assignment, 1);
+        self.count_bytes(group, assignment, 1);
+    }
+
+    /// Changes an assignment, and keeps the counts true.
+    pub fn edit(
+        &mut self,
+        map_store: &mut super::MapStore,
+        group: GroupId,
+        edit: impl FnOnce(&mut Assignment),
+    ) {
+        self.tally(group, &map_store.draft().groups[&group], Tally::remove);
+        self.share(group, &map_store.draft().groups[&group], -1);
+        self.count_bytes(group, &map_store.draft().groups[&group], -1);
+        map_store.edit_group(group, edit);
+        self.count(group, &map_store.draft().groups[&group]);
+    }
+}
+
+fn pair(one: NodeId, other: NodeId) -> (NodeId, NodeId) {
+    (one.min(other), one.max(other))
+}

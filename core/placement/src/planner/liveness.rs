@@ -1,0 +1,362 @@
+//! What the planner has heard: which nodes are alive, how far their disks have got, and what each
+//! group's leader says. Only the marks outlive this planner.
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    GroupId, HashMap, Instant, NodeId, ReplicaId,
+    disk::DiskUsage,
+    placement::{Leading, Report, ShardMap},
+};
+
+use crate::Tuning;
+
+/// However hot a shard is, one thread is all that it can have.
+const MAX_WEIGHT: u32 = 16;
+
+/// The furthest that a node's disk is known to have synced, and which process said so.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Mark {
+    incarnation: u64,
+    synced: u64,
+}
+
+pub(super) enum ReportResult {
+    Heard(ReportKind),
+    /// From a stranger, or overtaken by a later report.
+    Ignored,
+    OldDisk {
+        /// The process with the current disk is running too, so this one must give up the name.
+        is_duplicate: bool,
+    },
+}
+
+/// The most that a report has to tell.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ReportKind {
+    Nothing,
+    /// Its shards have served requests.
+    Traffic,
+    /// It has come back, or one of its groups has changed.
+    News,
+    /// It needs something done.
+    Urgent,
+}
+
+#[derive(Default)]
+pub(super) struct Node {
+    /// When it last reported, or its grace began, or its rest will end.
+    heard: Instant,
+    /// Since when it has been up without a break. `None` until it reports.
+    up_since: Option<Instant>,
+    incarnation: u64,
+    sequence: u64,
+    /// The last process that reported from an old disk, and what `sequence` was then.
+    old_report: Option<(u64, u64)>,
+    /// The number of that process's latest report.
+    old_sequence: u64,
+    version: u64,
+    /// A version of the map that lists it.
+    listed_in: u64,
+    mark: Mark,
+    mark_is_new: bool,
+    pub draining: bool,
+    /// Since when its disk has been full.
+    pub full_since: Option<Instant>,
+    pub disk_usage: Option<Arc<DiskUsage>>,
+    pub disk_damaged: bool,
+    pub slow: bool,
+    pub lost: Vec<(GroupId, ReplicaId)>,
+    /// When it last reported a change to `lost`.
+    lost_changed: Instant,
+}
+
+pub(super) struct Group {
+    pub leader: NodeId,
+    pub leading: Leading,
+    heard: Instant,
+    /// The count of requests when `rate` was last updated.
+    sample: (Instant, u64),
+    /// Requests a second, smoothed.
+    rate: u64,
+    /// How many ordinary shards it counts as.
+    weight: u32,
+    /// The sample since which `weight` has looked wrong.
+    misweighed: Option<Instant>,
+    /// When its leader or its voters last changed.
+    disturbed: Instant,
+    /// What a copy that filled its disk has shown its size to be at least, and until when.
+    least_size: (u64, Instant),
+}
+
+pub(super) struct Liveness {
+    pub tuning: Tuning,
+    nodes: BTreeMap<NodeId, Node>,
+    groups: HashMap<GroupId, Group>,
+}
+
+impl Liveness {
+    pub fn new(
+        map: &ShardMap,
+        marks: Vec<(NodeId, Mark)>,
+        tuning: Tuning,
+        now: Instant,
+    ) -> Liveness {
+        let mut liveness = Liveness { tuning, nodes: BTreeMap::new(), groups: HashMap::default() };
+        map.members.keys().for_each(|&node| liveness.expect(node, map.version, now));
+        for (node, mark) in marks {
+            liveness.nodes.entry(node).and_modify(|node| node.mark = mark);
+        }
+        liveness
+    }
+
+    pub fn expect(&mut self, node: NodeId, listed_in: u64, now: Instant) {
+        self.nodes.insert(node, Node { heard: now, listed_in, ..Node::default() });
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.nodes.remove(&node);
+    }
+
+    /// Gives every node a fresh grace.
+    pub fn forgive(&mut self, now: Instant) {
+        self.nodes.values_mut().for_each(|node| (node.heard, node.up_since) = (now, None));
+    }
+
+    /// From now on, silence counts.
+    pub fn end_rests(&mut self, now: Instant) {
+        self.nodes.values_mut().for_each(|node| node.heard = node.heard.min(now));
+        self.groups.values_mut().for_each(|group| group.heard = group.heard.min(now));
+    }
+
+    /// What it has just reported holds good until then.
+    pub fn let_rest(&mut self, report: &Report, until: Instant) {
+        let node = report.profile.id;
+        self.nodes.entry(node).and_modify(|node| node.heard = until);
+        for replica in report.replicas.iter().filter(|replica| replica.leading.is_some()) {
+            let led = self.groups.get_mut(&replica.group).filter(|group| group.leader == node);
+            led.into_iter().for_each(|group| group.heard = until);
+        }
+    }
+
+    pub fn hear(&mut self, report: &Report, now: Instant) -> ReportResult {
+        let Some(node) = self.nodes.get_mut(&report.profile.id) else {
+            return ReportResult::Ignored;
+        };
+        if report.incarnation != node.mark.incarnation && report.boot_mark < node.mark.synced {
+            // Or this is a late report from an earlier process, which is not there to be told.
+            let earlier = node.old_report.replace((report.incarnation, node.sequence));
+            let is_duplicate =
+                earlier.is_some_and(|it| it.0 == report.incarnation && it.1 != node.sequence);
+            let is_new = earlier.is_none_or(|it| it.0 != report.incarnation)
+                || report.sequence > node.old_sequence;
+            if is_new && report.disk_damaged && !is_duplicate {
+                // Its sound replicas may be elected, and a group with no known leader never changes.
+                (node.old_sequence, node.disk_damaged) = (report.sequence, true);
+                self.hear_leaders(report, now);
+            }
+            return ReportResult::OldDisk { is_duplicate };
+        }
+        let restarted = report.incarnation != node.incarnation;
+        if !restarted && report.sequence <= node.sequence {
+            return ReportResult::Ignored;
+        }
+        if report.mark > node.mark.synced {
+            node.mark = Mark { incarnation: report.incarnation, synced: report.mark };
+            node.mark_is_new = true;
+        }
+        let mut report_kind = ReportKind::Nothing;
+        if restarted || node.up_since.is_none() || now - node.heard >= self.tuning.down_after {
+            (node.up_since, report_kind) = (Some(now), ReportKind::News);
+        }
+        if node.draining != report.draining || node.lost != report.lost {
+            report_kind = ReportKind::Urgent;
+        }
+        if node.full_since.is_some() != report.disk_full {
+            (node.full_since, report_kind) = (report.disk_full.then_some(now), ReportKind::Urgent);
+        }
+        if node.disk_usage != report.disk_usage {
+            node.disk_usage.clone_from(&report.disk_usage);
+            report_kind = report_kind.max(ReportKind::Traffic);
+        }
+        let slow = report.slow_nodes.iter().any(|(slow, _)| *slow == report.profile.id);
+        if mem::replace(&mut node.slow, slow) != slow {
+            report_kind = ReportKind::Urgent;
+        }
+        (node.heard, node.incarnation, node.sequence) = (now, report.incarnation, report.sequence);
+        (node.version, node.draining) = (report.version, report.draining);
+        node.disk_damaged = report.disk_damaged;
+        if node.lost != report.lost {
+            (node.lost, node.lost_changed) = (report.lost.clone(), now);
+        }
+        ReportResult::Heard(report_kind.max(self.hear_leaders(report, now)))
+    }
+
+    fn hear_leaders(&mut self, report: &Report, now: Instant) -> ReportKind {
+        let led = report.replicas.iter().filter_map(|it| Some((it.group, it.leading.as_ref()?)));
+        led.map(|(group, leading)| self.hear_leader(group, report.profile.id, leading, now))
+            .fold(ReportKind::Nothing, ReportKind::max)
+    }
+
+    fn hear_leader(
+        &mut self,
+        group: GroupId,
+        leader: NodeId,
+        leading: &Leading,
+        now: Instant,
+    ) -> ReportKind {
+        let sample = (now, leading.requests);
+        let group = self.groups.entry(group).or_insert_with(|| Group {
+            leader,
+            leading: leading.clone(),
+            heard: now,
+            sample,
+            rate: 0,
+            weight: 1,
+            misweighed: None,
+            disturbed: now,
+            least_size: (0, now),
+        });
+        if leading.term < group.leading.term {
+            return ReportKind::News;
+        }
+        let mut report_kind = if leading.caught_up != group.leading.caught_up {
+            ReportKind::News
+        } else if leading.requests != group.leading.requests {
+            ReportKind::Traffic
+        } else {
+            ReportKind::Nothing
+        };
+        if leading.term > group.leading.term || leading.membership != group.leading.membership {
+            (group.sample, group.disturbed, report_kind) = (sample, now, ReportKind::News);
+        }
+        let elapsed = now - group.sample.0;
+        if elapsed >= self.tuning.report_every {
+            let requests = leading.requests.saturating_sub(group.sample.1);
+            let rate = requests.saturating_mul(1000) / (elapsed.as_millis() as u64).max(1);
+            // Over about eight reports, so that a burst moves nothing.
+            group.rate = group.rate - group.rate / 8 + rate.min(u32::MAX.into()) / 8;
+            group.sample = sample;
+        }
+        (group.leader, group.heard) = (leader, now);
+        group.leading.clone_from(leading);
+        report_kind
+    }
+
+    /// A weight is a shard's rate as a multiple of the median. It changes only when it is wrong by
+    /// nearly one, so noise moves no leaders, and an even load is balanced by count.
+    pub fn weigh(&mut self) {
+        let mut rates: Vec<u64> = self.groups.values().map(|group| group.rate).collect();
+        rates.sort_unstable();
+        let median = rates.get(rates.len() / 2).copied().unwrap_or(0);
+        let unit = median.max(self.tuning.busy_rate).max(1);
+        for group in self.groups.values_mut() {
+            let is_wrong = group.rate.abs_diff(u64::from(group.weight) * unit) >= unit * 7 / 8;
+            let (sampled, _) = group.sample;
+            group.misweighed = is_wrong.then(|| group.misweighed.unwrap_or(sampled));
+            // When traffic begins, the shards that report first look hot for a moment.
+            let has_lasted = |since: &mut Instant| sampled - *since >= self.tuning.report_every * 4;
+            if group.misweighed.take_if(has_lasted).is_some() {
+                group.weight = ((group.rate + unit / 2) / unit).clamp(1, MAX_WEIGHT.into()) as u32;
+            }
+        }
+    }
+
+    pub fn weight(&self, group: GroupId) -> u32 {
+        self.groups.get(&group).map_or(1, |group| group.weight)
+    }
+
+    /// About how many bytes a new replica of the group would take.
+    pub fn size(&self, group: GroupId, now: Instant) -> u64 {
+        let Some(state) = self.groups.get(&group) else { return 0 };
+        let reported = self.nodes.get(&state.leader).map_or(0, |leader| leader.size_of(group));
+        let (least, until) = state.least_size;
+        if now < until { reported.max(least) } else { reported }
+    }
+
+    /// Sizes are estimates. When an unfinished copy turns out larger than expected and its disk is
+    /// full, the group counts as larger still for a while, so that the move is not tried again.
+    pub fn learn_from_overflows(&mut self, map: &ShardMap, now: Instant) {
+        for (id, assignment) in &map.groups {
+            let Some(group) = self.groups.get_mut(id) else { continue };
+            let voters = &group.leading.membership.voters;
+            let newcomers = assignment.target.iter().filter(|it| !voters.contains(it));
+            let nodes = newcomers.filter_map(|replica| self.nodes.get(&replica.node()));
+            let full = nodes.filter(|node| node.full_since.is_some());
+            if let Some(copied) = full.map(|node| node.size_of(*id)).max() {
+                group.least_size = (copied.saturating_mul(2), now + self.tuning.dead_after);
+            }
+        }
+    }
+
+    pub fn disturb(&mut self, group: GroupId, now: Instant) {
+        self.groups.entry(group).and_modify(|group| group.disturbed = now);
+    }
+
+    /// `None` unless its leader has reported lately.
+    pub fn group(&self, group: GroupId, now: Instant) -> Option<&Group> {
+        self.groups.get(&group).filter(|group| now - group.heard < self.tuning.down_after)
+    }
+
+    pub fn node(&self, node: NodeId) -> &Node {
+        &self.nodes[&node]
+    }
+
+    /// Whether the replica is on a member that has reported no damage to it or to its disk.
+    pub fn is_sound(&self, group: GroupId, replica: ReplicaId) -> bool {
+        let node = self.nodes.get(&replica.node());
+        node.is_some_and(|node| !node.disk_damaged && !node.lost.contains(&(group, replica)))
+    }
+
+    /// Whether the leader's last report of a group must describe a time after this replica was lost.
+    pub fn is_report_after_loss(&self, state: &Group, lost: ReplicaId) -> bool {
+        state.heard - self.node(lost.node()).lost_changed >= self.tuning.report_every * 2
+    }
+
+    /// The version of the map on a node that is up.
+    pub fn version_on(&self, node: NodeId, now: Instant) -> Option<u64> {
+        let node = self.nodes.get(&node)?;
+        node.uptime(now, &self.tuning).map(|_| node.version)
+    }
+
+    /// It has missed a report, which is too little to act on by itself.
+    pub fn has_fallen_silent(&self, node: NodeId, now: Instant) -> bool {
+        self.node(node).silence(now) >= self.tuning.report_every * 2
+    }
+
+    pub fn is_speaking(&self, node: NodeId, now: Instant) -> bool {
+        self.node(node).up_since.is_some() && !self.has_fallen_silent(node, now)
+    }
+
+    /// Whether `speaker`'s last report is from after `other` joined, and not just very late.
+    pub fn has_heard_of(&self, speaker: NodeId, other: NodeId) -> bool {
+        self.node(speaker).version >= self.node(other).listed_in
+    }
+
+    pub fn take_new_marks(&mut self) -> impl Iterator<Item = (NodeId, Mark)> + '_ {
+        let nodes = self.nodes.iter_mut();
+        nodes.filter_map(|(&id, node)| mem::take(&mut node.mark_is_new).then_some((id, node.mark)))
+    }
+}
+
+impl Node {
+    pub fn size_of(&self, group: GroupId) -> u64 {
+        self.disk_usage.as_ref().map_or(0, |usage| usage.size_of(group))
+    }
+
+    pub fn silence(&self, now: Instant) -> Duration {
+        now - self.heard
+    }
+
+    /// `None` unless it is known to be up.
+    pub fn uptime(&self, now: Instant, tuning: &Tuning) -> Option<Duration> {
+        self.up_since.filter(|_| self.silence(now) < tuning.down_after).map(|since| now - since)
+    }
+}
+
+impl Group {
+    pub fn undisturbed_for(&self, now: Instant) -> Duration {
+        now - self.disturbed
+    }
+}

@@ -1,0 +1,217 @@
+//! The map as rows of its own Raft group.
+//!
+//! Edits go into a draft at once, so that later ones build on them, and into the committed map when
+//! their entry commits. The latest deltas are rows too, so that a new planner need not send whole
+//! maps to the nodes that were a moment behind.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    Blob, ClusterId, GroupId, NodeId,
+    codec::{self, Malformed},
+    placement::{Assignment, Delta, Member, Role, ShardMap},
+    rows::{Change, Changes, Query, Row},
+    users::Users,
+};
+
+use super::liveness::Mark;
+
+/// A node that is further behind gets the whole map.
+const KEPT_DELTAS: u64 = 128;
+
+/// What a new leader of the map's group loads: all of it.
+pub fn ledger_query() -> Query {
+    Query::Prefix(Blob::default())
+}
+
+#[derive(Serialize, Deserialize)]
+enum Name {
+    Member(NodeId),
+    Group(GroupId),
+    Mark(NodeId),
+    /// By version, modulo [`KEPT_DELTAS`].
+    Delta(u64),
+    Users,
+}
+
+pub(super) struct MapStore {
+    draft: ShardMap,
+    /// Edits not yet proposed.
+    edits: Delta,
+    marks: BTreeMap<NodeId, Mark>,
+    /// The group has no rows yet, so the next entry carries the whole founding map.
+    blank: bool,
+    /// The deltas in entries that have not committed, by entry.
+    proposed: VecDeque<(u64, Arc<Delta>)>,
+    batches: u64,
+    committed: Arc<ShardMap>,
+    /// Consecutive, and ending with the committed version.
+    history: VecDeque<Arc<Delta>>,
+}
+
+impl MapStore {
+    /// `cached` is this node's copy. If there are no rows then no planner has ever committed, so
+    /// it is the founding map.
+    pub fn load(
+        rows: Vec<Row>,
+        cached: &ShardMap,
+    ) -> Result<(MapStore, Vec<(NodeId, Mark)>), Malformed> {
+        let blank = rows.is_empty();
+        let mut map = cached.clone();
+        if blank {
+            assert!(map.is_founding(), "the map's group has lost its rows");
+        } else {
+            map.members.clear();
+            map.groups.clear();
+            map.users = Arc::default();
+        }
+        let (mut marks, mut history) = (Vec::new(), Vec::<Arc<Delta>>::new());
+        for Row { name, value } in rows {
+            match codec::decode(&name)? {
+                Name::Member(node) => drop(map.members.insert(node, codec::decode(&value)?)),
+                Name::Group(group) => drop(map.groups.insert(group, codec::decode(&value)?)),
+                // A copy of a cluster begins with whatever its disks hold, however much further the
+                // original's had got by the time that this row was copied.
+                Name::Mark(node) => match codec::decode::<(ClusterId, Mark)>(&value)? {
+                    (cluster, mark) if cluster == map.cluster => marks.push((node, mark)),
+                    _ => {}
+                },
+                Name::Delta(_) => history.push(codec::decode(&value)?),
+                Name::Users => map.users = codec::decode(&value)?,
+            }
+        }
+        if !map.is_sound() {
+            return Err(Malformed);
+        }
+        history.sort_by_key(|delta| delta.version);
+        map.version = history.last().map_or(cached.version, |delta| delta.version);
+        let map_store = MapStore {
+            committed: Arc::new(map.clone()),
+            draft: map,
+            edits: Delta::default(),
+            marks: BTreeMap::new(),
+            blank,
+            proposed: VecDeque::new(),
+            batches: 0,
+            history: history.into(),
+        };
+        Ok((map_store, marks))
+    }
+
+    pub fn draft(&self) -> &ShardMap {
+        &self.draft
+    }
+
+    pub fn committed_map(&self) -> &Arc<ShardMap> {
+        &self.committed
+    }
+
+    /// `None` if some are no longer kept.
+    pub fn deltas_after(&self, version: u64) -> Option<Vec<Arc<Delta>>> {
+        let missed = self.committed.version.saturating_sub(version) as usize;
+        let first = self.history.len().checked_sub(missed)?;
+        Some(self.history.range(first..).cloned().collect())
+    }
+
+    pub fn set_member(&mut self, member: Member) {
+        let (node, member) = (member.profile.id, Arc::new(member));
+        self.draft.members.insert(node, member.clone());
+        self.edits.members.insert(node, Some(member));
+    }
+
+    pub fn set_role(&mut self, node: NodeId, role: Role) {
+        self.set_member(Member { profile: self.draft.members[&node].profile.clone(), role });
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.draft.members.remove(&node);
+        self.marks.remove(&node);
+        self.edits.members.insert(node, None);
+    }
+
+    pub fn edit_group(&mut self, group: GroupId, edit: impl FnOnce(&mut Assignment)) {
+        let assignment = self.draft.groups.get_mut(&group).expect("groups are never removed");
+        edit(Arc::make_mut(assignment));
+        self.edits.groups.insert(group, assignment.clone());
+    }
+
+    pub fn set_users(&mut self, users: Arc<Users>) {
+        self.draft.users = users.clone();
+        self.edits.users = Some(users);
+    }
+
+    /// Marks are no part of the map, so they make no new version.
+    pub fn remember(&mut self, marks: impl Iterator<Item = (NodeId, Mark)>) {
+        self.marks.extend(marks);
+    }
+
+    pub fn take_batch(&mut self) -> Option<Bytes> {
+        let edited = self.blank || self.edits != Delta::default();
+        if !edited && self.marks.is_empty() {
+            return None;
+        }
+        self.batches += 1;
+        let mut changes = Changes::default();
+        if mem::take(&mut self.blank) {
+            for (&node, member) in &self.draft.members {
+                put(&mut changes, Name::Member(node), member);
+            }
+            for (&group, assignment) in &self.draft.groups {
+                put(&mut changes, Name::Group(group), assignment);
+            }
+            // A map that a recovery wrote may have users already.
+            put(&mut changes, Name::Users, &self.draft.users);
+        }
+        for (node, mark) in mem::take(&mut self.marks) {
+            put(&mut changes, Name::Mark(node), &(self.draft.cluster, mark));
+        }
+        if edited {
+            self.draft.version += 1;
+            let delta = Delta { version: self.draft.version, ..mem::take(&mut self.edits) };
+            put_delta(&mut changes, &delta);
+            self.proposed.push_back((self.batches, Arc::new(delta)));
+        }
+        Some(changes.take())
+    }
+
+    /// Returns the deltas that this commits.
+    pub fn committed(&mut self, batch: u64) -> Vec<Arc<Delta>> {
+        let count = self.proposed.iter().take_while(|(entry, _)| *entry <= batch).count();
+        let deltas: Vec<_> = self.proposed.drain(..count).map(|(_, delta)| delta).collect();
+        for delta in &deltas {
+            Arc::make_mut(&mut self.committed).apply(delta);
+            self.history.push_back(delta.clone());
+        }
+        self.history.drain(..self.history.len().saturating_sub(KEPT_DELTAS as usize));
+        deltas
+    }
+}
+
+fn put_delta(changes: &mut Changes, delta: &Delta) {
+    for (&node, member) in &delta.members {
+        if let Some(member) = member {
+            put(changes, Name::Member(node), member);
+        } else {
+            for name in [Name::Member(node), Name::Mark(node)] {
+                changes.push(Change::Delete { row: &codec::encode(&name) });
+            }
+        }
+    }
+    for (&group, assignment) in &delta.groups {
+        put(changes, Name::Group(group), assignment);
+    }
+    if let Some(users) = &delta.users {
+        put(changes, Name::Users, users);
+    }
+    put(changes, Name::Delta(delta.version % KEPT_DELTAS), delta);
+}
+
+fn put(changes: &mut Changes, name: Name, value: &impl Serialize) {
+    changes.push(Change::Put { row: &codec::encode(&name), value: &codec::encode(value) });
+}

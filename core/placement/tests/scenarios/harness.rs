@@ -1,0 +1,525 @@
+//! Agents on a network that delays and may lose messages, with disks that forget unsynced saves.
+//!
+//! Whatever the story, the rig checks that only one cluster forms, that no voter is dropped, and
+//! that no dropped replica comes back.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use tallyport_model::{
+    Blob, ClusterId, GroupId, HashMap, Instant, NodeId, ReplicaId, codec,
+    disk::{DiskCondition, Recovered},
+    event::Event,
+    placement::{AdminAnswer, AdminRequest, Message, ReplicaReport, ShardMap, Status},
+    request::Ticket,
+    rows::{Changes, Row},
+};
+use tallyport_placement::{Agent, Effect, Identity, Stop, Tuning, View};
+
+use crate::groups::Group;
+
+const STEP: Duration = Duration::from_millis(10);
+/// How often the groups move, and the agents hear about their replicas.
+const STEPS_PER_WORKER_STATUS: u64 = 10;
+
+pub fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+#[derive(Clone)]
+pub struct Disk {
+    pub id: NodeId,
+    record: Option<Bytes>,
+    mark: u64,
+    pub condition: DiskCondition,
+    pub quarantined: Vec<ClusterId>,
+}
+
+impl Disk {
+    /// The same files under another name.
+    pub fn named(id: NodeId, files: Disk) -> Disk {
+        Disk { id, ..files }
+    }
+}
+
+pub struct Node {
+    pub identity: Identity,
+    pub workers: u16,
+    pub disk: Disk,
+    pub agent: Option<Agent>,
+    pub view: Option<View>,
+    pub stops: Vec<Stop>,
+    /// Replicas that it has stopped as damaged since it was started.
+    stopped: Vec<(GroupId, ReplicaId)>,
+    unsynced: Option<(u64, Bytes)>,
+}
+
+impl Node {
+    fn runs(&self, group: GroupId, replica: ReplicaId) -> bool {
+        self.holds(group, replica) && !self.stopped.contains(&(group, replica))
+    }
+
+    pub fn holds(&self, group: GroupId, replica: ReplicaId) -> bool {
+        let mut replica_assignments = self.view.iter().flat_map(|view| &view.replica_assignments);
+        replica_assignments.any(|replica_assignment| {
+            replica_assignment.group == group && replica_assignment.replica == replica
+        })
+    }
+}
+
+pub struct Harness {
+    pub now: Instant,
+    pub rng: Rng,
+    pub tuning: Tuning,
+    pub loss_percent: u8,
+    /// Whether the disks are being written to.
+    pub busy: bool,
+    pub nodes: Vec<Node>,
+    pub groups: BTreeMap<GroupId, Group>,
+    pub cluster: Option<ClusterId>,
+    /// Messages and bytes that each node has sent.
+    pub sent: Vec<(usize, usize)>,
+    pub events: Vec<Event>,
+    damaged: BTreeSet<(GroupId, ReplicaId)>,
+    dropped: BTreeSet<(GroupId, ReplicaId)>,
+    by_id: HashMap<NodeId, usize>,
+    by_address: HashMap<String, usize>,
+    /// By the step in which they arrive: sender, receiver, message.
+    network: BTreeMap<u64, Vec<(NodeId, usize, Message)>>,
+    steps: u64,
+    answers: HashMap<Ticket, AdminAnswer>,
+    rows: BTreeMap<Blob, Blob>,
+    /// The planner's node, its term, and how many entries it has proposed.
+    planner: Option<(usize, u64, u64)>,
+}
+
+impl Harness {
+    pub fn new(seed: u64) -> Harness {
+        Harness {
+            now: Instant(0),
+            rng: Rng::with_seed(seed),
+            tuning: Tuning { dead_after: seconds(20), ..Tuning::default() },
+            loss_percent: 0,
+            busy: true,
+            nodes: Vec::new(),
+            groups: BTreeMap::new(),
+            cluster: None,
+            sent: Vec::new(),
+            events: Vec::new(),
+            damaged: BTreeSet::new(),
+            dropped: BTreeSet::new(),
+            by_id: HashMap::default(),
+            by_address: HashMap::default(),
+            network: BTreeMap::new(),
+            steps: 0,
+            answers: HashMap::default(),
+            rows: BTreeMap::new(),
+            planner: None,
+        }
+    }
+
+    /// Nodes that know only of node 0.
+    pub fn unformed(seed: u64, nodes: usize) -> Harness {
+        let mut harness = Harness::new(seed);
+        (0..nodes).for_each(|_| harness.add());
+        harness
+    }
+
+    pub fn formed(nodes: usize) -> Harness {
+        let mut harness = Harness::unformed(1, nodes);
+        harness.form();
+        harness
+    }
+
+    pub fn form(&mut self) {
+        let answer = self.init(0, self.nodes.len());
+        assert!(matches!(answer, AdminAnswer::Formed(_)), "{answer:?}");
+        let end = self.now + seconds(10);
+        self.await_status(seconds(10), |status| status.map.version > ShardMap::FIRST_VERSION);
+        self.await_rest(end - self.now);
+    }
+
+    /// Adds a node with two workers on a machine of its own.
+    pub fn add(&mut self) {
+        self.add_on(self.nodes.len(), "", 2);
+    }
+
+    pub fn add_on(&mut self, machine: usize, zone: &str, workers: u16) {
+        let index = self.nodes.len();
+        let (client, peer) =
+            (format!("m{machine}:{}", 6000 + index), format!("m{machine}:{}", 8000 + index));
+        let join = vec![self.nodes.first().map_or(&peer, |first| &first.identity.peer).clone()];
+        self.by_address.insert(peer.clone(), index);
+        let identity = Identity { client, peer, zone: zone.into(), join, new_cluster: None };
+        let disk = self.empty_disk();
+        self.nodes.push(Node {
+            identity,
+            workers,
+            disk,
+            agent: None,
+            view: None,
+            stops: Vec::new(),
+            stopped: Vec::new(),
+            unsynced: None,
+        });
+        self.sent.push((0, 0));
+        self.start(index);
+    }
+
+    pub fn empty_disk(&mut self) -> Disk {
+        let (record, mark, condition, quarantined) = Default::default();
+        Disk { id: NodeId::from_random(self.rng.u64(..)), record, mark, condition, quarantined }
+    }
+
+    pub fn start(&mut self, index: usize) {
+        let Node { identity, workers, disk, agent, .. } = &mut self.nodes[index];
+        assert!(agent.is_none());
+        self.by_id.insert(disk.id, index);
+        let found = Recovered {
+            node: disk.record.clone(),
+            mark: disk.mark,
+            condition: disk.condition,
+            quarantined: disk.quarantined.clone(),
+            ..Recovered::default()
+        };
+        let (seed, tuning) = (self.rng.u64(..), self.tuning.clone());
+        *agent = Some(
+            Agent::new(disk.id, *workers, identity.clone(), &found, seed, tuning, self.now)
+                .unwrap(),
+        );
+        self.collect(index);
+    }
+
+    pub fn kill(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        (node.agent, node.view, node.unsynced) = (None, None, None);
+        node.stopped.clear();
+        self.planner.take_if(|(planner, ..)| *planner == index);
+    }
+
+    pub fn restart_with(&mut self, index: usize, disk: Disk) {
+        self.kill(index);
+        self.nodes[index].disk = disk;
+        self.start(index);
+    }
+
+    pub fn wipe(&mut self, index: usize) {
+        let disk = self.empty_disk();
+        self.restart_with(index, disk);
+    }
+
+    pub fn damage(&mut self, index: usize, group: GroupId, replica: ReplicaId) {
+        self.damaged.insert((group, replica));
+        self.nodes[index].stopped.push((group, replica));
+        self.with_agent(index, |agent, _| agent.lose(group, replica));
+    }
+
+    pub fn with_agent(&mut self, index: usize, call: impl FnOnce(&mut Agent, Instant)) {
+        if let Some(agent) = &mut self.nodes[index].agent {
+            call(agent, self.now);
+            self.collect(index);
+        }
+    }
+
+    fn collect(&mut self, index: usize) {
+        let effects: Vec<_> = self.nodes[index].agent.as_mut().unwrap().effects().collect();
+        for effect in effects {
+            match effect {
+                Effect::TrustDisk => {}
+                Effect::Send { to, message } => {
+                    let receiver = self.by_id.get(&to).filter(|&&at| self.nodes[at].disk.id == to);
+                    self.transmit(index, receiver.copied(), message);
+                }
+                Effect::SendToAddress { address, message } => {
+                    self.transmit(index, self.by_address.get(&address).copied(), message);
+                }
+                Effect::SendToReplica { .. } => unreachable!("only a recovery inspects replicas"),
+                Effect::Save { save, record } => self.nodes[index].unsynced = Some((save, record)),
+                Effect::Event(event) => self.events.push(event),
+                Effect::Publish(view) => self.publish(index, view),
+                Effect::Answer { ticket, answer } => {
+                    assert!(self.answers.insert(ticket, answer).is_none())
+                }
+                Effect::DeleteQuarantined(cluster) => {
+                    self.nodes[index].disk.quarantined.retain(|&other| other != cluster);
+                }
+                Effect::Stop(why) => {
+                    self.nodes[index].stops.push(why.clone());
+                    return if why == Stop::OldDisk(None) {
+                        self.wipe(index)
+                    } else {
+                        self.kill(index)
+                    };
+                }
+            }
+        }
+    }
+
+    fn transmit(&mut self, from: usize, to: Option<usize>, message: Message) {
+        self.sent[from].0 += 1;
+        if !matches!(message, Message::Founded(_) | Message::Map(_)) {
+            self.sent[from].1 += codec::encode(&message).len();
+        }
+        if let Some(to) = to.filter(|_| self.rng.u8(..100) >= self.loss_percent) {
+            let is_late = self.rng.u8(..100) < self.loss_percent;
+            let arrives = self.steps + self.rng.u64(1..=if is_late { 200 } else { 2 });
+            self.network.entry(arrives).or_default().push((self.nodes[from].disk.id, to, message));
+        }
+    }
+
+    fn publish(&mut self, index: usize, view: View) {
+        assert_eq!(*self.cluster.get_or_insert(view.map.cluster), view.map.cluster, "two clusters");
+        for replica_assignment in &view.replica_assignments {
+            assert!(
+                !self.dropped.contains(&(replica_assignment.group, replica_assignment.replica)),
+                "{replica_assignment:?} came back"
+            );
+            let group = self.groups.entry(replica_assignment.group).or_default();
+            if group.voters.is_empty() {
+                group.voters.clone_from(&replica_assignment.founders);
+            }
+        }
+        let node = &mut self.nodes[index];
+        for replica_assignment in
+            node.view.replace(view).into_iter().flat_map(|old| old.replica_assignments)
+        {
+            let replica = (replica_assignment.group, replica_assignment.replica);
+            if !node.holds(replica_assignment.group, replica_assignment.replica) {
+                let votes = self.groups[&replica_assignment.group]
+                    .voters
+                    .contains(&replica_assignment.replica);
+                assert!(
+                    !votes || self.damaged.contains(&replica),
+                    "{replica_assignment:?} dropped too soon"
+                );
+                self.dropped.insert(replica);
+            }
+        }
+    }
+
+    pub fn step(&mut self) {
+        self.steps += 1;
+        self.now = self.now + STEP;
+        for (from, to, message) in self.network.remove(&self.steps).unwrap_or_default() {
+            self.with_agent(to, |agent, now| agent.receive(from, message, now));
+        }
+        for index in 0..self.nodes.len() {
+            let node = &mut self.nodes[index];
+            if let Some((save, record)) = node.unsynced.take_if(|_| self.rng.bool()) {
+                node.disk.record = Some(record);
+                self.with_agent(index, |agent, now| agent.saved(save, now));
+            }
+            if self.nodes[index].agent.as_ref().is_some_and(|agent| agent.deadline() <= self.now) {
+                self.with_agent(index, |agent, now| {
+                    agent.tick(now);
+                    assert!(agent.deadline() > now, "an agent would spin");
+                });
+            }
+        }
+        if self.steps.is_multiple_of(STEPS_PER_WORKER_STATUS) {
+            self.move_groups();
+        }
+        self.replicate_map();
+    }
+
+    fn move_groups(&mut self) {
+        let (nodes, by_id) = (&self.nodes, &self.by_id);
+        let mut led = HashMap::default();
+        for (&id, group) in &mut self.groups {
+            let node_of = |replica: ReplicaId| &nodes[by_id[&replica.node()]];
+            let runs = |replica| node_of(replica).runs(id, replica);
+            group.elect(runs, self.now);
+            if let Some(leader) = group.leader {
+                group.follow(
+                    &node_of(leader).view.as_ref().unwrap().map.groups[&id],
+                    runs,
+                    self.now,
+                );
+                led.insert((id, group.leader.unwrap()), group.leading(runs));
+            }
+        }
+        for index in 0..self.nodes.len() {
+            let Node { view: Some(view), disk, stopped, .. } = &mut self.nodes[index] else {
+                continue;
+            };
+            let running = view
+                .replica_assignments
+                .iter()
+                .filter(|it| !stopped.contains(&(it.group, it.replica)));
+            let replicas = running.map(|replica_assignment| {
+                let leading = led.remove(&(replica_assignment.group, replica_assignment.replica));
+                ReplicaReport {
+                    group: replica_assignment.group,
+                    replica: replica_assignment.replica,
+                    leading,
+                    participation: Default::default(),
+                }
+            });
+            disk.mark += u64::from(self.busy);
+            let (replicas, mark) = (replicas.collect(), disk.mark);
+            self.with_agent(index, |agent, now| {
+                agent.synced(mark);
+                agent.observe(0, replicas, now);
+            });
+        }
+    }
+
+    fn replicate_map(&mut self) {
+        let leader =
+            self.leader_of(GroupId::MAP).map(|index| (index, self.groups[&GroupId::MAP].term));
+        if let Some((old, ..)) =
+            self.planner.take_if(|(index, term, _)| leader != Some((*index, *term)))
+        {
+            self.with_agent(old, |agent, _| agent.deposed());
+        }
+        let Some((index, term)) = leader else { return };
+        let agent = self.nodes[index].agent.as_mut().unwrap();
+        let (.., batches) = self.planner.get_or_insert_with(|| {
+            let rows = self.rows.clone().into_iter().map(|(name, value)| Row { name, value });
+            agent.elected(rows.collect(), self.now).unwrap();
+            (index, term, 0)
+        });
+        let Some(batch) = agent.take_batch() else { return };
+        for change in Changes::decode(&batch) {
+            change.unwrap().apply(&mut self.rows);
+        }
+        *batches += 1;
+        agent.committed(*batches, self.now);
+        self.collect(index);
+    }
+
+    /// Takes this node's next report off the network.
+    pub fn intercept_report(&mut self, index: usize) -> Message {
+        let id = self.nodes[index].disk.id;
+        loop {
+            self.step();
+            let is_report = |it: &mut (_, _, _)| it.0 == id && matches!(it.2, Message::Report(_));
+            let caught = |packets: &mut Vec<_>| packets.extract_if(.., is_report).next();
+            if let Some((.., report)) = self.network.values_mut().find_map(caught) {
+                return report;
+            }
+        }
+    }
+
+    pub fn leader_of(&self, group: GroupId) -> Option<usize> {
+        let leader = self.groups.get(&group)?.leader?;
+        Some(self.by_id[&leader.node()]).filter(|&index| self.nodes[index].runs(group, leader))
+    }
+
+    /// The nodes whose replicas of `group` vote.
+    pub fn voters_of(&self, group: GroupId) -> Vec<usize> {
+        self.groups[&group].voters.iter().map(|voter| self.by_id[&voter.node()]).collect()
+    }
+
+    /// The newest on any running node.
+    pub fn map(&self) -> Arc<ShardMap> {
+        let maps = self.nodes.iter().filter_map(|node| Some(&node.view.as_ref()?.map));
+        maps.max_by_key(|map| map.version).unwrap().clone()
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    pub fn submit(&mut self, index: usize, request: AdminRequest) -> Ticket {
+        let ticket = Ticket(self.rng.u64(..));
+        self.with_agent(index, |agent, now| agent.admin(ticket, request, now));
+        ticket
+    }
+
+    pub fn answer(&mut self, ticket: Ticket) -> AdminAnswer {
+        let asked = self.now;
+        loop {
+            if let Some(answer) = self.answers.remove(&ticket) {
+                return answer;
+            }
+            assert!(self.now - asked < seconds(2), "no answer in time");
+            self.step();
+        }
+    }
+
+    /// Asks again, as the command line does, while the answer is to wait, for up to a minute.
+    fn insist(&mut self, index: usize, request: AdminRequest) -> AdminAnswer {
+        let end = self.now + seconds(60);
+        loop {
+            let ticket = self.submit(index, request.clone());
+            match self.answer(ticket) {
+                AdminAnswer::Waiting(_) if self.now < end => self.run(Duration::from_millis(300)),
+                answer => return answer,
+            }
+        }
+    }
+
+    pub fn init(&mut self, index: usize, nodes: usize) -> AdminAnswer {
+        self.insist(index, AdminRequest::Init { nodes: nodes as u16, shards: None })
+    }
+
+    pub fn decommission(&mut self, asked: usize, leaver: usize) -> AdminAnswer {
+        let node = self.nodes[leaver].identity.client.clone();
+        self.insist(asked, AdminRequest::Decommission { node })
+    }
+
+    pub fn status_at(&mut self, index: usize) -> Status {
+        let ticket = self.submit(index, AdminRequest::Status);
+        match self.answer(ticket) {
+            AdminAnswer::Status(status) => *status,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn status(&mut self) -> Status {
+        self.status_at(self.nodes.iter().position(|node| node.view.is_some()).unwrap_or(0))
+    }
+
+    pub fn await_status(&mut self, limit: Duration, wanted: impl Fn(&Status) -> bool) -> Status {
+        let end = self.now + limit;
+        loop {
+            let status = self.status();
+            assert!(self.now <= end, "after {limit:?}: {}", status.verdict);
+            if wanted(&status) {
+                return status;
+            }
+            self.run(Duration::from_millis(200));
+        }
+    }
+
+    /// Waits until the cluster is healthy and its map has stopped changing.
+    pub fn await_rest(&mut self, limit: Duration) -> Status {
+        let end = self.now + limit;
+        let mut version = 0;
+        loop {
+            let status =
+                self.await_status(end - self.now, |it| it.healthy && it.shards.moving == 0);
+            if mem::replace(&mut version, status.map.version) == status.map.version {
+                return status;
+            }
+            self.run(self.tuning.settle_for + seconds(2));
+        }
+    }
+
+    /// How many shards each worker of each running node leads.
+    pub fn leaders_by_worker(&self) -> Vec<usize> {
+        let mut led: Vec<_> = self.nodes.iter().map(|node| vec![0; node.workers.into()]).collect();
+        for &group in self.groups.keys().filter(|&&group| group != GroupId::MAP) {
+            let workers = &mut led[self.leader_of(group).unwrap()];
+            let worker = usize::from(group.0) % workers.len();
+            workers[worker] += 1;
+        }
+        let running = led.into_iter().zip(&self.nodes).filter(|(_, node)| node.agent.is_some());
+        running.flat_map(|(workers, _)| workers).collect()
+    }
+}
+
+/// The least and the greatest.
+pub fn spread(counts: impl IntoIterator<Item = usize>) -> (usize, usize) {
+    counts.into_iter().fold((usize::MAX, 0), |(low, high), count| (low.min(count), high.max(count)))
+}

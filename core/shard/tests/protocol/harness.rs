@@ -1,0 +1,452 @@
+//! Shards and coordinators joined by a network that takes no time, unless told to delay something.
+//!
+//! Envelopes do not keep clocks in step here, as they do between nodes, and a new leader's clock
+//! starts at zero: nothing but the protocol orders timestamps. A rig that is dropped heals
+//! everything, lets time pass, and checks that nothing has leaked.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
+use tallyport_model::{
+    Address, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure, ReplicaId, Timestamp,
+    order::{Order, Pin},
+    protocol::{LeaderAck, ToCoordinator, ToShard},
+    request::{Answer, Outcome, Request, Ticket},
+};
+use tallyport_shard::{self as shard, Effect};
+
+use crate::{
+    script::{self, SHARDS, shard_number},
+    shard::Shard,
+    transferee::Transferee,
+};
+
+pub const TRANSFER: &str = "ADD a -1, ADD b 1";
+pub const WAITING: &str = "no answer yet";
+const NODE: NodeId = NodeId(1);
+const HOUR: u64 = 3_600_000_000_000;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Prepare,
+    Prepared,
+    Decide,
+    Decided,
+    Release,
+    Resolve,
+    Resolved,
+    Push,
+    CheckStatus,
+    Status,
+    Read,
+    Wound,
+    Leading,
+    ReadPinned,
+    Other,
+}
+
+#[derive(Clone)]
+pub struct Letter {
+    from: Endpoint,
+    to: Endpoint,
+    message: Message,
+}
+
+impl Letter {
+    fn kind(&self) -> Kind {
+        match &self.message {
+            Message::Shard(ToShard::Prepare { .. }) => Kind::Prepare,
+            Message::Shard(ToShard::Decide(_)) => Kind::Decide,
+            Message::Shard(ToShard::Release { .. }) => Kind::Release,
+            Message::Shard(ToShard::Resolve { .. }) => Kind::Resolve,
+            Message::Shard(ToShard::Resolved { .. }) => Kind::Resolved,
+            Message::Shard(ToShard::Push { .. }) => Kind::Push,
+            Message::Shard(ToShard::CheckStatus(_)) => Kind::CheckStatus,
+            Message::Shard(ToShard::Status { .. }) => Kind::Status,
+            Message::Shard(ToShard::Read { .. }) => Kind::Read,
+            Message::Shard(ToShard::Order { order, .. })
+                if matches!(**order, Order::Read(..) | Order::ReadIfSmall(..)) =>
+            {
+                Kind::ReadPinned
+            }
+            Message::Coordinator(ToCoordinator::Prepared { .. }) => Kind::Prepared,
+            Message::Coordinator(ToCoordinator::Decided { .. }) => Kind::Decided,
+            Message::Coordinator(ToCoordinator::Wound { .. }) => Kind::Wound,
+            Message::Coordinator(ToCoordinator::LeaderPong) => Kind::Leading,
+            _ => Kind::Other,
+        }
+    }
+}
+
+/// A transaction that holds its intents, and whose Decide is on its way.
+pub struct Pending {
+    pub ticket: Ticket,
+    decide: Vec<Letter>,
+}
+
+#[derive(Default)]
+pub struct Tuning {
+    pub shard: shard::Tuning,
+    pub coordinator: coordinator::Tuning,
+}
+
+struct OneNode;
+
+impl Directory for OneNode {
+    fn shards(&self) -> u16 {
+        SHARDS
+    }
+
+    fn replicas(&self, _: GroupId) -> Vec<NodeId> {
+        vec![NODE]
+    }
+}
+
+pub struct Harness {
+    pub now: Instant,
+    tuning: Tuning,
+    shards: Vec<Shard>,
+    /// The last one takes new requests. A dead one is `None`.
+    coordinators: Vec<Option<(Coordinator, Clock)>>,
+    wire: VecDeque<Letter>,
+    delays: Vec<Kind>,
+    delayed: Vec<Letter>,
+    sent: Vec<Letter>,
+    answers: Vec<Option<Answer>>,
+    last_snapshot: Timestamp,
+    /// Whether every read comes with a follower's word for its leader.
+    pub confirms_leader: bool,
+    /// What every shard's worker reports.
+    pub pressure: Pressure,
+}
+
+impl Harness {
+    pub fn new() -> Harness {
+        Harness::tuned(|_| ())
+    }
+
+    pub fn tuned(tune: impl FnOnce(&mut Tuning)) -> Harness {
+        let (now, mut tuning) = (Instant(0), Tuning::default());
+        // Most stories start all of their requests at one instant, before a window could grow.
+        tuning.coordinator.initial_window = 256;
+        tune(&mut tuning);
+        let elect = |_| Shard::elect(BTreeMap::new(), &tuning.shard, Clock::new(now, Timestamp(0)));
+        let shards = (0..SHARDS).map(elect).collect();
+        let (coordinators, wire, delays, delayed, sent, answers, last_snapshot) =
+            Default::default();
+        let mut harness = Harness {
+            now,
+            tuning,
+            shards,
+            coordinators,
+            wire,
+            delays,
+            delayed,
+            sent,
+            answers,
+            last_snapshot,
+            confirms_leader: false,
+            pressure: Pressure(0),
+        };
+        harness.use_coordinator_ahead_by(0);
+        for line in ["SET a 10", "SET b 10", "SET c 10"] {
+            assert_eq!(harness.run(line), "ok");
+        }
+        harness.sent.clear();
+        harness
+    }
+
+    /// Later requests go to a new coordinator, whose clock is this many hours fast.
+    pub fn use_coordinator_ahead_by(&mut self, hours: u64) {
+        self.now = self.now + Duration::from_micros(1);
+        let number = self.coordinators.len() as u64;
+        let mut coordinator = Coordinator::new(number, self.tuning.coordinator.clone());
+        let mut clock = Clock::new(self.now, Timestamp(self.now.0 + (1 + hours) * HOUR));
+        coordinator.set_routes(Arc::new(OneNode));
+        for shard in (0..SHARDS).map(GroupId) {
+            coordinator.receive(
+                address(Endpoint::Group(shard)),
+                ToCoordinator::LeaderPong,
+                Pressure(0),
+                &mut clock,
+            );
+        }
+        self.coordinators.push(Some((coordinator, clock)));
+    }
+
+    pub fn kill_coordinator(&mut self) {
+        *self.coordinators.last_mut().expect("there is one") = None;
+        self.use_coordinator_ahead_by(0);
+    }
+
+    pub fn shard(&mut self, name: char) -> &mut Shard {
+        &mut self.shards[shard_number(name)]
+    }
+
+    pub fn report(&self, name: char) -> shard::Report {
+        self.shards[shard_number(name)].leader.report(self.now)
+    }
+
+    /// Elects a successor from what is committed. Returns the old leader, which does not know.
+    pub fn fail_over(&mut self, name: char) -> Shard {
+        let (rows, clock) = (self.shard(name).committed_rows(), Clock::new(self.now, Timestamp(0)));
+        let successor = Shard::elect(rows, &self.tuning.shard, clock);
+        self.shard(name).cut_off();
+        self.route_to(name, successor)
+    }
+
+    pub fn hand_over(&mut self, name: char, mut transferee: Transferee) {
+        transferee.follow(self.shard(name));
+        self.route_to(name, transferee.succeed(self.now));
+    }
+
+    /// Sends the shard's messages to this leader from now on. Returns the one that had them.
+    pub fn route_to(&mut self, name: char, leader: Shard) -> Shard {
+        std::mem::replace(self.shard(name), leader)
+    }
+
+    /// Sends a request, and lets everything happen that takes no time.
+    pub fn send(&mut self, line: &str) -> Ticket {
+        let request = script::operation(line, self.last_pin());
+        self.submit(request.unwrap_or_else(|| script::request(line, self.last_snapshot)))
+    }
+
+    /// As [`Harness::send`], for a request that no line can spell.
+    pub fn submit(&mut self, request: Request) -> Ticket {
+        let ticket = Ticket(self.answers.len() as u64);
+        self.answers.push(None);
+        let (coordinator, clock) =
+            self.coordinators.iter_mut().flatten().last().expect("one lives");
+        clock.advance(self.now);
+        coordinator.submit(ticket, request, clock);
+        self.settle();
+        ticket
+    }
+
+    /// Delivers a letter to a shard whose worker has no time for it.
+    pub fn refuse_as_busy(&mut self, letter: &Letter) {
+        let Letter { from, to: Endpoint::Group(shard), message: Message::Shard(message) } =
+            letter.clone()
+        else {
+            panic!("it is not for a shard");
+        };
+        let Shard { leader, clock, .. } = &mut self.shards[usize::from(shard.0)];
+        leader.refuse_as_busy(address(from), message, clock);
+    }
+
+    pub fn last_pin(&self) -> Option<Pin> {
+        self.answers.iter().rev().find_map(|answer| match answer {
+            Some(Answer::Pinned(pin)) => Some(*pin),
+            _ => None,
+        })
+    }
+
+    pub fn answer(&self, ticket: Ticket) -> String {
+        self.answers[ticket.0 as usize].as_ref().map_or(WAITING.into(), script::describe)
+    }
+
+    /// Lets time pass until there is an answer, which is promised within three seconds.
+    pub fn wait(&mut self, ticket: Ticket) -> String {
+        for _ in 0..3000 {
+            if self.answers[ticket.0 as usize].is_some() {
+                break;
+            }
+            self.pass(1);
+        }
+        self.answer(ticket)
+    }
+
+    /// Waits for the answer, and returns all of it.
+    pub fn wait_for_answer(&mut self, ticket: Ticket) -> Answer {
+        self.wait(ticket);
+        self.answers[ticket.0 as usize].clone().expect("an answer comes in time")
+    }
+
+    /// The values that a committed transaction returned.
+    pub fn outputs(&self, ticket: Ticket) -> String {
+        match &self.answers[ticket.0 as usize] {
+            Some(Answer::Final(Outcome::Committed { outputs, .. })) => {
+                script::describe(&Answer::Snapshot { at: Timestamp(0), outputs: outputs.clone() })
+            }
+            _ => self.answer(ticket),
+        }
+    }
+
+    pub fn run(&mut self, line: &str) -> String {
+        let ticket = self.send(line);
+        self.wait(ticket)
+    }
+
+    pub fn prepare(&mut self, line: &str) -> Pending {
+        self.delay(Kind::Decide);
+        let ticket = self.send(line);
+        let decide = self.intercept(Kind::Decide);
+        assert_eq!(decide.len(), 1, "{line:?} has not prepared");
+        Pending { ticket, decide }
+    }
+
+    /// Delivers a transaction's last `Prepared`, and holds back the Decide that follows.
+    pub fn hold_decide(&mut self, ticket: Ticket, prepared: Letter) -> Pending {
+        self.delay(Kind::Decide);
+        self.deliver(&[prepared]);
+        Pending { ticket, decide: self.intercept(Kind::Decide) }
+    }
+
+    pub fn decide(&mut self, pending: &Pending) -> String {
+        self.deliver(&pending.decide);
+        self.answer(pending.ticket)
+    }
+
+    pub fn delay(&mut self, kind: Kind) {
+        self.delays.push(kind);
+    }
+
+    /// Ends a delay, and returns the messages that it caught instead of delivering them.
+    pub fn intercept(&mut self, kind: Kind) -> Vec<Letter> {
+        self.delays.retain(|&delayed| delayed != kind);
+        self.delayed.extract_if(.., |letter| letter.kind() == kind).collect()
+    }
+
+    pub fn allow(&mut self, kind: Kind) {
+        let letters = self.intercept(kind);
+        self.deliver(&letters);
+    }
+
+    pub fn deliver(&mut self, letters: &[Letter]) {
+        self.wire.extend(letters.iter().cloned());
+        self.settle();
+    }
+
+    /// Delivers the story's first message of this kind once more.
+    pub fn repeat(&mut self, kind: Kind) {
+        let first = self.sent.iter().find(|letter| letter.kind() == kind).expect("one was sent");
+        self.wire.push_back(first.clone());
+        self.settle();
+    }
+
+    pub fn sent(&self, kind: Kind) -> usize {
+        self.sent.iter().filter(|letter| letter.kind() == kind).count()
+    }
+
+    /// The timestamp of the last commit that a coordinator was told of.
+    pub fn last_commit(&self) -> Timestamp {
+        let commit = |letter: &Letter| match &letter.message {
+            Message::Coordinator(ToCoordinator::Decided { result: Ok(done), .. }) => Some(done.at),
+            _ => None,
+        };
+        self.sent.iter().rev().find_map(commit).expect("something has committed")
+    }
+
+    pub fn pass(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.now = self.now + Duration::from_millis(1);
+            self.settle();
+        }
+    }
+
+    fn settle(&mut self) {
+        for _ in 0..10_000 {
+            let busy = self.turn();
+            if !busy && self.wire.is_empty() {
+                return;
+            }
+            while let Some(Letter { from, to, message }) = self.wire.pop_front() {
+                match (to, message) {
+                    (Endpoint::Group(GroupId(number)), Message::Shard(mut message)) => {
+                        if let ToShard::Read { leader_ack, .. } = &mut message {
+                            let replica = ReplicaId::new(NODE, 0);
+                            *leader_ack = self.confirms_leader.then_some(LeaderAck {
+                                replica,
+                                incarnation: 0,
+                                term: 1,
+                            });
+                        }
+                        let shard = &mut self.shards[usize::from(number)];
+                        shard.leader.receive(address(from), message, &mut shard.clock);
+                    }
+                    (Endpoint::Coordinator(number), Message::Coordinator(message)) => {
+                        if let Some((it, clock)) = &mut self.coordinators[usize::from(number)] {
+                            it.receive(address(from), message, self.pressure, clock);
+                        }
+                    }
+                    _ => unreachable!("nothing else is sent"),
+                }
+            }
+        }
+        panic!("work goes round in circles");
+    }
+
+    fn turn(&mut self) -> bool {
+        let (mut busy, mut letters, mut effects) = (false, Vec::new(), Vec::new());
+        for (shard, from) in self.shards.iter_mut().zip((0..).map(GroupId).map(Endpoint::Group)) {
+            shard.clock.advance(self.now);
+            busy |= shard.turn(&mut effects);
+            letters.extend(effects.drain(..).map(|effect| match effect {
+                Effect::Reply { to, message } => {
+                    Letter { from, to: to.place, message: Message::Coordinator(message) }
+                }
+                Effect::Tell { to, message, .. } => {
+                    let to = Endpoint::Group(to.shard(SHARDS));
+                    Letter { from, to, message: Message::Shard(message) }
+                }
+                _ => unreachable!("a shard serves its own loads and views"),
+            }));
+        }
+        for (slot, from) in self.coordinators.iter_mut().zip((0..).map(Endpoint::Coordinator)) {
+            let Some((coordinator, clock)) = slot else { continue };
+            clock.advance(self.now);
+            if coordinator.deadline().is_some_and(|due| due <= self.now) {
+                coordinator.tick(clock);
+            }
+            for effect in coordinator.effects() {
+                match effect {
+                    coordinator::Effect::Send { to, message } => letters.push(Letter {
+                        from,
+                        to: to.place,
+                        message: Message::Shard(message),
+                    }),
+                    coordinator::Effect::Event(_) | coordinator::Effect::Slow { .. } => {}
+                    coordinator::Effect::Answer { ticket, answer } => {
+                        if let Answer::Snapshot { at, .. } = answer {
+                            self.last_snapshot = at;
+                        }
+                        let earlier = self.answers[ticket.0 as usize].replace(answer);
+                        assert_eq!(earlier, None, "{ticket:?} is answered twice");
+                    }
+                }
+            }
+        }
+        for letter in letters {
+            self.sent.push(letter.clone());
+            if self.delays.contains(&letter.kind()) {
+                self.delayed.push(letter);
+            } else {
+                self.wire.push_back(letter);
+            }
+        }
+        busy
+    }
+}
+
+impl Drop for Harness {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            return;
+        }
+        self.delays.clear();
+        self.shards.iter_mut().for_each(|shard| shard.stalls = Default::default());
+        self.pass(12_000);
+        self.shards.iter_mut().for_each(Shard::assert_tidy);
+        for (coordinator, _) in self.coordinators.iter().flatten() {
+            assert_eq!(coordinator.in_flight(), 0, "a request was never answered");
+        }
+    }
+}
+
+fn address(place: Endpoint) -> Address {
+    Address { node: NODE, place }
+}

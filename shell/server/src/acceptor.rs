@@ -1,0 +1,232 @@
+//! The main thread: it accepts connections, checks who a peer is, and hears signals.
+//!
+//! Workers see none of this, so a storm of connections or garbage on the peer port costs them
+//! nothing. Clients can never use up the file descriptors that the disk and the peers need.
+
+use std::{
+    collections::VecDeque,
+    io::{ErrorKind, Write},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use mio::{
+    Events, Interest, Token,
+    net::{TcpListener, TcpStream},
+};
+use signal_hook::{
+    consts::{SIGINT, SIGTERM},
+    iterator::Signals,
+};
+use slab::Slab;
+use tallyport_tls::NodeTls;
+
+use crate::{
+    config::{Config, Security},
+    mail::{Arrival, Mail, Notice},
+    mailbox::{Mailbox, MailboxReceiver},
+    monitor::{self, NodeHandle},
+    peers::PendingPeer,
+    ports,
+    shared::Shared,
+    socket::Socket,
+    system,
+};
+
+/// Tokens below these are strangers'.
+const CLIENT_PORT: Token = Token(usize::MAX - 1);
+const PEER_PORT: Token = Token(usize::MAX - 2);
+
+/// With this many connections yet to greet, a new one displaces the oldest.
+const MAX_STRANGERS: usize = 1024;
+const GREET_WITHIN: Duration = Duration::from_secs(5);
+/// How soon to accept again after running out of file descriptors.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+pub struct Acceptor {
+    receiver: MailboxReceiver<Notice>,
+    notices: VecDeque<Notice>,
+    client_port: TcpListener,
+    takes_clients: bool,
+    peer_port: TcpListener,
+    /// Through which the pages of `--http` see the node.
+    window: Option<Arc<NodeHandle>>,
+    strangers: Slab<(PendingPeer, Instant)>,
+    max_strangers: usize,
+    max_clients: usize,
+    clients_so_far: u64,
+    /// Connections are waiting that could not be accepted.
+    stalled: bool,
+}
+
+impl Acceptor {
+    pub fn open(config: &Config) -> Result<Acceptor> {
+        let files = system::raise_file_limit();
+        system::reserve_descriptors(files);
+        let receiver = MailboxReceiver::new()?;
+        hear_signals(receiver.mailbox())?;
+        ports::check(config)?;
+
+        let nonblocking = |listener: std::net::TcpListener| -> Result<TcpListener> {
+            listener.set_nonblocking(true)?;
+            Ok(TcpListener::from_std(listener))
+        };
+        let http =
+            config.http.as_ref().map(|address| ports::listen("--http", address)).transpose()?;
+        let client_port = nonblocking(ports::bind("--listen", &config.listen)?)?;
+        let mut peer_port = nonblocking(ports::listen("--peer-listen", &config.peer_listen)?)?;
+        receiver.registry().register(&mut peer_port, PEER_PORT, Interest::READABLE)?;
+        Ok(Acceptor {
+            client_port,
+            takes_clients: false,
+            peer_port,
+            window: http
+                .map(|listener| monitor::serve(listener, config.tls().cloned()))
+                .transpose()?,
+            receiver,
+            notices: VecDeque::new(),
+            strangers: Slab::new(),
+            max_strangers: MAX_STRANGERS.min(files / 16).max(1),
+            max_clients: files - files / 4,
+            clients_so_far: 0,
+            stalled: false,
+        })
+    }
+
+    /// Clients are refused until this is called. One that connected while the node was still reading
+    /// its log would wait for that, on top of its request's deadline, when it could use another node.
+    pub fn take_clients(&mut self) -> Result<()> {
+        if !std::mem::replace(&mut self.takes_clients, true) {
+            ports::start_listening(&self.client_port).context("choose another --listen")?;
+            let registry = self.receiver.registry();
+            registry.register(&mut self.client_port, CLIENT_PORT, Interest::READABLE)?;
+        }
+        Ok(())
+    }
+
+    pub fn mailbox(&self) -> Arc<Mailbox<Notice>> {
+        self.receiver.mailbox()
+    }
+
+    /// Lets go of a node whose workers have exited, and of what they had to say. Signals stand.
+    pub fn forget_workers(&mut self) {
+        if let Some(window) = &self.window {
+            window.show(Weak::new());
+        }
+        let is_signal = |notice: &Notice| matches!(notice, Notice::Terminate | Notice::Interrupt);
+        self.notices.retain(is_signal);
+        self.mailbox().dispatcher_with(|waiting| waiting.retain(is_signal));
+    }
+
+    /// Lets connections in until there is a notice, or until `deadline`.
+    pub fn serve(&mut self, node: &Arc<Shared>, deadline: Instant) -> Option<Notice> {
+        if let Some(window) = &self.window {
+            window.show(Arc::downgrade(node));
+        }
+        let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
+        while self.notices.is_empty() && Instant::now() < deadline {
+            let has_timers = self.stalled || !self.strangers.is_empty();
+            let limit = if has_timers { RETRY_AFTER } else { deadline - Instant::now() };
+            self.receiver.sleep(limit, &mut events, &mut mail);
+            self.notices.extend(mail.drain(..));
+
+            let retry = std::mem::take(&mut self.stalled);
+            let knocked = |port| retry || events.iter().any(|event| event.token() == port);
+            for event in &events {
+                if let Some((stranger, _)) = self.strangers.get_mut(event.token().0) {
+                    stranger.socket.note(event);
+                    self.question(event.token().0, node);
+                }
+            }
+            self.strangers.retain(|_, (_, since)| since.elapsed() < GREET_WITHIN);
+            while knocked(PEER_PORT)
+                && let Some(stream) = accept(&self.peer_port, &mut self.stalled)
+            {
+                self.admit_stranger(stream, node);
+            }
+            while knocked(CLIENT_PORT)
+                && let Some(stream) = accept(&self.client_port, &mut self.stalled)
+            {
+                self.admit_client(stream, node);
+            }
+        }
+        self.notices.pop_front()
+    }
+
+    /// Gives the client to the worker that has fewest.
+    fn admit_client(&mut self, mut stream: TcpStream, node: &Shared) {
+        if node.clients.total_connections() >= self.max_clients {
+            _ = stream.write(b"-ERR max number of clients reached\r\n");
+            return;
+        }
+        let accept = |it: &Security| it.tls.accept_client(it.require_client_certificates);
+        let Ok(tunnel) = node.config.security.as_ref().map(accept).transpose() else { return };
+        let counts = (0..node.config.threads).zip(&node.clients.connections);
+        let (worker, count) =
+            counts.min_by_key(|(_, count)| count.load(Relaxed)).expect("a worker");
+        count.fetch_add(1, Relaxed);
+        self.clients_so_far += 1;
+        let (socket, id) = (Socket::new(stream).through(tunnel), self.clients_so_far);
+        match node.config.security {
+            Some(_) => node.tls_handshaker.dispatcher(Some(Arrival {
+                socket,
+                id,
+                worker,
+                since: Instant::now(),
+            })),
+            None => node.mailbox(worker).dispatcher(Mail::Client(socket, id)),
+        }
+    }
+
+    fn admit_stranger(&mut self, stream: TcpStream, node: &Shared) {
+        let Ok(tunnel) = node.config.tls().map(NodeTls::accept_peer).transpose() else { return };
+        if self.strangers.len() >= self.max_strangers {
+            let oldest = self.strangers.iter().min_by_key(|(_, (_, since))| *since);
+            self.strangers.remove(oldest.expect("there are many").0);
+        }
+        let mut socket = Socket::new(stream).through(tunnel);
+        if socket.register(self.receiver.registry(), Token(self.strangers.vacant_key())).is_ok() {
+            self.strangers.insert((PendingPeer::new(socket), Instant::now()));
+        }
+    }
+
+    /// Once a stranger has greeted us properly, gives it to the worker that owns its lane.
+    fn question(&mut self, key: usize, node: &Shared) {
+        let Some(greeting) = self.strangers[key].0.listen(&node.address_book).transpose() else {
+            return;
+        };
+        let (mut stranger, _) = self.strangers.remove(key);
+        match greeting {
+            Err(fault) => tracing::debug!("refused a connection to the peer port: {fault}"),
+            Ok(hello) => {
+                let rank = node.address_book.rank_of(hello.from).unwrap_or(0);
+                let owner = hello.lane.owner(rank, node.config.threads);
+                if stranger.socket.deregister(self.receiver.registry()).is_ok() {
+                    node.mailbox(owner)
+                        .dispatcher(Mail::Peer(Box::new(stranger.into_accepted(hello))));
+                }
+            }
+        }
+    }
+}
+
+fn accept(listener: &TcpListener, stalled: &mut bool) -> Option<TcpStream> {
+    // After any other error, such as having no descriptor, the rest of the queue raises no event.
+    let note = |error: &std::io::Error| *stalled |= error.kind() != ErrorKind::WouldBlock;
+    listener.accept().inspect_err(note).ok().map(|(stream, _)| stream)
+}
+
+fn hear_signals(acceptor: Arc<Mailbox<Notice>>) -> Result<()> {
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    std::thread::Builder::new().name("signals".into()).spawn(move || {
+        for signal in &mut signals {
+            acceptor.dispatcher(if signal == SIGTERM {
+                Notice::Terminate
+            } else {
+                Notice::Interrupt
+            });
+        }
+    })?;
+    Ok(())
+}

@@ -1,0 +1,263 @@
+//! One life of a node: from opening its disk to closing it, with its workers running in between.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use tallyport_model::{NodeId, disk::DiskEvent};
+use tallyport_node::{self as node, Input, Stop, Worker};
+use tallyport_placement::Identity;
+
+use crate::{
+    acceptor::Acceptor,
+    clients::ClientLoad,
+    config::Config,
+    console_requests::ConsoleRequests,
+    crash::TurnWatchdog,
+    driver::Driver,
+    files::{self, DataFiles},
+    mail::{Mail, Notice},
+    mailbox::{Mailbox, MailboxReceiver},
+    memory::{self, MemoryMonitor, Shares},
+    monitor,
+    pacing::WorkerActivity,
+    peers::{AddressBook, CopyBudget},
+    shared::Shared,
+    slowlog::SlowLog,
+    system::wall_time,
+    tls_handshaker,
+    users::Authenticator,
+};
+
+/// How long a node that leads nothing stays, to point other nodes' coordinators at its successors.
+const REDIRECT_FOR: Duration = Duration::from_millis(400);
+/// A little over the time within which every request is answered.
+const ANSWER_WITHIN: Duration = Duration::from_millis(3200);
+
+/// Returns why the node stopped, or `None` after a signal that does not wait.
+pub fn live(
+    config: &Config,
+    files: &mut DataFiles,
+    acceptor: &mut Acceptor,
+) -> Result<Option<Stop>> {
+    let shares = Shares::of(config.memory);
+    let receivers: Result<Vec<_>, _> =
+        (0..config.threads).map(|_| MailboxReceiver::new()).collect();
+    let receivers = receivers.context("raise the limit on open files")?;
+    let mailboxes: Vec<_> = receivers.iter().map(MailboxReceiver::mailbox).collect();
+
+    let (disk, recovered) = files.open(shares.storage, || deliver_to(mailboxes.clone()))?;
+    let has_moved =
+        tallyport_placement::has_moved(recovered.node.as_deref(), &config.peer_advertise);
+    let name = if has_moved { NodeId::from_random(random()) } else { disk.node() };
+    let tls_handshaker = MailboxReceiver::new()?;
+    let chunk_bytes = node::Tuning::default().replication.message_bytes;
+    let shared = Arc::new(Shared {
+        config: config.clone(),
+        born: Instant::now(),
+        address_book: Arc::new(AddressBook::new(
+            name,
+            config.peer_advertise.clone(),
+            config.memory,
+        )),
+        copying: CopyBudget::new(config.copy_rate, chunk_bytes),
+        disk,
+        clients: Arc::new(ClientLoad::new(config.threads, shares.clients)),
+        acceptor: acceptor.mailbox(),
+        tls_handshaker: tls_handshaker.mailbox(),
+        authenticator: Arc::new(Authenticator::start(config, mailboxes.clone())?),
+        activity: Arc::new(WorkerActivity::new(config.threads)),
+        console_requests: ConsoleRequests::default(),
+        slow_log: Arc::new(SlowLog::new(config.threads)),
+        events: monitor::EventLog::default(),
+        cache_allowance: shares.caches.into(),
+        tallies: mailboxes.iter().map(|_| Mutex::default()).collect(),
+        mailboxes,
+    });
+
+    let mut drivers = Vec::new();
+    for (index, receiver) in (0..).zip(receivers) {
+        let memory = shares.caches / usize::from(config.threads);
+        let worker_config = worker_config(&shared, index, memory, files.is_separating());
+        match Worker::new(worker_config, &recovered, shared.now()) {
+            Ok(worker) => drivers.push(Driver::new(shared.clone(), index, worker, receiver)?),
+            Err(_) => return Ok(Some(Stop::Foreign("the node's record".into()))),
+        }
+    }
+    tracing::info!(
+        node = ?shared.address_book.node,
+        clients = config.advertise,
+        peers = config.peer_advertise,
+        threads = config.threads,
+        replicas = recovered.replicas.len(),
+        "started"
+    );
+    if has_moved {
+        tracing::warn!(
+            "these files last ran at another peer address, so nothing is served from them until \
+             --join leads to a member that has not moved, or to all the members at their new \
+             addresses; if only some were moved or copied, start each with --new-cluster NAME"
+        );
+    } else if recovered.evidence.is_rolled_back {
+        tracing::warn!(
+            "these files have been replaced by an older copy since this machine started"
+        );
+    }
+    drop(recovered);
+    drivers[0].recall();
+    acceptor.take_clients()?;
+
+    let watchdog = &TurnWatchdog::default();
+    std::thread::scope(|scope| {
+        let (running, all_finished) = std::sync::mpsc::channel();
+        let started = drivers.into_iter().enumerate().try_for_each(|(index, driver)| {
+            let thread = std::thread::Builder::new().name(format!("worker-{index}"));
+            let running = running.clone();
+            thread.spawn_scoped(scope, move || driver.run(&watchdog.enroll(running))).map(drop)
+        });
+        let started = started.and_then(|()| {
+            let thread = std::thread::Builder::new().name("watchdog".into());
+            thread.spawn_scoped(scope, move || watchdog.run(&all_finished)).map(drop)
+        });
+        let started = started.and_then(|()| {
+            let thread = std::thread::Builder::new().name("porter".into());
+            thread.spawn_scoped(scope, || tls_handshaker::run(&shared, tls_handshaker)).map(drop)
+        });
+        #[cfg(target_os = "linux")]
+        let _monitoring = {
+            let ((monitoring, stop), workers) = (std::sync::mpsc::channel(), &shared.activity);
+            let monitor = move || crate::scheduling::monitor(workers, config.may_pin, &stop);
+            let thread = std::thread::Builder::new().name("scheduling".into());
+            thread.spawn_scoped(scope, monitor).map(|_| monitoring)
+        };
+        let ending = started.map(|()| supervise(&shared, acceptor));
+        shared.tls_handshaker.dispatcher(None);
+        shared.tell_all(|| Mail::Exit);
+        ending.context("use fewer --threads")
+    })
+    .inspect(|_| {
+        acceptor.forget_workers();
+        files.note_cluster(shared.address_book.cluster());
+    })
+}
+
+/// Minds the acceptor until the node should stop, and lets it stop gracefully if it can.
+fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
+    let (mut draining, mut next_vitals) = (false, Instant::now() + monitor::VITALS_EVERY);
+    let (mut memory_monitor, mut next_look) =
+        (MemoryMonitor::new(shared.config.memory), next_vitals);
+    let mut disk_usage = None;
+    shared.publish_disk_usage(&mut disk_usage);
+    let stop = loop {
+        match acceptor.serve(shared, next_look) {
+            Some(Notice::Terminate) if !draining => {
+                tracing::info!("handing over leadership before stopping");
+                shared.mailbox(0).dispatcher(Mail::Input(Input::Drain));
+                draining = true;
+            }
+            Some(Notice::Interrupt) => return None,
+            Some(Notice::Stop(stop @ (Stop::Drained | Stop::Removed))) => break stop,
+            Some(Notice::Stop(stop)) => {
+                let recorded = match stop {
+                    Stop::OldDisk(_) | Stop::Replaceable(_) => shared.disk.discard_evidence(),
+                    _ => Ok(()),
+                };
+                if let Err(error) = recorded {
+                    return Some(Stop::Failed(error.to_string()));
+                }
+                // The next start will find the same fault, and deal with it.
+                let is_fatal = matches!(stop, Stop::Failed(_) | Stop::Foreign(_));
+                return if draining && !is_fatal { None } else { Some(stop) };
+            }
+            Some(Notice::DeleteQuarantined(cluster)) => {
+                files::delete_quarantined(&shared.config.dir, cluster);
+            }
+            Some(Notice::Event(event)) => shared.events.record(event),
+            Some(Notice::Dispose(garbage)) => drop(garbage),
+            Some(Notice::Terminate | Notice::WoundDown) => {}
+            None => {
+                let (now, resident) = (Instant::now(), memory::resident().unwrap_or(0));
+                let wait = memory_monitor.look(resident, || shared.relieve_memory());
+                if now >= next_vitals {
+                    monitor::take_vitals(shared);
+                    shared.fit_caches();
+                    shared.publish_disk_usage(&mut disk_usage);
+                    next_vitals = now + monitor::VITALS_EVERY;
+                }
+                next_look = next_vitals.min(now + wait);
+            }
+        }
+    };
+
+    let deadline = Instant::now() + REDIRECT_FOR;
+    while let Some(notice) = acceptor.serve(shared, deadline) {
+        if matches!(notice, Notice::Interrupt) {
+            return None;
+        }
+    }
+
+    shared.tell_all(|| Mail::WindDown);
+    let deadline = Instant::now() + ANSWER_WITHIN;
+    let mut busy = shared.config.threads;
+    while busy > 0 {
+        match acceptor.serve(shared, deadline) {
+            Some(Notice::WoundDown) => busy -= 1,
+            Some(Notice::Interrupt) | None => break,
+            Some(Notice::Event(event)) => shared.events.record(event),
+            Some(_) => {}
+        }
+    }
+    Some(stop)
+}
+
+fn deliver_to(mailboxes: Vec<Arc<Mailbox<Mail>>>) -> impl Fn(usize, Vec<DiskEvent>) + Send + Sync {
+    move |worker, events| {
+        events.iter().for_each(warn_of_damage);
+        let mail = events.into_iter().map(|event| Mail::Input(Input::Disk(event)));
+        mailboxes[worker].dispatcher_with(|waiting| waiting.extend(mail));
+    }
+}
+
+fn warn_of_damage(event: &DiskEvent) {
+    if let DiskEvent::Damaged { group: Some(group), detail } = event {
+        tracing::warn!(
+            "a replica of {group:?} is damaged and has been stopped; it is kept until a majority \
+             holds that shard without it, and is then rebuilt: {detail}"
+        );
+    }
+}
+
+/// The standard library keys its hashers from the operating system's entropy.
+fn random() -> u64 {
+    std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0)
+}
+
+fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool) -> node::Config {
+    let config = &shared.config;
+    let mut tuning = node::Tuning::default();
+    tuning.coordinator.max_reply_bytes = Shares::of(config.memory).largest_reply();
+    tuning.shard.max_request_memory = Shares::of(config.memory).largest_request();
+    tuning.coordinator.max_edited_bytes = Shares::of(config.memory).largest_edits();
+    tuning.placement.dead_after = config.dead_after;
+    tuning.replication.prefer_availability = config.prefer_availability;
+    tuning.replication.is_separating = is_separating;
+    node::Config {
+        node: shared.address_book.node,
+        identity: Identity {
+            client: config.advertise.clone(),
+            peer: config.peer_advertise.clone(),
+            zone: config.zone.clone(),
+            join: config.join.clone(),
+            new_cluster: config.new_cluster.clone(),
+        },
+        index,
+        workers: config.threads,
+        seed: random(),
+        wall: wall_time(),
+        memory,
+        echo_local: false,
+        tuning,
+    }
+}

@@ -1,0 +1,199 @@
+//! Each worker counts in plain integers of its own, and publishes a copy four times a second. All
+//! who watch read the copies.
+
+use std::{sync::Mutex, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::{Blob, GroupId, HashMap, Instant};
+use tallyport_node::{Counters, Latency, Report, ShardCounters, Worker};
+
+const TALLY_EVERY: Duration = Duration::from_millis(250);
+const PULSE_EVERY: Duration = Duration::from_secs(1);
+/// How many of the hottest keys are shown, and how much of each.
+const HOT_KEYS: usize = 5;
+const HOT_KEY_BYTES: usize = 128;
+
+/// One worker's figures.
+#[derive(Debug, Clone, Default)]
+pub struct WorkerMetrics {
+    pub at: Instant,
+    pub counters: Counters,
+    pub conflicts: u64,
+    pub pushes: u64,
+    pub lookups: u64,
+    pub in_flight: u64,
+    pub replicas: u64,
+    pub leaderless: u64,
+    pub leaders: u64,
+    /// Of the groups that it leads, those with a voter that is missing or behind.
+    pub lagging: u64,
+    pub waiting: u64,
+    pub cached_bytes: u64,
+    pub log_memory: u64,
+    pub open_intents: u64,
+    pub oldest_intent: Duration,
+    pub disk_full: bool,
+    pub slow: bool,
+    pub draining: bool,
+    pub rates: Rates,
+}
+
+/// The last second, of a worker, a node or a cluster.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Rates {
+    /// These five are per second.
+    pub committed: f32,
+    pub aborted: f32,
+    pub values_read: f32,
+    pub errors: f32,
+    pub conflicts: f32,
+    /// Counts in the buckets of [`Latency`].
+    pub read_latency: Vec<u64>,
+    pub write_latency: Vec<u64>,
+    pub hot_keys: Vec<(Blob, u32)>,
+}
+
+/// A worker's side of its [`WorkerMetrics`].
+#[derive(Default)]
+pub struct Metrics {
+    tally: WorkerMetrics,
+    /// Where the current pulse began.
+    base: WorkerMetrics,
+    /// Each led shard's last counters, which begin again at each election.
+    seen: HashMap<GroupId, ShardCounters>,
+}
+
+impl Metrics {
+    pub fn publish_if_due(
+        &mut self,
+        worker: &Worker,
+        published: &Mutex<WorkerMetrics>,
+        now: Instant,
+    ) {
+        if now - self.tally.at >= TALLY_EVERY {
+            self.read(worker.report(), now);
+            published.lock().expect("a panic stops the node").clone_from(&self.tally);
+        }
+    }
+
+    fn read(&mut self, report: Report, now: Instant) {
+        let mut tally = WorkerMetrics {
+            at: now,
+            counters: report.counters,
+            conflicts: self.tally.conflicts,
+            pushes: self.tally.pushes,
+            lookups: self.tally.lookups,
+            in_flight: report.requests_in_flight as u64,
+            disk_full: report.disk_full,
+            log_memory: report.log_memory as u64,
+            slow: report.slow,
+            draining: report.draining,
+            rates: std::mem::take(&mut self.tally.rates),
+            ..WorkerMetrics::default()
+        };
+        let before = std::mem::take(&mut self.seen);
+        for replica in &report.replicas {
+            tally.replicas += 1;
+            tally.leaderless += u64::from(!replica.knows_leader);
+            if let Some(leading) = &replica.leading {
+                let mut voters = leading.membership.voters.iter();
+                tally.leaders += 1;
+                tally.lagging += u64::from(voters.any(|voter| !leading.caught_up.contains(voter)));
+            }
+            if let Some(shard) = &replica.shard {
+                let old = before.get(&replica.group).copied().unwrap_or_default();
+                tally.conflicts += shard.counters.conflicts.saturating_sub(old.conflicts);
+                tally.pushes += shard.counters.pushes.saturating_sub(old.pushes);
+                tally.lookups += shard.counters.lookups.saturating_sub(old.lookups);
+                self.seen.insert(replica.group, shard.counters);
+                tally.waiting += shard.waiting as u64;
+                tally.cached_bytes += shard.cached_bytes as u64;
+                tally.open_intents += shard.open_intents as u64;
+                tally.oldest_intent = tally.oldest_intent.max(shard.oldest_intent);
+            }
+        }
+        if now - self.base.at >= PULSE_EVERY {
+            tally.rates = Rates::between(&self.base, &tally, &report.hot_keys);
+            self.base.clone_from(&tally);
+        }
+        log_changes(&self.tally, &tally);
+        self.tally = tally;
+    }
+}
+
+fn log_changes(then: &WorkerMetrics, now: &WorkerMetrics) {
+    let &WorkerMetrics { replicas, leaders, leaderless, .. } = now;
+    if (then.replicas, then.leaders, then.leaderless) != (replicas, leaders, leaderless) {
+        let thread = std::thread::current();
+        tracing::info!(worker = thread.name(), replicas, leaders, leaderless, "duties changed");
+    }
+    match (then.disk_full, now.disk_full) {
+        (false, true) => tracing::warn!("the disk is full, so writes are refused; free some space"),
+        (true, false) => tracing::info!("the disk has room again"),
+        _ => {}
+    }
+}
+
+impl Rates {
+    fn between(then: &WorkerMetrics, now: &WorkerMetrics, hot_keys: &[(Blob, u32)]) -> Rates {
+        let (old, new) = (&then.counters.answers, &now.counters.answers);
+        let rate = |old: u64, new: u64| (new - old) as f32 / (now.at - then.at).as_secs_f32();
+        let since = |old: &Latency, new: &Latency| {
+            old.counts.iter().zip(new.counts).map(|(old, new)| new - old).collect()
+        };
+        let shorten = |key: &Blob| Blob::new(&key[..key.len().min(HOT_KEY_BYTES)]);
+        Rates {
+            committed: rate(old.committed, new.committed),
+            aborted: rate(old.aborted, new.aborted),
+            values_read: rate(old.values_read, new.values_read),
+            errors: rate(old.unavailable, new.unavailable)
+                + rate(old.overloaded, new.overloaded)
+                + rate(old.unknown, new.unknown),
+            conflicts: rate(then.conflicts, now.conflicts),
+            read_latency: since(&old.read_latency, &new.read_latency),
+            write_latency: since(&old.write_latency, &new.write_latency),
+            hot_keys: hot_keys.iter().take(HOT_KEYS).map(|(key, n)| (shorten(key), *n)).collect(),
+        }
+    }
+
+    /// Histograms are added, so a percentile of the whole is exact to a bucket.
+    pub fn add(&mut self, other: &Rates) {
+        let add = |sum: &mut Vec<u64>, counts: &[u64]| {
+            sum.resize(Latency::BUCKETS, 0);
+            sum.iter_mut().zip(counts).for_each(|(sum, count)| *sum = sum.saturating_add(*count));
+        };
+        self.committed += other.committed;
+        self.aborted += other.aborted;
+        self.values_read += other.values_read;
+        self.errors += other.errors;
+        self.conflicts += other.conflicts;
+        add(&mut self.read_latency, &other.read_latency);
+        add(&mut self.write_latency, &other.write_latency);
+
+        // Every coordinator hears a key's whole heat from its shard, so heats are not added.
+        self.hot_keys.extend_from_slice(&other.hot_keys);
+        self.hot_keys.sort_by(|a, b| (&a.0, b.1).cmp(&(&b.0, a.1)));
+        self.hot_keys.dedup_by(|a, b| a.0 == b.0);
+        self.hot_keys.sort_by_key(|(_, heat)| std::cmp::Reverse(*heat));
+        self.hot_keys.truncate(HOT_KEYS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rates_add_up_but_heat_does_not() {
+        let rates = |hot_keys: &[(&str, u32)]| Rates {
+            committed: 10.0,
+            write_latency: vec![0, 3],
+            hot_keys: hot_keys.iter().map(|&(key, heat)| (key.into(), heat)).collect(),
+            ..Rates::default()
+        };
+        let mut sum = rates(&[("stock", 90), ("pot", 40)]);
+        sum.add(&rates(&[("pot", 95), ("stock", 80)]));
+        assert_eq!((sum.committed, sum.write_latency[1]), (20.0, 6));
+        assert_eq!(sum.hot_keys, [("pot".into(), 95), ("stock".into(), 90)]);
+    }
+}

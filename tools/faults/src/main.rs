@@ -1,0 +1,188 @@
+//! The fault harness: real processes, real clients, and each promise checked by name.
+//!
+//! | module | story |
+//! |---|---|
+//! | `economy`, `actor`, `load`, `client_pool` | what clients send, to any list of hosts |
+//! | `large` | a load on large hashes, sets and strings, compared with a model as it runs |
+//! | `history`, `check` | what they saw, and whether the promises allow it |
+//! | `harness`, `stage`, `scenarios` | a cluster on this machine, and what is done to it |
+
+mod actor;
+mod check;
+mod client_pool;
+mod economy;
+mod harness;
+mod history;
+mod large;
+mod load;
+mod scenarios;
+mod stage;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, builder::PossibleValuesParser};
+
+use crate::{
+    actor::Recorder,
+    check::Verdict,
+    harness::Cluster,
+    history::{Answer, History},
+    load::{Load, Pace},
+    scenarios::Scenario,
+    stage::Stage,
+};
+
+const NODES: usize = 5;
+
+/// Breaks Tallyport clusters under load, and checks what clients saw against each promise.
+#[derive(Parser)]
+enum Command {
+    /// Plays scenarios, each on a new cluster of five nodes on this machine
+    Run(Run),
+    /// Loads a cluster that you break by your own means, then audits it and checks the history
+    Record {
+        /// Client addresses. Every shard must serve again within two minutes of the load's end
+        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+        host: Vec<String>,
+        #[arg(long, default_value_t = 60)]
+        seconds: u64,
+        #[command(flatten)]
+        pace: Pace,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// Also write the history here
+        #[arg(long)]
+        history: Option<PathBuf>,
+    },
+    /// Checks a history that was written earlier
+    Check { history: PathBuf },
+}
+
+#[derive(clap::Args)]
+struct Run {
+    /// [default: all]
+    #[arg(value_parser = PossibleValuesParser::new(scenarios::ALL.iter().map(|it| it.name)))]
+    scenarios: Vec<String>,
+    /// [default: the `tallyport` beside this program]
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    #[command(flatten)]
+    pace: Pace,
+    /// How many times `mixed`, `partitions` and `large-hashes` go through their faults
+    #[arg(long, default_value_t = 1)]
+    rounds: u32,
+    /// Chooses the faults and the requests. Real processes never repeat a run exactly
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn main() -> ExitCode {
+    let Err(error) = obey(Command::parse()) else { return ExitCode::SUCCESS };
+    eprintln!("{error:#}");
+    ExitCode::FAILURE
+}
+
+fn obey(command: Command) -> Result<()> {
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    match command {
+        Command::Run(run) => run.all(),
+        Command::Record { host, seconds, pace, seed, history: path } => {
+            let recorder = Recorder::new(host);
+            let load = Load::mixed(&recorder, pace, seed);
+            std::thread::sleep(Duration::from_secs(seconds));
+            drop(load);
+            let history = load::audit(&recorder)?;
+            path.map(|path| save(&history, &path)).transpose()?;
+            judge(&history)
+        }
+        Command::Check { history } => judge(&serde_json::from_slice(&fs::read(history)?)?),
+    }
+}
+
+impl Run {
+    fn all(&self) -> Result<()> {
+        let chosen = |it: &&Scenario| {
+            self.scenarios.is_empty() || self.scenarios.iter().any(|name| name == it.name)
+        };
+        let mut failed = Vec::new();
+        for scenario in scenarios::ALL.iter().filter(chosen) {
+            println!("{}", scenario.name);
+            if let Some(missing) = scenario.extra.missing() {
+                println!("  NOT RUN: it needs {missing}");
+                continue;
+            }
+            let dir = tempfile::TempDir::with_prefix("tallyport-faults.")?;
+            if let Err(error) = self.one(scenario, dir.path()) {
+                println!(
+                    "  FAILED: {error:#}\n  the nodes' logs and data are in {}",
+                    dir.keep().display()
+                );
+                failed.push(scenario.name);
+            }
+        }
+        ensure!(failed.is_empty(), "these scenarios failed: {failed:?}");
+        Ok(())
+    }
+
+    fn one(&self, scenario: &Scenario, dir: &Path) -> Result<()> {
+        let binary =
+            self.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("tallyport"));
+        let cluster = Cluster::form(&binary, dir, NODES, scenario.extra)?;
+        let mut stage = Stage::new(cluster, self.pace, self.rounds, self.seed);
+        let history = stage
+            .await_health()
+            .and_then(|()| (scenario.play)(&mut stage))
+            .and_then(|()| stage.conclude());
+        stage.expect_no_accidents();
+        if let Ok(history) = &history {
+            summarise(history);
+            if !stage.verdict.broken().is_empty() {
+                save(history, &dir.join("history.json"))?;
+            }
+        }
+        pronounce(&stage.verdict).and(history.map(drop))
+    }
+}
+
+fn judge(history: &History) -> Result<()> {
+    let mut verdict = Verdict::default();
+    check::check(history, &mut verdict);
+    summarise(history);
+    pronounce(&verdict)
+}
+
+fn pronounce(verdict: &Verdict) -> Result<()> {
+    print!("{verdict}");
+    ensure!(verdict.broken().is_empty(), "broken: {:?}", verdict.broken());
+    Ok(())
+}
+
+fn summarise(history: &History) {
+    let (writes, reads): (Vec<_>, Vec<_>) = history.ops.iter().partition(|op| op.deed.writes());
+    let doubted = writes.iter().filter(|op| op.tries[0].answer.leaves_doubt());
+    let refusals = history
+        .ops
+        .iter()
+        .flat_map(|op| &op.tries)
+        .filter(|it| matches!(it.answer, Answer::Refused(_)));
+    println!(
+        "  {} writes, of which {} took effect; {} were in doubt, of which {} took effect; {} reads; {} refusals",
+        writes.len(),
+        writes.iter().filter(|op| op.took_effect()).count(),
+        doubted.clone().count(),
+        doubted.filter(|op| op.took_effect()).count(),
+        reads.len(),
+        refusals.count(),
+    );
+}
+
+fn save(history: &History, path: &Path) -> Result<()> {
+    fs::write(path, serde_json::to_vec(history)?)
+        .with_context(|| format!("writing {}", path.display()))
+}

@@ -1,0 +1,91 @@
+//! Two nodes die, which takes the majority from some shards and from the shard map's group.
+
+use std::{thread::sleep, time::Duration};
+
+use anyhow::{Context, Result};
+use rustix::process::Signal;
+
+use crate::{
+    check::Promise,
+    client_pool::ClientPool,
+    history::{Answer, Try},
+    stage::{Stage, all_lanes, look, payment},
+};
+
+const DOOMED: usize = 3000;
+const MEDDLING: Duration = Duration::from_secs(3);
+const PROBES: usize = 50;
+
+pub fn play(stage: &mut Stage) -> Result<()> {
+    stage.start_load();
+    let (victims, lost) = choose(stage)?;
+    let healthy: Vec<_> = all_lanes().into_iter().filter(|lane| !lost.contains(lane)).collect();
+    let killed =
+        stage.note(format!("kill -9 nodes {victims:?}: the map and shards {lost:?} are lost"));
+    stage.cluster.stop(&victims, Signal::KILL)?;
+    let (up, guild) = (stage.cluster.up(), stage.fresh_guilds(1));
+
+    let refusals = |stage: &mut Stage| -> Result<()> {
+        let deeds = lost.iter().flat_map(|&lane| [look(guild, &[lane]), payment(guild, &[lane])]);
+        let tries = ClientPool::gather(&stage.recorder, &up, deeds.collect())?
+            .release(Duration::ZERO)
+            .tries();
+        for it in &tries {
+            // A write sent before the loss was noticed may be in the last replica's log.
+            let refused = matches!(it.answer, Answer::Refused(_) | Answer::Unknown);
+            stage.verdict.expect(Promise::MinorityRefuses, refused, || format!("{it:?}"));
+        }
+        stage.note(format!(
+            "reads and writes of lost shards are refused within {:.2?}",
+            longest(&tries)
+        ));
+        Ok(())
+    };
+    refusals(stage)?;
+    stage.expect_service(&healthy, &up, killed);
+    sleep(Duration::from_secs(1));
+    refusals(stage)?;
+
+    // These want a healthy key and a lost one, with the ID on either side.
+    let doomed = [[healthy[0], lost[0]], [lost[0], healthy[0]]].map(|lanes| payment(guild, &lanes));
+    let doomed = doomed.into_iter().cycle().take(DOOMED).collect();
+    let meddlers = ClientPool::gather(&stage.recorder, &up, doomed)?.release(MEDDLING);
+    let probes = vec![payment(guild, &healthy[..2]); PROBES];
+    let tries = ClientPool::sharing(1, &stage.recorder, &up, probes)?.release(MEDDLING).tries();
+    for it in &tries {
+        let served = matches!(it.answer, Answer::Values(_));
+        stage.verdict.expect(Promise::MajorityServes, served, || {
+            format!("a healthy key is locked up: {it:?}")
+        });
+    }
+    stage.note(format!(
+        "a key that {DOOMED} doomed transactions also want commits within {:.0?}",
+        longest(&tries)
+    ));
+    meddlers.finish();
+
+    let restarted = stage.note(format!("restart node {}", victims[0]));
+    stage.cluster.start(victims[0])?;
+    stage.expect_service(&all_lanes(), &up, restarted);
+    stage.cluster.start(victims[1])
+}
+
+fn longest(tries: &[Try]) -> Duration {
+    tries.iter().map(|it| it.ended - it.sent).max().unwrap_or_default()
+}
+
+/// Two of the map's replicas that also share shards, and those shards.
+fn choose(stage: &Stage) -> Result<([usize; 2], Vec<u32>)> {
+    let cluster = &stage.cluster;
+    let map = cluster.numbers(&cluster.status(0).context("no status")?.map.replicas);
+    let homes: Vec<_> =
+        all_lanes().into_iter().map(|lane| Ok(cluster.locate(lane)?.1)).collect::<Result<_>>()?;
+    let pairs = (0..map.len()).map(|at| [map[at], map[(at + 1) % map.len()]]);
+    let mut losses = pairs.map(|pair| {
+        let is_lost = |lane: &u32| pair.iter().all(|node| homes[*lane as usize].contains(node));
+        (pair, all_lanes().into_iter().filter(is_lost).collect::<Vec<_>>())
+    });
+    losses
+        .find(|(_, lost)| (1..homes.len() - 1).contains(&lost.len()))
+        .context("no pair of nodes will do")
+}

@@ -1,0 +1,254 @@
+//! Pinned snapshots and retired IDs. A pin is one moment, so unlike an ordinary key scan, all that is
+//! seen through it must be exact.
+
+use tallyport_model::{
+    Blob, GroupId, HashMap, Slot,
+    key_scan::{Cursor, KeyScan, Scope},
+    order::{Content, Entry, Order, Page, Pin, Report},
+    request::{Answer, Outcome, Request},
+    step::UnixMillis,
+};
+
+use super::{Replay, sequential::Value};
+use crate::{
+    history::Call,
+    promise::{Promise, Verdict, ensure},
+    rng::{Time, millis_of, wall_time},
+};
+
+/// The first byte of the name of every row of a key.
+const KEY_SPACE: u8 = 1;
+
+impl Replay<'_> {
+    /// Returns `None` for the calls and answers that are not of this kind.
+    pub(super) fn judge_pinned(&self, number: usize, call: &Call) -> Option<Verdict> {
+        let (heard, answer) = call.heard.as_ref()?;
+        Some(match (&call.request, answer) {
+            (Request::Pin, Answer::Pinned(pin)) => self.check_pin(number, *pin),
+            (Request::ReadPinned(pin, steps), Answer::Snapshot { outputs, .. }) => {
+                self.check_snapshot(number, steps, pin.at, outputs)
+            }
+            (Request::KeyScanPinned(pin, scope), Answer::KeyScan(key_scan)) => {
+                self.check_pinned_key_scan(number, *pin, *scope, key_scan)
+            }
+            (Request::ReadPinned(..) | Request::KeyScanPinned(..), Answer::SnapshotLost) => Ok(()),
+            (
+                Request::Order { shard: Some(shard), order: Order::Export(pin, bookmark) },
+                Answer::Reports(reports),
+            ) => match &reports[..] {
+                [Report::Page(page)] if is_among_keys(bookmark) => {
+                    self.check_keys(number, *pin, *shard, bookmark, page)
+                }
+                [Report::Page(page)] => self.check_receipts(number, *pin, *shard, bookmark, page),
+                [Report::Lost] => Ok(()),
+                _ => Err(Promise::Answered.broken(format!("call {number} got {reports:?}"))),
+            },
+            (Request::Order { .. } | Request::Unpin(_), Answer::Reports(_)) => Ok(()),
+            (_, Answer::Expired) => self.check_expiry(number, call, *heard),
+            _ => return None,
+        })
+    }
+
+    fn check_pin(&self, number: usize, pin: Pin) -> Verdict {
+        for timeline in self.keys.values() {
+            let missed = timeline.missed(None, pin.at, self.calls[number].sent);
+            ensure!(missed.is_none(), FreshReads, "call {number} got {pin:?}, below {missed:?}");
+        }
+        Ok(())
+    }
+
+    fn state_at(&self, pin: Pin) -> impl Iterator<Item = (&Blob, &Value)> {
+        let all = self.keys.iter().map(move |(&key, timeline)| (key, timeline.value_at(pin.at)));
+        all.filter(|(_, value)| **value != Value::Missing)
+    }
+
+    fn check_pinned_key_scan(
+        &self,
+        number: usize,
+        pin: Pin,
+        scope: Scope,
+        key_scan: &KeyScan,
+    ) -> Verdict {
+        let unnamed =
+            self.state_at(pin).map(|(key, _)| key).filter(|key| !key_scan.names.contains(key));
+        let is_right = match scope {
+            Scope::Count => unnamed.count() as u64 == key_scan.others,
+            Scope::Names { from, .. } => {
+                let page = from..key_scan.next.unwrap_or(Cursor(Cursor::LIMIT));
+                unnamed.filter(|key| page.contains(&Cursor::of(Slot::of(key), key))).count() == 0
+            }
+        };
+        ensure!(is_right, WholeReads, "call {number} got {key_scan:?} at {pin:?}");
+        Ok(())
+    }
+
+    /// Each entry of a page must be true of the pin. If a shard's pages of keys were read from the
+    /// first to the last, then together they must hold each entry once, with fields after their key.
+    fn check_keys(
+        &self,
+        number: usize,
+        pin: Pin,
+        shard: GroupId,
+        from: &Blob,
+        page: &Page,
+    ) -> Verdict {
+        let own = self.state_at(pin).filter(|(key, _)| self.shard_of(key) == shard);
+        let mut unseen: HashMap<_, _> = own
+            .flat_map(|(key, value)| entries(key, value, None))
+            .map(|it| (place(&it), it))
+            .collect();
+        let (mut page, mut current_key) = (page, None);
+        loop {
+            for entry in &page.entries {
+                let expected = unseen.remove(&place(entry));
+                ensure!(
+                    expected.as_ref() == Some(entry),
+                    WholeReads,
+                    "call {number} exported {entry:?} at {pin:?}, and not {expected:?}"
+                );
+                current_key = if entry.is_key() { Some(&entry.name) } else { current_key };
+                let is_in_order = !from.is_empty() || current_key == Some(&entry.name);
+                ensure!(is_in_order, WholeReads, "call {number} exported {entry:?} astray");
+            }
+            let Some(next) = page.next.as_ref().filter(|next| is_among_keys(next)) else { break };
+            let Some(following) = self.page_at(pin, shard, next) else { return Ok(()) };
+            page = following;
+        }
+        let missed = unseen.values().next().filter(|_| from.is_empty());
+        ensure!(missed.is_none(), WholeReads, "call {number} at {pin:?} left out {missed:?}");
+        // Receipts are judged only from a page's bookmark on, so the first must come before them all.
+        let is_at_start = page.next.as_ref().is_some_and(|next| next.len() == 1);
+        ensure!(is_at_start, OneOutcome, "call {number} goes on at {:?}", page.next);
+        Ok(())
+    }
+
+    /// The page that some call got from this bookmark.
+    fn page_at(&self, pin: Pin, shard: GroupId, bookmark: &Blob) -> Option<&Page> {
+        let order = Order::Export(pin, bookmark.clone());
+        let request = Request::Order { shard: Some(shard), order };
+        self.calls.iter().filter(|call| call.request == request).find_map(|call| {
+            let Answer::Reports(reports) = call.answer()? else { return None };
+            if let [Report::Page(page)] = &reports[..] { Some(page) } else { None }
+        })
+    }
+
+    /// A backup has a commit's receipt if and only if it has the commit, or else retires its ID.
+    /// Each must be on the page whose bookmarks enclose it.
+    fn check_receipts(
+        &self,
+        number: usize,
+        pin: Pin,
+        shard: GroupId,
+        from: &Blob,
+        page: &Page,
+    ) -> Verdict {
+        for (&id, owner) in self.committed_ids.iter().filter(|(id, _)| self.shard_of(id) == shard) {
+            let (at, expected) = &self.committed[owner];
+            let found = page.entries.iter().find(|entry| entry.name == *id);
+            let row = [&from[..1], &place_among_receipts(id)].concat();
+            let belongs =
+                row[..] >= from[..] && page.next.as_ref().is_none_or(|it| row[..] < it[..]);
+            let is_right = match found.map(|entry| &entry.content) {
+                found if !belongs => found.is_none(),
+                Some(Content::Receipt(receipt)) => {
+                    let same = matches!(&receipt.outcome, Outcome::Committed { outputs, .. } if outputs == expected);
+                    same && *at <= pin.at
+                }
+                _ => *at > pin.at || made_at(id).is_some_and(|made| made < page.horizon),
+            };
+            ensure!(
+                is_right,
+                OneOutcome,
+                "call {number} at {pin:?} has {found:?} for call {owner}"
+            );
+        }
+        Ok(())
+    }
+
+    fn check_expiry(&self, number: usize, call: &Call, heard: Time) -> Verdict {
+        let id = call.id().filter(|id| made_at(id).is_some());
+        ensure!(id.is_some(), OneOutcome, "call {number} expired, with no UUIDv7");
+        let made = id.and_then(made_at).expect("it was just found");
+        let wall = millis_of(wall_time(heard) + self.history.skew);
+        let is_old = self.calls.iter().filter(|other| other.sent <= heard).any(|other| {
+            matches!(&other.request, Request::Order { order: Order::Retain(Some(period)), .. }
+                if period.seconds > 0 && made + i64::from(period.seconds) * 1000 <= wall)
+        });
+        ensure!(is_old, OneOutcome, "call {number} expired within every period that was set");
+        let revived = self.calls.iter().position(|other| {
+            other.id() == id
+                && other.sent > heard
+                && matches!(other.answer(), Some(Answer::Final(_)))
+        });
+        ensure!(
+            revived.is_none(),
+            OneOutcome,
+            "call {number} expired, and {revived:?} was answered"
+        );
+        let later = id.and_then(|id| self.committed_ids.get(id));
+        let later = later.filter(|&&other| self.calls[other].sent > heard);
+        ensure!(later.is_none(), OneOutcome, "call {number} expired, and then {later:?} committed");
+        Ok(())
+    }
+
+    fn shard_of(&self, key: &Blob) -> GroupId {
+        Slot::of(key).shard(self.history.shards)
+    }
+}
+
+/// Receipts without a time come first, and the rest follow in the order of their times.
+fn place_among_receipts(id: &Blob) -> Vec<u8> {
+    let time = made_at(id).map_or(vec![0], |made| [&[1], &made.to_be_bytes()[2..]].concat());
+    let (cursor, length) = (Cursor::of(Slot::of(id), id).0, id.len() as u16);
+    [&time[..], &cursor.to_be_bytes(), &length.to_be_bytes(), id].concat()
+}
+
+/// The time in an ID that the workload gave one.
+fn made_at(id: &Blob) -> Option<i64> {
+    let (_, uuid) = str::from_utf8(id).ok()?.split_once('@')?;
+    i64::from_str_radix(&uuid[..13].replace('-', ""), 16).ok()
+}
+
+/// Whether a page from this bookmark holds keys, and not receipts.
+fn is_among_keys(bookmark: &Blob) -> bool {
+    bookmark.first().is_none_or(|&space| space == KEY_SPACE)
+}
+
+/// The key that an entry belongs to, and its field if it is one.
+fn place(entry: &Entry) -> (Blob, Option<Blob>) {
+    match &entry.content {
+        Content::Field { field, .. } => (entry.name.clone(), Some(field.clone())),
+        _ => (entry.name.clone(), None),
+    }
+}
+
+/// What a backup must hold for one key.
+fn entries(key: &Blob, value: &Value, expires: Option<UnixMillis>) -> Vec<Entry> {
+    let collection = |is_set, size: usize, bytes: usize| Content::Collection {
+        size: size as u64,
+        is_set,
+        expires,
+        bytes: bytes as u64,
+    };
+    let field = |(field, value): (&Blob, &Blob)| Content::Field {
+        field: field.clone(),
+        value: value.clone(),
+    };
+    let (head, fields) = match value {
+        Value::Missing => return Vec::new(),
+        Value::Expiring(value, at) => return entries(key, value, Some(*at)),
+        Value::Text(value) => (Content::Text { value: value.clone(), expires }, Vec::new()),
+        Value::Hash(fields) => {
+            let bytes = fields.iter().map(|(name, value)| name.len() + value.len()).sum();
+            (collection(false, fields.len(), bytes), fields.iter().map(field).collect())
+        }
+        Value::Set(members) => {
+            let fields = members.iter().map(|member| field((member, &Blob::default())));
+            (
+                collection(true, members.len(), members.iter().map(|it| it.len()).sum()),
+                fields.collect(),
+            )
+        }
+    };
+    [head].into_iter().chain(fields).map(|content| Entry { name: key.clone(), content }).collect()
+}

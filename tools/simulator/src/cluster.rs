@@ -1,0 +1,687 @@
+//! The shell, simulated: it gives workers their inputs and carries out their effects.
+//!
+//! Nothing here chooses a fault or a request. Time passes only in [`Cluster::step`].
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyport_model::{
+    Envelope, GroupId, Message, NodeId, Threshold, Timestamp, codec,
+    disk::{DiskCondition, DiskEvent, DiskRequest, EntryKind, Work},
+    event::Event,
+    placement::{AdminAnswer, AdminRequest, Leading, Role, ShardMap},
+    protocol::ToShard,
+    request::{Answer, Request, Ticket},
+    rows::{Change, Changes},
+    step::UnixMillis,
+};
+use tallyport_node::{Config, Effect, Input, Stop, Worker};
+use tallyport_placement::Identity;
+
+use crate::{
+    campaign::heartbeat,
+    check::ClockLeaps,
+    cost::TurnCost,
+    disk::{Contents, Disk, Habits},
+    history::History,
+    machine::{LocalClock, Machine, Process, Thread},
+    network::{Kind, Network},
+    promise::{Promise, Verdict, ensure},
+    rng::{SeededRng, Time, millis_of, wall_time},
+    setup::Setup,
+    trace::{Trace, say},
+};
+
+/// The least that a turn takes, so that time passes even for a worker that is never idle.
+const TURN: Duration = Duration::from_micros(5);
+/// A worker that asks for this many turns in a row with no input would spin a real core.
+const MAX_RESTLESS_TURNS: u32 = 2000;
+/// Far more than an ordinary run needs. Beyond it, messages must be breeding.
+const MAX_PACKETS: u64 = 3_000_000;
+
+/// Something that whoever directs the run may want to react to.
+pub enum Notice {
+    /// The call was answered, or its node died.
+    Ended(usize),
+    Admin(Ticket, AdminAnswer),
+    /// A message of the awaited kind has just left the first machine for the second.
+    Ambush(usize, usize),
+    /// The node ended by itself.
+    Exited(usize, Stop),
+}
+
+struct Packet {
+    from: usize,
+    to: usize,
+    /// Without one, it is for whichever node has the address.
+    node: Option<NodeId>,
+    bytes: Vec<u8>,
+}
+
+pub struct Cluster {
+    pub now: Time,
+    pub setup: Setup,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub history: History,
+    /// The machine and worker that took each call for a pin, until it is released.
+    pub pinners: BTreeMap<usize, (usize, usize)>,
+    /// Every event so far, with its time and its machine.
+    pub events: Vec<(Time, usize, Event)>,
+    pub trace: Trace,
+    pub notices: VecDeque<Notice>,
+    pub ambush: Option<Kind>,
+    /// The newest that any node has.
+    pub map: Option<Arc<ShardMap>>,
+    pub max_packets: u64,
+    /// The longest turn, and its machine, since this was last taken.
+    pub longest_turn: (Duration, usize),
+    worst_wall_error: Duration,
+    leaps: ClockLeaps,
+    rng: SeededRng,
+    packets: BTreeMap<(Time, u64), Packet>,
+    serial: u64,
+    /// Where each node that there ever was lives or lived.
+    homes: BTreeMap<NodeId, usize>,
+}
+
+impl Cluster {
+    pub fn new(mut rng: SeededRng, setup: Setup, trace: Trace) -> Cluster {
+        Threshold::shrink(setup.features.small_thresholds);
+        let blank = |index| {
+            let habits = Habits::draw(&mut rng);
+            trace.say(Time::default(), format_args!("m{index} has a disk with {habits:?}"));
+            Machine {
+                node: NodeId::from_random(rng.bits()),
+                disk: Disk::new(rng.fork(), habits),
+                process: None,
+                in_service: index < setup.nodes,
+                disk_spoiled: false,
+                condition: DiskCondition::Sound,
+                unused: None,
+                relocating: None,
+                address: index,
+            }
+        };
+        let machines: Vec<_> = (0..setup.nodes + Setup::SPARES).map(blank).collect();
+        Cluster {
+            now: Time::default(),
+            network: Network::new(rng.fork(), machines.len()),
+            pinners: BTreeMap::new(),
+            history: History::of(&setup),
+            notices: VecDeque::new(),
+            events: Vec::new(),
+            ambush: None,
+            map: None,
+            max_packets: MAX_PACKETS,
+            longest_turn: Default::default(),
+            worst_wall_error: Duration::ZERO,
+            leaps: ClockLeaps::default(),
+            packets: BTreeMap::new(),
+            serial: 0,
+            homes: BTreeMap::new(),
+            setup,
+            machines,
+            trace,
+            rng,
+        }
+    }
+
+    pub fn in_service(&self) -> Vec<usize> {
+        (0..self.machines.len()).filter(|&index| self.machines[index].in_service).collect()
+    }
+
+    /// Whether every group has three voters, as it has from the start or once the cluster has grown.
+    pub fn tolerates_a_failure(&self) -> bool {
+        let is_whole = |(_, leading): &&(_, Leading)| {
+            leading.membership.voters.len() >= 3 && leading.membership.outgoing.is_empty()
+        };
+        let groups = usize::from(self.setup.shards) + 1;
+        self.setup.nodes >= 3 || self.leaders().values().filter(is_whole).count() == groups
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        (0..self.machines.len()).filter(|&index| self.machines[index].process.is_some()).collect()
+    }
+
+    /// Whether the newest map has the machine's node as an active member.
+    pub fn is_member(&self, index: usize) -> bool {
+        let Machine { node, unused, relocating, .. } = &self.machines[index];
+        let own = unused.as_ref().map_or(relocating.as_ref().unwrap_or(node), |(own, _)| own);
+        let member = self.map.as_ref().and_then(|map| map.members.get(own));
+        member.is_some_and(|member| member.role == Role::Active)
+    }
+
+    pub fn home(&self, node: NodeId) -> usize {
+        self.machines.iter().position(|it| it.node == node).unwrap_or_else(|| self.homes[&node])
+    }
+
+    /// Where a machine's messages for a node go: to where it last heard from that node, unless the
+    /// node cannot be reached there, and otherwise to the address in its map.
+    fn route(&self, from: usize, node: NodeId) -> Option<usize> {
+        let process = self.machines[from].process.as_ref()?;
+        let heard = process.callers.get(&node).copied();
+        let listed = || self.machine_at(from, &process.map.as_ref()?.profile(node)?.peer);
+        let works = |&to: &usize| self.machines[to].node == node && self.can_reach(from, to);
+        heard.filter(works).or_else(listed).or(heard)
+    }
+
+    /// The machine that `from` finds at a peer address. Across a partition, two may have it.
+    fn machine_at(&self, from: usize, address: &str) -> Option<usize> {
+        let number: usize = address.strip_prefix('m')?.split_once(':')?.0.parse().ok()?;
+        let holders = (0..self.machines.len()).filter(|&to| self.machines[to].address == number);
+        holders.min_by_key(|&to| !self.can_reach(from, to))
+    }
+
+    fn can_reach(&self, from: usize, to: usize) -> bool {
+        self.machines[to].process.is_some() && !self.network.cuts.contains(&(from, to))
+    }
+
+    /// For each group that has one, the machine that leads in the highest term and what it says.
+    pub fn leaders(&self) -> BTreeMap<GroupId, (usize, Leading)> {
+        let mut claims = Vec::new();
+        for (index, machine) in self.machines.iter().enumerate() {
+            let threads = machine.process.iter().flat_map(|process| &process.threads);
+            for replica in threads.flat_map(|thread| thread.worker.report().replicas) {
+                claims.extend(replica.leading.map(|leading| (replica.group, (index, leading))));
+            }
+        }
+        claims.sort_by_key(|(_, (_, leading))| leading.term);
+        let mut leaders = BTreeMap::new();
+        leaders.extend(claims);
+        leaders
+    }
+
+    /// Starts the machine's node, unless it runs already, is a spare, or has a disk that cannot sync.
+    pub fn start(&mut self, index: usize) {
+        let Machine { process, in_service, disk, .. } = &self.machines[index];
+        if process.is_some() || !in_service || disk.fails_syncs {
+            return;
+        }
+        let mut others = self.in_service();
+        others.retain(|&other| other != index && (self.map.is_none() || self.is_member(other)));
+        let address = self.machines[index].address;
+        let mut join = vec![others.first().copied().unwrap_or(address), address];
+        if self.machines[index].disk_spoiled {
+            // A copy is given every member's address, so that it finds one on its side of a partition.
+            join.extend(others.iter().skip(1));
+        }
+        let identity = Identity {
+            client: client_address(address),
+            peer: peer_address(address),
+            zone: self.setup.zone(index),
+            join: join.iter().copied().map(peer_address).collect(),
+            new_cluster: None,
+        };
+        let (rng, setup, machine) = (&mut self.rng, &self.setup, &mut self.machines[index]);
+        let rate = (1000 + rng.between(-setup.drift, setup.drift)) as u64;
+        let clock = LocalClock { origin: (1 << 40) + (rng.bits() >> 20), rate };
+        let wall_error = rng.up_to(setup.skew);
+        let wall = wall_time(self.now) + wall_error;
+        let workers = rng.pick(&setup.workers);
+        let recovered = machine.open_disk(|| NodeId::from_random(rng.bits()));
+        let tuning = &setup.tuning;
+        let thread = |worker| {
+            let config = Config {
+                node: machine.node,
+                identity: identity.clone(),
+                index: worker,
+                workers,
+                seed: rng.bits(),
+                wall,
+                memory: setup.memory,
+                echo_local: true,
+                tuning: tuning.clone(),
+            };
+            let worker = Worker::new(config, &recovered, clock.read(self.now));
+            let worker = worker.expect("a node can read what it wrote");
+            Thread {
+                worker,
+                inbox: Vec::new(),
+                requests: VecDeque::new(),
+                intake: Default::default(),
+                next_turn: self.now,
+                stuck_until: self.now,
+                unsent: None,
+                restless_turns: 0,
+                cpu_time: Duration::ZERO,
+                unverified_turns: 0,
+            }
+        };
+        machine.process = Some(Process {
+            threads: (0..workers).map(thread).collect(),
+            clock,
+            wall_error,
+            paused_until: self.now,
+            map: None,
+            callers: Default::default(),
+            calls: BTreeMap::new(),
+        });
+        self.homes.insert(machine.node, index);
+        say!(self, "m{index} starts as {:?}: {workers} workers, {wall:?}", machine.node);
+    }
+
+    /// Ends the process, and loses what it had not synced. The machine keeps its evidence.
+    pub fn crash(&mut self, index: usize) {
+        let Some(process) = self.machines[index].process.take() else { return };
+        say!(self, "m{index} stops");
+        self.machines[index].close_disk();
+        self.notices.extend(process.calls.into_keys().map(Notice::Ended));
+    }
+
+    /// Tells every other node that this machine refuses connections.
+    pub fn report_exit(&mut self, index: usize) {
+        let node = self.machines[index].node;
+        for other in self.running().into_iter().filter(|&other| other != index) {
+            let workers = self.machines[other].process.as_ref().map_or(0, |it| it.workers());
+            (0..workers).for_each(|worker| self.post(other, worker, Input::PeerExited(node)));
+        }
+    }
+
+    /// Stops the machine and gives it an empty disk, which makes it a new node.
+    pub fn erase(&mut self, index: usize) {
+        self.crash(index);
+        say!(self, "m{index} gets an empty disk");
+        let machine = &mut self.machines[index];
+        machine.disk.contents = Contents::default();
+        machine.node = NodeId::from_random(self.rng.bits());
+        (machine.disk_spoiled, machine.condition) = (false, DiskCondition::Sound);
+    }
+
+    /// Sends a client's request to a running node, and returns the call's number.
+    pub fn request(&mut self, index: usize, request: Request) -> usize {
+        let worker = self.rng.bits() as usize;
+        if request == Request::Pin {
+            self.pinners.insert(self.history.calls.len(), (index, worker));
+        }
+        self.request_of(index, worker, request)
+    }
+
+    /// Releases the pin that this call got, if it got one and its machine runs.
+    pub fn unpin(&mut self, call: usize) {
+        if let Some(&Answer::Pinned(pin)) = self.history.calls[call].answer()
+            && let Some((index, worker)) = self.pinners.remove(&call)
+            && self.machines[index].process.is_some()
+        {
+            self.request_of(index, worker, Request::Unpin(pin));
+        }
+    }
+
+    fn request_of(&mut self, index: usize, worker: usize, request: Request) -> usize {
+        let call = self.history.send(request, self.now, self.slowest_clock());
+        self.submit(index, worker, call, self.history.calls[call].request.clone())
+    }
+
+    /// Sends the request that a session has made for these exchanges.
+    pub fn request_for(
+        &mut self,
+        index: usize,
+        worker: usize,
+        mut request: Request,
+        exchanges: Vec<usize>,
+    ) -> usize {
+        let call = self.history.send_for(&mut request, exchanges, self.now, self.slowest_clock());
+        self.submit(index, worker, call, request)
+    }
+
+    fn slowest_clock(&self) -> Timestamp {
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        processes.map(|process| process.slowest_clock(self.now + TURN)).min().unwrap_or_default()
+    }
+
+    fn submit(&mut self, index: usize, worker: usize, call: usize, request: Request) -> usize {
+        say!(self, "m{index} call {call} {request:?} for {:?}", self.history.calls[call].exchanges);
+        let turn = self.soon();
+        let process = self.machines[index].process.as_mut().expect("clients call running nodes");
+        process.calls.insert(call, self.now.max(process.paused_until));
+        let worker = (worker % process.threads.len()) as u16;
+        process.post(worker, Input::Request(Ticket(call as u64), request), turn);
+        call
+    }
+
+    pub fn admin(&mut self, index: usize, request: AdminRequest) -> Ticket {
+        say!(self, "m{index} admin {request:?}");
+        self.serial += 1;
+        let ticket = Ticket(u64::MAX - self.serial);
+        self.post(index, 0, Input::Admin(ticket, request));
+        ticket
+    }
+
+    pub fn post(&mut self, index: usize, worker: u16, input: Input) {
+        let turn = self.soon();
+        if let Some(process) = &mut self.machines[index].process {
+            process.post(worker, input, turn);
+        }
+    }
+
+    pub fn post_disk_event(&mut self, index: usize, event: DiskEvent) {
+        say!(self, "m{index} disk says {event:?}");
+        let turn = self.soon();
+        if let Some(process) = &mut self.machines[index].process {
+            process.post_disk_event(event, turn);
+        }
+    }
+
+    /// Lets time pass until `limit`, or until there is a notice.
+    pub fn step(&mut self, limit: Time) -> Verdict {
+        // An event changes only its own machine's deadline.
+        let mut deadlines: Vec<_> = self.machines.iter().map(Machine::deadline).collect();
+        while self.notices.is_empty() {
+            heartbeat();
+            ensure!(self.serial < self.max_packets, Recovers, "the network is flooded");
+            let arrival = self.packets.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at);
+            let due = deadlines.iter().copied().min().expect("there are machines");
+            self.now = self.now.max(limit.min(arrival).min(due));
+            let index = if arrival <= self.now {
+                let (_, packet) = self.packets.pop_first().expect("one is due");
+                let receiver = packet.to;
+                self.deliver(packet);
+                receiver
+            } else if due <= self.now {
+                let index = deadlines.iter().position(|&it| it == due).expect("it is one of them");
+                self.work(index)?;
+                index
+            } else {
+                break;
+            };
+            deadlines[index] = self.machines[index].deadline();
+        }
+        Ok(())
+    }
+
+    /// Delivers all that is on its way, as a choked link does once it is wide again.
+    pub fn flush_network(&mut self) {
+        self.network.empty_queues();
+        let packets = std::mem::take(&mut self.packets).into_iter();
+        self.packets = packets.map(|((_, serial), packet)| ((self.now, serial), packet)).collect();
+    }
+
+    fn soon(&mut self) -> Time {
+        self.now + TURN + self.rng.up_to(self.setup.wake_up)
+    }
+
+    fn deliver(&mut self, Packet { from, to, node, bytes }: Packet) {
+        let turn = self.soon();
+        let machine = &mut self.machines[to];
+        let Some(process) = &mut machine.process else { return };
+        if node.is_some_and(|node| node != machine.node) {
+            return;
+        }
+        self.trace.absorb((self.now, from, to, &bytes));
+        let mut envelope: Envelope = codec::decode(&bytes).expect("what was encoded decodes");
+        if self.network.storm.as_ref().is_some_and(|storm| storm.hides_clocks) {
+            envelope.clock = Timestamp(0);
+        }
+        let (source, target) = (envelope.from.place, envelope.to.place);
+        say!(self, "m{to} {target:?} <- m{from} {source:?} {:?}", envelope.message);
+        match &envelope.relay {
+            None => _ = process.callers.insert(envelope.from.node, from),
+            Some(path) => {
+                // A real node learns the address of whichever node has connected to it.
+                let last_relay = path.relays[..usize::from(path.forwarded)].last();
+                process.callers.insert(last_relay.copied().unwrap_or(envelope.from.node), from);
+                say!(self, "    from {:?} to {:?} by {path:?}", envelope.from, envelope.to)
+            }
+        }
+        process.post(process.owner(target), Input::Envelope(envelope), turn);
+    }
+
+    fn work(&mut self, index: usize) -> Verdict {
+        if self.machines[index].disk.deadline() <= self.now {
+            for event in self.machines[index].disk.advance(self.now) {
+                self.post_disk_event(index, event);
+            }
+            return Ok(());
+        }
+        let Machine { process: Some(process), disk, .. } = &mut self.machines[index] else {
+            unreachable!("a machine that is off has no deadline");
+        };
+        let overdue = process.overdue(self.now);
+        ensure!(overdue.is_none(), Answered, "m{index} has left call {overdue:?} unanswered");
+        let thread = process.threads.iter_mut().min_by_key(|thread| thread.next_turn);
+        let thread = thread.expect("there is one");
+        let had_input = thread.has_input();
+        let Some(effects) = thread.unsent.take() else {
+            let now = process.clock.read(self.now);
+            self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
+            thread.worker.set_wall(now, wall_time(self.now) + process.wall_error);
+            thread.worker.measure_load(now, || thread.cpu_time);
+            let mut cost = TurnCost::begin(self.setup.slowdown);
+            let woke = Time(self.now.0.saturating_sub(self.setup.wake_up.as_nanos() as u64));
+            let woke = process.clock.read(woke.max(thread.stuck_until).min(self.now));
+            thread.hand_over_inputs(woke, now, &mut cost);
+            let Thread { worker, intake, unsent, restless_turns, .. } = thread;
+            worker.turn(now, &mut |group, query| disk.try_load(group, query));
+            self.history.saw_clock(worker.clock(now));
+            self.leaps.check(worker.clock(now), self.now, &self.setup, &self.history)?;
+            let length = cost.end(unsent.insert(worker.effects().collect()));
+            intake.end_turn(length, Duration::ZERO);
+            worker.end_turn(now, now + length);
+            self.longest_turn = self.longest_turn.max((length, index));
+            thread.cpu_time += length;
+            let is_restless = !had_input && worker.deadline().is_some_and(|due| due <= now);
+            *restless_turns = if is_restless { *restless_turns + 1 } else { 0 };
+            ensure!(*restless_turns < MAX_RESTLESS_TURNS, Recovers, "a worker on m{index} spins");
+            (thread.stuck_until, thread.next_turn) = (self.now + length, self.now + length);
+            return thread
+                .verify()
+                .map_err(|it| Promise::Consistent.broken(format!("m{index}: {it}")));
+        };
+        let deadline = thread.worker.deadline().map_or(Time::NEVER, |due| process.clock.when(due));
+        thread.next_turn = (if had_input { self.now } else { deadline }).max(self.now + TURN);
+        for effect in effects {
+            if self.machines[index].process.is_some() {
+                self.carry_out(index, effect)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn carry_out(&mut self, index: usize, effect: Effect) -> Verdict {
+        let machine = &mut self.machines[index];
+        let process = machine.process.as_mut().expect("effects come from running nodes");
+        match effect {
+            Effect::Answer(Ticket(call), answer) => {
+                say!(self, "m{index} answers {call} {answer:?}");
+                self.trace.absorb((self.now, call));
+                process.calls.remove(&(call as usize));
+                self.history.hear(call as usize, answer, self.now);
+                self.notices.push_back(Notice::Ended(call as usize));
+            }
+            Effect::Located(..) => unreachable!("no client asks where a key is"),
+            Effect::Admin(ticket, answer) => {
+                say!(self, "m{index} admin answer {answer:?}");
+                self.notices.push_back(Notice::Admin(ticket, answer));
+            }
+            Effect::Send(mut envelope) if envelope.next_hop() == machine.node => {
+                let worker = process.owner(envelope.to.place);
+                // A leader's word for itself proves nothing, and a zombie must see that.
+                process.threads[usize::from(worker)].worker.attach_leader_ack(&mut envelope);
+                self.observe_within(index, &envelope);
+                self.post(index, worker, Input::Envelope(envelope));
+            }
+            Effect::Send(mut envelope) => {
+                let owner = usize::from(process.owner(envelope.to.place));
+                process.threads[owner].worker.attach_leader_ack(&mut envelope);
+                let next_hop = envelope.next_hop();
+                if let Some(to) = self.route(index, next_hop) {
+                    self.send(index, to, Some(next_hop), &envelope)?;
+                }
+            }
+            Effect::SendToAddress(address, envelope) => {
+                if let Some(to) = self.machine_at(index, &address) {
+                    self.send(index, to, None, &envelope)?;
+                }
+            }
+            Effect::Delivered(envelope) => self.observe_within(index, &envelope),
+            Effect::Disk(request) => {
+                say!(self, "m{index} disk asked {request:?}");
+                if let DiskRequest::Replica { group, work: Work::Append(append), .. } = &request
+                    && let Some(entry) = append.entries.last()
+                {
+                    self.history.elections.entry((*group, entry.position.term)).or_insert(self.now);
+                }
+                let wall = millis_of(wall_time(self.now) + self.worst_wall_error);
+                note_commits(&request, &mut self.history, wall, self.now);
+                machine.disk.submit(request, self.now);
+            }
+            Effect::WorkerMessage(worker, note) => {
+                self.post(index, worker, Input::WorkerMessage(note))
+            }
+            Effect::Map(map) => {
+                process.map = Some(map.clone());
+                return self.compare_map(index, map);
+            }
+            Effect::Event(event) => {
+                let name = |node| {
+                    self.homes.get(&node).map_or(format!("{node:?}"), |home| format!("m{home}"))
+                };
+                say!(self, "== m{index}: {}", event.describe(name));
+                let has_diverged = matches!(event, Event::ReplicaDiverged { .. });
+                ensure!(!has_diverged, Durable, "m{index}: {event:?}");
+                self.events.push((self.now, index, event));
+            }
+            Effect::Dispose(_) | Effect::Slow(..) => {}
+            Effect::DeleteQuarantined(cluster) => {
+                machine.disk.contents.quarantined.retain(|&other| other != cluster);
+            }
+            Effect::Stop(stop) => return self.stop(index, stop),
+        }
+        Ok(())
+    }
+
+    /// Ends a node that has asked for it, and leaves its files as a server would for its next life.
+    fn stop(&mut self, index: usize, stop: Stop) -> Verdict {
+        say!(self, "m{index} exits: {stop:?}");
+        let machine = &mut self.machines[index];
+        let cluster = machine.process.as_ref().and_then(|it| Some(it.map.as_ref()?.cluster));
+        let worse = machine.condition.worse(Some(machine.files().0), cluster);
+        let is_spoiled = machine.disk_spoiled;
+        let gives_up = matches!(stop, Stop::OldDisk(_) | Stop::Damaged(_) | Stop::Replaceable(_));
+        ensure!(!gives_up || is_spoiled, Durable, "m{index}, with a good disk: {stop:?}");
+        // No fault makes bytes that are intact and senseless, or moves a whole cluster.
+        let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Separated)
+            || matches!(stop, Stop::Relocated | Stop::Duplicate) && !is_spoiled;
+        ensure!(!is_impossible, Recovers, "m{index} exits: {stop:?}");
+        self.crash(index);
+        let machine = &mut self.machines[index];
+        match stop {
+            Stop::OldDisk(_) => {
+                machine.disk.last_marks.remove(&machine.node);
+                machine.condition = worse;
+            }
+            Stop::Damaged(_) => machine.condition = worse,
+            // Nothing is ever taken out of quarantine here, so a node that goes too soon loses data.
+            Stop::Replaceable(cluster) => {
+                self.erase(index);
+                self.machines[index].disk.contents.quarantined.push(cluster);
+            }
+            _ => {}
+        }
+        self.notices.push_back(Notice::Exited(index, stop));
+        Ok(())
+    }
+
+    fn compare_map(&mut self, index: usize, map: Arc<ShardMap>) -> Verdict {
+        say!(self, "m{index} has map {}", map.version);
+        if let Some(newest) = &self.map {
+            let agrees =
+                map.cluster == newest.cluster && (map.version != newest.version || map == *newest);
+            ensure!(agrees, Recovers, "there are two maps: {map:?} and {newest:?}");
+        }
+        if self.map.as_ref().is_none_or(|newest| newest.version < map.version) {
+            for (group, assignment) in &map.groups {
+                let nodes: BTreeSet<_> = assignment.target.iter().map(|it| it.node()).collect();
+                ensure!(
+                    nodes.len() == assignment.target.len(),
+                    Recovers,
+                    "{group:?} doubles up: {assignment:?}"
+                );
+            }
+            say!(self, "{map:?}");
+            self.map = Some(map);
+        }
+        Ok(())
+    }
+
+    fn send(
+        &mut self,
+        from: usize,
+        to: usize,
+        node: Option<NodeId>,
+        envelope: &Envelope,
+    ) -> Verdict {
+        let kind = self.observe(from, to, envelope);
+        let bytes = codec::encode(envelope);
+        let size = bytes.len();
+        ensure!(size <= self.network.max_message, Recovers, "m{from} sends {size} bytes: {kind:?}");
+        if let Some(process) =
+            self.machines[from].process.as_mut().filter(|_| envelope.is_bulk(size))
+        {
+            let owner = usize::from(process.owner(envelope.from.place));
+            process.threads[owner].worker.note_bulk_transfer();
+        }
+        let arrivals = self.network.carry((from, to), envelope, &bytes, self.now);
+        for arrival in arrivals.into_iter().flatten() {
+            self.serial += 1;
+            let packet = Packet { from, to, node, bytes: bytes.clone() };
+            self.packets.insert((arrival, self.serial), packet);
+        }
+        Ok(())
+    }
+
+    fn observe_within(&mut self, index: usize, envelope: &Envelope) {
+        let (source, target) = (envelope.from.place, envelope.to.place);
+        say!(self, "m{index} {target:?} <- m{index} {source:?} {:?}", envelope.message);
+        self.observe(index, index, envelope);
+    }
+
+    fn observe(&mut self, from: usize, to: usize, envelope: &Envelope) -> Kind {
+        if let Message::Shard(ToShard::Decide(decide)) = &envelope.message {
+            self.history.saw_decide(decide);
+        }
+        let kind = Kind::of(&envelope.message);
+        if self.ambush.take_if(|awaited| *awaited == kind).is_some() {
+            self.notices.push_back(Notice::Ambush(from, to));
+        }
+        kind
+    }
+}
+
+/// A checkpoint holds committed entries only, so the transaction records in it are facts. An append
+/// shows only when a key's expiry began.
+fn note_commits(request: &DiskRequest, history: &mut History, wall: UnixMillis, now: Time) {
+    let (bodies, is_fact): (Vec<_>, _) = match request {
+        DiskRequest::Replica { group: GroupId::MAP, .. } => return,
+        DiskRequest::Replica { work: Work::Checkpoint { bodies, .. }, .. } => {
+            (bodies.iter().collect(), true)
+        }
+        DiskRequest::Replica { work: Work::Append(append), .. } => {
+            let rows = append.entries.iter().filter(|entry| entry.kind == EntryKind::Rows);
+            (rows.map(|entry| &entry.body).collect(), false)
+        }
+        _ => return,
+    };
+    for change in bodies.into_iter().flat_map(|body| Changes::decode(body)) {
+        if let Ok(Change::Put { row, value } | Change::Create { row, value }) = change {
+            let mut commits = tallyport_shard::commits_in(row, value);
+            for (key, at) in tallyport_shard::expiries_in(row, value) {
+                commits.push((history.saw_expiry(&key, at, wall, now), at));
+            }
+            for (attempt, at) in commits.into_iter().filter(|_| is_fact) {
+                history.saw_commit(attempt, at, now);
+            }
+        }
+    }
+}
+
+pub fn client_address(index: usize) -> String {
+    format!("m{index}:6379")
+}
+
+pub fn peer_address(index: usize) -> String {
+    format!("m{index}:7379")
+}

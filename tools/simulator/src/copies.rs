@@ -1,0 +1,194 @@
+//! Copies of disks: an earlier disk of any node is started in its place, on another machine with
+//! its address, or at a new address, and on either side of a partition.
+//!
+//! A node and its copy count as one lost disk. Both may run until one gives up or the calm comes,
+//! and then the operator wipes one of them, whichever that is.
+
+use std::time::Duration;
+
+use tallyport_model::placement::{AdminAnswer, AdminRequest};
+
+use crate::{
+    faults::{Repair, StepError},
+    promise::{Verdict, Violation},
+    rng::{millis, seconds},
+    run::{Action, Run},
+    trace::say,
+};
+
+/// Two machines that have the files of one node.
+#[derive(Debug, Clone, Copy)]
+pub struct Duplicate {
+    pub original: usize,
+    pub copy: usize,
+}
+
+impl Run {
+    pub fn copy_disk(&mut self, index: usize) {
+        say!(self.cluster, "== m{index}'s disk is copied");
+        let (node, contents) = self.cluster.machines[index].files();
+        let mut copy = contents.clone();
+        // Damage that passes would not pass from the copy.
+        copy.unreadable = false;
+        self.images.insert(index, (node, copy));
+    }
+
+    /// Starts the last copy of a machine's disk after `delay`, and returns where.
+    pub fn start_copy(&mut self, original: usize, delay: Duration) -> usize {
+        let Some((node, mut contents)) = self.images.remove(&original) else { return original };
+        let machines = &mut self.cluster.machines;
+        // Without a map it would not notice a new address, and `init` would find two of it.
+        let is_member = machines[original].files().0 == node && contents.node_record().is_some();
+        let spare = machines.iter().position(|machine| !machine.in_service);
+        let is_free = is_member && self.leaving.is_none() && self.rng.chance(0.7);
+        let copy = spare.filter(|_| is_free).unwrap_or(original);
+        self.power_off(copy, delay);
+        let address = self.rng.pick(&[original, copy, copy]);
+        say!(self.cluster, "== m{original}'s copy is put on m{copy}, with m{address}'s address");
+        self.cluster.machines[original].disk_spoiled = true;
+        let machine = &mut self.cluster.machines[copy];
+        (machine.node, machine.disk.contents, machine.address) = (node, contents, address);
+        (machine.in_service, machine.disk_spoiled) = (true, true);
+        self.duplicate = (copy != original).then_some(Duplicate { original, copy });
+        self.old_disks = vec![original, copy];
+        copy
+    }
+
+    /// Splits the machines in two, with a node and its copy on different sides.
+    pub fn split_around_copy(&mut self, length: Duration) {
+        let mut sides = self.rng.bits();
+        if let Some(Duplicate { original, copy }) = self.duplicate {
+            sides = (sides | 1 << original) & !(1 << copy);
+        }
+        self.cut(length, |from, to| (sides >> from ^ sides >> to) & 1 == 1);
+    }
+
+    /// Starts a machine as a new node. If another has the same node's files, that one carries on.
+    pub fn wipe_given_up_disk(&mut self, mut wiped: usize) {
+        let is_party = |it: &mut Duplicate| [it.original, it.copy].contains(&wiped);
+        if let Some(Duplicate { original, copy }) = self.duplicate.take_if(is_party) {
+            say!(self.cluster, "== of m{original} and its copy m{copy}, m{wiped} is wiped");
+            let address = std::mem::replace(&mut self.cluster.machines[copy].address, copy);
+            if address == original && wiped == original {
+                // The disk goes back to the machine that the address belongs to.
+                self.cluster.crash(original);
+                self.cluster.crash(copy);
+                let [to, from] =
+                    self.cluster.machines.get_disjoint_mut([original, copy]).expect("they differ");
+                (to.node, to.disk.contents) = (from.node, from.disk.contents.clone());
+                (to.disk_spoiled, wiped) = (true, copy);
+                self.cluster.start(original);
+            }
+            self.cluster.erase(wiped);
+        } else if self.cluster.machines[wiped].disk_spoiled {
+            self.cluster.erase(wiped);
+        }
+        self.cluster.start(wiped);
+    }
+
+    /// The drill. Writes go on without one machine, and then a disk that lacks them meets it.
+    pub fn start_a_copy_across_a_partition(&mut self) -> Verdict {
+        say!(self.cluster, "== drill: a copy of a disk");
+        self.has_lost_disk = true;
+        let original = self.rng.pick(&self.cluster.running());
+        self.let_clients_play(seconds(60));
+        let age = self.rng.up_to(millis(500));
+        self.pass(age)?;
+        let is_move = self.rng.chance(0.5);
+        let (outdated, behind) =
+            if is_move { self.move_disk(original)? } else { self.restore_disk(original)? };
+        let is_apart = |machine| machine == behind || machine == outdated;
+        self.cut(seconds(5), |from, to| is_apart(from) != is_apart(to));
+        // A restart must neither make evidence nor forget whom to refuse.
+        for machine in [behind, outdated] {
+            self.pass(millis(300))?;
+            if self.rng.chance(0.5) {
+                self.cluster.crash(machine);
+                self.cluster.start(machine);
+            }
+        }
+        self.pass(millis(4400))?;
+        self.play_until = self.cluster.now;
+        Ok(())
+    }
+
+    /// Starts a copy from a moment ago. Returns its machine, and one that has missed that moment too.
+    fn restore_disk(&mut self, original: usize) -> Result<(usize, usize), Violation> {
+        self.copy_disk(original);
+        let behind = self.any_other_than(&[original]);
+        self.cut(millis(1500), |from, to| (from == behind) != (to == behind));
+        self.pass(millis(1500))?;
+        Ok((self.start_copy(original, Duration::ZERO), behind))
+    }
+
+    /// Moves a node as the runbook says, and perhaps adds another. The files that were left behind
+    /// will soon be started by mistake. Returns their machine, and any other.
+    fn move_disk(&mut self, original: usize) -> Result<(usize, usize), Violation> {
+        self.cluster.crash(original);
+        self.copy_disk(original);
+        let copy = self.start_copy(original, Duration::ZERO);
+        let mut behind = self.any_other_than(&[original, copy]);
+        if self.rng.chance(0.3) {
+            self.trust_while_away(copy, behind)?;
+        }
+        self.pass(millis(3500))?;
+        let spare = self.cluster.machines.iter().position(|machine| !machine.in_service);
+        if let Some(spare) = spare.filter(|_| self.cluster.setup.features.moves) {
+            self.strike(StepError::Join, copy);
+            self.pass(seconds(5))?;
+            behind = spare;
+        }
+        self.schedule(millis(1000), Action::Repair(Repair::Start(original)));
+        Ok((original, behind))
+    }
+
+    /// The disk is current, so trusting it must lose nothing, once `away` has come back.
+    fn trust_while_away(&mut self, machine: usize, away: usize) -> Verdict {
+        say!(self.cluster, "== m{machine}'s disk will be trusted while m{away} is away");
+        self.cut(seconds(6), |from, to| (from == away) != (to == away));
+        self.pass(seconds(4))?;
+        if let Some(AdminAnswer::DiskTrusted { replicas: 1.. }) =
+            self.ask(machine, AdminRequest::TrustDisk)?
+        {
+            tallyport_model::probe::reached("an operator trusts a disk that has moved");
+        }
+        self.pass(seconds(2))
+    }
+
+    fn any_other_than(&mut self, excluded: &[usize]) -> usize {
+        let mut machines = self.cluster.in_service();
+        machines.retain(|machine| !excluded.contains(machine));
+        self.rng.pick(&machines)
+    }
+
+    /// Does what `status` says for a replica that waits for one whose disk is gone or stopped, or
+    /// that is its group's only voter. After anything else, the cluster must recover by itself.
+    pub fn trust_waiting_disks(&mut self) -> Verdict {
+        let mut running = self.cluster.running();
+        running.retain(|&machine| self.cluster.is_member(machine));
+        let groups = self.cluster.map.iter().flat_map(|map| map.groups.values());
+        let has_lost_replica = groups.into_iter().any(|group| {
+            group.leaving.iter().any(|&old| group.replica_on(old.node()) != Some(old))
+        });
+        let is_needed = self.has_lost_disk || has_lost_replica || self.cluster.setup.nodes == 1;
+        if running.is_empty() || !is_needed {
+            return Ok(());
+        }
+        let asked = self.rng.pick(&running);
+        let Some(AdminAnswer::Status(status)) = self.ask(asked, AdminRequest::Status)? else {
+            return Ok(());
+        };
+        let waiting = status.nodes.into_iter().filter(|node| node.waiting_replicas > 0);
+        let waiting: Vec<_> = waiting.map(|node| node.id).collect();
+        for machine in self.cluster.running() {
+            let name = format!("{:?}", self.cluster.machines[machine].node);
+            if waiting.contains(&name) && !self.old_disks.contains(&machine) {
+                let answer = self.ask(machine, AdminRequest::TrustDisk)?;
+                if let Some(AdminAnswer::DiskTrusted { replicas: 1.. }) = answer {
+                    tallyport_model::probe::reached("an operator trusts a disk");
+                }
+            }
+        }
+        Ok(())
+    }
+}

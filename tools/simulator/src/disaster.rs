@@ -1,0 +1,346 @@
+//! A majority is lost for good under load, and an operator runs `tallyport recover`.
+//!
+//! This breaks the usual promises on purpose, so it is a run of its own with a checker of its own.
+//! Every transaction writes a fresh key on each of its shards. Afterwards those keys and its
+//! receipt show which transactions are whole, absent or half applied, and the recovery's report must agree.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tallyport_model::{
+    Blob, GroupId, Slot,
+    placement::{AdminAnswer, AdminRequest, RecoverRequest},
+    probe,
+    recovery::{AffectedTxn, RecoveryReport, TxnOutcome},
+    request::{Answer, IdempotencyKey, Outcome, Request},
+    step::{Op, Output},
+};
+
+use crate::{
+    cluster::client_address,
+    machine::Machine,
+    network::Storm,
+    promise::{Promise, Verdict, Violation, ensure},
+    rng::{millis, seconds},
+    run::Run,
+    steps::{add, answered, set},
+    trace::say,
+};
+
+/// Far longer than a recovery takes.
+const MAX_POLLS: usize = 600;
+
+/// One transaction of the load.
+struct Trade {
+    call: usize,
+    id: Blob,
+    keys: Vec<Blob>,
+}
+
+struct Disaster<'a> {
+    run: &'a mut Run,
+    trades: Vec<Trade>,
+    /// So many trades had reached every replica before anything went wrong.
+    replicated: usize,
+    lost: Vec<usize>,
+    /// Of every run of the command that was allowed to change something.
+    reports: Vec<RecoveryReport>,
+}
+
+impl Run {
+    pub fn lose_a_majority(&mut self) -> Verdict {
+        self.cluster.setup.nodes = self.cluster.setup.nodes.max(3);
+        let keeps_logs = self.rng.chance(0.7);
+        for (index, machine) in self.cluster.machines.iter_mut().enumerate() {
+            machine.in_service = index < self.cluster.setup.nodes;
+            if keeps_logs {
+                machine.disk.keep_whole_log();
+            }
+        }
+        self.form()?;
+        self.recover()?;
+        self.commit_on_every_shard()?;
+
+        let (trades, lost, reports) = Default::default();
+        let mut disaster = Disaster { run: self, trades, replicated: 0, lost, reports };
+        disaster.strike()?;
+        disaster.operate()?;
+        disaster.bring_back_the_lost()?;
+        disaster.judge()
+    }
+}
+
+impl Disaster<'_> {
+    /// Loses two or three nodes, perhaps after another has been left behind.
+    fn strike(&mut self) -> Verdict {
+        self.trade_for(millis(100))?;
+        self.run.pass(seconds(4))?;
+        self.replicated = self.trades.len();
+        self.trade_for(millis(100))?;
+
+        let mut machines = self.run.cluster.running();
+        self.run.rng.shuffle(&mut machines);
+        let count = self.run.rng.pick(&[2, 2, 2, 3]).min(machines.len() - 1);
+        self.lost = machines.drain(..count).collect();
+        if self.run.rng.chance(0.7) {
+            let behind = machines[0];
+            say!(self.run.cluster, "== m{behind} falls behind");
+            self.run.cut(seconds(600), |from, to| from == behind || to == behind);
+            let length = millis(self.run.rng.pick(&[20, 300, 2000, 5000]));
+            self.trade_for(length)?;
+        }
+        say!(self.run.cluster, "== {:?} are lost", self.lost);
+        self.lost.iter().for_each(|&machine| self.run.cluster.crash(machine));
+        self.run.cluster.network.cuts.clear();
+        let length = millis(self.run.rng.pick(&[0, 200, 4000]));
+        self.trade_for(length)?;
+        if self.run.rng.chance(0.3) {
+            self.restart_a_survivor();
+        }
+        Ok(())
+    }
+
+    /// Asks for the report, and then recovers, perhaps being interrupted on the way.
+    fn operate(&mut self) -> Verdict {
+        if self.run.rng.chance(0.3) {
+            self.run.cluster.network.storm = Some(Storm::of_late_appends(millis(50)));
+        }
+        let before = self.rebuilds();
+        let (asked, request) = self.new_command();
+        self.poll(asked, &request, MAX_POLLS)?;
+        self.run.pass(seconds(1))?;
+        ensure!(self.rebuilds() == before, MinorityRefuses, "a report has rebuilt something");
+
+        for _ in 0..self.run.rng.pick(&[0, 0, 1, 2]) {
+            let polls = self.run.rng.pick(&[20, 24, 25, 26, 27, 28, 29, 30, 32]);
+            self.recover_within(polls)?;
+            say!(self.run.cluster, "== the command is interrupted");
+            if self.run.rng.chance(0.7) {
+                self.restart_a_survivor();
+            }
+        }
+        let answer = self.recover_within(MAX_POLLS)?;
+        ensure!(answer == Some(AdminAnswer::Recovered), Recovers, "recover says {answer:?}");
+        self.run.cluster.network.storm = None;
+        self.run.commit_on_every_shard()
+    }
+
+    fn recover_within(&mut self, polls: usize) -> Result<Option<AdminAnswer>, Violation> {
+        let (asked, mut request) = self.new_command();
+        match self.poll(asked, &request, MAX_POLLS)? {
+            Some(AdminAnswer::RecoveryReport(report)) => {
+                self.check_nothing_survives(&report)?;
+                self.reports.push(*report);
+            }
+            other => return Err(Promise::Recovers.broken(format!("recover says {other:?}"))),
+        }
+        request.accept_data_loss = true;
+        self.poll(asked, &request, polls)
+    }
+
+    /// A shard may be started empty only if the map gives no running node a copy of its rows.
+    fn check_nothing_survives(&self, report: &RecoveryReport) -> Verdict {
+        let cluster = &self.run.cluster;
+        let map = cluster.map.as_ref().expect("it is formed");
+        for loss in report.shards.iter().filter(|loss| loss.survivor.is_none()) {
+            let shard = GroupId(loss.shard);
+            let holds_rows = |&machine: &usize| {
+                let Machine { node, disk, process, .. } = &cluster.machines[machine];
+                let own_map = process.as_ref().and_then(|it| it.map.as_ref()).unwrap_or(map);
+                let applied = disk.rows(shard).and_then(|rows| rows.applied.as_ref());
+                own_map.groups[&shard].replica_on(*node).is_some()
+                    && applied.is_some_and(|applied| applied.position.index > 0)
+            };
+            let holder = cluster.running().into_iter().find(holds_rows);
+            ensure!(holder.is_none(), Durable, "{shard:?} would be emptied despite m{holder:?}");
+        }
+        Ok(())
+    }
+
+    fn new_command(&mut self) -> (usize, RecoverRequest) {
+        let lost = self.lost.iter().copied().map(client_address).collect();
+        let request = RecoverRequest { run: self.run.rng.bits(), lost, accept_data_loss: false };
+        (self.run.rng.pick(&self.run.cluster.running()), request)
+    }
+
+    fn poll(
+        &mut self,
+        asked: usize,
+        request: &RecoverRequest,
+        polls: usize,
+    ) -> Result<Option<AdminAnswer>, Violation> {
+        let mut answer = None;
+        for _ in 0..polls {
+            answer = self.run.ask(asked, AdminRequest::Recover(request.clone()))?;
+            if !matches!(answer, Some(AdminAnswer::Waiting(_))) {
+                break;
+            }
+            self.run.pass(millis(100))?;
+        }
+        Ok(answer)
+    }
+
+    /// The lost nodes start together on their own disks, and are offered writes at once.
+    fn bring_back_the_lost(&mut self) -> Verdict {
+        let was_needed = self.reports.iter().any(|it| it.rebuilds_map || !it.shards.is_empty());
+        say!(self.run.cluster, "== {:?} return", self.lost);
+        let first_call = self.run.cluster.history.calls.len();
+        self.lost.iter().for_each(|&machine| self.run.cluster.start(machine));
+        if !was_needed {
+            return Ok(());
+        }
+        for _ in 0..30 {
+            for machine in
+                self.run.cluster.running().into_iter().filter(|it| self.lost.contains(it))
+            {
+                let key = Blob::from(self.run.rng.bits() as i64);
+                let steps = vec![set(&key, None, "x".into())];
+                self.run.cluster.request(machine, Request::Write { steps, idempotency_key: None });
+            }
+            self.run.pass(millis(50))?;
+        }
+        let mut calls = self.run.cluster.history.calls[first_call..].iter();
+        let served = calls.find(|call| matches!(call.answer(), Some(Answer::Final(_))));
+        ensure!(served.is_none(), MinorityRefuses, "a lost node has served {served:?}");
+
+        // They remember, even when there is nobody to tell them.
+        self.run.cut(seconds(600), |from, to| self.lost.contains(&from) != self.lost.contains(&to));
+        for _ in 0..2 {
+            let running = self.run.cluster.running();
+            let stays = running.iter().find(|machine| self.lost.contains(machine));
+            ensure!(stays.is_none(), MinorityRefuses, "m{stays:?} runs although it was lost");
+            self.lost.iter().for_each(|&machine| self.run.cluster.start(machine));
+            self.run.pass(millis(20))?;
+        }
+        self.run.cluster.network.cuts.clear();
+        // New nodes take their addresses, and the cluster must become whole.
+        self.lost.iter().for_each(|&machine| self.run.cluster.erase(machine));
+        self.lost.iter().for_each(|&machine| self.run.cluster.start(machine));
+        Ok(())
+    }
+
+    fn judge(&mut self) -> Verdict {
+        self.run.recover()?;
+        self.run.await_tidiness()?;
+        for (number, trade) in std::mem::take(&mut self.trades).iter().enumerate() {
+            let present =
+                self.count_present(&trade.keys)? + usize::from(self.has_receipt(&trade.id)?);
+            self.judge_trade(trade, present, number < self.replicated)?;
+        }
+        self.run.eventually(|run| {
+            let map = run.cluster.map.as_ref().expect("it is formed");
+            let left = map.groups.values().find(|assignment| assignment.rebuild.is_some());
+            Ok(left.map(|assignment| format!("{assignment:?} is never withdrawn")))
+        })
+    }
+
+    fn judge_trade(&self, trade: &Trade, present: usize, was_replicated: bool) -> Verdict {
+        let shard_of = |key: &Blob| Slot::of(key).shard(self.run.cluster.setup.shards).0;
+        let shards: BTreeSet<_> = trade.keys.iter().chain([&trade.id]).map(shard_of).collect();
+        let losses = self.reports.iter().flat_map(|report| &report.shards);
+        let losses: Vec<_> = losses.filter(|loss| shards.contains(&loss.shard)).collect();
+        if losses.iter().any(|loss| loss.survivor.is_none()) {
+            probe::reached("disaster: a transaction was on a shard with no survivor");
+            return Ok(());
+        }
+        let (id, is_whole) = (&trade.id, present == trade.keys.len() + 1);
+        let answer = self.run.cluster.history.calls[trade.call].answer();
+        if matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))) {
+            let may_be_lost = !losses.is_empty() && !was_replicated;
+            ensure!(is_whole || may_be_lost, Durable, "{id:?} has {present} of its parts");
+            if !is_whole {
+                probe::reached("disaster: an acknowledged commit is lost");
+            }
+        }
+
+        let listed = self.reports.iter().flat_map(|report| &report.transactions);
+        let fates: Vec<_> = listed.filter(|it| names(it, trade)).map(|it| it.fate).collect();
+        let is_unaudited =
+            losses.iter().any(|loss| loss.unaudited.iter().any(|other| shards.contains(other)));
+        if present > 0 && !is_whole {
+            probe::reached("disaster: a transaction is half applied");
+            let is_listed = fates.iter().any(|&fate| fate != TxnOutcome::Completed);
+            ensure!(is_listed || is_unaudited, WholeReads, "{id:?} is half applied: {fates:?}");
+        } else if fates == [TxnOutcome::Completed] {
+            probe::reached("disaster: a transaction is completed");
+            ensure!(is_whole, Durable, "{id:?} was to be completed, and is absent");
+        } else {
+            let is_accused = fates.contains(&TxnOutcome::HalfApplied);
+            ensure!(!is_accused, TrueReasons, "{id:?} is wrongly called half applied");
+        }
+        Ok(())
+    }
+
+    fn count_present(&mut self, keys: &[Blob]) -> Result<usize, Violation> {
+        let steps = keys.iter().map(|key| answered(key, Op::Get { field: None })).collect();
+        self.run.insist(Request::Read(steps))?;
+        match self.run.cluster.history.calls.last().and_then(|call| call.answer()) {
+            Some(Answer::Snapshot { outputs, .. }) => {
+                Ok(outputs.iter().filter(|output| **output != Output::Nil).count())
+            }
+            other => unreachable!("a read that is served is answered by a snapshot: {other:?}"),
+        }
+    }
+
+    fn has_receipt(&mut self, id: &Blob) -> Result<bool, Violation> {
+        self.run.insist(Request::Outcome { id: id.clone() })?;
+        let answer = self.run.cluster.history.calls.last().and_then(|call| call.answer());
+        Ok(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))))
+    }
+
+    fn trade_for(&mut self, length: Duration) -> Verdict {
+        let end = self.run.cluster.now + length;
+        while self.run.cluster.now < end {
+            self.trade();
+            let gap = self.run.rng.up_to(length / 25);
+            self.run.pass(gap)?;
+        }
+        Ok(())
+    }
+
+    /// Each shard gets a fresh key, and perhaps an add to a counter that other trades share.
+    fn trade(&mut self) {
+        let (number, total) = (self.trades.len(), self.run.cluster.setup.shards);
+        let mut shards: Vec<_> = (0..total).map(GroupId).collect();
+        self.run.rng.shuffle(&mut shards);
+        shards.truncate(self.run.rng.pick(&[1, 2, 2, 3]));
+        let (mut steps, mut keys) = (Vec::new(), Vec::new());
+        for &shard in &shards {
+            keys.push(name_on(&format!("key-{number}"), shard, total));
+            steps.push(set(&keys[keys.len() - 1], None, "x".into()));
+            if self.run.rng.chance(0.3) {
+                steps.push(add(&name_on("counter", shard, total), None, 1));
+            }
+        }
+        let anywhere = GroupId(self.run.rng.below(total.into()) as u16);
+        let home = self.run.rng.pick(&[shards[0], shards[0], anywhere]);
+        let id = name_on(&format!("id-{number}"), home, total);
+        let idempotency_key =
+            Some(IdempotencyKey { id: id.clone(), fingerprint: 1, memo: Blob::default() });
+        let machine = self.run.rng.pick(&self.run.cluster.running());
+        let call = self.run.cluster.request(machine, Request::Write { steps, idempotency_key });
+        self.trades.push(Trade { call, id, keys });
+    }
+
+    fn restart_a_survivor(&mut self) {
+        let machine = self.run.rng.pick(&self.run.cluster.running());
+        self.run.cluster.crash(machine);
+        self.run.cluster.start(machine);
+    }
+
+    fn rebuilds(&self) -> usize {
+        let groups = self.run.cluster.map.iter().flat_map(|map| map.groups.values());
+        groups.filter(|assignment| assignment.rebuild.is_some()).count()
+    }
+}
+
+/// Whether the report's entry gives the trade's ID or one of its keys.
+fn names(listed: &AffectedTxn, trade: &Trade) -> bool {
+    let writes = listed.parts.iter().flat_map(|part| &part.writes);
+    let mut words = writes.flat_map(|write| write.split(' ')).chain(listed.id.as_deref());
+    words.any(|word| trade.keys.iter().chain([&trade.id]).any(|it| **it == *word.as_bytes()))
+}
+
+fn name_on(stem: &str, shard: GroupId, shards: u16) -> Blob {
+    let mut names = (0..).map(|tag| Blob::from(format!("{{{tag}}}{stem}").as_str()));
+    names.find(|name| Slot::of(name).shard(shards) == shard).expect("some tag is on every shard")
+}

@@ -1,0 +1,418 @@
+//! A disk that keeps the contract in [`tallyport_model::disk`] and takes every liberty it allows.
+
+mod engine;
+mod log;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use tallyport_model::{
+    ClusterId, GroupId, NodeId, ReplicaId,
+    disk::{DiskEvent, DiskRequest, Done, Evidence, LastMark, Recovered, RecoveredReplica, Work},
+    rows::{Query, Row},
+};
+
+pub use self::engine::Rows;
+use self::{
+    engine::{Engine, Write},
+    log::Log,
+};
+use crate::rng::{SeededRng, Time, millis};
+
+/// How one disk behaves.
+#[derive(Debug, Clone)]
+pub struct Habits {
+    sync: Duration,
+    engine_write: Duration,
+    read: Duration,
+    flush_every: Duration,
+    /// How many entries a replica's log may hold before it is asked to trim.
+    log_budget: usize,
+    /// The share of loads that need no I/O.
+    cached: f64,
+}
+
+impl Habits {
+    /// A good disk, with all its data cached.
+    pub const HEALTHY: Habits = Habits {
+        sync: Duration::from_micros(500),
+        engine_write: millis(2),
+        read: Duration::from_micros(100),
+        flush_every: millis(5000),
+        log_budget: usize::MAX,
+        cached: 1.0,
+    };
+
+    pub fn draw(rng: &mut SeededRng) -> Habits {
+        let micros = Duration::from_micros;
+        Habits {
+            sync: micros(rng.pick(&[50, 500, 4000])),
+            engine_write: micros(rng.pick(&[50, 2000, 20_000])),
+            read: micros(rng.pick(&[50, 1000, 10_000])),
+            flush_every: millis(rng.pick(&[100, 700, 5000])),
+            log_budget: rng.pick(&[0, 10, 100, usize::MAX]),
+            cached: rng.pick(&[0.0, 0.5, 1.0]),
+        }
+    }
+}
+
+/// What would be copied if someone copied the node's directory.
+#[derive(Clone, Default)]
+pub struct Contents {
+    log: Log,
+    engines: BTreeMap<GroupId, Engine>,
+    /// A check fails when the files are opened.
+    pub unreadable: bool,
+    /// The clusters from which files have been set aside.
+    pub quarantined: Vec<ClusterId>,
+}
+
+impl Contents {
+    /// Makes these rows durable behind the node's back, and with them all that the group has stored.
+    pub fn overwrite(&mut self, group: GroupId, rows: Vec<Row>) {
+        if let Some(engine) = self.engines.get_mut(&group) {
+            engine.write(Write::Ingest(rows));
+            engine.flush();
+        }
+    }
+
+    pub fn node_record(&mut self) -> Option<&mut bytes::Bytes> {
+        self.log.node.as_mut()
+    }
+}
+
+/// Which part of a disk is slow.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    Log,
+    Engine,
+    Reads,
+}
+
+/// A read takes its answer at one moment and delivers it at a later one.
+enum Read {
+    Asked(GroupId, ReplicaId, Work),
+    Answered(DiskEvent),
+}
+
+pub struct Disk {
+    rng: SeededRng,
+    habits: Habits,
+    pub contents: Contents,
+    /// What the machine remembers of each node's disk, until it loses power.
+    pub last_marks: BTreeMap<NodeId, LastMark>,
+    /// The node for which the disk is open.
+    owner: Option<NodeId>,
+    log_queue: VecDeque<(Time, DiskRequest)>,
+    engine_queue: VecDeque<(Time, (GroupId, ReplicaId, Work))>,
+    /// In order of time.
+    reads: VecDeque<(Time, Read)>,
+    views: BTreeMap<(GroupId, u64), Rows>,
+    next_flush: Time,
+    /// For each lane, the extra time that its work takes, and until when.
+    slowness: [(Duration, Time); 3],
+    /// Every sync fails for as long as this is set.
+    pub fails_syncs: bool,
+    /// A sync has failed, so the log answers nothing more until the disk is opened again.
+    has_failed: bool,
+}
+
+impl Disk {
+    pub fn new(rng: SeededRng, habits: Habits) -> Disk {
+        Disk {
+            rng,
+            habits,
+            contents: Contents::default(),
+            last_marks: BTreeMap::new(),
+            owner: None,
+            log_queue: VecDeque::new(),
+            engine_queue: VecDeque::new(),
+            reads: VecDeque::new(),
+            views: BTreeMap::new(),
+            next_flush: Time::NEVER,
+            slowness: Default::default(),
+            fails_syncs: false,
+            has_failed: false,
+        }
+    }
+
+    pub fn submit(&mut self, request: DiskRequest, now: Time) {
+        let DiskRequest::Replica { group, replica, work } = request else {
+            return self.queue_for_log(request, now);
+        };
+        match work {
+            Work::Append(_) => {
+                self.queue_for_log(DiskRequest::Replica { group, replica, work }, now)
+            }
+            Work::Fetch { .. } | Work::Load { .. } | Work::ReadSnapshot { .. } => {
+                self.queue_read(Read::Asked(group, replica, work), now);
+            }
+            _ => {
+                if let Work::Drop = work {
+                    self.queue_for_log(
+                        DiskRequest::Replica { group, replica, work: Work::Drop },
+                        now,
+                    );
+                }
+                let due = self.due(Lane::Engine, self.habits.engine_write, now);
+                self.engine_queue.push_back((due, (group, replica, work)));
+            }
+        }
+    }
+
+    /// From now on, the disk never asks for the log to be trimmed.
+    pub fn keep_whole_log(&mut self) {
+        self.habits.log_budget = usize::MAX;
+    }
+
+    /// The load that a server tries first, without I/O.
+    pub fn try_load(&mut self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
+        self.rng.chance(self.habits.cached).then(|| self.load(group, query))
+    }
+
+    pub fn rows(&self, group: GroupId) -> Option<&Rows> {
+        self.contents.engines.get(&group).map(|engine| &engine.readable)
+    }
+
+    /// Replaces whatever habits were drawn for it.
+    #[cfg(test)]
+    pub fn make_healthy(&mut self) {
+        self.habits = Habits::HEALTHY;
+    }
+
+    pub fn slow_down(&mut self, lane: Lane, by: Duration, until: Time) {
+        let slowness = &mut self.slowness[lane as usize];
+        *slowness = (by, until.max(slowness.1));
+    }
+
+    /// From now on every load needs I/O.
+    #[cfg(test)]
+    pub fn empty_cache(&mut self) {
+        self.habits.cached = 0.0;
+    }
+
+    /// The bytes of entries that wait to be written, to the log or to the engine.
+    pub fn queued_bytes(&self) -> usize {
+        let appends = self.log_queue.iter().filter_map(|(_, request)| match request {
+            DiskRequest::Replica { work, .. } => Some(work),
+            _ => None,
+        });
+        let bytes = |work: &Work| match work {
+            Work::Append(append) => append.entries.iter().map(|entry| entry.body.len()).sum(),
+            Work::Checkpoint { bodies, .. } => bodies.iter().map(|body| body.len()).sum(),
+            _ => 0,
+        };
+        appends.chain(self.engine_queue.iter().map(|(_, (.., work))| work)).map(bytes).sum()
+    }
+
+    pub fn slow_until(&self) -> Time {
+        self.slowness.iter().map(|&(_, until)| until).max().unwrap_or_default()
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.has_failed {
+            return Time::NEVER;
+        }
+        let queues = [due(&self.log_queue), due(&self.engine_queue), due(&self.reads)];
+        queues.into_iter().fold(self.next_flush, Time::min)
+    }
+
+    /// Finishes the work that is due.
+    pub fn advance(&mut self, now: Time) -> Vec<DiskEvent> {
+        if self.fails_syncs && due(&self.log_queue).min(self.next_flush) <= now {
+            // The writes stay queued, so the crash that follows may keep any prefix of them.
+            self.has_failed = true;
+            return vec![DiskEvent::Failed { detail: "a sync failed".into() }];
+        }
+        let mut events = Vec::new();
+        while let Some(request) = take_due(&mut self.log_queue, now) {
+            events.extend(self.write_log(request));
+        }
+        while let Some((group, replica, work)) = take_due(&mut self.engine_queue, now) {
+            let done = self.write_engine(group, work);
+            events.extend(done.map(|done| DiskEvent::Replica { group, replica, done }));
+            self.next_flush = self.next_flush.min(now + self.rng.around(self.habits.flush_every));
+        }
+        while let Some(read) = take_due(&mut self.reads, now) {
+            match read {
+                Read::Answered(event) => events.push(event),
+                Read::Asked(group, replica, work) => {
+                    let Some(done) = self.read(group, work) else { continue };
+                    self.queue_read(
+                        Read::Answered(DiskEvent::Replica { group, replica, done }),
+                        now,
+                    );
+                }
+            }
+        }
+        if self.next_flush <= now {
+            self.next_flush = Time::NEVER;
+            self.flush(&mut events);
+        }
+        events
+    }
+
+    /// Keeps some prefix of the unreported log writes and of each group's unflushed ones.
+    pub fn crash(&mut self) {
+        let some = self.rng.below(self.log_queue.len() + 1);
+        self.log_queue.truncate(self.rng.pick(&[0, some]));
+        while let Some((_, request)) = self.log_queue.pop_front() {
+            self.write_log(request);
+        }
+        self.contents.engines.values_mut().for_each(|engine| engine.crash(&mut self.rng));
+        self.engine_queue.clear();
+        self.reads.clear();
+        self.views.clear();
+        self.has_failed = false;
+        self.next_flush = Time::NEVER;
+    }
+
+    pub fn recover(&mut self, owner: NodeId) -> Recovered {
+        self.crash();
+        let (last, mark) = (self.last_marks.get(&owner).copied(), self.contents.log.mark);
+        let evidence = Evidence::weigh(last, mark, self.rng.bits());
+        self.last_marks.insert(owner, LastMark { evidence, mark });
+        self.owner = Some(owner);
+        let Contents { log, engines, quarantined, .. } = &mut self.contents;
+        engines.retain(|group, _| log.replicas.contains_key(group));
+        let replicas = log.replicas.iter().map(|(&group, replica)| RecoveredReplica {
+            group,
+            record: replica.record.clone(),
+            last_index: replica.last_index(),
+            applied: engines.get(&group).and_then(|engine| engine.readable.applied.clone()),
+        });
+        let replicas = replicas.collect();
+        let (node, quarantined) = (log.node.clone(), quarantined.clone());
+        Recovered { node, replicas, mark, evidence, quarantined, ..Recovered::default() }
+    }
+
+    fn due(&mut self, lane: Lane, typical: Duration, now: Time) -> Time {
+        let (extra, until) = self.slowness[lane as usize];
+        now + extra.min(until - now) + self.rng.around(typical)
+    }
+
+    fn queue_for_log(&mut self, request: DiskRequest, now: Time) {
+        let due = self.due(Lane::Log, self.habits.sync, now);
+        self.log_queue.push_back((due, request));
+    }
+
+    fn queue_read(&mut self, read: Read, now: Time) {
+        let due = self.due(Lane::Reads, self.habits.read / 2, now);
+        self.reads.insert(self.reads.partition_point(|(other, _)| *other <= due), (due, read));
+    }
+
+    fn write_log(&mut self, request: DiskRequest) -> Option<DiskEvent> {
+        let log = &mut self.contents.log;
+        log.mark += 1;
+        let mark = log.mark;
+        if let Some(last) = self.owner.and_then(|owner| self.last_marks.get_mut(&owner)) {
+            last.mark = mark;
+        }
+        match request {
+            DiskRequest::SaveNode { save, record } => {
+                log.node = Some(record);
+                Some(DiskEvent::NodeSaved { save, mark })
+            }
+            DiskRequest::Replica { group, replica, work: Work::Append(append) } => {
+                let done = Done::Appended { write: append.write, mark };
+                log.append(group, append);
+                Some(DiskEvent::Replica { group, replica, done })
+            }
+            DiskRequest::Replica { group, .. } => {
+                log.replicas.remove(&group);
+                None
+            }
+        }
+    }
+
+    fn write_engine(&mut self, group: GroupId, work: Work) -> Option<Done> {
+        let engine = self.contents.engines.entry(group).or_default();
+        match work {
+            Work::Checkpoint { bodies, applied } => {
+                let index = applied.position.index;
+                engine.write(Write::Checkpoint(bodies, applied));
+                return Some(Done::Stored { index });
+            }
+            Work::OpenSnapshot { snapshot } => {
+                self.views.insert((group, snapshot), engine.readable.clone());
+                let applied = engine.readable.applied.clone();
+                return Some(Done::SnapshotOpened { snapshot, applied });
+            }
+            Work::Ingest { chunk, rows } => {
+                engine.write(Write::Ingest(rows));
+                return Some(Done::Ingested { chunk });
+            }
+            Work::Install { applied } => {
+                let index = applied.position.index;
+                engine.write(Write::Install(applied));
+                engine.flush();
+                return Some(Done::Installed { index });
+            }
+            Work::LoadSnapshot { snapshot, load, query } => {
+                let rows = self.views.get(&(group, snapshot))?.load(&query);
+                return Some(Done::Loaded { load, rows });
+            }
+            Work::CloseSnapshot { snapshot } => drop(self.views.remove(&(group, snapshot))),
+            Work::Wipe { applied } => engine.write(Write::Wipe(Some(applied))),
+            Work::Drop => {
+                engine.write(Write::Wipe(None));
+                self.views.retain(|(owner, _), _| *owner != group);
+            }
+            other => unreachable!("{other:?} is not an engine write"),
+        }
+        None
+    }
+
+    fn read(&self, group: GroupId, work: Work) -> Option<Done> {
+        Some(match work {
+            Work::Fetch { fetch, first, last, max_bytes } => Done::Fetched {
+                fetch,
+                entries: self.contents.log.fetch(group, first, last, max_bytes),
+            },
+            Work::Load { load, query } => Done::Loaded { load, rows: self.load(group, &query) },
+            Work::ReadSnapshot { snapshot, after, max_bytes } => {
+                let (rows, last) = self.views.get(&(group, snapshot))?.chunk(after, max_bytes);
+                Done::SnapshotRead { snapshot, rows, last }
+            }
+            other => unreachable!("{other:?} is not a read"),
+        })
+    }
+
+    fn load(&self, group: GroupId, query: &Query) -> Vec<Row> {
+        self.rows(group).map_or_else(Vec::new, |rows| rows.load(query))
+    }
+
+    fn flush(&mut self, events: &mut Vec<DiskEvent>) {
+        for (&group, engine) in &mut self.contents.engines {
+            let Some(index) = engine.flush() else { continue };
+            let Some(replica) = engine.readable.applied.as_ref().map(|a| a.replica) else {
+                continue;
+            };
+            events.push(DiskEvent::Replica { group, replica, done: Done::Flushed { index } });
+            if let Some(log) = self.contents.log.replicas.get(&group)
+                && log.entries.len() > self.habits.log_budget
+                && let Some(through) = log.last_index()
+            {
+                let pressure = match log.entries.len() - self.habits.log_budget > CATCH_UP_ENTRIES {
+                    true => tallyport_model::disk::LogPressure::High,
+                    false => tallyport_model::disk::LogPressure::Low,
+                };
+                let done = Done::Trim { through, pressure };
+                events.push(DiskEvent::Replica { group, replica, done });
+            }
+        }
+    }
+}
+
+/// How far a log may outgrow its budget for the sake of a follower that is falling behind.
+const CATCH_UP_ENTRIES: usize = 200;
+
+fn due<T>(queue: &VecDeque<(Time, T)>) -> Time {
+    queue.front().map_or(Time::NEVER, |(due, _)| *due)
+}
+
+fn take_due<T>(queue: &mut VecDeque<(Time, T)>, now: Time) -> Option<T> {
+    queue.pop_front_if(|(due, _)| *due <= now).map(|(_, work)| work)
+}

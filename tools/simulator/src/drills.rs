@@ -1,0 +1,189 @@
+//! Single faults in otherwise fair weather, where the promises about time can be held to the letter.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Blob, GroupId, Slot,
+    placement::Leading,
+    request::{Answer, Outcome, Request},
+    step::Op,
+};
+
+use crate::{
+    disk::Lane,
+    network::{Kind, Storm},
+    promise::{Verdict, ensure},
+    rng::{millis, seconds},
+    run::{Action, Run},
+    steps::{answered, set},
+    trace::say,
+};
+
+const SETTLE_WITHIN: Duration = seconds(5);
+/// Longer than any drill; the calm that follows repairs the fault.
+const THROUGHOUT: Duration = seconds(600);
+
+impl Run {
+    pub fn drill(&mut self) -> Verdict {
+        if !self.cluster.tolerates_a_failure() {
+            return Ok(());
+        }
+        self.commit_on_every_shard()?;
+        match self.rng.below(if self.cluster.setup.features.copies { 4 } else { 2 }) {
+            0 => self.kill_a_coordinator(),
+            1 => self.split_the_cluster(),
+            _ => self.start_a_copy_across_a_partition(),
+        }
+    }
+
+    pub fn commit_on_every_shard(&mut self) -> Verdict {
+        let shards = (0..self.cluster.setup.shards).map(GroupId);
+        let keys: Vec<_> = shards.map(|shard| self.unused_key(shard)).collect();
+        self.insist(write(&keys))
+    }
+
+    /// Promise 5. The coordinator dies with intents out, perhaps taking the anchor's leader along,
+    /// and nobody asks after its transactions.
+    fn kill_a_coordinator(&mut self) -> Verdict {
+        say!(self.cluster, "== drill: a dead coordinator");
+        self.let_clients_play(millis(400));
+        self.pass(millis(200))?;
+        let victim = self.rng.pick(&self.cluster.running());
+        let shards = (0..self.cluster.setup.shards).map(GroupId);
+        let keys: Vec<_> = shards.map(|shard| self.unused_key(shard)).collect();
+        self.cluster.request(victim, write(&keys));
+        self.cluster.ambush = Some(self.rng.pick(&[Kind::Prepared, Kind::Decide, Kind::Decided]));
+        self.pass_until(millis(200), |run| run.cluster.ambush.is_none())?;
+        self.play_until = self.cluster.now;
+        self.power_off(victim, THROUGHOUT);
+        self.pass(SETTLE_WITHIN)?;
+        // A shard may be between two leaders at just this moment, so look at each new one too.
+        let mut unseen: Vec<_> = (0..self.cluster.setup.shards).map(GroupId).collect();
+        for _ in 0..50 {
+            for (shard, (_, Leading { open_intents, .. })) in self.cluster.leaders() {
+                ensure!(open_intents == 0, SettledInTime, "{shard:?} has {open_intents} intents");
+                unseen.retain(|&other| other != shard);
+            }
+            if unseen.is_empty() {
+                return Ok(());
+            }
+            self.pass(millis(10))?;
+        }
+        ensure!(unseen.is_empty(), MajorityServes, "{unseen:?} have no leader");
+        Ok(())
+    }
+
+    /// Promise 4. On each side of a partition, just the shards with a majority there serve.
+    fn split_the_cluster(&mut self) -> Verdict {
+        say!(self.cluster, "== drill: a lost majority");
+        self.let_clients_play(millis(600));
+        self.pass(millis(300))?;
+        let (leaders, map) =
+            (self.cluster.leaders(), self.cluster.map.clone().expect("it is formed"));
+        let mut near = self.cluster.running();
+        self.rng.shuffle(&mut near);
+        let far = near.split_off(1 + self.rng.below(near.len() - 1));
+        say!(self.cluster, "== {near:?} lose {far:?}");
+        if self.rng.chance(0.5) {
+            far.iter().for_each(|&machine| self.power_off(machine, THROUGHOUT));
+        } else {
+            self.cut(THROUGHOUT, |from, to| far.contains(&from) != far.contains(&to));
+        }
+        self.pass(SETTLE_WITHIN)?;
+
+        let (mut serving, mut refusing) = (Vec::new(), Vec::new());
+        for (&shard, (_, Leading { membership, .. })) in leaders.range(..GroupId::MAP) {
+            // A shard in the middle of a move has no one majority.
+            if map.groups[&shard].is_met_by(membership) {
+                let homes = membership.voters.iter().map(|voter| self.cluster.home(voter.node()));
+                let majority =
+                    2 * homes.filter(|home| near.contains(home)).count() > membership.voters.len();
+                if majority { &mut serving } else { &mut refusing }.push(shard);
+            }
+        }
+        let mut doomed = Vec::new();
+        for &shard in &refusing {
+            let key = [self.unused_key(shard)];
+            doomed.push(self.cluster.request(self.rng.pick(&near), read(&key)));
+            doomed.push(self.cluster.request(self.rng.pick(&near), write(&key)));
+        }
+        for shard in serving {
+            let key = self.unused_key(shard);
+            // A transaction that needs a dead shard must not lock up its other keys.
+            if let Some(&dead) = refusing.first() {
+                let keys = [key.clone(), self.unused_key(dead)];
+                doomed.push(self.cluster.request(self.rng.pick(&near), write(&keys)));
+                self.pass(millis(20))?;
+            }
+            for request in [write, read].map(|request| request(std::slice::from_ref(&key))) {
+                let machine = self.rng.pick(&near);
+                let answer = self.call(machine, request)?;
+                let served = matches!(
+                    answer,
+                    Some(Answer::Final(Outcome::Committed { .. }) | Answer::Snapshot { .. })
+                );
+                ensure!(served, MajorityServes, "{shard:?} answers {answer:?} for {key:?}");
+            }
+        }
+        for call in doomed {
+            let answer = self.await_answer(call)?;
+            ensure!(
+                answer == Some(Answer::Unavailable),
+                MinorityRefuses,
+                "call {call}: {answer:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Strict order. Commits overtake one another on their way into the logs, while some clients
+    /// read one key and others all. Nothing here parts the clocks, and few requests conflict.
+    pub fn race_slow_logs(&mut self) -> Verdict {
+        say!(self.cluster, "== drill: slow logs");
+        let (length, lag) = (millis(self.rng.pick(&[30, 150])), millis(self.rng.pick(&[10, 60])));
+        self.play_until = self.cluster.now + length;
+        self.cluster.network.storm = self.rng.chance(0.5).then(|| Storm::of_late_appends(lag));
+        for machine in self.cluster.running() {
+            if self.rng.chance(0.5) {
+                self.cluster.machines[machine].disk.slow_down(Lane::Log, lag, self.play_until);
+            }
+        }
+        let shards = (0..self.cluster.setup.shards).map(GroupId).cycle().take(8);
+        let keys: Vec<_> = shards.map(|shard| self.unused_key(shard)).collect();
+        for number in 0..150 {
+            let mut some = keys.clone();
+            self.rng.shuffle(&mut some);
+            let request = if self.rng.chance(0.15) {
+                some.truncate(self.rng.pick(&[1, 1, 2]));
+                let steps = some.iter().map(|key| set(key, None, number.into())).collect();
+                Request::Write { steps, idempotency_key: None }
+            } else {
+                some.truncate(self.rng.pick(&[1, 1, 2, 8]));
+                read(&some)
+            };
+            let delay = self.rng.up_to(length);
+            self.schedule(delay, Action::Request(request));
+        }
+        self.pass(length + lag)
+    }
+
+    pub fn unused_key(&mut self, shard: GroupId) -> Blob {
+        loop {
+            let key = Blob::from(format!("drill:{:x}", self.rng.bits()).as_str());
+            if Slot::of(&key).shard(self.cluster.setup.shards) == shard {
+                return key;
+            }
+        }
+    }
+}
+
+pub fn write(keys: &[Blob]) -> Request {
+    Request::Write {
+        steps: keys.iter().map(|key| set(key, None, "x".into())).collect(),
+        idempotency_key: None,
+    }
+}
+
+pub fn read(keys: &[Blob]) -> Request {
+    Request::Read(keys.iter().map(|key| answered(key, Op::Get { field: None })).collect())
+}

@@ -1,0 +1,330 @@
+//! What goes wrong in a storm. None of it is more than the promises allow: any number of nodes may
+//! stop or be cut off, and any number of disks may fail or seem damaged for a while, but one disk at
+//! most is lost for good before the cluster is whole again.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    GroupId,
+    disk::{DiskCondition, DiskEvent},
+    placement::AdminRequest,
+};
+use tallyport_node::Input;
+
+use crate::{
+    cluster::client_address,
+    disk::Lane,
+    network::Kind,
+    rng::{millis, seconds},
+    run::{Action, Run},
+    trace::say,
+};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StepError {
+    /// The process is killed, or the machine loses power.
+    Crash,
+    /// Every machine at once.
+    Blackout,
+    /// A polite stop and a restart.
+    Drain,
+    Pause,
+    Isolate,
+    /// Suspended, clock and all. It wakes still cut off and believing that it leads, with clients.
+    Zombie,
+    /// It hears the others but cannot be heard, or the reverse.
+    OneWay,
+    /// The machines fall into two sides.
+    Split,
+    /// Some links fail, each in one direction or both.
+    Fray,
+    SlowDisk,
+    FullDisk,
+    EmptyDisk,
+    /// An earlier copy of some node's files is started, in its place or beside it.
+    OldDisk,
+    /// One disk is damaged for good.
+    Damage,
+    /// Several disks, or all, seem damaged at about the same time. Then their nodes are restarted.
+    PassingDamage,
+    /// Every sync fails on several disks, or on all.
+    FailingSyncs,
+    Join,
+    Decommission,
+}
+
+impl StepError {
+    pub const ALL: [StepError; 22] = {
+        use StepError::*;
+        [
+            Crash,
+            Crash,
+            Pause,
+            Isolate,
+            Crash,
+            Blackout,
+            Zombie,
+            Zombie,
+            Drain,
+            Pause,
+            OneWay,
+            Split,
+            Fray,
+            SlowDisk,
+            FullDisk,
+            EmptyDisk,
+            OldDisk,
+            Damage,
+            PassingDamage,
+            FailingSyncs,
+            Join,
+            Decommission,
+        ]
+    };
+}
+
+/// The end of a fault.
+pub enum Repair {
+    Start(usize),
+    Reconnect(Vec<(usize, usize)>),
+    FreeSpace(usize),
+    /// The machine's disk syncs again.
+    Syncs(usize),
+    /// The machine's disk was sound after all, and its node is restarted.
+    Damage(usize),
+}
+
+const AMBUSHES: [Kind; 11] = {
+    use Kind::*;
+    [
+        Prepare,
+        Prepared,
+        Decide,
+        Decided,
+        Resolve,
+        Resolved,
+        Push,
+        CheckStatus,
+        Status,
+        OutcomeFinalized,
+        Reading,
+    ]
+};
+
+impl Run {
+    /// Strikes a machine, a leader, or whoever next sends or is sent a chosen message.
+    pub fn strike_somewhere(&mut self) {
+        let fault = self.rng.pick(&self.faults);
+        let anyone = self.rng.pick(&self.cluster.in_service());
+        if self.rng.chance(0.3) {
+            self.copy_disk(anyone);
+        }
+        // Only expiry heeds the wall clock, so this comes on top of the fault and not instead.
+        if let Some(process) = &mut self.cluster.machines[anyone].process {
+            process.wall_error = self.rng.up_to(self.cluster.setup.skew);
+        }
+        match self.rng.below(3) {
+            0 => self.strike(fault, anyone),
+            1 => {
+                let leaders = self.cluster.leaders().into_values().map(|(machine, _)| machine);
+                let victim = self.rng.pick(&leaders.chain([anyone]).collect::<Vec<_>>());
+                self.strike(fault, victim);
+            }
+            _ => (self.ambush, self.cluster.ambush) = (Some(fault), Some(self.rng.pick(&AMBUSHES))),
+        }
+    }
+
+    pub fn strike(&mut self, fault: StepError, victim: usize) {
+        if !self.cluster.machines[victim].in_service {
+            return;
+        }
+        let longest = millis(self.rng.pick(&[20, 300, 1500, 4000]));
+        let length = self.rng.up_to(longest);
+        say!(self.cluster, "== {fault:?} strikes m{victim} for {length:?}");
+        let everyone = 0..self.cluster.machines.len();
+        // A firewall that rejects connections makes a live node look as if it had exited.
+        if matches!(fault, StepError::Pause | StepError::Isolate)
+            && length.as_nanos().is_multiple_of(3)
+        {
+            self.cluster.report_exit(victim);
+        }
+        match fault {
+            StepError::Crash => self.power_off(victim, length),
+            StepError::Blackout => everyone.for_each(|machine| {
+                let length = self.rng.up_to(length);
+                self.power_off(machine, length);
+                self.cluster.machines[machine].disk.last_marks.clear();
+            }),
+            StepError::Drain => self.cluster.post(victim, 0, Input::Drain),
+            StepError::Pause => {
+                let process = &mut self.cluster.machines[victim].process;
+                process.iter_mut().for_each(|process| process.pause(self.cluster.now + length));
+            }
+            StepError::Isolate => self.cut(length, |from, to| (from == victim) != (to == victim)),
+            StepError::Zombie => {
+                let asleep = millis(700) + length;
+                let process = &mut self.cluster.machines[victim].process;
+                process.iter_mut().for_each(|process| process.suspend(self.cluster.now, asleep));
+                self.cut(asleep + millis(700), |from, to| (from == victim) != (to == victim));
+                self.schedule(asleep, Action::Visit(victim));
+            }
+            StepError::OneWay if self.rng.chance(0.5) => self.cut(length, |from, _| from == victim),
+            StepError::OneWay => self.cut(length, |_, to| to == victim),
+            StepError::Split => self.split_around_copy(length),
+            StepError::Fray => {
+                let mut rng = self.rng.fork();
+                self.cut(length, |_, _| rng.chance(0.25));
+            }
+            StepError::SlowDisk => {
+                let lane = self.rng.pick(&[Lane::Log, Lane::Engine, Lane::Reads]);
+                let by = self.rng.pick(&[millis(50), seconds(10)]);
+                self.cluster.machines[victim].disk.slow_down(
+                    lane,
+                    by,
+                    self.cluster.now + length * 2,
+                );
+            }
+            StepError::FullDisk => {
+                self.cluster.post_disk_event(victim, DiskEvent::Space { full: true });
+                self.schedule(length, Action::Repair(Repair::FreeSpace(victim)));
+            }
+            StepError::EmptyDisk | StepError::OldDisk | StepError::Damage => {
+                self.spoil_disk(fault, victim, length)
+            }
+            StepError::PassingDamage if self.has_lost_disk => {}
+            StepError::PassingDamage => {
+                self.may_lose_disk = false;
+                let (group, spread) = (self.any_group(), millis(self.rng.pick(&[0, 100, 1500])));
+                for machine in self.several_with(victim) {
+                    let delay = self.rng.up_to(spread);
+                    self.schedule(delay, Action::Damage(machine, group));
+                    self.schedule(spread + length * 2, Action::Repair(Repair::Damage(machine)));
+                }
+            }
+            StepError::FailingSyncs => {
+                for machine in self.several_with(victim) {
+                    self.cluster.machines[machine].disk.fails_syncs = true;
+                    self.schedule(length, Action::Repair(Repair::Syncs(machine)));
+                }
+            }
+            StepError::Join => {
+                let spare = self.cluster.machines.iter().position(|machine| !machine.in_service);
+                if let Some(spare) = spare.filter(|&spare| self.leaving != Some(spare)) {
+                    self.cluster.machines[spare].in_service = true;
+                    self.cluster.start(spare);
+                }
+            }
+            StepError::Decommission => self.decommission(victim),
+        }
+    }
+
+    pub fn repair(&mut self, repair: Repair) {
+        match repair {
+            Repair::Start(machine) => self.cluster.start(machine),
+            Repair::Reconnect(links) => {
+                say!(self.cluster, "== links mend: {links:?}");
+                self.cluster.network.cuts.retain(|link| !links.contains(link));
+            }
+            Repair::Syncs(machine) => {
+                self.cluster.machines[machine].disk.fails_syncs = false;
+                self.cluster.start(machine);
+            }
+            Repair::Damage(machine) => {
+                say!(self.cluster, "== m{machine}'s disk is sound again");
+                self.cluster.crash(machine);
+                // The process may have been between finding the damage and opening its files again.
+                self.cluster.machines[machine].condition = DiskCondition::Sound;
+                self.cluster.machines[machine].disk.contents.unreadable = false;
+                self.cluster.start(machine);
+            }
+            Repair::FreeSpace(machine) => {
+                self.cluster.post_disk_event(machine, DiskEvent::Space { full: false });
+            }
+        }
+    }
+
+    pub fn power_off(&mut self, machine: usize, length: Duration) {
+        self.cluster.crash(machine);
+        if self.rng.chance(0.5) {
+            say!(self.cluster, "== m{machine} loses power, and with it its evidence");
+            self.cluster.machines[machine].disk.last_marks.clear();
+        } else {
+            self.cluster.report_exit(machine);
+        }
+        self.schedule(length, Action::Repair(Repair::Start(machine)));
+    }
+
+    pub fn cut(&mut self, length: Duration, mut is_cut: impl FnMut(usize, usize) -> bool) {
+        let count = self.cluster.machines.len();
+        let links = (0..count).flat_map(|from| (0..count).map(move |to| (from, to)));
+        let links: Vec<_> = links.filter(|&(from, to)| from != to && is_cut(from, to)).collect();
+        self.cluster.network.cuts.extend(&links);
+        self.schedule(length, Action::Repair(Repair::Reconnect(links)));
+    }
+
+    fn spoil_disk(&mut self, fault: StepError, victim: usize, length: Duration) {
+        if fault == StepError::OldDisk && self.images.is_empty() {
+            return self.copy_disk(victim);
+        }
+        if !std::mem::take(&mut self.may_lose_disk) {
+            return;
+        }
+        self.has_lost_disk = true;
+        match fault {
+            StepError::OldDisk => {
+                let copied = self.rng.pick(&self.images.keys().copied().collect::<Vec<_>>());
+                let delay = self.rng.up_to(length);
+                self.start_copy(copied, delay);
+                if self.rng.chance(0.5) {
+                    self.split_around_copy(length + seconds(3));
+                }
+            }
+            StepError::Damage => {
+                let group = self.any_group();
+                self.damage(victim, group);
+            }
+            _ => {
+                self.power_off(victim, length);
+                self.cluster.erase(victim);
+            }
+        }
+    }
+
+    /// Damages the machine's replica of `group`, or its engine, or its files so that they do not open.
+    pub fn damage(&mut self, machine: usize, group: GroupId) {
+        self.cluster.machines[machine].disk_spoiled = true;
+        match self.rng.pick(&[Some(Some(group)), Some(Some(group)), Some(None), None]) {
+            Some(group) => {
+                let event = DiskEvent::Damaged { group, detail: "a bad checksum".into() };
+                self.cluster.post_disk_event(machine, event);
+            }
+            None => {
+                say!(self.cluster, "== m{machine}'s files no longer open");
+                self.power_off(machine, Duration::ZERO);
+                self.cluster.machines[machine].disk.contents.unreadable = true;
+            }
+        }
+    }
+
+    fn any_group(&mut self) -> GroupId {
+        let shard = GroupId(self.rng.below(self.cluster.setup.shards.into()) as u16);
+        self.rng.pick(&[shard, shard, GroupId::MAP])
+    }
+
+    /// The victim, and about half of the other machines or all of them.
+    fn several_with(&mut self, victim: usize) -> Vec<usize> {
+        let (mut machines, share) = (self.cluster.in_service(), self.rng.pick(&[0.5, 1.0]));
+        machines.retain(|&machine| machine == victim || self.rng.chance(share));
+        machines
+    }
+
+    fn decommission(&mut self, victim: usize) {
+        let running = self.cluster.running();
+        let can_spare = self.cluster.is_member(victim) && self.cluster.in_service().len() > 3;
+        if can_spare && self.duplicate.is_none() && self.leaving.is_none() && !running.is_empty() {
+            self.leaving = Some(victim);
+            let request = AdminRequest::Decommission { node: client_address(victim) };
+            self.cluster.admin(self.rng.pick(&running), request);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Which features a seed uses. This is swarm testing: each is on or off for the whole run.
+//!
+//! Features break each other in pairs and threes, so they are drawn together. They are also left out
+//! together, because a feature that is always on hides the states that it prevents.
+
+use tallyport_model::probe;
+
+use crate::{faults::StepError, rng::SeededRng};
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Features {
+    /// Without this nothing fails, so no request may be answered `UNKNOWN`.
+    pub faults: bool,
+    /// Nodes join and are decommissioned, so that shards move. That is not a fault.
+    pub moves: bool,
+    /// Earlier copies of disks are started.
+    pub copies: bool,
+    /// Clients send many commands on a connection without waiting for the replies.
+    pub pipelines: bool,
+    /// Most transactions add to some of a few counters.
+    pub hot_counters: bool,
+    /// They also read those counters back, which is what makes a shard delegate them.
+    pub delegation: bool,
+    pub expiry: bool,
+    /// Commands with IDs have guards, and blocks follow `WATCH`.
+    pub guards: bool,
+    /// Commands name more keys and fields than the shrunken thresholds, and many of them fail.
+    pub large_requests: bool,
+    /// Values and collections are large by the normal thresholds, which makes a run slow.
+    pub large_values: bool,
+    /// Now and then, far more clients turn up than the cluster can serve at once.
+    pub overload: bool,
+    /// Which [thresholds](tallyport_model::Threshold) are small.
+    pub small_thresholds: u64,
+}
+
+impl Features {
+    pub fn draw(rng: &mut SeededRng) -> Features {
+        let (faults, large_values) = (rng.chance(0.75), rng.chance(0.08));
+        let hot_counters = rng.chance(0.5);
+        let some = rng.bits();
+        Features {
+            faults,
+            moves: rng.chance(0.5),
+            copies: faults && rng.chance(0.6),
+            pipelines: rng.chance(0.6),
+            hot_counters,
+            delegation: hot_counters && rng.chance(0.7),
+            expiry: rng.chance(0.6),
+            guards: rng.chance(0.6),
+            large_requests: rng.chance(0.4),
+            large_values,
+            overload: !large_values && rng.chance(0.15),
+            small_thresholds: if large_values { 0 } else { rng.pick(&[0, some, some, u64::MAX]) },
+        }
+    }
+
+    /// For scripted runs, which choose their own faults.
+    pub fn scripted() -> Features {
+        Features { faults: true, moves: true, copies: true, expiry: true, ..Features::default() }
+    }
+
+    pub fn allows(&self, fault: StepError) -> bool {
+        match fault {
+            StepError::Join | StepError::Decommission => self.moves,
+            StepError::OldDisk => self.copies,
+            _ => self.faults,
+        }
+    }
+
+    /// Counts the seed under each of its features in the table of rare paths.
+    pub fn note(&self) {
+        let features = [
+            (!self.faults, "feature: no fault"),
+            (self.moves, "feature: moves"),
+            (self.copies, "feature: copies"),
+            (self.pipelines, "feature: pipelines"),
+            (self.hot_counters, "feature: hot counters"),
+            (self.delegation, "feature: delegation"),
+            (self.expiry, "feature: expiry"),
+            (self.guards, "feature: guards"),
+            (self.large_requests, "feature: large requests"),
+            (self.large_values, "feature: large values"),
+            (self.overload, "feature: overload"),
+            (self.small_thresholds != 0, "feature: small thresholds"),
+        ];
+        features.into_iter().filter(|(is_on, _)| *is_on).for_each(|(_, name)| probe::reached(name));
+    }
+}

@@ -1,0 +1,300 @@
+//! What clients sent and heard, and the order in which the cluster says that it committed.
+//!
+//! The order is only a witness. The checker believes none of it until replaying it explains every
+//! answer.
+
+use std::{collections::BTreeMap, hash::BuildHasher};
+
+use tallyport_model::{
+    Blob, GroupId, HashMap, Timestamp,
+    protocol::{Attempt, Decide},
+    request::{Answer, IdempotencyKey, Outcome, Request},
+    step::{Op, Step, UnixMillis},
+};
+
+use crate::{
+    rng::Time,
+    setup::Setup,
+    statement::{Reply, Statement},
+    steps::step,
+};
+
+/// Step positions count on from call to call, so that a position names its call too.
+const POSITIONS_PER_CALL: u32 = 20_000;
+
+/// One request, sent once to one node. A resend is another call.
+#[derive(Debug)]
+pub struct Call {
+    pub request: Request,
+    pub sent: Time,
+    /// It must come after all that was answered before this, on any keys. That is when it was sent,
+    /// unless some clock had then yet to reach what another showed at one of those answers.
+    pub follows: Time,
+    pub heard: Option<(Time, Answer)>,
+    /// If no client sent it, but a shard deleted a key: the latest that any wall clock had shown.
+    pub expiry: Option<UnixMillis>,
+    /// If a session made it: the exchanges that it serves.
+    pub exchanges: Vec<usize>,
+    /// Whether it is a read that asked to fail sooner than be large.
+    pub may_be_too_large: bool,
+    /// What its label held before it was marked.
+    memo: Blob,
+}
+
+impl Call {
+    pub fn steps(&self) -> &[Step] {
+        match &self.request {
+            Request::Read(steps) | Request::ReadPinned(_, steps) | Request::Write { steps, .. } => {
+                steps
+            }
+            _ => &[],
+        }
+    }
+
+    pub fn idempotency_key(&self) -> Option<&IdempotencyKey> {
+        match &self.request {
+            Request::Write { idempotency_key, .. } => idempotency_key.as_ref(),
+            Request::Abort { idempotency_key, .. } => Some(idempotency_key),
+            _ => None,
+        }
+    }
+
+    pub fn id(&self) -> Option<&Blob> {
+        match &self.request {
+            Request::Outcome { id } | Request::Peek { id } => Some(id),
+            _ => self.idempotency_key().map(|idempotency_key| &idempotency_key.id),
+        }
+    }
+
+    pub fn answer(&self) -> Option<&Answer> {
+        self.heard.as_ref().map(|(_, answer)| answer)
+    }
+}
+
+/// A statement that a client sent to a session, and what came of it.
+#[derive(Debug)]
+pub struct Exchange {
+    pub connection: usize,
+    pub statement: Statement,
+    /// Whether it was sent after `CLIENT UNORDERED ON`.
+    pub is_unordered: bool,
+    /// The time at which it last started, from which a lifetime counts.
+    pub wall: UnixMillis,
+    /// The calls that the session made for it, in order. Some may have served others too.
+    pub calls: Vec<usize>,
+    /// A block gets several. The last is the one that matters.
+    pub replies: Vec<Reply>,
+    /// When the last reply came, unless the connection was lost first.
+    pub heard: Option<Time>,
+}
+
+impl Exchange {
+    pub fn new(connection: usize, statement: Statement, is_unordered: bool) -> Exchange {
+        let (calls, replies) = Default::default();
+        Exchange { connection, statement, is_unordered, wall: 0, calls, replies, heard: None }
+    }
+}
+
+/// A transaction record that some replica found in its committed log.
+#[derive(Debug, Clone, Copy)]
+pub struct Commit {
+    pub at: Timestamp,
+    pub attempt: Attempt,
+    pub call: usize,
+    /// When the first replica stored it.
+    pub stored: Time,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub calls: Vec<Call>,
+    pub exchanges: Vec<Exchange>,
+    /// This many calls went to a cluster that has since been replaced, and were judged then.
+    pub judged: usize,
+    attempts: HashMap<Attempt, usize>,
+    commits: BTreeMap<(Timestamp, Attempt), Time>,
+    /// The most that any worker's clock has shown, and what that was at each answer.
+    fastest_clock: Timestamp,
+    fastest_at_answers: Vec<(Time, Timestamp)>,
+    /// A tighter limit than usual on each call's steps, which leaves positions for more calls.
+    pub steps_per_call: Option<u32>,
+    pub shards: u16,
+    /// A write with more steps than this may be refused as too large. It is missing if none may.
+    pub max_write_steps: Option<usize>,
+    /// The most that any wall clock is ahead.
+    pub skew: std::time::Duration,
+    /// When the leader of each group and term logged its first entry.
+    pub elections: BTreeMap<(GroupId, u64), Time>,
+}
+
+impl History {
+    /// A request is about to be made for an exchange. If it is the first, or the first since a
+    /// shared one failed, lifetimes must count from now, however long the statement was queued.
+    pub fn note_start(&mut self, exchange: usize, wall: UnixMillis) {
+        let exchange = &mut self.exchanges[exchange];
+        if exchange.calls.last().is_none_or(|&call| self.calls[call].exchanges.len() > 1) {
+            exchange.wall = wall;
+        }
+    }
+
+    pub fn of(setup: &Setup) -> History {
+        let (shards, skew) = (setup.shards, setup.skew);
+        History { shards, skew, max_write_steps: setup.max_write_steps(), ..History::default() }
+    }
+
+    /// A new cluster takes over from a backup at `at`, which lacks the keys' later expiries.
+    pub fn continue_from_backup(&mut self, at: Timestamp, shards: u16, skew: std::time::Duration) {
+        self.commits.retain(|&(committed, _), _| committed <= at);
+        self.elections.clear();
+        (self.judged, self.shards, self.skew) = (self.calls.len(), shards, self.skew.max(skew));
+    }
+
+    pub fn fastest_clock(&self) -> Timestamp {
+        self.fastest_clock
+    }
+
+    /// Records a call, and marks its request so that whatever comes of it can be traced back.
+    pub fn send(&mut self, mut request: Request, now: Time, slowest_clock: Timestamp) -> usize {
+        if let Request::Read(steps) | Request::Write { steps, .. } = &mut request {
+            steps.iter_mut().zip(1..).for_each(|(step, position)| step.position = position);
+        }
+        if let Request::Abort { fault, .. } = &mut request {
+            fault.position = 1;
+        }
+        self.send_for(&mut request, Vec::new(), now, slowest_clock)
+    }
+
+    /// The same for a session's request, which is marked in place. Its steps keep their positions
+    /// relative to each other, since a shard treats those of one command differently.
+    pub fn send_for(
+        &mut self,
+        request: &mut Request,
+        exchanges: Vec<usize>,
+        now: Time,
+        slowest_clock: Timestamp,
+    ) -> usize {
+        let (call, positions) = (self.calls.len(), self.positions_per_call());
+        let mark = |position: &mut u32| {
+            assert!(*position < positions);
+            *position += call as u32 * positions;
+        };
+        let (mut memo, may_be_too_large) =
+            (Blob::default(), matches!(request, Request::MergedRead(_)));
+        match request {
+            Request::Continuation { request, .. } => {
+                return self.send_for(request, exchanges, now, slowest_clock);
+            }
+            Request::Read(steps) | Request::MergedRead(steps) => {
+                steps.iter_mut().for_each(|step| mark(&mut step.position));
+            }
+            Request::Write { steps, idempotency_key } => {
+                steps.iter_mut().for_each(|step| mark(&mut step.position));
+                if let Some(idempotency_key) = idempotency_key {
+                    memo = std::mem::replace(&mut idempotency_key.memo, memo_of(call));
+                }
+            }
+            Request::Abort { fault, .. } => mark(&mut fault.position),
+            _ => {}
+        }
+        let request = match request.clone() {
+            Request::MergedRead(steps) => Request::Read(steps),
+            request => request,
+        };
+        exchanges.iter().for_each(|&exchange| self.exchanges[exchange].calls.push(call));
+        let reached = self.fastest_at_answers.partition_point(|(_, clock)| *clock <= slowest_clock);
+        let follows = self.fastest_at_answers.get(reached).map_or(now, |(answered, _)| *answered);
+        let (sent, heard, expiry) = (now, None, None);
+        self.calls.push(Call {
+            request,
+            sent,
+            follows,
+            heard,
+            expiry,
+            exchanges,
+            may_be_too_large,
+            memo,
+        });
+        call
+    }
+
+    /// A call's answer, with the marks taken out again.
+    pub fn answer_for_session(&self, call: usize) -> Option<Answer> {
+        let mut answer = self.calls[call].answer()?.clone();
+        match &mut answer {
+            Answer::Final(Outcome::Aborted(fault)) => fault.position %= self.positions_per_call(),
+            Answer::Final(Outcome::Committed { memo, .. }) => {
+                if let Some(owner) = tallyport_model::integer(memo) {
+                    *memo = self.calls[owner as usize].memo.clone();
+                }
+            }
+            _ => {}
+        }
+        Some(answer)
+    }
+
+    /// The call that a step's position belongs to.
+    pub fn call_at(&self, position: u32) -> usize {
+        (position / self.positions_per_call()) as usize
+    }
+
+    fn positions_per_call(&self) -> u32 {
+        self.steps_per_call.unwrap_or(POSITIONS_PER_CALL)
+    }
+
+    pub fn hear(&mut self, call: usize, answer: Answer, now: Time) {
+        let earlier = self.calls[call].heard.replace((now, answer));
+        assert!(earlier.is_none(), "call {call} was answered twice");
+        self.fastest_at_answers.push((now, self.fastest_clock));
+    }
+
+    pub fn saw_clock(&mut self, reading: Timestamp) {
+        self.fastest_clock = self.fastest_clock.max(reading);
+    }
+
+    /// Learns which call an attempt serves.
+    pub fn saw_decide(&mut self, decide: &Decide) {
+        let call = match &decide.idempotency_key {
+            Some(idempotency_key) => tallyport_model::integer(&idempotency_key.memo)
+                .expect("a memo is a call's number") as usize,
+            None => self.call_at(decide.steps[0].position),
+        };
+        self.attempts.insert(decide.txn_meta.attempt, call);
+    }
+
+    /// A shard has proposed to expire a key, which counts as a call to delete it. Returns a name for
+    /// that attempt, since the shard's own is not unique among shards.
+    pub fn saw_expiry(
+        &mut self,
+        key: &Blob,
+        at: Timestamp,
+        wall: UnixMillis,
+        now: Time,
+    ) -> Attempt {
+        let incarnation = foldhash::fast::FixedState::default().hash_one(key);
+        let attempt = Attempt { start_ts: at, incarnation };
+        if !self.attempts.contains_key(&attempt) {
+            let steps = vec![step(key, Op::Delete { field: None })];
+            let call =
+                self.send(Request::Write { steps, idempotency_key: None }, now, Timestamp(0));
+            self.calls[call].expiry = Some(wall);
+            self.attempts.insert(attempt, call);
+        }
+        attempt
+    }
+
+    pub fn saw_commit(&mut self, attempt: Attempt, at: Timestamp, now: Time) {
+        self.commits.entry((at, attempt)).or_insert(now);
+    }
+
+    /// In timestamp order.
+    pub fn commits(&self) -> impl Iterator<Item = Commit> {
+        self.commits.iter().map(|(&(at, attempt), &stored)| {
+            let call = *self.attempts.get(&attempt).expect("only a Decide commits");
+            Commit { at, attempt, call, stored }
+        })
+    }
+}
+
+pub fn memo_of(call: usize) -> Blob {
+    Blob::from(call as i64)
+}

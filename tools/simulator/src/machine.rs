@@ -1,0 +1,244 @@
+//! One computer: a disk, a clock of its own, and perhaps a running node.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyport_model::{
+    Endpoint, GroupId, Instant, NodeId, Timestamp,
+    consistency::Consistency,
+    disk::{DiskCondition, DiskEvent, Recovered},
+    placement::ShardMap,
+    probe,
+    work::Work,
+};
+use tallyport_node::{Effect, Input, IntakeBudget, Worker};
+
+use crate::{
+    cluster::peer_address,
+    cost::TurnCost,
+    disk::{Contents, Disk},
+    rng::{Time, seconds},
+};
+
+pub const ANSWER_WITHIN: Duration = seconds(3);
+/// A worker with fewer intents, jobs and records than this is verified after every turn.
+const ENTRIES_VERIFIED_EACH_TURN: u64 = 512;
+
+pub struct Machine {
+    pub node: NodeId,
+    /// The machine whose addresses it uses. That is itself, unless it runs a copy of another's disk.
+    pub address: usize,
+    pub disk: Disk,
+    pub process: Option<Process>,
+    /// Meant to be running as a member of the cluster, and not a spare.
+    pub in_service: bool,
+    /// The disk was rolled back or damaged, so the node may rightly give it up.
+    pub disk_spoiled: bool,
+    /// What the running process, or the one that is about to start again, knows of its files.
+    pub condition: DiskCondition,
+    /// The node's own name and files, while it runs on a temporary disk because they are unusable.
+    pub unused: Option<(NodeId, Contents)>,
+    /// The node's own name, while it runs under another because its files have a new address.
+    pub relocating: Option<NodeId>,
+}
+
+pub struct Process {
+    pub threads: Vec<Thread>,
+    pub clock: LocalClock,
+    /// How far ahead its wall clock is. This jumps.
+    pub wall_error: Duration,
+    pub paused_until: Time,
+    pub map: Option<Arc<ShardMap>>,
+    /// Nodes whose addresses are known because they have been heard from, and on which machine.
+    pub callers: BTreeMap<NodeId, usize>,
+    /// Unanswered calls, and since when the node has had them and been running.
+    pub calls: BTreeMap<usize, Time>,
+}
+
+pub struct Thread {
+    pub worker: Worker,
+    pub inbox: Vec<Input>,
+    /// Clients' requests wait here, as if in their sockets, until a turn has time for them.
+    pub requests: VecDeque<Input>,
+    pub intake: IntakeBudget,
+    pub next_turn: Time,
+    /// It takes no turn before this, though the rest of its process runs.
+    pub stuck_until: Time,
+    /// While a turn is under way: the effects that will leave when it ends.
+    pub unsent: Option<Vec<Effect>>,
+    /// Turns in a row after which the worker wanted another at once.
+    pub restless_turns: u32,
+    /// What all its turns have cost.
+    pub cpu_time: Duration,
+    /// How many turns are to pass before its state is verified again.
+    pub unverified_turns: u64,
+}
+
+impl Thread {
+    pub fn has_input(&self) -> bool {
+        !self.inbox.is_empty() || !self.requests.is_empty()
+    }
+
+    /// Checks the worker's state after a turn. A very large state, as under overload, is checked
+    /// less often in proportion to its size, or the checks would take nearly all of a run's time.
+    pub fn verify(&mut self) -> Consistency {
+        if self.unverified_turns > 0 {
+            self.unverified_turns -= 1;
+            return Ok(());
+        }
+        let result = self.worker.verify();
+        self.unverified_turns = Work::EntryVisited.take() / ENTRIES_VERIFIED_EACH_TURN;
+        result
+    }
+
+    /// Gives the worker its inputs as the server's driver does: new requests last, and only while
+    /// the turn's budget for them lasts. A driver reads the time once, when it `woke`, so some of
+    /// the messages are newer than the time that comes with them.
+    pub fn hand_over_inputs(&mut self, woke: Instant, now: Instant, cost: &mut TurnCost) {
+        for input in self.inbox.drain(..) {
+            cost.charge(input, |input| self.worker.handle(woke, input));
+        }
+        while let Some(request) = self.requests.pop_front_if(|_| !self.intake.is_spent()) {
+            self.intake.spend(cost.charge(request, |request| self.worker.handle(now, request)));
+        }
+    }
+}
+
+impl Machine {
+    /// The node's own name and files, whether or not it is using them.
+    pub fn files(&mut self) -> (NodeId, &mut Contents) {
+        match &mut self.unused {
+            Some((node, contents)) => (*node, contents),
+            None => (self.relocating.unwrap_or(self.node), &mut self.disk.contents),
+        }
+    }
+
+    /// Opens the disk as a server does: if its files are unusable, an empty one takes their place.
+    /// Bad files that have never held anything are discarded.
+    pub fn open_disk(&mut self, mut new_name: impl FnMut() -> NodeId) -> Recovered {
+        let contents = &mut self.disk.contents;
+        let is_bad = contents.unreadable || self.condition != DiskCondition::Sound;
+        if is_bad && contents.node_record().is_none() {
+            probe::reached("a node that was damaged before it joined starts afresh");
+            let quarantined = std::mem::take(contents).quarantined;
+            contents.quarantined = quarantined;
+            (self.node, self.condition) = (new_name(), DiskCondition::Sound);
+        }
+        if self.disk.contents.unreadable {
+            self.condition = DiskCondition::Unusable { node: Some(self.node), cluster: None };
+        }
+        if let DiskCondition::Unusable { .. } = self.condition {
+            self.unused = Some((self.node, std::mem::take(&mut self.disk.contents)));
+            self.node = new_name();
+        }
+        let recovered = Recovered { condition: self.condition, ..self.disk.recover(self.node) };
+        if tallyport_placement::has_moved(recovered.node.as_deref(), &peer_address(self.address)) {
+            self.relocating = Some(std::mem::replace(&mut self.node, new_name()));
+        }
+        recovered
+    }
+
+    /// The process has ended, and what it knew of its files is forgotten.
+    pub fn close_disk(&mut self) {
+        self.disk.crash();
+        self.condition = DiskCondition::Sound;
+        self.node = self.relocating.take().unwrap_or(self.node);
+        if let Some(own) = self.unused.take() {
+            (self.node, self.disk.contents) = own;
+        }
+    }
+
+    /// When its last pause or spell of slowness ends.
+    pub fn hindered_until(&self) -> Time {
+        let paused = self.process.as_ref().map(|process| process.paused_until);
+        self.disk.slow_until().max(paused.unwrap_or_default())
+    }
+
+    pub fn deadline(&self) -> Time {
+        let Some(process) = &self.process else { return Time::NEVER };
+        let turns = process.threads.iter().map(|thread| thread.next_turn.max(process.paused_until));
+        turns.fold(self.disk.deadline(), Time::min)
+    }
+}
+
+impl Process {
+    /// Queues an input for a worker, which takes it at `turn` or sooner.
+    pub fn post(&mut self, worker: u16, input: Input, turn: Time) {
+        let thread = &mut self.threads[usize::from(worker)];
+        match input {
+            Input::Request(..) => thread.requests.push_back(input),
+            _ => thread.inbox.push(input),
+        }
+        thread.next_turn = thread.next_turn.min(turn.max(thread.stuck_until));
+    }
+
+    pub fn post_disk_event(&mut self, event: DiskEvent, turn: Time) {
+        let group = match event {
+            DiskEvent::Replica { group, .. } => Some(group),
+            DiskEvent::NodeSaved { .. } => Some(GroupId::MAP),
+            DiskEvent::Space { .. } | DiskEvent::Reserve { .. } | DiskEvent::Failed { .. } => None,
+            DiskEvent::Damaged { group, .. } => group,
+        };
+        match group {
+            Some(group) => self.post(self.owner(Endpoint::Group(group)), Input::Disk(event), turn),
+            None => {
+                (0..self.workers()).for_each(|w| self.post(w, Input::Disk(event.clone()), turn))
+            }
+        }
+    }
+
+    pub fn workers(&self) -> u16 {
+        self.threads.len() as u16
+    }
+
+    pub fn owner(&self, place: Endpoint) -> u16 {
+        place.worker(self.workers())
+    }
+
+    /// The least that any of its workers' clocks can show at `time`.
+    pub fn slowest_clock(&self, time: Time) -> Timestamp {
+        let readings = self.threads.iter().map(|thread| thread.worker.clock(self.clock.read(time)));
+        readings.min().expect("there is a worker")
+    }
+
+    pub fn pause(&mut self, until: Time) {
+        self.paused_until = self.paused_until.max(until);
+        self.calls.values_mut().for_each(|since| *since = self.paused_until);
+    }
+
+    /// A pause that the node's clock does not notice.
+    pub fn suspend(&mut self, now: Time, length: Duration) {
+        let lost = now + length - self.paused_until.max(now);
+        self.clock.origin -= lost.as_micros() as u64 * self.clock.rate;
+        self.pause(now + length);
+    }
+
+    /// The oldest call, if by the node's own clock it should have been answered.
+    pub fn overdue(&self, now: Time) -> Option<usize> {
+        let (&call, &since) = self.calls.first_key_value()?;
+        (self.clock.read(now) - self.clock.read(since) > ANSWER_WITHIN).then_some(call)
+    }
+}
+
+/// A monotonic clock that starts anywhere and runs at its own rate.
+#[derive(Debug, Clone, Copy)]
+pub struct LocalClock {
+    pub origin: u64,
+    /// Its nanoseconds in a true microsecond.
+    pub rate: u64,
+}
+
+impl LocalClock {
+    pub fn read(self, now: Time) -> Instant {
+        Instant(self.origin + now.0 * self.rate / 1000)
+    }
+
+    /// The first moment at which the clock reads at least `instant`.
+    pub fn when(self, instant: Instant) -> Time {
+        let scaled = instant.0.saturating_sub(self.origin).checked_mul(1000);
+        scaled.map_or(Time::NEVER, |scaled| Time(scaled.div_ceil(self.rate)))
+    }
+}

@@ -1,0 +1,214 @@
+//! The network between machines. Its links have a bandwidth and bounded queues, and in a storm it
+//! also loses, delays, repeats and reorders messages.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tallyport_model::{
+    Envelope, Message,
+    protocol::{ToCoordinator, ToShard},
+};
+
+use crate::{
+    bandwidth::{Capacity, LinkQueue},
+    rng::{SeededRng, Time, millis},
+};
+
+/// What a message is about. A storm can single a kind out, and a fault can lie in wait for one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Prepare,
+    Prepared,
+    Decide,
+    Decided,
+    Release,
+    Resolve,
+    Resolved,
+    Push,
+    CheckStatus,
+    Status,
+    FinalizeOutcome,
+    OutcomeFinalized,
+    Read,
+    Reading,
+    Routing,
+    Replication,
+    Placement,
+}
+
+impl Kind {
+    const COUNT: usize = Kind::Placement as usize + 1;
+
+    pub fn of(message: &Message) -> Kind {
+        match message {
+            Message::Shard(ToShard::Prepare { .. }) => Kind::Prepare,
+            Message::Shard(ToShard::Decide(_)) => Kind::Decide,
+            Message::Shard(ToShard::Release { .. }) => Kind::Release,
+            Message::Shard(ToShard::Resolve { .. }) => Kind::Resolve,
+            Message::Shard(ToShard::Resolved { .. }) => Kind::Resolved,
+            Message::Shard(ToShard::Push { .. }) => Kind::Push,
+            Message::Shard(ToShard::CheckStatus(_)) => Kind::CheckStatus,
+            Message::Shard(ToShard::Status { .. }) => Kind::Status,
+            Message::Shard(ToShard::FinalizeOutcome { .. }) => Kind::FinalizeOutcome,
+            Message::Shard(ToShard::Read { .. }) => Kind::Read,
+            Message::Coordinator(ToCoordinator::Prepared { .. }) => Kind::Prepared,
+            Message::Coordinator(ToCoordinator::Decided { .. }) => Kind::Decided,
+            Message::Coordinator(ToCoordinator::OutcomeFinalized { .. }) => Kind::OutcomeFinalized,
+            Message::Coordinator(ToCoordinator::Read { .. }) => Kind::Reading,
+            Message::Shard(_)
+            | Message::Coordinator(_)
+            | Message::LeaderTransfer(_)
+            | Message::Link(_) => Kind::Routing,
+            Message::Replication(_) => Kind::Replication,
+            Message::Placement(_) | Message::Health(_) => Kind::Placement,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Storm {
+    loss: f64,
+    repeat: f64,
+    /// For each kind, the share of messages that are held up, by as much as `lateness`.
+    late: [f64; Kind::COUNT],
+    lateness: Duration,
+    /// Envelopes arrive without the sender's clock. It keeps nodes so well in step that it would
+    /// hide a broken ceiling, and safety must never depend on it.
+    pub hides_clocks: bool,
+    /// What every link is slowed to, in place of [`Network::capacity`].
+    congestion: Option<Capacity>,
+}
+
+impl Storm {
+    pub fn draw(rng: &mut SeededRng) -> Storm {
+        let mut late = [0.0; Kind::COUNT].map(|_| rng.pick(&[0.0, 0.0, 0.1, 0.7]));
+        // Slow Raft too much, and nothing else gets tested.
+        late[Kind::Replication as usize] = rng.pick(&[0.0, 0.0, 0.02, 0.1]);
+        Storm {
+            loss: rng.pick(&[0.0, 0.0, 0.005, 0.03, 0.15]),
+            repeat: rng.pick(&[0.0, 0.02, 0.3]),
+            late,
+            hides_clocks: rng.chance(0.5),
+            lateness: millis(rng.pick(&[0, 5, 50, 500, 3000])),
+            congestion: rng.chance(0.2).then(|| Capacity::slow(rng.pick(&[30, 300, 1000]))),
+        }
+    }
+
+    /// One group's entries may reach its followers after another's that were sent later.
+    pub fn of_late_appends(lateness: Duration) -> Storm {
+        let mut storm = Storm { lateness, ..Storm::default() };
+        storm.late[Kind::Replication as usize] = 0.5;
+        storm
+    }
+}
+
+/// A lasting fault of one link, in one direction.
+#[derive(Debug, Clone, Copy)]
+pub enum Impairment {
+    Delay(Duration),
+    /// This share of packets is lost, and TCP sends them again.
+    Loss(f64),
+    Narrow(Capacity),
+}
+
+/// Most lost packets are sent again at once. This share waits for Linux's shortest timeout, and so
+/// does all that follows on the connection.
+const TIMEOUT_SHARE: f64 = 0.25;
+const RETRANSMISSION_TIMEOUT: Duration = millis(200);
+
+pub struct Network {
+    rng: SeededRng,
+    /// What a packet typically takes from one machine to another.
+    pub latency: Duration,
+    pub storm: Option<Storm>,
+    /// Pairs of machines, from and to, between which nothing passes.
+    pub cuts: BTreeSet<(usize, usize)>,
+    /// Of every link, in each direction.
+    pub capacity: Capacity,
+    /// The core must never produce a message of more bytes than this, and a run fails if it does.
+    pub max_message: usize,
+    /// All the bytes that links have accepted.
+    pub bytes_carried: u64,
+    /// All the pings and pongs that were sent or forwarded, whether or not they arrived.
+    pub link_messages: u64,
+    /// What ails the links from one machine to another, beyond the weather.
+    pub impairments: BTreeMap<(usize, usize), Impairment>,
+    queues: Vec<Vec<LinkQueue>>,
+    /// When the last orderly message on each link arrives.
+    busy_until: Vec<Vec<Time>>,
+    /// When the last straggler arrives.
+    pub quiet_from: Time,
+}
+
+impl Network {
+    pub fn new(mut rng: SeededRng, machines: usize) -> Network {
+        Network {
+            latency: Duration::from_micros(rng.pick(&[50, 500, 3000])),
+            rng,
+            storm: None,
+            cuts: BTreeSet::new(),
+            capacity: Capacity::FAST,
+            max_message: Capacity::FAST.limits.full_backlog,
+            bytes_carried: 0,
+            link_messages: 0,
+            impairments: BTreeMap::new(),
+            queues: vec![vec![LinkQueue::default(); machines]; machines],
+            busy_until: vec![vec![Time::default(); machines]; machines],
+            quiet_from: Time::default(),
+        }
+    }
+
+    pub fn empty_queues(&mut self) {
+        self.queues.iter_mut().for_each(|queues| queues.fill(LinkQueue::default()));
+    }
+
+    /// When the copies of a message arrive: usually one, in order, as over TCP.
+    pub fn carry(
+        &mut self,
+        (from, to): (usize, usize),
+        envelope: &Envelope,
+        encoded: &[u8],
+        now: Time,
+    ) -> [Option<Time>; 2] {
+        self.link_messages += u64::from(matches!(envelope.message, Message::Link(_)));
+        if self.cuts.contains(&(from, to)) {
+            return [None; 2];
+        }
+        let congestion = self.storm.as_ref().and_then(|storm| storm.congestion);
+        let impairment = self.impairments.get(&(from, to)).copied();
+        let capacity = match impairment {
+            Some(Impairment::Narrow(capacity)) => capacity,
+            _ => congestion.unwrap_or(self.capacity),
+        };
+        let Some(leaves) = self.queues[from][to].enqueue(envelope, encoded, capacity, now) else {
+            return [None; 2];
+        };
+        self.bytes_carried += encoded.len() as u64;
+        let link = &mut self.busy_until[from][to];
+        // What is sent in one turn travels in one packet.
+        if *link < now + self.latency / 4 {
+            *link = now + self.rng.around(self.latency);
+            if let Some(Impairment::Loss(share)) = impairment
+                && self.rng.chance(share * TIMEOUT_SHARE)
+            {
+                *link = *link + RETRANSMISSION_TIMEOUT;
+            }
+        }
+        let mut prompt = (*link).max(leaves + self.latency / 8);
+        if let Some(Impairment::Delay(delay)) = impairment {
+            prompt = prompt + delay;
+        }
+        let rng = &mut self.rng;
+        let Some(storm) = &self.storm else { return [Some(prompt), None] };
+        let late = rng.chance(storm.late[Kind::of(&envelope.message) as usize]);
+        let first = if late { prompt + rng.up_to(storm.lateness) } else { prompt };
+        let echo = rng.chance(storm.repeat).then(|| {
+            let delay = rng.pick(&[self.latency, storm.lateness, storm.lateness * 2]);
+            prompt + rng.up_to(delay)
+        });
+        self.quiet_from = self.quiet_from.max(first).max(echo.unwrap_or_default());
+        [(!rng.chance(storm.loss)).then_some(first), echo]
+    }
+}

@@ -1,0 +1,85 @@
+//! What an overload run does, and to how large a cluster.
+
+use std::{fmt, time::Duration};
+
+use super::traffic::Pattern;
+use crate::rng::{SeededRng, millis, seconds};
+
+/// Cores of this many times a real one's turn length make a few thousand requests a second too many.
+pub const USUAL_SLOWDOWN: u32 = 4;
+/// A long surge runs on cores that are this much slower again, so that it takes seconds to simulate.
+const LONG_SURGE_SLOWDOWN: u32 = 3;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Trouble {
+    /// This many times the capacity is offered, for this long.
+    Surge(f64, Duration),
+    /// The machine that leads most shards is paused.
+    Pause,
+    /// It is killed, and started again once the run has been judged.
+    Death,
+    /// All that it sends is 100 ms late, until the run has been judged.
+    Delay,
+    /// This many requests a second are offered, which the cluster is meant to be able to serve.
+    Steady(f64),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Scenario {
+    pub pattern: Pattern,
+    pub trouble: Trouble,
+    pub nodes: usize,
+    /// Each worker is a coordinator.
+    pub workers: u16,
+    pub shards: u16,
+    /// How many times slower than real ones the cores are.
+    pub slowdown: u32,
+    /// What a packet typically takes from one machine to another.
+    pub latency: Duration,
+}
+
+impl Scenario {
+    const TROUBLES: [Trouble; 6] = [
+        Trouble::Surge(5.0, seconds(5)),
+        Trouble::Surge(2.0, seconds(5)),
+        Trouble::Pause,
+        Trouble::Death,
+        Trouble::Delay,
+        Trouble::Surge(2.0, seconds(120)),
+    ];
+
+    /// Any 48 consecutive seeds have every pairing of a pattern with a trouble. Of each three such
+    /// runs of seeds, the last has 240 coordinators, and the others have three or four.
+    pub fn of_seed(seed: u64, slowdown: u32) -> Scenario {
+        let (patterns, troubles) = (Pattern::ALL.len(), Scenario::TROUBLES.len());
+        let pattern = Pattern::ALL[seed as usize % patterns];
+        let trouble = Scenario::TROUBLES[seed as usize / patterns % troubles];
+        let is_wide = seed as usize / patterns / troubles % 3 == 2;
+        let mut rng = SeededRng::new(seed);
+        let latency = Duration::from_micros(rng.pick(&[50, 500, 3000]));
+        let (nodes, workers) = if is_wide { (30, 8) } else { (rng.pick(&[3, 3, 4]), 1) };
+        let is_long = matches!(trouble, Trouble::Surge(_, length) if length > seconds(60));
+        let slowdown = if is_long { slowdown * LONG_SURGE_SLOWDOWN } else { slowdown };
+        Scenario { pattern, trouble, nodes, workers, shards: 6, slowdown, latency }
+    }
+
+    /// An item drop with serial numbers and a fee, at 50,000 purchases a second on real cores.
+    pub fn fleet(nodes: usize) -> Scenario {
+        let (pattern, trouble) = (Pattern::Drop, Trouble::Steady(50_000.0));
+        let (shards, latency) = (2 * nodes as u16, millis(1));
+        Scenario { pattern, trouble, nodes, workers: 5, shards, slowdown: 1, latency }
+    }
+
+    /// What a rate that suits the usual cores comes to on this scenario's. It is never higher, since
+    /// a faster core does not shorten a round trip.
+    pub fn scale(&self, rate: f64) -> f64 {
+        rate * f64::from(USUAL_SLOWDOWN) / f64::from(self.slowdown.max(USUAL_SLOWDOWN))
+    }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Scenario { pattern, trouble, nodes, workers, latency, .. } = self;
+        write!(f, "{pattern:?}, {trouble:?}, {nodes} nodes of {workers}, {latency:?} apart")
+    }
+}

@@ -1,0 +1,287 @@
+//! Broken links are relayed around, and slow links cause no elections and no resends.
+
+use tallyport_model::{
+    Blob, GroupId,
+    request::{Answer, Outcome, Request},
+};
+
+use super::{SHARDS, cluster, cluster_with};
+use crate::{
+    bandwidth::Capacity,
+    rng::{millis, seconds},
+    run::Run,
+    steps::set,
+};
+
+const SHARD: GroupId = GroupId(1);
+const MEGABYTE: usize = 1_000_000;
+
+fn separate(run: &mut Run, these: &[usize], those: &[usize]) {
+    for (&a, &b) in these.iter().flat_map(|a| those.iter().map(move |b| (a, b))) {
+        run.cluster.network.cuts.extend([(a, b), (b, a)]);
+    }
+}
+
+#[track_caller]
+fn assert_all_serve(run: &mut Run, machines: impl IntoIterator<Item = usize>) {
+    let machines: Vec<_> = machines.into_iter().collect();
+    machines.iter().for_each(|&machine| run.expect_service(machine, &machines).unwrap());
+}
+
+/// A cluster whose leaders have come to rest.
+fn settled(nodes: usize) -> Run {
+    let mut run = cluster(nodes);
+    run.pass(seconds(20)).unwrap();
+    run
+}
+
+fn elections(run: &Run) -> usize {
+    run.cluster.history.elections.len()
+}
+
+fn leader_of(run: &Run, shard: GroupId) -> usize {
+    run.cluster.leaders()[&shard].0
+}
+
+fn followers_of(run: &Run, shard: GroupId) -> Vec<usize> {
+    let (leader, leading) = &run.cluster.leaders()[&shard];
+    let homes = leading.membership.voters.iter().map(|voter| run.cluster.home(voter.node()));
+    homes.filter(|home| home != leader).collect()
+}
+
+#[test]
+fn any_link_may_break_in_either_direction_without_an_election() {
+    for nodes in [3, 5] {
+        let mut run = settled(nodes);
+        let before = elections(&run);
+        for (a, b) in (0..nodes).flat_map(|a| (0..nodes).map(move |b| (a, b))) {
+            if a != b {
+                run.cluster.network.cuts.insert((a, b));
+                run.pass(seconds(1)).unwrap();
+                assert_all_serve(&mut run, 0..nodes);
+                run.mend_links().unwrap();
+            }
+        }
+        assert_eq!(elections(&run), before);
+    }
+}
+
+#[test]
+fn the_drill_passes_in_larger_clusters() {
+    for nodes in [9, 15] {
+        let mut run = cluster_with(nodes, |setup| setup.shards = 16);
+        for _ in 0..6 {
+            run.break_links().unwrap();
+            run.recover().unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_node_may_start_with_its_link_already_broken() {
+    let mut run = settled(3);
+    run.cluster.crash(0);
+    separate(&mut run, &[0], &[1]);
+    run.pass(seconds(10)).unwrap();
+    run.cluster.start(0);
+    run.pass(seconds(1)).unwrap();
+    assert_all_serve(&mut run, 0..3);
+
+    let status = run.status();
+    assert_eq!(status.broken_links, [["m0:6379", "m1:6379"]]);
+    assert_eq!(status.tolerates, 0, "the only relay may not fail");
+}
+
+#[test]
+fn a_new_node_joins_although_it_cannot_reach_the_planner() {
+    let mut run = settled(5);
+    let planner = leader_of(&run, GroupId::MAP);
+    // It must be able to reach the address that it was told to join, which is machine 0's.
+    let unreachable = if planner == 0 { 1 } else { planner };
+    separate(&mut run, &[5], &[unreachable]);
+    run.cluster.machines[5].in_service = true;
+    run.cluster.start(5);
+    run.pass(seconds(5)).unwrap();
+    assert_all_serve(&mut run, 0..6);
+    run.pass(seconds(20)).unwrap();
+    let status = run.status_through(5).unwrap();
+    assert!(status.healthy && status.nodes.iter().all(|it| it.up && it.replicas > 0), "{status:?}");
+}
+
+#[test]
+fn the_only_common_neighbour_is_found_and_replaced_when_it_dies() {
+    let mut run = cluster_with(9, |setup| setup.shards = 16);
+    separate(&mut run, &[0], &[1, 2, 3, 4]);
+    separate(&mut run, &[1], &[5, 6, 7]);
+    run.pass(seconds(5)).unwrap();
+    assert_all_serve(&mut run, 0..9);
+
+    run.cluster.network.cuts.retain(|link| ![(1, 5), (5, 1), (0, 2), (2, 0)].contains(link));
+    run.cluster.crash(8);
+    run.pass(seconds(5)).unwrap();
+    assert_all_serve(&mut run, 0..8);
+}
+
+#[test]
+fn a_leader_that_reaches_only_one_follower_is_found_through_two_relays() {
+    let mut run = settled(9);
+    let (leader, follower) = (leader_of(&run, SHARD), followers_of(&run, SHARD)[0]);
+    let others: Vec<_> = (0..9).filter(|it| ![leader, follower].contains(it)).collect();
+    let client = *others.iter().find(|it| !followers_of(&run, SHARD).contains(it)).unwrap();
+    separate(&mut run, &[leader], &others);
+    separate(&mut run, &[follower], &[client]);
+    run.pass(seconds(5)).unwrap();
+    assert_all_serve(&mut run, [client]);
+    assert_eq!(leader_of(&run, SHARD), leader);
+}
+
+#[test]
+fn a_node_that_loses_its_relay_too_refuses_work() {
+    let mut run = settled(3);
+    for other in [1, 2] {
+        separate(&mut run, &[0], &[other]);
+        run.pass(seconds(5)).unwrap();
+    }
+    assert_all_serve(&mut run, [1, 2]);
+    for shard in (0..SHARDS).map(GroupId) {
+        let request = write(&mut run, shard, 1);
+        assert_eq!(run.call(0, request).unwrap(), Some(Answer::Unavailable));
+    }
+}
+
+#[test]
+fn a_healthy_cluster_sends_no_pings_whether_idle_or_busy() {
+    let mut run = cluster_with(15, |setup| setup.shards = 16);
+    run.pass(seconds(20)).unwrap();
+    let before = run.cluster.network.link_messages;
+    run.pass(seconds(10)).unwrap();
+    assert_all_serve(&mut run, 0..15);
+    run.status();
+    run.pass(seconds(2)).unwrap();
+    assert_eq!(run.cluster.network.link_messages, before);
+}
+
+#[test]
+fn a_dead_node_costs_only_those_that_need_it_and_only_a_few_pings() {
+    for nodes in [5, 40] {
+        let mut run = settled(nodes);
+        let victim = followers_of(&run, SHARD)[0];
+        run.cluster.crash(victim);
+        run.pass(seconds(5)).unwrap();
+        let before = run.cluster.network.link_messages;
+        run.pass(seconds(10)).unwrap();
+        // At most four leaders want it. Twice a second, each sends five pings, and four are forwarded.
+        let each_second = (run.cluster.network.link_messages - before) / 10;
+        assert!((1..=4 * 2 * 9).contains(&each_second), "{each_second} among {nodes} nodes");
+        assert!(run.status_through(run.cluster.running()[0]).unwrap().broken_links.is_empty());
+    }
+}
+
+/// Sets one new key on `shard` to a value of so many bytes.
+fn write(run: &mut Run, shard: GroupId, bytes: usize) -> Request {
+    let value = Blob::new(&vec![b'x'; bytes]);
+    Request::Write { steps: vec![set(&run.unused_key(shard), None, value)], idempotency_key: None }
+}
+
+#[track_caller]
+fn commit(run: &mut Run, machine: usize, shard: GroupId, bytes: usize) {
+    let request = write(run, shard, bytes);
+    let answer = run.call(machine, request).unwrap();
+    assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+}
+
+/// A megabyte then takes as long as 30 MB do at 100 Mbit/s.
+fn slow_down_links(run: &mut Run) {
+    run.cluster.network.capacity = Capacity { bytes_per_second: 400_000, ..Capacity::FAST };
+}
+
+/// Runs `transfer`, during which nobody may be elected, and returns the bytes that links carried.
+fn bytes_without_elections(run: &mut Run, transfer: impl FnOnce(&mut Run)) -> usize {
+    let (before, bytes) = (elections(run), run.cluster.network.bytes_carried);
+    transfer(run);
+    assert_eq!(elections(run), before);
+    (run.cluster.network.bytes_carried - bytes) as usize
+}
+
+#[test]
+fn an_entry_that_takes_seconds_to_arrive_is_sent_once_and_delays_no_other_shard() {
+    let mut run = settled(3);
+    slow_down_links(&mut run);
+    let leader = leader_of(&run, SHARD);
+    let bytes = bytes_without_elections(&mut run, |run| {
+        let request = write(run, SHARD, MEGABYTE);
+        run.cluster.request(leader, request);
+        for _ in 0..20 {
+            for other in [0, 2, 3].map(GroupId) {
+                let began = run.cluster.now;
+                commit(run, leader, other, 10);
+                assert!(run.cluster.now - began < millis(300));
+            }
+            run.pass(millis(200)).unwrap();
+        }
+        commit(run, leader, SHARD, 10);
+    });
+    assert!((2 * MEGABYTE..3 * MEGABYTE).contains(&bytes), "{bytes} bytes for two followers");
+}
+
+/// The leader probes the follower's log, and the entry that it lacks is large.
+#[test]
+fn a_follower_that_missed_large_entries_gets_each_once() {
+    let mut run = settled(3);
+    let (leader, follower) = (leader_of(&run, SHARD), followers_of(&run, SHARD)[0]);
+    run.cluster.network.cuts.extend((0..3).map(|from| (from, follower)));
+    run.pass(seconds(3)).unwrap();
+    (0..4).for_each(|_| commit(&mut run, leader, SHARD, MEGABYTE));
+    slow_down_links(&mut run);
+    let (term, bytes) = (run.cluster.leaders()[&SHARD].1.term, run.cluster.network.bytes_carried);
+    run.cluster.network.cuts.clear();
+    run.pass(seconds(12)).unwrap();
+
+    let leading = &run.cluster.leaders()[&SHARD].1;
+    assert_eq!((leading.term, leading.caught_up.len()), (term, 3));
+    let bytes = (run.cluster.network.bytes_carried - bytes) as usize;
+    assert!((4 * MEGABYTE..5 * MEGABYTE).contains(&bytes), "{bytes} bytes");
+}
+
+#[test]
+fn an_empty_node_copies_its_shards_over_a_slow_link() {
+    let mut run = settled(3);
+    for shard in (0..SHARDS).map(GroupId) {
+        (0..2).for_each(|_| commit(&mut run, 0, shard, MEGABYTE));
+    }
+    run.pass(seconds(2)).unwrap();
+    slow_down_links(&mut run);
+    let bytes = run.cluster.network.bytes_carried;
+    run.cluster.erase(2);
+    run.cluster.start(2);
+    run.recover().unwrap();
+    let bytes = (run.cluster.network.bytes_carried - bytes) as usize;
+    assert!((8 * MEGABYTE..11 * MEGABYTE).contains(&bytes), "{bytes} bytes");
+}
+
+/// Changing paths reorders messages, so a race between a direct and a relayed ping must not do it.
+#[test]
+fn a_node_that_comes_back_is_not_relayed_to() {
+    let mut run = settled(3);
+    for outage in (1..40).map(|step| millis(step * 70)) {
+        separate(&mut run, &[0], &[1, 2]);
+        run.pass(outage).unwrap();
+        run.cluster.network.cuts.clear();
+        run.pass(seconds(2)).unwrap();
+    }
+    assert!(!tallyport_model::probe::take().contains_key("links: a relay is adopted"));
+}
+
+/// An idle coordinator still takes the departed node for a leader, and finds it silent.
+#[test]
+fn no_path_is_sought_to_a_node_that_was_decommissioned() {
+    let mut run = settled(4);
+    assert_all_serve(&mut run, 0..4);
+    run.leaving = Some(3);
+    run.recover().unwrap();
+    run.pass(seconds(10)).unwrap();
+    let before = run.relayed();
+    assert_all_serve(&mut run, 0..3);
+    run.pass(seconds(3)).unwrap();
+    assert_eq!(run.relayed(), before);
+}

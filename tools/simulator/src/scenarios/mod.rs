@@ -1,0 +1,41 @@
+//! Scripted faults on a whole simulated cluster, for behaviour that random storms do not check.
+
+mod clocks;
+mod full_disks;
+mod links;
+mod memory;
+mod slow_nodes;
+mod stalls;
+
+use tallyport_model::placement::{AdminAnswer, AdminRequest, Status};
+use tallyport_node::Tuning;
+
+use crate::{rng::SeededRng, run::Run, setup::Setup, trace::Trace};
+
+const SHARDS: u16 = 4;
+
+/// A healthy cluster of `nodes` nodes with two workers each, and the default tuning.
+fn cluster(nodes: usize) -> Run {
+    cluster_with(nodes, |_| {})
+}
+
+fn cluster_with(nodes: usize, adjust: impl FnOnce(&mut Setup)) -> Run {
+    let mut setup = Setup::draw(&mut SeededRng::new(1));
+    (setup.nodes, setup.shards, setup.workers) = (nodes, SHARDS, [2, 2]);
+    (setup.memory, setup.tuning, setup.drift) = (16 << 20, Tuning::default(), 0);
+    adjust(&mut setup);
+    let mut run = Run::with_setup(SeededRng::new(1), setup, Trace::new(None));
+    run.form().unwrap();
+    run.recover().unwrap();
+    run.commit_on_every_shard().unwrap();
+    run
+}
+
+impl Run {
+    fn status(&mut self) -> Status {
+        match self.ask(0, AdminRequest::Status).unwrap() {
+            Some(AdminAnswer::Status(status)) => *status,
+            other => panic!("{other:?}"),
+        }
+    }
+}

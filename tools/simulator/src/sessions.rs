@@ -1,0 +1,237 @@
+//! Clients that speak Redis to the same [`Session`] that a server runs, and may pipeline.
+//!
+//! Each request that a session makes is a call in the history like any other. What the client sent
+//! and read is recorded too, as an [`Exchange`] for each statement.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use tallyport_model::{Instant, probe};
+use tallyport_redis::{Call, CallId, Moment, Response, Session};
+
+use crate::{
+    cluster::Cluster,
+    history::Exchange,
+    machine::{ANSWER_WITHIN, Process},
+    promise::{Verdict, ensure},
+    rng::{SeededRng, millis_of, wall_time},
+    run::Run,
+    statement::{Reply, Statement},
+    trace::say,
+};
+
+/// Clients share about this many connections. A session widens its batches as they succeed, so a
+/// connection must be used for a while to reach wide ones.
+const SHARED_CONNECTIONS: usize = 6;
+
+/// The open connections, by the number of the first exchange of each.
+#[derive(Default)]
+pub struct Connections {
+    open: BTreeMap<usize, Connection>,
+    /// The connection that waits for each call, and its session's name for that call.
+    awaited: BTreeMap<usize, (usize, CallId)>,
+}
+
+impl Connections {
+    /// An exchange that is still to be answered by a node that is still running.
+    pub fn unanswered(&self, cluster: &Cluster) -> Option<usize> {
+        let live = self.open.values().filter(|connection| connection.process(cluster).is_some());
+        live.filter_map(|connection| Some(connection.unanswered.front()?.exchange)).next()
+    }
+}
+
+struct Connection {
+    session: Session,
+    machine: usize,
+    worker: usize,
+    /// This differs once the node has restarted or been suspended, which ends the connection.
+    clock_origin: u64,
+    /// What the client has sent and the node has not read, and how much the node has read.
+    unread: VecDeque<u8>,
+    bytes_read: u64,
+    /// The beginning of a reply.
+    partial_reply: Vec<u8>,
+    unanswered: VecDeque<Unanswered>,
+    is_unordered: bool,
+}
+
+struct Unanswered {
+    exchange: usize,
+    /// Where in the connection's input it ends, and when the node read that far.
+    end: u64,
+    read_at: Option<Instant>,
+    replies: usize,
+}
+
+impl Run {
+    /// Sends the statements together, on a connection that is open already or on a new one.
+    pub fn send_statements(&mut self, statements: Vec<Statement>) -> Verdict {
+        let Some(number) = self.choose_connection() else { return Ok(()) };
+        let connection = self.connections.open.get_mut(&number).expect("it was just chosen");
+        for statement in statements {
+            let (exchange, mut bytes) = (self.cluster.history.exchanges.len(), Vec::new());
+            let machine = connection.machine;
+            say!(self.cluster, "m{machine} connection {number} exchange {exchange} {statement:?}");
+            if let Statement::Unordered(is_on) = statement {
+                connection.is_unordered = is_on;
+            }
+            let replies = statement.encode(&mut bytes);
+            connection.unread.extend(bytes);
+            let end = connection.bytes_read + connection.unread.len() as u64;
+            connection.unanswered.push_back(Unanswered { exchange, end, read_at: None, replies });
+            self.cluster.history.exchanges.push(Exchange::new(
+                number,
+                statement,
+                connection.is_unordered,
+            ));
+        }
+        self.drive(number)
+    }
+
+    /// Gives an ended call's answer to its session. There is no verdict if no session made the call.
+    pub fn resume_session(&mut self, call: usize) -> Option<Verdict> {
+        let (number, id) = self.connections.awaited.remove(&call)?;
+        let answer = self.cluster.history.answer_for_session(call);
+        let (Some(connection), Some(answer)) = (self.connections.open.get_mut(&number), answer)
+        else {
+            return Some(Ok(()));
+        };
+        connection.session.respond(id, Response::Answer(answer));
+        Some(self.drive(number))
+    }
+
+    /// A node that is paused reads nothing, so its clients are left out.
+    fn choose_connection(&mut self) -> Option<usize> {
+        let (open, cluster) = (&mut self.connections.open, &self.cluster);
+        let shares = cluster.setup.features.pipelines;
+        open.retain(|_, it| it.process(cluster).is_some() && (shares || !it.unanswered.is_empty()));
+        let place = self.rng.below(SHARED_CONNECTIONS);
+        let shared = open.iter().rev().nth(place).filter(|_| shares && self.rng.chance(0.97));
+        let machine = match shared {
+            Some((_, connection)) => connection.machine,
+            None => self.rng.pick(&cluster.in_service()),
+        };
+        let process = cluster.machines[machine].process.as_ref();
+        let process = process.filter(|process| process.paused_until <= cluster.now)?;
+        if let Some((&number, _)) = shared {
+            return Some(number);
+        }
+        let number = cluster.history.exchanges.len();
+        let connection = Connection {
+            session: Session::new(number as u64),
+            machine,
+            worker: self.rng.bits() as usize,
+            clock_origin: process.clock.origin,
+            unread: VecDeque::new(),
+            bytes_read: 0,
+            partial_reply: Vec::new(),
+            unanswered: VecDeque::new(),
+            is_unordered: false,
+        };
+        open.insert(number, connection);
+        Some(number)
+    }
+
+    /// Reads, runs and writes a connection, as a server does, until it has nothing more to do.
+    fn drive(&mut self, number: usize) -> Verdict {
+        let Connections { open, awaited } = &mut self.connections;
+        let (connection, cluster) = (open.get_mut(&number).expect("it is open"), &mut self.cluster);
+        let Some(process) = connection.process(cluster) else { return Ok(()) };
+        let (now, wall) =
+            (process.clock.read(cluster.now), wall_time(cluster.now) + process.wall_error);
+        let resumed = process.clock.read(process.paused_until);
+        loop {
+            let has_read = connection.read(now, &mut self.rng);
+            while let Some((id, call)) = connection.session.poll(now) {
+                match call {
+                    Call::Moment => {
+                        for exchange in connection.exchanges_of(id) {
+                            cluster.history.exchanges[exchange].wall = millis_of(wall);
+                        }
+                        let moment = Moment { now, wall, serial: self.rng.bits() };
+                        connection.session.respond(id, Response::Moment(moment));
+                    }
+                    Call::Request(request) => {
+                        let exchanges = connection.exchanges_of(id);
+                        for &exchange in &exchanges {
+                            cluster.history.note_start(exchange, millis_of(wall));
+                        }
+                        let call = cluster.request_for(
+                            connection.machine,
+                            connection.worker,
+                            request,
+                            exchanges,
+                        );
+                        awaited.insert(call, (number, id));
+                    }
+                    call => panic!("no simulated command makes {call:?}"),
+                }
+            }
+            if !has_read && connection.session.output().is_empty() {
+                return Ok(());
+            }
+            connection.take_replies(cluster, now, resumed)?;
+        }
+    }
+}
+
+impl Connection {
+    fn process<'a>(&self, cluster: &'a Cluster) -> Option<&'a Process> {
+        let process = cluster.machines[self.machine].process.as_ref();
+        process.filter(|process| process.clock.origin == self.clock_origin)
+    }
+
+    /// Gives the session some of the input, which may end in the middle of a command.
+    fn read(&mut self, now: Instant, rng: &mut SeededRng) -> bool {
+        if self.unread.is_empty() || !self.session.wants_input() {
+            return false;
+        }
+        let count =
+            if rng.chance(0.8) { self.unread.len() } else { 1 + rng.below(self.unread.len()) };
+        self.session.receive(&Vec::from_iter(self.unread.drain(..count)), now);
+        self.bytes_read += count as u64;
+        for statement in self.unanswered.iter_mut().filter(|it| it.end <= self.bytes_read) {
+            statement.read_at.get_or_insert(now);
+        }
+        true
+    }
+
+    /// The exchanges that the session says a call serves.
+    fn exchanges_of(&self, id: CallId) -> Vec<usize> {
+        let containing = |offset| {
+            let place = self.unanswered.partition_point(|statement| statement.end < offset);
+            self.unanswered[place].exchange
+        };
+        let exchanges: Vec<_> = self.session.commands_of(id).into_iter().map(containing).collect();
+        if exchanges.len() > 1 {
+            probe::reached("a request serves several statements");
+        }
+        exchanges
+    }
+
+    /// `resumed` is when the node's last pause ended, before which it could not have answered.
+    fn take_replies(&mut self, cluster: &mut Cluster, now: Instant, resumed: Instant) -> Verdict {
+        self.partial_reply.extend(self.session.output());
+        self.session.written(self.session.output().len());
+        let (mut rest, mut taken) = (&self.partial_reply[..], 0);
+        while let Some(reply) = Reply::parse(&mut rest) {
+            taken = self.partial_reply.len() - rest.len();
+            ensure!(!self.unanswered.is_empty(), Answered, "nobody asked for {reply:?}");
+            let Unanswered { exchange: number, replies, read_at, .. } = self.unanswered[0];
+            say!(cluster, "m{} replies in exchange {number} {reply:?}", self.machine);
+            cluster.trace.absorb((number, taken));
+            let exchange = &mut cluster.history.exchanges[number];
+            exchange.replies.push(reply);
+            if exchange.replies.len() == replies {
+                exchange.heard = Some(cluster.now);
+                self.unanswered.pop_front();
+                let wait = read_at.map_or(Duration::ZERO, |read_at| now - read_at.max(resumed));
+                ensure!(wait <= ANSWER_WITHIN, Answered, "exchange {number} took {wait:?}");
+            }
+        }
+        self.partial_reply.drain(..taken);
+        Ok(())
+    }
+}
