@@ -5,7 +5,7 @@ Every compaction rewrote old receipts, and every new ID was looked for in filter
 
 ## The decision
 
-A receipt whose ID ends in a UUIDv7 is named by the time in that UUID first ([`layout.rs`](../core/shard/src/layout.rs)). New receipts then lie together at the end of their shard's range.
+A receipt whose ID ends in a UUIDv7 is named by the time in that UUID first ([`row_keys.rs`](../core/shard/src/row_keys.rs)). New receipts then lie together at the end of their shard's range.
 Other IDs keep the hashed order, and its cost. Retention now stops at the first receipt that is too young, where it used to read them all.
 
 | option | verdict |

@@ -105,7 +105,7 @@ impl Harness {
             | Request::ReadPinned(..)
             | Request::KeyScanPinned(..)
             | Request::Order { .. } => Answer::Unavailable,
-            Request::Outages => Answer::Unavailable,
+            Request::Outages => return Answer::Unavailable,
             Request::Peek { .. } => Answer::NoOutcome,
             Request::KeyScan(_) => {
                 Answer::KeyScan(KeyScan { names: vec!["a".into()], ..KeyScan::default() })
