@@ -1,5 +1,7 @@
 # Admission control
 
+**Conclusion.** This design ended the sudden collapse, but its windows fed on their own queues and grew with the cluster. [Windows that follow reported pressure](pressure.md) have replaced them. The intake budget and the joining of resends remain.
+
 **The problem.** Past a threshold, the cluster did less work the more it was given, and stayed there after the cause had gone.
 `scripts/bench drop --rate 100000 --async --fee --numbered` committed 900 to 3,900 purchases a second, although it kept up with 75,000.
 [The first design](overload.md) had been tested only with a fixed number of connections, which limits the load by itself.

@@ -1,7 +1,7 @@
 # Numbered bundles: shortening the turns
 
 **Conclusion.** A much hotter counter is locked last, and the next anchor shows its majority before it is given a counter. On three nodes numbered bundles rose from about 33,000 a second to about 70,000, though other work on speed landed in between.
-Twenty simulated machines hold 20,000 a second if a round trip takes 3 ms. They commit 18,000 at 5 ms and 14,000 at 7 ms, and that limit belongs to the design.
+Twenty simulated machines hold 20,000 a second if a round trip takes 3 ms. They commit 18,000 at 5 ms and 14,000 at 7 ms, and that limit belongs to the design. Twenty-two real machines [sold 19,960 of 20,000 offered](pressure.md).
 
 **The problem.** `drop --bundle --numbered` committed 33,000 purchases a second on three nodes, and 2,600 on 22 machines. The aims were 50,000 and 20,000.
 Each purchase reads back two of 200 counters. One is on its anchor, and the other is [delegated](counter-delegation.md) to one anchor at a time. A turn serves any number of purchases, so a counter's rate is not what is limited. Its *delay* is:

@@ -1,6 +1,6 @@
 # Overload
 
-This design collapsed under open-loop load, and [admission control](admission-control.md) has replaced it.
+**Conclusion.** This design collapsed under open-loop load. [Admission control](admission-control.md) replaced it, and [reported pressure](pressure.md) has replaced that.
 
 **The problem.** Offered more than it can do, a cluster should go on committing, say no to the rest, and stay within `--memory`.
 The first version, offered 400,000 purchases a second on 10,000 connections, fell from 147,000 commits a second to 25,000, and was still committing next to nothing seconds after the load had gone.

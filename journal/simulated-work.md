@@ -1,6 +1,8 @@
 # Work that takes time, in the simulator
 
-    cargo run --profile simulation -p tallyport-simulator -- run --overload --seeds 24
+**Conclusion.** A simulated turn costs what it does, and the overload check has bystanders, a floor for each pattern, surges of two minutes and 240 coordinators. About three in ten of its seeds still fail.
+
+    cargo run --profile simulation -p tallyport-simulator -- run --overload --seeds 144
     cargo run --profile simulation -p tallyport-simulator -- replay --overload 12 | grep ==
 
 **The problem.** Thousands of seeds passed while real clusters collapsed. A simulated turn took 5 µs whatever it did, so a backlog cost nothing, and no seed offered more than a few hundred requests a second.
@@ -16,7 +18,7 @@
 A turn's effects now leave when it ends, and its inputs wait until then. This applies to ordinary seeds too, which draw a core that is free, real or ten times slower.
 The [prices](../tools/simulator/src/cost.rs) are round figures, and were not calibrated. The weakness is that a new loop costs nothing until somebody counts it.
 
-## The check
+## The first check
 
 A closed loop measures capacity. Open-loop clients that resend after a second then surge to 2 or 5 times that, or go on at 70% of it while a leader is paused or killed.
 Goodput must stay above 80%, and 99% of requests must be served within 100 ms from 2 seconds after a surge, or 5 after a stall. Six patterns and four troubles make 24 seeds.
@@ -36,20 +38,25 @@ The first two rows were measured before the second correction below.
 
 The server bounds the time that a turn gives to new requests, and at first the simulator still handed a worker all of them at once. Both now use the same [`IntakeBudget`](../core/node/src/intake.rs).
 
+## The present check
+
+The first check passed a design that [collapsed slowly](pressure.md) on real machines. It had no bystanders and no floor, so losing six sevenths of a pattern's capacity passed at "247%". The present one has eight patterns and six troubles, and every third run of 48 seeds has 240 coordinators.
+A surge must keep 80% of the best rate in every 10 seconds, must not decline, must serve half of what it admits within 100 ms, and must serve 95% of bystanders within 250 ms. `--fleet N` runs a drop of 50,000 a second on that many nodes.
+A simulated turn now ends as a server's does, by telling the worker how long it took. Only the early refusal of `ASYNC` commands and the cost of writing to sockets are not simulated.
+
 ## What still fails
 
-`make test` runs the four seeds with cold traffic. The others are run by hand, because in the last row above these failed, and the limits were left as they are. No answer was wrong in any seed that reached its final check.
+`make test` runs 17 seeds that pass. Of seeds 0 to 143, which were used for tuning, 42 failed and five were not waited for. The limits were left as they are, and no answer was wrong in any seed that reached its final check.
 
-| seeds | traffic | failure |
-|---|---|---|
-| 1, 2, 3, 4 | hot keys and races, at five times capacity | Goodput of 67%, 66%, 62% and 79%. All recover in time. |
-| 8, 9 | shared sums with readers, and two numbered keys, at twice capacity | Goodput of 55% and 73%. Both recover in time. |
-| 11, 23 | mixed steps on four hot keys | Afterwards, 90% and 98% of requests are served within 100 ms. |
+| failure | seeds |
+|---|---|
+| Fewer than 99% of requests are served within 100 ms once the time to recover is up. | 35 |
+| Goodput falls below 80%. | 5 |
+| The median is above 100 ms. | 1 |
+| Capacity is 6% below its floor (seed 46). | 1 |
 
-Two were traced, one commit earlier. In seed 1, refusals did not fit in the budget for new requests, so requests waited unread for up to 2 seconds and were resent.
-In seed 3, hundreds of attempts were wounded every half second. The causes of the others were not established.
-
-Later changes to [admission control](admission-control.md) and [the order of locks](lock-table.md) cured the first two rows. Seeds 11 and 23 still fail.
+Half of these have packets that take 3 ms, where a transaction that waits for two locks can need 100 ms at any load. When the fault was left out as an experiment, 12 stall seeds failed all the same.
+Of the 24 seeds with a delayed node, 17 fail. Finding that node takes up to 2 of the 5 seconds, and until then its transactions hold hot keys for 200 ms each.
 
 ## Wrong guesses about capacity
 

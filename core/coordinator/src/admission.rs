@@ -117,10 +117,13 @@ pub struct Admission {
     /// Permits that are kept until these times, because their windows are less than one request.
     pausing: Vec<(Instant, Permit)>,
     queued: usize,
+    /// How many of those are from ordered pipelines.
+    pipelined: usize,
     /// The latest time for which some queue has been, or may yet be, overloaded.
     overload: Range<Instant>,
     /// That of all the shards together. With many shards, each queue alone is slow to find an overload.
     general: Overload,
+    last_to_refuse: Option<LimiterId>,
     recovery: Recovery,
     /// Whether its neighbours find this node slow.
     pub is_slow: bool,
@@ -142,8 +145,10 @@ impl Admission {
             freed: Vec::new(),
             pausing: Vec::new(),
             queued: 0,
+            pipelined: 0,
             overload: Instant(0)..Instant(0),
             general: Overload::default(),
+            last_to_refuse: None,
             recovery: Recovery::default(),
             is_slow: false,
             racing_until: Instant(0),
@@ -293,8 +298,13 @@ impl Admission {
     }
 
     /// A short queue always has room, so that one destination's backlog cannot shut out the others.
-    pub fn has_room_in_queue(&self, id: LimiterId, tuning: &Tuning) -> bool {
-        self.queued < tuning.max_requests || !self.is_long(id)
+    pub fn has_room_in_queue(
+        &self,
+        id: LimiterId,
+        is_short_of_bytes: bool,
+        tuning: &Tuning,
+    ) -> bool {
+        self.queued < tuning.max_requests && !is_short_of_bytes || !self.is_long(id)
     }
 
     /// Whether a request would most likely be refused after its wait in this queue. If so, it is taken
@@ -427,6 +437,7 @@ impl Admission {
         let limiter = &mut self.limiters[id.0 as usize];
         self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
         self.queued += 1;
+        self.pipelined += usize::from(request.is_pipelined);
         if limiter.queue.requests.is_empty() {
             limiter.queue.formed = now;
         }
@@ -441,6 +452,7 @@ impl Admission {
         let queue = &mut self.limiters[id.0 as usize].queue;
         assert!(queue.requests.remove(&request), "{request:?} left a queue that it was not in");
         self.queued -= 1;
+        self.pipelined -= usize::from(request.is_pipelined);
         if queue.requests.is_empty() {
             queue.forget_trend();
         }
@@ -518,39 +530,52 @@ impl Admission {
         let is_excused = outage.is_some() || self.recovery.is_under_way(now);
         if is_excused {
             queue.excuse();
-        } else if queue.is_growing(tuning, now) {
+        } else if let Some(time_to_drain) =
+            queue.find_growth(self.queued - self.pipelined, tuning, now)
+        {
             self.note_refusals(id, 0, tuning, now);
+            if time_to_drain > tuning.queue_timeout {
+                self.limiters[id.0 as usize].queue.overload.spare_nobody();
+            }
         }
         let queue = &self.limiters[id.0 as usize].queue;
         // A client that has heard nothing for a second sends a copy, which would double a long queue.
         // But a queue that has only just begun to move gets its chance to drain.
         let is_stale = queue.requests.len() > SHORT_QUEUE
+            && queue.requests.first().is_some_and(|it| !it.is_pipelined)
             && now - queue.formed.max(self.recovery.last_outage) >= tuning.queue_timeout;
         let timeout = match outage {
             Some(outage) if outage >= tuning.outage_timeout() => tuning.ping_timeout(),
             None if is_stale => tuning.queue_timeout,
             _ => tuning.deadline,
         };
-        let before = expired.len();
+        let mut refused = 0;
+        let mut refuse = |request: &QueuedRequest| {
+            expired.push((id, request.call));
+            refused += usize::from(!request.is_pipelined);
+        };
         let overdue = queue.waiting_since(Instant(0)).take_while(|it| now - it.arrived >= timeout);
-        expired.extend(overdue.map(|request| (id, request.call)));
+        overdue.for_each(&mut refuse);
         if let Some(from) = self.shedding_from(queue, tuning, now).filter(|_| !is_excused) {
             let rest = queue.waiting_since(from).skip_while(|it| now - it.arrived >= timeout);
             // The losers of a race are answered as soon as its winner commits, if they are still here.
             let is_race = self.is_racing(now) && matches!(self.resource(id), Resource::Key { .. });
             let limit = tuning.overload_timeout * if is_race { 2 } else { 1 };
             let excess = rest.take_while(|it| now - it.arrived >= limit);
-            expired.extend(excess.map(|request| (id, request.call)));
+            excess.for_each(&mut refuse);
         }
-        if !is_excused && expired.len() > before {
-            self.note_refusals(id, expired.len() - before, tuning, now);
+        if !is_excused && refused > 0 {
+            self.note_refusals(id, refused, tuning, now);
         }
     }
 
     fn note_refusals(&mut self, id: LimiterId, count: usize, tuning: &Tuning, now: Instant) {
         let Limiter { resource, queue, .. } = &mut self.limiters[id.0 as usize];
         queue.overload.note_refusals(count, tuning, now);
-        if let Resource::Shard(_) = resource {
+        // The refusals of one shard alone say nothing about the others.
+        if let Resource::Shard(_) = resource
+            && self.last_to_refuse.replace(id).is_some_and(|last| last != id)
+        {
             self.general.note_refusals(count, tuning, now);
         }
         let start = if now < self.overload.end { self.overload.start } else { now };

@@ -4,7 +4,11 @@ mod admit;
 mod races;
 mod timing;
 
-use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, hash_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
 
 use slab::Slab;
 use tallyport_model::{
@@ -18,7 +22,7 @@ use tallyport_model::{
 use self::admit::{CallAdmission, SheddingLog};
 use crate::{
     Counters, Directory, Effect, Tuning, admission::Admission, context::TaskContext,
-    deadline::Deadline, guard_check::TxnMetas, progress::Progress, task::Task, write,
+    deadline::Deadline, guard_check::Racers, progress::Progress, task::Task, write,
 };
 
 /// Smaller requests are bounded well enough by their number, and are never refused for their size.
@@ -35,7 +39,9 @@ pub struct Coordinator {
     /// How many resent requests have joined calls.
     joined: usize,
     admission: Admission,
-    txn_metas: TxnMetas,
+    /// The queued calls whose deadlines will come sooner than their queues suppose, by arrival.
+    queued_late: BTreeSet<(Instant, usize)>,
+    racers: Racers,
     /// The calls that the next sweep polls. A call that is only queueing is not among them.
     to_poll: Vec<CallId>,
     /// For each shard, the calls that are waiting to hear from its leader.
@@ -82,7 +88,8 @@ impl Coordinator {
             current: HashMap::default(),
             by_id: HashMap::default(),
             joined: 0,
-            txn_metas: TxnMetas::default(),
+            queued_late: BTreeSet::new(),
+            racers: Racers::default(),
             to_poll: Vec::new(),
             awaiting_leader: Vec::new(),
             bulk: 0,
@@ -105,7 +112,9 @@ impl Coordinator {
     /// Takes a request. Its ticket gets exactly one answer.
     pub fn submit(&mut self, ticket: Ticket, request: Request, clock: &mut Clock) {
         let (mut submitted, mut request) = (clock.now(), request);
-        while let Request::Continuation { begun, request: inner } = request {
+        let mut admission = CallAdmission::default();
+        while let Request::Continuation { begun, is_pipelined, request: inner } = request {
+            admission.is_pipelined |= is_pipelined;
             (submitted, request) = (submitted.min(begun), *inner);
         }
         if let Request::Unpin(pin) = request {
@@ -133,6 +142,9 @@ impl Coordinator {
             let place = *self.by_id.entry(id.clone()).or_insert(self.calls.vacant_key());
             // A copy that arrived earlier must be answered earlier, so it goes by itself.
             if let Some(first) = self.calls.get_mut(place).filter(|it| it.submitted <= submitted) {
+                if self.joined >= self.context.tuning.max_requests {
+                    return self.context.answer(ticket, Answer::Overloaded);
+                }
                 probe::reached("a resent request joins its first copy");
                 self.joined += 1;
                 return first.copies.push(ticket);
@@ -148,7 +160,7 @@ impl Coordinator {
             submitted,
             task: Task::new(request, &self.context, clock.now()),
             current: None,
-            admission: CallAdmission::default(),
+            admission,
             awaits_leader: None,
             is_to_poll: false,
             locked_on: None,
@@ -160,11 +172,11 @@ impl Coordinator {
         self.start_admitted(clock);
     }
 
-    /// The queues have a cap of their own, so that a full one shuts out nobody else.
+    /// The queues and the copies have caps of their own, so that they shut out nobody else.
     fn has_memory_for(&self, bulk: usize) -> bool {
         let tuning = &self.context.tuning;
         let too_large = bulk > 0 && self.bulk > 0 && self.bulk + bulk > tuning.max_request_bytes;
-        !too_large && self.in_flight() - self.admission.queued() < tuning.max_requests
+        !too_large && self.calls.len() - self.admission.queued() < tuning.max_requests
     }
 
     /// The process on `node` seems to have ended, so its shards' next leaders are sought at once.
@@ -337,7 +349,7 @@ impl Coordinator {
             let _activity = task.enter();
             task.receive(shard, reply, context, clock)
         });
-        self.check_txn_metas(place, progress.as_ref(), clock);
+        self.check_racers(place, progress.as_ref(), clock);
         self.proceed(place, progress, clock);
     }
 
@@ -406,9 +418,11 @@ impl Coordinator {
 
     /// A shard that has only just been pinged is not to blame, since the call's time went elsewhere.
     fn error_for_giving_up_on(&self, shard: GroupId, now: Instant) -> Answer {
-        let TaskContext { routes, tuning, .. } = &self.context;
-        let allowed = if routes.leader(shard).is_some() { tuning.unanswered } else { tuning.sweep };
-        if routes.silence(shard, now) < allowed { Answer::Overloaded } else { Answer::Unavailable }
+        if self.context.routes.silence(shard, now) < self.context.tuning.unanswered {
+            Answer::Overloaded
+        } else {
+            Answer::Unavailable
+        }
     }
 
     fn await_leader(&mut self, place: usize, shard: GroupId) {

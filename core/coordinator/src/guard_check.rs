@@ -29,7 +29,7 @@ const WASTED_IN_A_BURST: u32 = 32;
 
 /// The transactions that are queued for hot keys, by the keys that they guard.
 #[derive(Default)]
-pub struct TxnMetas {
+pub struct Racers {
     calls: BTreeSet<(KeyHash, usize)>,
     /// The keys on which guards have lately failed, the latest last.
     lost: VecDeque<KeyHash>,
@@ -37,7 +37,7 @@ pub struct TxnMetas {
     pub may_be_won: Vec<KeyHash>,
 }
 
-impl TxnMetas {
+impl Racers {
     pub fn insert(&mut self, key: KeyHash, call: usize) {
         self.calls.insert((key, call));
     }

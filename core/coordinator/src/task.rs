@@ -150,17 +150,14 @@ impl Task {
             }
             Task::KeyScan(key_scan) => key_scan.shards().map(Admission::shard).collect(),
             Task::Read(_) | Task::Write(_) | Task::Broadcast(_) => {
-                let shard_batches = self
-                    .shard_batches()
-                    .into_iter()
-                    .flat_map(|shard_batches| &shard_batches.shard_batches);
-                admission.limiters_for(
-                    shard_batches.map(|part| part.shard),
-                    self.keys(),
-                    self.is_read(),
-                )
+                admission.limiters_for(self.shards(), self.keys(), self.is_read())
             }
         }
+    }
+
+    /// The shards that hold its keys.
+    pub fn shards(&self) -> impl Iterator<Item = GroupId> {
+        self.shard_batches().into_iter().flat_map(|it| &it.shard_batches).map(|part| part.shard)
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &[u8]> {

@@ -386,8 +386,8 @@ impl Write {
         self.shard_batches.shard_batches.iter().flat_map(|part| guarded_keys(&part.steps))
     }
 
-    /// Tries the guards on the shards that have not been sent their steps, or only on the one that has `key`. See
-    /// [`guard_check`].
+    /// Tries the guards on the shards that have not been sent their steps, or only on the one that has
+    /// `key`. See [`guard_check`].
     pub fn check_guards(
         &mut self,
         key: Option<KeyHash>,

@@ -59,6 +59,9 @@ pub enum Request {
     /// A request whose time has been running since `begun`, because its command arrived then.
     Continuation {
         begun: Instant,
+        /// Whether it is one of many in an ordered pipeline. Its connection is read only as fast as
+        /// they are served, so their waiting is no sign of overload.
+        is_pipelined: bool,
         request: Box<Request>,
     },
 }

@@ -221,8 +221,11 @@ impl Session {
             Request::Read(steps) if has_fallback => Request::MergedRead(steps),
             request => request,
         };
+        let is_pipelined = matches!(caller, Caller::Queued(_) | Caller::Batch)
+            && !self.client.is_unordered
+            && self.is_pipelining();
         if begun < now {
-            Request::Continuation { begun, request: Box::new(request) }
+            Request::Continuation { begun, is_pipelined, request: Box::new(request) }
         } else {
             request
         }

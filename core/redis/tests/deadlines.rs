@@ -34,7 +34,7 @@ impl Harness {
     fn poll(&mut self) -> Option<(CallId, Request, u64)> {
         let now = self.instant();
         match self.session.poll(now)? {
-            (id, Call::Request(Request::Continuation { begun, request })) => {
+            (id, Call::Request(Request::Continuation { begun, request, .. })) => {
                 Some((id, *request, begun.0 / 1_000_000))
             }
             (id, Call::Request(request)) => Some((id, request, self.now)),

@@ -142,7 +142,8 @@ impl Driver {
             let refusing = self.turn(now);
             let ended = self.dispatcher.node.now();
             self.intake.end_turn(ended - now, refusing);
-            self.worker.end_turn(now, ended);
+            // Starting less work would not shorten the time that refusals take, so it is not pressure.
+            self.worker.end_turn(now, now + (ended - now).saturating_sub(refusing));
             self.pacer.end_turn(now, ended);
         }
     }

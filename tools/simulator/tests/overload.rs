@@ -20,3 +20,23 @@ fn check(seeds: &[u64]) {
 fn cold_traffic_holds_through_surges_and_recovers_from_stalls() {
     check(&[0, 8, 16, 24]);
 }
+
+/// Surges, pauses, deaths and a delay on hot keys, with bystanders.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn hot_keys_hold_through_surges_and_recover_from_stalls() {
+    check(&[1, 2, 3, 14, 20, 23, 26, 33]);
+}
+
+/// These have 240 coordinators.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn hot_keys_hold_however_many_coordinators_want_them() {
+    check(&[97, 106, 121]);
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn goodput_does_not_decline_in_a_surge_of_two_minutes() {
+    check(&[41, 42]);
+}

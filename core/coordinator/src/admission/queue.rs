@@ -5,13 +5,14 @@
 //! growing although it is being served is *overloaded*. It then serves the newest request first,
 //! and refuses any that has waited for `overload_timeout`.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::Instant;
 
 use crate::Tuning;
 
-/// A queue is overloaded once it has grown by this many times what it served in the last interval.
+/// A queue is overloaded once it has grown in this many intervals in a row, and in all by this many
+/// times what it served in the last.
 const GROWTH_INTERVALS: usize = 4;
 /// An overload is over once so many requests have found room at once, beyond twice those refused.
 const MAX_EXCESS: usize = 256;
@@ -19,11 +20,14 @@ const MAX_EXCESS: usize = 256;
 /// A request that is waiting. They sort by arrival.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct QueuedRequest {
+    /// When it first had to wait for admission.
     pub arrived: Instant,
     pub serial: u64,
     /// Its place among the coordinator's calls.
     pub call: usize,
     pub cost: usize,
+    /// Such requests neither begin an overload nor prolong one.
+    pub is_pipelined: bool,
 }
 
 #[derive(Default)]
@@ -64,6 +68,11 @@ impl Overload {
         self.until = now + tuning.queue_timeout;
     }
 
+    /// Those who were already waiting as it began are refused like the rest.
+    pub fn spare_nobody(&mut self) {
+        self.began = Instant(0);
+    }
+
     /// A request has found room at once. If that is much commoner than a refusal, the refusals come
     /// only from the short wait that an overload allows, and they would go on for ever.
     pub fn note_room(&mut self) {
@@ -77,6 +86,9 @@ struct Trend {
     served: usize,
     /// The least length at the end of any interval since the queue formed.
     shortest: usize,
+    /// The length of all the queues as this interval began, and how many times in a row it has risen.
+    total: usize,
+    rises: usize,
 }
 
 impl AdmissionQueue {
@@ -89,7 +101,8 @@ impl AdmissionQueue {
 
     /// The requests that arrived at this time or later, oldest first.
     pub fn waiting_since(&self, arrived: Instant) -> impl Iterator<Item = &QueuedRequest> {
-        self.requests.range(QueuedRequest { arrived, serial: 0, call: 0, cost: 0 }..)
+        self.requests
+            .range(QueuedRequest { arrived, serial: 0, call: 0, cost: 0, is_pipelined: false }..)
     }
 
     /// What is known of its growth says nothing more, because it has emptied.
@@ -102,17 +115,25 @@ impl AdmissionQueue {
         (self.trend, self.overload) = (None, Overload::default());
     }
 
-    /// Whether the queue has just been found to be outgrowing its service. Ask in each sweep.
-    pub fn is_growing(&mut self, tuning: &Tuning, now: Instant) -> bool {
-        let fresh = Trend { interval_began: now, served: 0, shortest: usize::MAX };
+    /// If the queue has just been found to be outgrowing its service, how long it would take to drain.
+    /// Ask in each sweep, with the `total` length of all the queues.
+    pub fn find_growth(&mut self, total: usize, tuning: &Tuning, now: Instant) -> Option<Duration> {
+        let fresh =
+            Trend { interval_began: now, served: 0, shortest: usize::MAX, total: 0, rises: 0 };
         let trend = self.trend.get_or_insert(fresh);
         let elapsed = now - trend.interval_began;
         if trend.served == 0 || elapsed < tuning.admission_interval {
-            return false;
+            return None;
         }
         let length = self.requests.len();
-        let is_growing = length.saturating_sub(trend.shortest) > GROWTH_INTERVALS * trend.served;
-        *trend = Trend { interval_began: now, served: 0, shortest: trend.shortest.min(length) };
-        is_growing
+        // Callers that wait for their replies can lengthen a queue at a stroke, and can gather in the
+        // slowest, but they cannot add to the total again and again.
+        let has_outgrown_service = total.saturating_sub(trend.total) > trend.served / 8;
+        let rises = if has_outgrown_service { trend.rises + 1 } else { 0 };
+        let is_long = length.saturating_sub(trend.shortest) > GROWTH_INTERVALS * trend.served;
+        let time_to_drain = elapsed.mul_f32(length as f32 / trend.served as f32);
+        let shortest = trend.shortest.min(length);
+        *trend = Trend { interval_began: now, served: 0, shortest, total, rises };
+        (is_long && rises >= GROWTH_INTERVALS).then_some(time_to_drain)
     }
 }

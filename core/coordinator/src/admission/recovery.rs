@@ -9,7 +9,7 @@ use tallyport_model::Instant;
 use crate::Tuning;
 
 /// A backlog is waited out for this many times as long as its fault showed, which is enough at 80% of
-/// capacity, and for at most this many deadlines. After that it is an overload.
+/// capacity, and so for at most this many deadlines. After that it is an overload.
 const RECOVERY_FACTOR: u32 = 5;
 
 #[derive(Default)]

@@ -30,7 +30,9 @@ pub(super) struct CallAdmission {
     permits: SmallVec<[Permit; 4]>,
     granted: Instant,
     queued: Option<(LimiterId, QueuedRequest)>,
+    first_queued: Option<Instant>,
     queues_passed: u8,
+    pub is_pipelined: bool,
     /// The room that it needs for large messages, in place of its shards' and its keys' permits.
     large: Option<(Resource, usize)>,
     /// The highest pressure that it has met on a shard that hot keys are flooding.
@@ -92,7 +94,7 @@ impl Coordinator {
     /// Starts a call, queues it or refuses it. Returns its progress, unless it is to be polled.
     pub(super) fn admit(&mut self, place: usize, clock: &mut Clock) -> Option<Progress> {
         let now = clock.now();
-        let Call { admission: call, task, submitted: arrived, serial, .. } = &mut self.calls[place];
+        let Call { admission: call, task, submitted, serial, bulk, .. } = &mut self.calls[place];
         let (limiters, cost): (Limiters, _) = match call.large {
             Some((resource, bytes)) => (self.admission.find(resource).into_iter().collect(), bytes),
             None => (task.limiters(&self.admission), 1),
@@ -101,6 +103,9 @@ impl Coordinator {
             self.admission.note_demand(&limiters);
         }
         let tuning = &self.context.tuning;
+        // Those that queue for a lost shard must leave memory for the requests of other shards.
+        let is_short_of_bytes =
+            *bulk > 0 && call.large.is_none() && self.bulk > tuning.max_request_bytes / 2;
         match self.admission.bottleneck(&limiters, cost, call.queues_passed) {
             None => {
                 call.granted = now;
@@ -110,14 +115,24 @@ impl Coordinator {
                 call.permits.extend(limiters.iter().map(|&id| self.admission.acquire(id, cost)));
                 None
             }
-            Some(id) if self.admission.has_room_in_queue(id, tuning) => {
+            Some(id) if self.admission.has_room_in_queue(id, is_short_of_bytes, tuning) => {
                 probe::reached("a request queues for admission");
-                let request =
-                    QueuedRequest { arrived: *arrived, serial: *serial, call: place, cost };
+                // Time that it spent behind others on its connection says nothing about this queue.
+                let arrived = *call.first_queued.get_or_insert(now);
+                let request = QueuedRequest {
+                    arrived,
+                    serial: *serial,
+                    call: place,
+                    cost,
+                    is_pipelined: call.is_pipelined,
+                };
+                if arrived - *submitted > tuning.sweep {
+                    self.queued_late.insert((*submitted, place));
+                }
                 self.admission.enqueue(id, request, now);
                 call.queued = Some((id, request));
                 if let Resource::Key { .. } = self.admission.resource(id) {
-                    self.add_txn_meta(place, clock);
+                    self.add_racer(place, clock);
                 }
                 None
             }
@@ -134,7 +149,7 @@ impl Coordinator {
     ) -> Option<Progress> {
         self.release_permits(place, |_, _| true);
         let call = &mut self.calls[place].admission;
-        (call.large, call.queues_passed) = (Some(room), 0);
+        (call.large, call.first_queued, call.queues_passed) = (Some(room), None, 0);
         self.admit(place, clock)
     }
 
@@ -170,8 +185,9 @@ impl Coordinator {
     fn leave_queue(&mut self, place: usize) {
         if let Some((id, request)) = self.calls[place].admission.queued.take() {
             self.admission.withdraw(id, request);
+            self.queued_late.remove(&(self.calls[place].submitted, place));
             if let Resource::Key { .. } = self.admission.resource(id) {
-                self.remove_txn_meta(place);
+                self.remove_racer(place);
             }
         }
     }
@@ -243,11 +259,15 @@ impl Coordinator {
     pub(super) fn release_idle_permits(&mut self, place: usize, now: Instant) {
         let call = &self.calls[place].admission;
         let TaskContext { routes, tuning, .. } = &self.context;
+        let is_silent = |shard| outage(routes, shard, tuning.quiet, now).is_some();
         let is_down = |permit: &Permit| match self.admission.resource(permit.limiter) {
-            Resource::Shard(shard) => outage(routes, shard, tuning.quiet, now).is_some(),
+            Resource::Shard(shard) => is_silent(shard),
             _ => false,
         };
-        let is_stalled = call.permits.iter().any(is_down);
+        let is_stalled = match call.large {
+            Some(_) => self.calls[place].task.shards().any(is_silent),
+            None => call.permits.iter().any(is_down),
+        };
         match (is_stalled, now - call.granted >= tuning.quiet) {
             (false, false) => return,
             (true, true) => self.admission.note_fault(true, tuning, now),
@@ -257,8 +277,9 @@ impl Coordinator {
             Resource::Shard(shard) => {
                 call.awaits_leader != Some(shard) && call.task.sent_to(shard).is_none()
             }
-            Resource::Key { .. } => is_stalled,
-            Resource::LargeReads | Resource::LargeWrites => false,
+            Resource::Key { .. } | Resource::LargeWrites => is_stalled,
+            // Its replies may still come, and must find room.
+            Resource::LargeReads => false,
         });
     }
 
@@ -299,6 +320,13 @@ impl Coordinator {
         let (now, context) = (clock.now(), &self.context);
         let outage = |shard| outage(&context.routes, shard, context.tuning.quiet, now);
         for (id, place) in self.admission.sweep(&context.tuning, now, outage) {
+            let progress = self.shed(place, id, now);
+            self.proceed(place, Some(progress), clock);
+        }
+        while let Some(&(submitted, place)) = self.queued_late.first()
+            && now - submitted >= self.context.tuning.deadline
+        {
+            let (id, _) = self.calls[place].admission.queued.expect("only queued calls are listed");
             let progress = self.shed(place, id, now);
             self.proceed(place, Some(progress), clock);
         }
@@ -344,6 +372,11 @@ impl Coordinator {
             (bulk, joined) = (bulk + call.bulk, joined + call.copies.len());
         }
         verify!((bulk, joined) == (self.bulk, self.joined), "the calls' totals are wrong");
+        let is_queued = |&(_, place): &(Instant, usize)| self.calls[place].admission.is_queued();
+        verify!(
+            self.queued_late.iter().all(is_queued),
+            "a call that has started is listed as queued"
+        );
         let permits = calls().flat_map(|call| &call.admission.permits);
         self.admission.verify(permits, calls().filter_map(|call| call.admission.queued))
     }

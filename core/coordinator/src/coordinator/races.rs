@@ -18,22 +18,22 @@ impl Coordinator {
     }
 
     /// A call has been queued for a hot key. If it comes too late for a race, it is checked at once.
-    pub(super) fn add_txn_meta(&mut self, place: usize, clock: &mut Clock) {
+    pub(super) fn add_racer(&mut self, place: usize, clock: &mut Clock) {
         for key in self.guarded_keys(place) {
-            if self.admission.is_racing(clock.now()) && self.txn_metas.is_lost(key) {
+            if self.admission.is_racing(clock.now()) && self.racers.is_lost(key) {
                 self.check_guard(place, key, clock);
             } else {
-                self.txn_metas.insert(key, place);
+                self.racers.insert(key, place);
             }
         }
     }
 
-    pub(super) fn remove_txn_meta(&mut self, place: usize) {
-        self.guarded_keys(place).into_iter().for_each(|key| self.txn_metas.remove(key, place));
+    pub(super) fn remove_racer(&mut self, place: usize) {
+        self.guarded_keys(place).into_iter().for_each(|key| self.racers.remove(key, place));
     }
 
     /// A call has had a reply. If that shows a race to be over, the others who are in it are checked.
-    pub(super) fn check_txn_metas(
+    pub(super) fn check_racers(
         &mut self,
         place: usize,
         progress: Option<&Progress>,
@@ -42,26 +42,26 @@ impl Coordinator {
         let (call, now) = (&mut self.calls[place], clock.now());
         let Task::Write(write) = &mut call.task else { return };
         if let Some(key) = write.lost_on.take() {
-            self.txn_metas.remove(key, place);
+            self.racers.remove(key, place);
             if self.admission.note_race(call.admission.workers, &self.context.tuning, now) {
-                self.txn_metas.note_lost(key);
-                while let Some(other) = self.txn_metas.pop(key) {
+                self.racers.note_lost(key);
+                while let Some(other) = self.racers.pop(key) {
                     self.check_guard(other, key, clock);
                 }
             }
         } else if let Some(Progress::Done(Answer::Final(Outcome::Committed { .. }))) = progress
-            && !self.txn_metas.is_empty()
+            && !self.racers.is_empty()
         {
             let keys = self.guarded_keys(place);
-            self.txn_metas.may_be_won.extend(keys);
+            self.racers.may_be_won.extend(keys);
         }
     }
 
     /// A commit may have won a race, and one check will tell. It is made after the commit's permits
     /// have been passed on, since a call that starts forgets its check.
     pub(super) fn check_for_winners(&mut self, clock: &mut Clock) {
-        while let Some(key) = self.txn_metas.may_be_won.pop() {
-            let other = self.txn_metas.any(key);
+        while let Some(key) = self.racers.may_be_won.pop() {
+            let other = self.racers.any(key);
             if let Some(other) = other.filter(|_| self.context.check_budget.try_spend(clock.now()))
             {
                 self.check_guard(other, key, clock);

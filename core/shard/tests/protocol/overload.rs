@@ -232,7 +232,11 @@ fn a_write_that_arrived_long_ago_waits_only_for_the_rest_of_its_time_and_has_no_
         harness.kill_coordinator();
         harness.pass(age);
         let request = Box::new(script::request("SET b 2", Timestamp(0)));
-        let waiter = harness.submit(Request::Continuation { begun: Instant(0), request });
+        let waiter = harness.submit(Request::Continuation {
+            begun: Instant(0),
+            is_pipelined: false,
+            request,
+        });
         harness.pass(2050_u64.saturating_sub(age));
         assert_eq!(harness.answer(waiter), "Overloaded", "after {age} ms");
         harness.allow(Push);
@@ -258,4 +262,20 @@ fn a_write_that_spent_its_time_in_a_queue_does_not_blame_a_healthy_shard() {
     harness.pass(1990);
     assert_eq!((harness.sent(Prepare), harness.answer(queued).as_str()), (0, WAITING));
     assert_eq!(harness.wait(queued), "Overloaded");
+}
+
+#[test]
+fn time_spent_on_a_connection_counts_towards_the_deadline_but_is_not_taken_for_overload() {
+    let mut harness = with_fixed_window(1);
+    harness.pass(1000);
+    harness.delay(Decided);
+    let mut send_aged = |_| {
+        let request = Box::new(script::request("ADD b 1", Timestamp(0)));
+        harness.submit(Request::Continuation { begun: Instant(0), is_pipelined: false, request })
+    };
+    let tickets: Vec<_> = (0..200).map(&mut send_aged).collect();
+    (0..50).for_each(|_| serve_one_round(&mut harness));
+    assert!(tickets.iter().all(|&ticket| harness.answer(ticket) != "Overloaded"));
+    harness.pass(520);
+    assert_eq!(harness.answer(tickets[199]), "Overloaded");
 }

@@ -365,7 +365,7 @@ impl<T> Pool<T> {
         }
     }
 
-    /// Sends another copy of each `ASYNC` request that has met with silence, or gives it up.
+    /// Sends another copy of each request on a shared connection that has met with silence, or gives it up.
     fn resend_unanswered(
         &mut self,
         now: Instant,
@@ -383,7 +383,7 @@ impl<T> Pool<T> {
             let index = others.find(|&index| self.links[index].is_open()).unwrap_or(last);
             let sent = Sent { at: now, ..sent };
             if self.links[index].is_open() {
-                self.links[index].push(&flight.request.command, sent, true);
+                self.links[index].push(&flight.request.command, sent, self.is_async);
                 flight.copies += 1;
                 flight.request.resends += 1;
             }
