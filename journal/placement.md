@@ -27,7 +27,7 @@ pause for the shards on that thread; rounds that look only at what changed would
 In a large fleet, a node with nothing new to say now [rests](fleet.md#the-busiest-idle-node).
 
 Liveness is not in the map, or every hiccup would be a new version on every node. A new planner
-therefore knows nothing and starts every node's `dead_after` afresh, as does one that was paused.
+therefore knows nothing and starts every node's `dead_timeout` afresh, as does one that was paused.
 
 **What does grow with the square:** every node holds the whole map (161 kB at 1,000 nodes), so `init`
 has to move 161 MB. It goes down a tree, eight to a node. Afterwards only deltas travel, and the last

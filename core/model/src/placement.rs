@@ -70,7 +70,7 @@ pub enum Message {
     Changes {
         cluster: ClusterId,
         deltas: Vec<Arc<Delta>>,
-        rest: Duration,
+        quiet_period: Duration,
     },
     /// For a node too far behind for deltas.
     Map(Arc<ShardMap>),

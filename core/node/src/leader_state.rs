@@ -157,7 +157,7 @@ impl LeaderState {
         self.deposed(ctx);
         ctx.router.counters.elections_won += 1;
         let ledger = match self.group {
-            GroupId::MAP => placement::ledger_query(),
+            GroupId::MAP => placement::map_query(),
             _ => Leader::ledger_query(),
         };
         self.ask_disk(Purpose::Ledger, ledger, ctx);

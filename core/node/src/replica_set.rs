@@ -1,4 +1,4 @@
-//! A worker's replicas: exactly those that the latest [`View`] gives it, and which of them a turn
+//! A worker's replicas: exactly those that the latest [`PlacementView`] gives it, and which of them a turn
 //! must visit. A turn costs nothing for a replica that got no input and has no timer due.
 
 use std::{
@@ -12,7 +12,7 @@ use tallyport_model::{
     disk::{DiskRequest, DiskUsage, Evidence, Recovered, RecoveredReplica, Work},
     probe, replication,
 };
-use tallyport_placement::{ReplicaAssignment, View};
+use tallyport_placement::{PlacementView, ReplicaAssignment};
 use tallyport_replication::{Group, Identity};
 
 use crate::{
@@ -142,7 +142,7 @@ impl ReplicaSet {
 
     /// Drops the replicas that `view` does not list, and starts those that it does. A shard's replica
     /// that has diverged stays, whatever the view says, and no other takes its place.
-    pub fn adopt(&mut self, view: &View, ctx: &mut WorkerContext) {
+    pub fn adopt(&mut self, view: &PlacementView, ctx: &mut WorkerContext) {
         let ours = view.replica_assignments.iter().filter(|replica_assignment| {
             ctx.router.owns(Endpoint::Group(replica_assignment.group))
         });

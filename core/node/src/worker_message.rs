@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyport_model::{GroupId, NodeId, ReplicaId, health::Load, placement::ReplicaReport};
-use tallyport_placement::View;
+use tallyport_placement::PlacementView;
 
 /// A message between two workers of one node. The driver only carries it.
 #[derive(Debug, Clone)]
@@ -18,7 +18,7 @@ pub(crate) enum WorkerMessageKind {
 /// From the supervisor to every worker, its own included.
 #[derive(Debug, Clone)]
 pub(crate) enum SupervisorCommand {
-    Adopt(Arc<View>),
+    Adopt(Arc<PlacementView>),
     Drain,
     /// An operator says that the disk is current.
     TrustDisk,

@@ -23,24 +23,25 @@ use tallyport_model::{
 use crate::{
     Effect, Identity, Stop, Tuning,
     decommission::Decommissions,
-    discovery::Discovery,
     heartbeater::Heartbeater,
-    init::{self, Init, Outcome},
     layout,
     local_map_store::{self, LocalMapStore, Record},
     outbox::Outbox,
     planner::Planner,
-    recovery::{self, Recoveries},
-    redundancy::{self, RedundancyCheck},
-    relocation::{self, Relocation},
-    status,
-    status_request::StatusRequests,
+    quorum_recovery::{self, Recoveries},
+    startup::{
+        bootstrap::{self, Bootstrap, Outcome},
+        discovery::Discovery,
+        redundancy::{self, RedundancyCheck},
+        relocation::{self, Relocation},
+    },
+    status::{self, requests::StatusRequests},
 };
 
 /// How many founders each one passes the first map on to.
 const FAN_OUT: usize = 8;
 /// How long a decommissioned node stays, so that an operator who is asking it hears the end.
-const FAREWELL: Duration = Duration::from_millis(1500);
+const EXIT_DELAY: Duration = Duration::from_millis(1500);
 /// How many members a node tells that it has started, in case it has been declared lost.
 const STARTUP_WITNESSES: usize = 8;
 /// How long a node that has been declared lost may take to write that down before it stops.
@@ -64,9 +65,9 @@ pub struct Agent {
     recoveries: Recoveries,
     decommissions: Decommissions,
     vitals: Bytes,
-    init: Option<Init>,
+    init: Option<Bootstrap>,
     /// An `init` that is answered once its map is durable.
-    founded_for: Option<Ticket>,
+    init_ticket: Option<Ticket>,
     /// While this node leads the map's group.
     planner: Option<Planner>,
     exit_at: Option<Instant>,
@@ -93,20 +94,20 @@ impl Agent {
         let mut rng = Rng::with_seed(seed);
         let mut out = Outbox::new(Profile { id: node, client, peer, zone, workers });
         let mut heartbeater =
-            Heartbeater::new(rng.u64(..), workers, disk.mark, tuning.report_every, now);
+            Heartbeater::new(rng.u64(..), workers, disk.mark, tuning.report_interval, now);
         heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;
         let mut agent = Agent {
-            local_map_store: LocalMapStore::new(record, tuning.save_within, &mut out),
-            redundancy: RedundancyCheck::new(disk, &join, tuning.report_every * 2, now),
+            local_map_store: LocalMapStore::new(record, tuning.save_delay, &mut out),
+            redundancy: RedundancyCheck::new(disk, &join, tuning.report_interval * 2, now),
             relocation,
-            discovery: Discovery::new(join, tuning.greet_every, now),
+            discovery: Discovery::new(join, tuning.discovery_interval, now),
             heartbeater,
-            status_requests: StatusRequests::new(tuning.status_request, rng.u64(..), now),
+            status_requests: StatusRequests::new(tuning.status_timeout, rng.u64(..), now),
             recoveries: Recoveries::default(),
-            decommissions: Decommissions::new(tuning.report_every * 2),
+            decommissions: Decommissions::new(tuning.report_interval * 2),
             vitals: Bytes::new(),
             init: None,
-            founded_for: None,
+            init_ticket: None,
             planner: None,
             exit_at: None,
             stopped: false,
@@ -132,7 +133,7 @@ impl Agent {
         }
     }
 
-    fn declared_lost(&mut self, now: Instant) {
+    fn accept_declared_lost(&mut self, now: Instant) {
         if !self.local_map_store.record().declared_lost {
             probe::reached("placement: a node learns that it was declared lost");
             self.local_map_store.declare_lost(now, &mut self.out);
@@ -140,12 +141,13 @@ impl Agent {
         }
     }
 
-    fn recover(&mut self, plan: Arc<RecoveryPlan>, now: Instant) {
+    fn apply_recovery_plan(&mut self, plan: Arc<RecoveryPlan>, now: Instant) {
         let held = self.local_map_store.record().map.as_ref();
-        if let Some(map) = held.and_then(|map| recovery::recovered_map(map, &plan, self.out.me.id))
+        if let Some(map) =
+            held.and_then(|map| quorum_recovery::recovered_map(map, &plan, self.out.me.id))
         {
             probe::reached("placement: a recovery founds a new group for the map");
-            self.offered(Arc::new(map), now);
+            self.consider_map(Arc::new(map), now);
         } else if let Some(planner) = &mut self.planner {
             planner.receive(Message::Recover(plan), now, &mut self.out);
         }
@@ -207,7 +209,7 @@ impl Agent {
             AdminRequest::ProposeUsers(users) => {
                 if let Some(map) = self.local_map_store.published() {
                     let proposal = Message::ProposeUsers { cluster: map.cluster, users };
-                    self.heartbeater.tell_planner(map, proposal, &mut self.out);
+                    self.heartbeater.send_to_planner(map, proposal, &mut self.out);
                 }
                 self.out.answer(ticket, AdminAnswer::Waiting(AWAITING_PLANNER.into()));
             }
@@ -223,7 +225,7 @@ impl Agent {
         let had_map = self.local_map_store.published().is_some();
         self.local_map_store.saved(save, now, &mut self.out);
         match self.local_map_store.published().cloned() {
-            Some(map) if !had_map => self.announce(&map),
+            Some(map) if !had_map => self.broadcast_first_map(&map),
             Some(_) => {}
             None => self.grant_claim(),
         }
@@ -237,7 +239,7 @@ impl Agent {
 
     pub fn set_disk_full(&mut self, full: bool) {
         self.heartbeater.disk_full = full;
-        self.heartbeater.hurry();
+        self.heartbeater.report_soon();
     }
 
     pub fn set_disk_usage(&mut self, usage: Arc<DiskUsage>) {
@@ -252,7 +254,7 @@ impl Agent {
     /// Takes the latest list from the node's [`SlowNodeDetector`](crate::slow_nodes::SlowNodeDetector).
     pub fn set_slow_nodes(&mut self, slow_nodes: Vec<(NodeId, Slowness)>) {
         if slow_nodes.len() != self.heartbeater.slow_nodes.len() {
-            self.heartbeater.hurry();
+            self.heartbeater.report_soon();
         }
         self.heartbeater.slow_nodes = slow_nodes;
     }
@@ -272,17 +274,17 @@ impl Agent {
     /// the planner sees that its group can do without it.
     pub fn lose(&mut self, group: GroupId, replica: ReplicaId) {
         self.heartbeater.lost.push((group, replica));
-        self.heartbeater.hurry();
+        self.heartbeater.report_soon();
     }
 
     /// The process is about to exit, so other nodes should be preferred as leaders.
     pub fn drain(&mut self, now: Instant) {
         self.heartbeater.draining = true;
-        self.heartbeater.hurry();
+        self.heartbeater.report_soon();
         self.tick(now);
     }
 
-    /// This node leads the map's group, whose rows answer [`ledger_query`](crate::ledger_query).
+    /// This node leads the map's group, whose rows answer [`map_query`](crate::map_query).
     pub fn elected(&mut self, rows: Vec<Row>, now: Instant) -> Result<(), Malformed> {
         let cached =
             self.local_map_store.published().expect("only a view can have started the replica");
@@ -326,7 +328,7 @@ impl Agent {
             reports.then(|| self.heartbeater.deadline()),
             self.status_requests.deadline(),
             self.redundancy.deadline(self.local_map_store.published().map(Arc::as_ref)),
-            self.init.as_ref().map(Init::deadline),
+            self.init.as_ref().map(Bootstrap::deadline),
             self.planner.as_ref().map(Planner::deadline),
             self.exit_at.filter(|_| !self.stopped),
         ];
@@ -362,7 +364,7 @@ impl Agent {
         if let Some(map) = self.local_map_store.published() {
             self.status_requests.tick(map, now, &mut self.out);
             if local_map_store::has_left(map, self.out.me.id) {
-                self.exit_at.get_or_insert(now + FAREWELL);
+                self.exit_at.get_or_insert(now + EXIT_DELAY);
             }
         }
         let is_due = self.exit_at.is_some_and(|at| now >= at);
@@ -404,7 +406,7 @@ impl Agent {
             Message::RedundancyQuery { address, node, cluster } => {
                 let map = self.local_map_store.published();
                 if let Some((map, node)) =
-                    map.zip(node).filter(|(map, it)| recovery::is_lost(map, *it))
+                    map.zip(node).filter(|(map, it)| quorum_recovery::is_lost(map, *it))
                 {
                     // Its files may hold commits that the recovery lost, so they are the operator's.
                     self.out.send(from, Message::DeclaredLost { cluster: map.cluster, node });
@@ -422,10 +424,10 @@ impl Agent {
             | Message::NameInUse { .. } => {
                 relocation::answer(self.local_map_store.record(), from, message, &mut self.out);
             }
-            Message::Hello { profile, holds } => self.greeted(profile, holds, now),
+            Message::Hello { profile, holds } => self.handle_hello(profile, holds, now),
             Message::Invite => {
                 self.discovery.invited_by(from);
-                self.heartbeater.rouse(from, now);
+                self.heartbeater.end_quiet_period(from, now);
                 // A planner that is no member may have joined the lost nodes after a recovery.
                 if let Some(map) =
                     self.local_map_store.published().filter(|it| !it.members.contains_key(&from))
@@ -433,22 +435,24 @@ impl Agent {
                     self.out.offer_map(from, map, now);
                 }
             }
-            Message::BootstrapProbe { attempt, address } => self.probe(from, attempt, address),
+            Message::BootstrapProbe { attempt, address } => {
+                self.answer_bootstrap_probe(from, attempt, address)
+            }
             Message::BootstrapProbeResponse { attempt, address, node, peers } => {
                 let init = self.init.as_mut().filter(|init| init.attempt() == attempt);
                 let outcome =
                     init.and_then(|it| it.probe_answered(address, node, peers, now, &mut self.out));
                 self.conclude_init(outcome, now);
             }
-            Message::Claim { claim, replacing } => self.claim(from, claim, replacing, now),
+            Message::Claim { claim, replacing } => self.handle_claim(from, claim, replacing, now),
             Message::Claimed { attempt, granted } => {
                 if let Some(init) = self.init.as_mut().filter(|init| init.attempt() == attempt) {
                     init.claimed(from, granted, now, &self.out);
                 }
             }
-            Message::Founded(map) | Message::Map(map) => self.offered(map, now),
-            Message::Changes { cluster, deltas, rest } => {
-                self.changed(from, cluster, &deltas, rest, now)
+            Message::Founded(map) | Message::Map(map) => self.consider_map(map, now),
+            Message::Changes { cluster, deltas, quiet_period } => {
+                self.apply_deltas(from, cluster, &deltas, quiet_period, now)
             }
             Message::OldDisk { incarnation } if incarnation == self.heartbeater.incarnation => {
                 probe::reached("placement: the planner knows that this disk is old");
@@ -465,17 +469,17 @@ impl Agent {
                 }
             }
             Message::StatusResponse { call, report, vitals } => {
-                self.recoveries.present(call, &report);
-                self.status_requests.present(call, report, vitals, now);
+                self.recoveries.record_response(call, &report);
+                self.status_requests.record_response(call, report, vitals, now);
             }
             Message::Inspected { run, group, result } => {
                 self.recoveries.inspected(run, group, result);
             }
-            Message::Recover(plan) => self.recover(plan, now),
+            Message::Recover(plan) => self.apply_recovery_plan(plan, now),
             Message::DeclaredLost { cluster, node } => {
                 let held = self.local_map_store.record().map.as_ref();
                 if node == self.out.me.id && held.is_some_and(|map| map.cluster == cluster) {
-                    self.declared_lost(now);
+                    self.accept_declared_lost(now);
                 }
             }
             Message::Started | Message::Inspect { .. } => {}
@@ -490,7 +494,7 @@ impl Agent {
         }
     }
 
-    fn greeted(&mut self, profile: Profile, holds: Option<(ClusterId, u64)>, now: Instant) {
+    fn handle_hello(&mut self, profile: Profile, holds: Option<(ClusterId, u64)>, now: Instant) {
         let Some(map) = self.local_map_store.published() else {
             return self.discovery.greeted_by(profile.peer, now);
         };
@@ -499,13 +503,13 @@ impl Agent {
             None if !map.members.contains_key(&profile.id) => {
                 self.decommissions.restart_wait(&profile.client, map);
                 let forward_join = Message::ForwardJoin { cluster: map.cluster, profile };
-                self.heartbeater.tell_planner(map, forward_join, &mut self.out);
+                self.heartbeater.send_to_planner(map, forward_join, &mut self.out);
             }
             _ => self.out.offer_map(profile.id, map, now),
         }
     }
 
-    fn offered(&mut self, map: Arc<ShardMap>, now: Instant) {
+    fn consider_map(&mut self, map: Arc<ShardMap>, now: Instant) {
         let (me, record) = (self.out.me.id, self.local_map_store.record());
         match &record.map {
             Some(held) if held.cluster != map.cluster || held.version >= map.version => {}
@@ -524,30 +528,32 @@ impl Agent {
         }
     }
 
-    fn changed(
+    fn apply_deltas(
         &mut self,
         from: NodeId,
         cluster: ClusterId,
         deltas: &[Arc<Delta>],
-        rest: Duration,
+        quiet_period: Duration,
         now: Instant,
     ) {
         let held = self.local_map_store.record().map.as_ref();
         let Some(held) = held.filter(|map| map.cluster == cluster) else { return };
-        self.heartbeater.answered_by(from, now + rest);
+        self.heartbeater.answered_by(from, now + quiet_period);
         let mut map = held.clone();
         for delta in deltas {
             if delta.version.checked_sub(1) == Some(map.version) {
                 Arc::make_mut(&mut map).apply(delta);
             }
         }
-        self.offered(map, now);
+        self.consider_map(map, now);
     }
 
     fn adopt(&mut self, map: Arc<ShardMap>, now: Instant) {
-        self.conclude_init(Some(Outcome::Refused(init::ALREADY_FORMED.into())), now);
-        if recovery::is_lost(&map, self.out.me.id) || self.local_map_store.record().declared_lost {
-            self.declared_lost(now);
+        self.conclude_init(Some(Outcome::Refused(bootstrap::ALREADY_FORMED.into())), now);
+        if quorum_recovery::is_lost(&map, self.out.me.id)
+            || self.local_map_store.record().declared_lost
+        {
+            self.accept_declared_lost(now);
         } else if map.members.contains_key(&self.out.me.id) {
             self.local_map_store.adopt(map, now, &mut self.out);
         } else {
@@ -558,14 +564,15 @@ impl Agent {
 
     fn start_init(&mut self, ticket: Ticket, wanted: (u16, Option<u16>), now: Instant) {
         let refusal = if self.local_map_store.record().map.is_some() {
-            init::ALREADY_FORMED.into()
+            bootstrap::ALREADY_FORMED.into()
         } else if self.init.as_ref().is_some_and(|init| init.ticket().is_some()) {
-            init::RIVAL.into()
+            bootstrap::RIVAL.into()
         } else if wanted.0 == 0 || wanted.1.is_some_and(|it| !(1..=Slot::COUNT).contains(&it)) {
             format!("ask for at least one node, and between 1 and {} shards", Slot::COUNT)
         } else {
             self.init.take_if(|init| init.wanted() != wanted);
-            let fresh = || Init::new(wanted, self.rng.fork(), self.tuning.clone(), now, &self.out);
+            let fresh =
+                || Bootstrap::new(wanted, self.rng.fork(), self.tuning.clone(), now, &self.out);
             return self.init.get_or_insert_with(fresh).serve(ticket, now);
         };
         self.out.answer(ticket, AdminAnswer::Refused(refusal));
@@ -576,14 +583,14 @@ impl Agent {
         let Some(ticket) = self.init.take().and_then(|init| init.ticket()) else { return };
         match outcome {
             Outcome::Refused(why) => self.out.answer(ticket, AdminAnswer::Refused(why)),
-            Outcome::Found(map) => {
-                self.founded_for = Some(ticket);
+            Outcome::Formed(map) => {
+                self.init_ticket = Some(ticket);
                 self.local_map_store.adopt(Arc::new(map), now, &mut self.out);
             }
         }
     }
 
-    fn probe(&mut self, from: NodeId, attempt: ClusterId, address: String) {
+    fn answer_bootstrap_probe(&mut self, from: NodeId, attempt: ClusterId, address: String) {
         let record = self.local_map_store.record();
         let standing = if record.map.is_some() {
             Standing::Member
@@ -597,7 +604,13 @@ impl Agent {
         self.out.send(from, Message::BootstrapProbeResponse { attempt, address, node, peers });
     }
 
-    fn claim(&mut self, from: NodeId, claim: Claim, replacing: Option<ClusterId>, now: Instant) {
+    fn handle_claim(
+        &mut self,
+        from: NodeId,
+        claim: Claim,
+        replacing: Option<ClusterId>,
+        now: Instant,
+    ) {
         let record = self.local_map_store.record();
         if record.claimed_by() == Some(claim.cluster) {
             return self.grant_claim();
@@ -622,12 +635,12 @@ impl Agent {
 
     /// This node's first map is durable. A new cluster's spreads down a tree, so that no node has
     /// to send it a thousand times. Whoever the tree misses gets it by greeting.
-    fn announce(&mut self, map: &Arc<ShardMap>) {
+    fn broadcast_first_map(&mut self, map: &Arc<ShardMap>) {
         if map.version != ShardMap::FIRST_VERSION {
             return;
         }
         let mut children = Vec::new();
-        if let Some(ticket) = self.founded_for.take() {
+        if let Some(ticket) = self.init_ticket.take() {
             self.out.answer(ticket, AdminAnswer::Formed(layout::describe(map)));
             children.extend(map.members.keys().take(FAN_OUT));
         }

@@ -51,7 +51,7 @@ pub enum Effect {
         record: Bytes,
     },
     /// Route by this from now on, and run exactly the replicas that it asks for.
-    Publish(View),
+    Publish(PlacementView),
     Answer {
         ticket: Ticket,
         answer: AdminAnswer,
@@ -70,7 +70,7 @@ pub enum Effect {
 /// That part is durable before it is published, so a replica that a view does not ask for may be
 /// dropped at once, and will never be asked for again.
 #[derive(Debug, Clone)]
-pub struct View {
+pub struct PlacementView {
     pub map: Arc<ShardMap>,
     /// In order of group.
     pub replica_assignments: Vec<ReplicaAssignment>,
@@ -89,31 +89,31 @@ pub struct ReplicaAssignment {
 #[derive(Debug, Clone)]
 pub struct Tuning {
     /// How often a node greets its peers until it has a map, and `init` repeats its questions.
-    pub greet_every: Duration,
+    pub discovery_interval: Duration,
     /// How long `init` looks for nodes before it says whom it is waiting for.
     pub init_timeout: Duration,
-    pub report_every: Duration,
+    pub report_interval: Duration,
     /// After this long without news, nodes that have nothing new to say may rest.
-    pub quiesce_after: Duration,
+    pub quiesce_delay: Duration,
     /// A rest is up to this long for each node of the cluster, so the planner's work stays the same.
-    pub rest_per_node: Duration,
+    pub quiet_interval_per_node: Duration,
     /// How long a map that does not change this node's replica assignments may go unsaved.
-    pub save_within: Duration,
+    pub save_delay: Duration,
     /// How long `status` waits for a silent node, in a small cluster. A large one gets twice this.
-    pub status_request: Duration,
+    pub status_timeout: Duration,
     /// A leader that has had work for this long and committed none is stalled. So is one whose
     /// worker has been silent for this long.
     pub stall_timeout: Duration,
     /// How often the planner looks for something to improve.
-    pub plan_every: Duration,
+    pub plan_interval: Duration,
     /// A node silent for this long is not chosen for anything.
-    pub down_after: Duration,
+    pub down_timeout: Duration,
     /// A node silent for this long has its replicas rebuilt elsewhere. The planner's value counts.
-    pub dead_after: Duration,
+    pub dead_timeout: Duration,
     /// How long a node must have been up, or a group left alone, before a move made for balance.
-    pub settle_for: Duration,
+    pub rebalance_delay: Duration,
     /// How often the planner makes durable the sync marks that it has heard.
-    pub remember_marks_every: Duration,
+    pub mark_save_interval: Duration,
     /// How many copies a node may be sending or receiving when one more starts, to restore a
     /// replica or empty a node, and for balance.
     pub repairs_per_node: usize,
@@ -131,19 +131,19 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
-            greet_every: Duration::from_millis(200),
+            discovery_interval: Duration::from_millis(200),
             init_timeout: Duration::from_millis(1500),
-            report_every: Duration::from_millis(500),
-            quiesce_after: Duration::from_secs(6),
-            rest_per_node: Duration::from_millis(50),
-            save_within: Duration::from_secs(10),
-            status_request: Duration::from_millis(700),
+            report_interval: Duration::from_millis(500),
+            quiesce_delay: Duration::from_secs(6),
+            quiet_interval_per_node: Duration::from_millis(50),
+            save_delay: Duration::from_secs(10),
+            status_timeout: Duration::from_millis(700),
             stall_timeout: Duration::from_secs(2),
-            plan_every: Duration::from_millis(250),
-            down_after: Duration::from_secs(2),
-            dead_after: Duration::from_secs(300),
-            settle_for: Duration::from_secs(3),
-            remember_marks_every: Duration::from_secs(5),
+            plan_interval: Duration::from_millis(250),
+            down_timeout: Duration::from_secs(2),
+            dead_timeout: Duration::from_secs(300),
+            rebalance_delay: Duration::from_secs(3),
+            mark_save_interval: Duration::from_secs(5),
             repairs_per_node: 6,
             moves_per_node: 2,
             busy_rate: 1000,

@@ -38,8 +38,8 @@ impl Decommissions {
     ) -> AdminAnswer {
         let named = map.members.values().filter(|member| member.profile.client == name);
         // An address may have had earlier occupants.
-        let pastness = |role: Role| (role.is_gone(), role != Role::Active);
-        let Some(member) = named.min_by_key(|member| pastness(member.role)) else {
+        let departure_order = |role: Role| (role.is_gone(), role != Role::Active);
+        let Some(member) = named.min_by_key(|member| departure_order(member.role)) else {
             return AdminAnswer::Refused(format!(
                 "no node is called {name}; see `tallyport status`"
             ));
@@ -50,7 +50,7 @@ impl Decommissions {
         }
         match member.role {
             // A map that is out of date may lack the present occupant.
-            Role::Left | Role::Lost if !heartbeater.is_in_touch() => {
+            Role::Left | Role::Lost if !heartbeater.is_map_current() => {
                 AdminAnswer::Waiting(AWAITING_PLANNER.into())
             }
             Role::Left | Role::Lost => self.await_vacancy(&member.profile, now, out),
@@ -64,7 +64,7 @@ impl Decommissions {
             )),
             Role::Active => {
                 let request = Message::Decommission { cluster: map.cluster, node };
-                heartbeater.tell_planner(map, request, out);
+                heartbeater.send_to_planner(map, request, out);
                 AdminAnswer::Waiting(AWAITING_PLANNER.into())
             }
         }

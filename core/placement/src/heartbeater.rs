@@ -37,13 +37,13 @@ pub(crate) struct Heartbeater {
     replicas: Vec<Vec<ReplicaReport>>,
     /// When each worker last said so.
     observed_at: Vec<Instant>,
-    every: Duration,
+    interval: Duration,
     last: Instant,
     next: Instant,
     planner: Option<NodeId>,
     unanswered: u32,
     last_sent: Option<Report>,
-    rest_until: Instant,
+    quiet_until: Instant,
 }
 
 impl Heartbeater {
@@ -51,7 +51,7 @@ impl Heartbeater {
         incarnation: u64,
         workers: u16,
         mark: u64,
-        every: Duration,
+        interval: Duration,
         now: Instant,
     ) -> Heartbeater {
         Heartbeater {
@@ -68,13 +68,13 @@ impl Heartbeater {
             sequence: 0,
             replicas: vec![Vec::new(); usize::from(workers)],
             observed_at: vec![now; usize::from(workers)],
-            every,
+            interval,
             last: now,
             next: now,
             planner: None,
             unanswered: 0,
             last_sent: None,
-            rest_until: now,
+            quiet_until: now,
         }
     }
 
@@ -90,7 +90,7 @@ impl Heartbeater {
         };
         let worker = usize::from(worker);
         if led(&self.replicas[worker]) != led(&replicas) {
-            self.hurry();
+            self.report_soon();
         }
         (self.replicas[worker], self.observed_at[worker]) = (replicas, now);
     }
@@ -109,8 +109,8 @@ impl Heartbeater {
         replicas.filter(|replica| replica.participation == Participation::Waiting).count()
     }
 
-    pub fn hurry(&mut self) {
-        self.next = self.next.min(self.last + self.every / 10);
+    pub fn report_soon(&mut self) {
+        self.next = self.next.min(self.last + self.interval / 10);
     }
 
     pub fn report(&mut self, record: &Record, me: &Profile) -> Option<Report> {
@@ -139,7 +139,7 @@ impl Heartbeater {
         })
     }
 
-    pub fn tell_planner(&self, map: &ShardMap, message: Message, out: &mut Outbox) {
+    pub fn send_to_planner(&self, map: &ShardMap, message: Message, out: &mut Outbox) {
         match self.planner {
             Some(planner) if self.unanswered == 0 => out.send(planner, message),
             _ => {
@@ -148,20 +148,20 @@ impl Heartbeater {
         }
     }
 
-    pub fn answered_by(&mut self, planner: NodeId, rest_until: Instant) {
-        (self.planner, self.unanswered, self.rest_until) = (Some(planner), 0, rest_until);
+    pub fn answered_by(&mut self, planner: NodeId, quiet_until: Instant) {
+        (self.planner, self.unanswered, self.quiet_until) = (Some(planner), 0, quiet_until);
     }
 
     /// The planner may have changed during the rest, with no unanswered report to show it.
-    pub fn rouse(&mut self, planner: NodeId, now: Instant) {
-        if now < self.rest_until {
-            (self.planner, self.rest_until) = (Some(planner), now);
+    pub fn end_quiet_period(&mut self, planner: NodeId, now: Instant) {
+        if now < self.quiet_until {
+            (self.planner, self.quiet_until) = (Some(planner), now);
         }
     }
 
     /// Whether a planner has answered the last report or the one before, and so brought the map up
     /// to date.
-    pub fn is_in_touch(&self) -> bool {
+    pub fn is_map_current(&self) -> bool {
         self.planner.is_some() && self.unanswered <= 1
     }
 
@@ -174,10 +174,10 @@ impl Heartbeater {
             && let Some(map) = &record.map
             && let Some(report) = self.report(record, &out.me)
         {
-            (self.last, self.next) = (now, now + self.every);
+            (self.last, self.next) = (now, now + self.interval);
             let unnumbered = Some(Report { sequence: 0, ..report.clone() });
-            if now >= self.rest_until || self.unanswered > 0 || unnumbered != self.last_sent {
-                self.tell_planner(map, Message::Report(report), out);
+            if now >= self.quiet_until || self.unanswered > 0 || unnumbered != self.last_sent {
+                self.send_to_planner(map, Message::Report(report), out);
                 (self.unanswered, self.last_sent) = (self.unanswered.saturating_add(1), unnumbered);
             }
         }

@@ -52,20 +52,20 @@ impl FailureDomain {
     }
 
     /// How many of `others` share its machine, and its zone. Less is better.
-    pub fn clashes(self, others: &[FailureDomain]) -> (usize, usize) {
+    pub fn overlaps(self, others: &[FailureDomain]) -> (usize, usize) {
         let machines = others.iter().filter(|other| other.machine == self.machine).count();
         (machines, others.iter().filter(|other| other.zone == self.zone).count())
     }
 }
 
-pub(crate) fn found(
+pub(crate) fn first_map(
     cluster: ClusterId,
     nodes: Vec<Profile>,
     shards: Option<u16>,
     tuning: &Tuning,
 ) -> ShardMap {
     let nodes = interleave(nodes);
-    let sites = FailureDomain::of_each(nodes.iter());
+    let failure_domains = FailureDomain::of_each(nodes.iter());
     let shards = shards.unwrap_or_else(|| default_shards(&nodes, tuning));
     let assign = |copyset: &[usize]| {
         let target: Vec<_> =
@@ -84,13 +84,16 @@ pub(crate) fn found(
     let mut follows = vec![0; nodes.len()];
     let size = replicas_wanted(GroupId(0), nodes.len());
     let led_by: Vec<_> = (0..nodes.len())
-        .map(|leader| assign(&copyset(leader, size, &sites, &mut follows)))
+        .map(|leader| assign(&copyset(leader, size, &failure_domains, &mut follows)))
         .collect();
     let leaders = leaders(&nodes, shards).map(|(group, leader)| (group, led_by[leader].clone()));
     let mut groups: BTreeMap<_, _> = leaders.collect();
     // The last node is the likeliest to lead one shard fewer.
     let size = replicas_wanted(GroupId::MAP, nodes.len());
-    groups.insert(GroupId::MAP, assign(&copyset(nodes.len() - 1, size, &sites, &mut follows)));
+    groups.insert(
+        GroupId::MAP,
+        assign(&copyset(nodes.len() - 1, size, &failure_domains, &mut follows)),
+    );
 
     let member = |profile: Profile| (profile.id, Arc::new(Member { profile, role: Role::Active }));
     let members = nodes.into_iter().map(member).collect();
@@ -107,29 +110,29 @@ fn default_shards(nodes: &[Profile], tuning: &Tuning) -> u16 {
 
 /// Orders nodes so that neighbours are in different zones and on different machines.
 fn interleave(mut nodes: Vec<Profile>) -> Vec<Profile> {
-    fn deal(nodes: Vec<Profile>, pile: fn(&Profile) -> &str) -> Vec<Profile> {
-        let mut dealt: HashMap<String, usize> = HashMap::default();
+    fn round_robin(nodes: Vec<Profile>, key: fn(&Profile) -> &str) -> Vec<Profile> {
+        let mut seen: HashMap<String, usize> = HashMap::default();
         let mut ranked = Vec::new();
         for node in nodes {
-            let rank = dealt.entry(pile(&node).to_owned()).or_default();
+            let rank = seen.entry(key(&node).to_owned()).or_default();
             *rank += 1;
             ranked.push((*rank, node));
         }
-        ranked.sort_by(|(a, first), (b, second)| (a, pile(first)).cmp(&(b, pile(second))));
+        ranked.sort_by(|(a, first), (b, second)| (a, key(first)).cmp(&(b, key(second))));
         ranked.into_iter().map(|(_, node)| node).collect()
     }
     nodes.sort_by(|a, b| a.peer.cmp(&b.peer));
-    deal(deal(nodes, Profile::machine), |node| &node.zone)
+    round_robin(round_robin(nodes, Profile::machine), |node| &node.zone)
 }
 
 /// `leader` and its followers. `follows` counts how many leaders each node already follows.
 fn copyset(
     leader: usize,
     size: usize,
-    sites: &[FailureDomain],
+    failure_domains: &[FailureDomain],
     follows: &mut [usize],
 ) -> Vec<usize> {
-    let count = sites.len();
+    let count = failure_domains.len();
     let last_start = (count / REPLICAS).saturating_sub(1) * REPLICAS;
     let start = (leader - leader % REPLICAS).min(last_start);
     let block = start..if start == last_start { count } else { start + REPLICAS };
@@ -138,25 +141,25 @@ fn copyset(
         false => count + (node + count - leader) % count,
     };
 
-    let (mut copyset, mut taken) = (vec![leader], vec![sites[leader]]);
+    let (mut copyset, mut taken) = (vec![leader], vec![failure_domains[leader]]);
     while copyset.len() < size {
         let follower = (0..count)
             .filter(|node| !copyset.contains(node))
             .min_by_key(|&node| {
                 let beyond_share = (follows[node] + 1).saturating_sub(REPLICAS - 1);
-                (sites[node].clashes(&taken), beyond_share, distance(node))
+                (failure_domains[node].overlaps(&taken), beyond_share, distance(node))
             })
             .expect("a copyset is no larger than the cluster");
         follows[follower] += 1;
         copyset.push(follower);
-        taken.push(sites[follower]);
+        taken.push(failure_domains[follower]);
     }
     copyset
 }
 
 /// Gives each shard to the node where the worker that would run it leads least.
 fn leaders(nodes: &[Profile], shards: u16) -> impl Iterator<Item = (GroupId, usize)> {
-    let mut led: Vec<_> = nodes.iter().map(|node| Tally::new(node.workers)).collect();
+    let mut led: Vec<_> = nodes.iter().map(|node| WorkerLoads::new(node.workers)).collect();
     (0..shards).map(GroupId).map(move |group| {
         let leader = (0..led.len()).min_by_key(|&node| {
             let (worker, average) = led[node].with(group, 1);
@@ -171,7 +174,7 @@ fn leaders(nodes: &[Profile], shards: u16) -> impl Iterator<Item = (GroupId, usi
 
 /// Something that shards put on a node, added up for each of its workers.
 #[derive(Debug, Clone)]
-pub(crate) struct Tally {
+pub(crate) struct WorkerLoads {
     workers: Vec<u32>,
     total: u32,
 }
@@ -179,9 +182,9 @@ pub(crate) struct Tally {
 /// The load on one worker, and then on the node's average worker, in thousandths.
 pub(crate) type Level = (u32, u32);
 
-impl Tally {
-    pub fn new(workers: u16) -> Tally {
-        Tally { workers: vec![0; usize::from(workers.max(1))], total: 0 }
+impl WorkerLoads {
+    pub fn new(workers: u16) -> WorkerLoads {
+        WorkerLoads { workers: vec![0; usize::from(workers.max(1))], total: 0 }
     }
 
     pub fn workers(&self) -> usize {

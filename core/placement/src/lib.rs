@@ -11,22 +11,18 @@
 mod agent;
 mod api;
 mod decommission;
-mod discovery;
 mod heartbeater;
-mod init;
 mod layout;
 mod local_map_store;
 mod outbox;
 mod planner;
-mod recovery;
-mod redundancy;
-mod relocation;
+mod quorum_recovery;
 pub mod slow_nodes;
+mod startup;
 mod status;
-mod status_request;
 
 pub use agent::Agent;
-pub use api::{Effect, Identity, ReplicaAssignment, Tuning, View};
-pub use planner::ledger_query;
-pub use relocation::has_moved;
+pub use api::{Effect, Identity, PlacementView, ReplicaAssignment, Tuning};
+pub use planner::map_query;
+pub use startup::relocation::has_moved;
 pub use tallyport_model::disk::Stop;

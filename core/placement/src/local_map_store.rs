@@ -17,7 +17,7 @@ use tallyport_model::{
     placement::{Claim, Role, ShardMap},
 };
 
-use crate::{Effect, ReplicaAssignment, View, outbox::Outbox};
+use crate::{Effect, PlacementView, ReplicaAssignment, outbox::Outbox};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -51,14 +51,14 @@ impl Record {
         self.claim.as_ref().map(|claim| claim.cluster)
     }
 
-    fn view(&self, node: NodeId) -> Option<View> {
+    fn view(&self, node: NodeId) -> Option<PlacementView> {
         let map = self.map.clone().filter(|_| !self.declared_lost)?;
         let replica_assignment = |(group, replica)| {
             let founders = &map.groups[&group].founders;
             let founders = if founders.contains(&replica) { founders.clone() } else { Vec::new() };
             ReplicaAssignment { group, replica, founders }
         };
-        Some(View {
+        Some(PlacementView {
             replica_assignments: map.replicas_on(node).map(replica_assignment).collect(),
             map,
         })
@@ -73,13 +73,13 @@ pub(crate) struct LocalMapStore {
     saving: Option<Record>,
     saves: u64,
     save_at: Option<Instant>,
-    save_within: Duration,
+    save_delay: Duration,
     durable_claim: Option<ClusterId>,
-    published: Option<View>,
+    published: Option<PlacementView>,
 }
 
 impl LocalMapStore {
-    pub fn new(mut record: Record, save_within: Duration, out: &mut Outbox) -> LocalMapStore {
+    pub fn new(mut record: Record, save_delay: Duration, out: &mut Outbox) -> LocalMapStore {
         let node = out.me.id;
         record.owner = Some((node, out.me.peer.clone()));
         let published = record.view(node);
@@ -91,7 +91,7 @@ impl LocalMapStore {
             saving: None,
             saves: 0,
             save_at: None,
-            save_within,
+            save_delay,
             durable_claim,
             published,
         }
@@ -136,7 +136,7 @@ impl LocalMapStore {
         let old_peers = self.published.as_ref().map(peers);
         let may_wait =
             self.publish_if_harmless(out) && self.published.as_ref().map(peers) == old_peers;
-        let due = if may_wait { now + self.save_within } else { now };
+        let due = if may_wait { now + self.save_delay } else { now };
         self.save_at = Some(self.save_at.map_or(due, |at| at.min(due)));
         self.tick(now, out);
     }
@@ -156,7 +156,7 @@ impl LocalMapStore {
         harmless
     }
 
-    fn publish(&mut self, view: View, out: &mut Outbox) {
+    fn publish(&mut self, view: PlacementView, out: &mut Outbox) {
         self.published = Some(view.clone());
         out.effects.push(Effect::Publish(view));
     }
@@ -190,7 +190,7 @@ impl LocalMapStore {
 }
 
 /// The nodes that are to hold the groups that this node holds.
-fn peers(view: &View) -> BTreeSet<NodeId> {
+fn peers(view: &PlacementView) -> BTreeSet<NodeId> {
     let replicas = view
         .replica_assignments
         .iter()

@@ -5,7 +5,7 @@
 //! not replicated, so a new planner gives every node a fresh grace.
 
 mod cluster_load;
-mod leaders;
+mod leader_balance;
 mod liveness;
 mod map_store;
 mod moves;
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use cluster_load::ClusterLoad;
 use liveness::{Liveness, ReportKind, ReportResult};
 use map_store::MapStore;
-pub use map_store::ledger_query;
+pub use map_store::map_query;
 use quiescence::Quiescence;
 use tallyport_model::{
     GroupId, HashMap, HashSet, Instant, NodeId,
@@ -29,7 +29,7 @@ use tallyport_model::{
     rows::Row,
 };
 
-use crate::{Effect, Tuning, layout, outbox::Outbox, recovery};
+use crate::{Effect, Tuning, layout, outbox::Outbox, quorum_recovery};
 
 /// Further nodes are not admitted.
 const MAX_MEMBERS: usize = 16_384;
@@ -44,7 +44,7 @@ pub(crate) struct Planner {
     planned: Instant,
     plan_at: Instant,
     invite_at: Instant,
-    remember_at: Instant,
+    save_marks_at: Instant,
     /// Where the search for better places goes on.
     cursor: GroupId,
 }
@@ -70,9 +70,9 @@ impl Planner {
             map_store,
             quiescence: Quiescence::new(now),
             planned: now,
-            plan_at: now + tuning.plan_every,
+            plan_at: now + tuning.plan_interval,
             invite_at: now,
-            remember_at: now,
+            save_marks_at: now,
             cursor: GroupId(0),
             tuning,
         })
@@ -81,7 +81,9 @@ impl Planner {
     pub fn receive(&mut self, message: Message, now: Instant, out: &mut Outbox) {
         let map = self.map_store.draft();
         match message {
-            Message::Report(report) if report.cluster == map.cluster => self.hear(report, now, out),
+            Message::Report(report) if report.cluster == map.cluster => {
+                self.record_report(report, now, out)
+            }
             Message::ForwardJoin { cluster, profile }
                 if cluster == map.cluster
                     && map.members.len() < MAX_MEMBERS
@@ -96,7 +98,7 @@ impl Planner {
                     && layout::can_spare(map, node) =>
             {
                 self.map_store.set_role(node, Role::Leaving);
-                self.hurry(now);
+                self.plan_soon(now);
             }
             Message::ProposeUsers { cluster, users }
                 if cluster == map.cluster && users.edition == map.users.edition + 1 =>
@@ -109,7 +111,7 @@ impl Planner {
     }
 
     fn recover(&mut self, plan: &RecoveryPlan, now: Instant) {
-        let edits = recovery::amend(self.map_store.draft(), plan);
+        let edits = quorum_recovery::amend(self.map_store.draft(), plan);
         let Some(edits) = edits.filter(|it| !it.groups.contains_key(&GroupId::MAP)) else { return };
         probe::reached("placement: the planner takes a recovery's plan");
         for member in edits.members.into_values().flatten() {
@@ -118,7 +120,7 @@ impl Planner {
         for (group, assignment) in edits.groups {
             self.map_store.edit_group(group, |old| *old = Arc::unwrap_or_clone(assignment));
         }
-        self.hurry(now);
+        self.plan_soon(now);
     }
 
     /// Withdraws a recovery's instruction once its group has settled and has resolved the intents
@@ -126,9 +128,9 @@ impl Planner {
     fn finish_rebuilds(&mut self, now: Instant) {
         let is_finished = |group, term| {
             self.liveness.group(group, now).is_some_and(|state| {
-                let settled_for = state.undisturbed_for(now);
+                let settled_for = state.unchanged_for(now);
                 state.leading.term >= term
-                    && settled_for >= self.tuning.settle_for
+                    && settled_for >= self.tuning.rebalance_delay
                     && state.leading.oldest_intent < settled_for / 2
             })
         };
@@ -141,12 +143,12 @@ impl Planner {
         }
     }
 
-    fn hear(&mut self, report: Report, now: Instant, out: &mut Outbox) {
+    fn record_report(&mut self, report: Report, now: Instant, out: &mut Outbox) {
         let node = report.profile.id;
         if report.version > self.map_store.committed_map().version {
             return probe::reached("placement: a planner has been superseded");
         }
-        let rest = match self.liveness.hear(&report, now) {
+        let quiet_period = match self.liveness.record_report(&report, now) {
             // Its files already wait to be replaced, and it needs the present map for that. Telling it
             // again would close its replicas, whose answers one that has rebooted may need.
             ReportResult::OldDisk { is_duplicate: false } if report.disk_damaged => {
@@ -157,25 +159,26 @@ impl Planner {
                 return out.send(node, Message::OldDisk { incarnation: report.incarnation });
             }
             ReportResult::Ignored => Duration::ZERO,
-            ReportResult::Heard(report_kind) => {
+            ReportResult::Accepted(report_kind) => {
                 match report_kind {
                     ReportKind::Nothing => {}
-                    ReportKind::Traffic => self.end_leisure(now),
-                    ReportKind::News => self.stir(now),
+                    ReportKind::Traffic => self.resume_planning(now),
+                    ReportKind::Change => self.note_change(now),
                     ReportKind::Urgent => {
-                        self.stir(now);
-                        self.hurry(now);
+                        self.note_change(now);
+                        self.plan_soon(now);
                     }
                 }
                 self.update_profile(&report.profile);
                 self.finish_moves(&report, now, out);
                 let nodes = self.map_store.draft().members.len();
-                let rest = self.quiescence.grant_rest(node, nodes, &self.tuning, now);
-                self.liveness.let_rest(&report, now + rest);
-                rest
+                let quiet_period =
+                    self.quiescence.grant_quiet_period(node, nodes, &self.tuning, now);
+                self.liveness.extend_report(&report, now + quiet_period);
+                quiet_period
             }
         };
-        self.bring_up_to_date(node, report.version, rest, now, out);
+        self.send_map_changes(node, report.version, quiet_period, now, out);
     }
 
     fn update_profile(&mut self, profile: &Profile) {
@@ -196,16 +199,16 @@ impl Planner {
             {
                 self.map_store.edit_group(replica.group, |assignment| assignment.leaving.clear());
                 out.effects.push(Effect::Event(Event::ReplicaMoveEnded { group: replica.group }));
-                self.hurry(now);
+                self.plan_soon(now);
             }
         }
     }
 
-    fn bring_up_to_date(
+    fn send_map_changes(
         &self,
         node: NodeId,
         version: u64,
-        rest: Duration,
+        quiet_period: Duration,
         now: Instant,
         out: &mut Outbox,
     ) {
@@ -215,7 +218,7 @@ impl Planner {
             out.offer_map(node, map, now);
             Vec::new()
         });
-        out.send(node, Message::Changes { cluster: map.cluster, deltas, rest });
+        out.send(node, Message::Changes { cluster: map.cluster, deltas, quiet_period });
     }
 
     pub fn take_batch(&mut self) -> Option<Bytes> {
@@ -227,7 +230,7 @@ impl Planner {
         let before = Arc::clone(self.map_store.committed_map());
         let deltas = self.map_store.committed(batch);
         if !deltas.is_empty() {
-            self.stir(now);
+            self.note_change(now);
         }
         let mut concerned = Vec::new();
         for delta in &deltas {
@@ -244,22 +247,22 @@ impl Planner {
         concerned.dedup();
         for node in concerned {
             if let Some(version) = self.liveness.version_on(node, now) {
-                self.bring_up_to_date(node, version, Duration::ZERO, now, out);
+                self.send_map_changes(node, version, Duration::ZERO, now, out);
             }
         }
     }
 
-    fn stir(&mut self, now: Instant) {
-        self.quiescence.disturb(now);
-        self.end_leisure(now);
+    fn note_change(&mut self, now: Instant) {
+        self.quiescence.note_change(now);
+        self.resume_planning(now);
     }
 
-    fn end_leisure(&mut self, now: Instant) {
-        self.plan_at = self.plan_at.min(now.max(self.planned + self.tuning.plan_every));
+    fn resume_planning(&mut self, now: Instant) {
+        self.plan_at = self.plan_at.min(now.max(self.planned + self.tuning.plan_interval));
     }
 
-    fn hurry(&mut self, now: Instant) {
-        self.plan_at = self.plan_at.min(now.max(self.planned + self.tuning.plan_every / 5));
+    fn plan_soon(&mut self, now: Instant) {
+        self.plan_at = self.plan_at.min(now.max(self.planned + self.tuning.plan_interval / 5));
     }
 
     pub fn deadline(&self) -> Instant {
@@ -270,18 +273,18 @@ impl Planner {
         if now < self.plan_at {
             return;
         }
-        if now - self.plan_at >= self.tuning.down_after {
+        if now - self.plan_at >= self.tuning.down_timeout {
             // The silence was this node's own.
             probe::reached("placement: a planner wakes from a pause");
-            self.liveness.forgive(now);
-            self.quiescence.disturb(now);
+            self.liveness.restart_grace_periods(now);
+            self.quiescence.note_change(now);
         }
-        self.watch_over_rests(now, out);
-        self.settle_addresses(now);
+        self.update_quiescence(now, out);
+        self.detect_replaced_disks(now);
         self.retire_empty_nodes();
         self.finish_rebuilds(now);
-        self.liveness.weigh();
-        self.liveness.learn_from_overflows(self.map_store.draft(), now);
+        self.liveness.update_weights();
+        self.liveness.raise_size_estimates(self.map_store.draft(), now);
         let mut cluster_load = ClusterLoad::new(self.map_store.draft(), &self.liveness, now);
         let short_of_room = moves::repair(&mut cluster_load, &mut self.map_store, &self.tuning);
         moves::promote_second_replicas(&mut cluster_load, &mut self.map_store);
@@ -289,58 +292,58 @@ impl Planner {
         self.cursor =
             moves::balance(&mut cluster_load, &mut self.map_store, self.cursor, &self.tuning);
         let searched = moves::balance_stride(&cluster_load);
-        let changed = leaders::choose(&mut cluster_load, &mut self.map_store);
+        let changed = leader_balance::choose(&mut cluster_load, &mut self.map_store);
         out.effects.extend(cluster_load.events.into_iter().map(Effect::Event));
         for group in changed {
-            self.liveness.disturb(group, now);
+            self.liveness.note_group_change(group, now);
         }
         let groups = self.map_store.draft().groups.len();
         (self.planned, self.plan_at) =
-            (now, now + self.quiescence.pause(searched, groups, &self.tuning));
+            (now, now + self.quiescence.next_round_delay(searched, groups, &self.tuning));
 
         if now >= self.invite_at {
-            self.invite_at = now + self.tuning.report_every * 2;
-            self.invite(now, out);
+            self.invite_at = now + self.tuning.report_interval * 2;
+            self.invite_silent_members(now, out);
             short_of_room.into_iter().for_each(|node| out.send(node, Message::RoomNeeded));
         }
-        if now >= self.remember_at {
-            self.remember_at = now + self.tuning.remember_marks_every;
-            self.map_store.remember(self.liveness.take_new_marks());
+        if now >= self.save_marks_at {
+            self.save_marks_at = now + self.tuning.mark_save_interval;
+            self.map_store.save_marks(self.liveness.take_new_marks());
         }
     }
 
     /// There is no calm while a node is missed, until its replicas have been rebuilt.
-    fn watch_over_rests(&mut self, now: Instant, out: &mut Outbox) {
+    fn update_quiescence(&mut self, now: Instant, out: &mut Outbox) {
         let members = self.map_store.draft().members.iter();
         let present = members.filter(|(_, it)| !it.role.is_gone()).map(|(&node, _)| node);
         let missed =
-            self.tuning.report_every * 3..self.tuning.dead_after + self.tuning.quiesce_after;
+            self.tuning.report_interval * 3..self.tuning.dead_timeout + self.tuning.quiesce_delay;
         if present.clone().any(|node| missed.contains(&self.liveness.node(node).silence(now))) {
-            self.quiescence.disturb(now);
+            self.quiescence.note_change(now);
         }
-        if self.quiescence.ends_rests(&self.tuning, now) {
+        if self.quiescence.must_end_quiet_periods(&self.tuning, now) {
             probe::reached("placement: rests are ended");
-            self.liveness.end_rests(now);
+            self.liveness.end_quiet_periods(now);
             present.for_each(|node| out.send(node, Message::Invite));
         }
     }
 
     /// An address belongs to whoever speaks from it. A silent node whose address another has taken
     /// has lost its disk, so there is no point in waiting for it.
-    fn settle_addresses(&mut self, now: Instant) {
+    fn detect_replaced_disks(&mut self, now: Instant) {
         let members = &self.map_store.draft().members;
-        let speaking = members.iter().filter(|(node, _)| self.liveness.is_speaking(**node, now));
-        let speakers: HashMap<&str, NodeId> =
-            speaking.map(|(&node, member)| (member.profile.peer.as_str(), node)).collect();
+        let reporting = members.iter().filter(|(node, _)| self.liveness.is_reporting(**node, now));
+        let occupants: HashMap<&str, NodeId> =
+            reporting.map(|(&node, member)| (member.profile.peer.as_str(), node)).collect();
         let mut changes = Vec::new();
         for (&node, member) in members {
-            let Some(&speaker) = speakers.get(member.profile.peer.as_str()) else { continue };
-            let is_succeeded = self.liveness.has_fallen_silent(node, now)
-                && self.liveness.has_heard_of(speaker, node);
-            if !matches!(member.role, Role::Replaced | Role::Lost) && is_succeeded {
+            let Some(&occupant) = occupants.get(member.profile.peer.as_str()) else { continue };
+            let is_replaced = self.liveness.has_missed_a_report(node, now)
+                && self.liveness.has_heard_of(occupant, node);
+            if !matches!(member.role, Role::Replaced | Role::Lost) && is_replaced {
                 probe::reached("placement: a new disk takes over an address");
                 changes.push((node, Role::Replaced));
-            } else if member.role == Role::Replaced && speaker == node {
+            } else if member.role == Role::Replaced && occupant == node {
                 changes.push((node, Role::Active));
             }
         }
@@ -373,12 +376,12 @@ impl Planner {
     }
 
     /// A node that lost its disk may have only itself in `--join`, so it has to be found.
-    fn invite(&self, now: Instant, out: &mut Outbox) {
+    fn invite_silent_members(&self, now: Instant, out: &mut Outbox) {
         for (&node, member) in &self.map_store.draft().members {
             let is_missed = matches!(member.role, Role::Active | Role::Leaving);
             if is_missed
                 && !member.profile.peer.is_empty()
-                && self.liveness.has_fallen_silent(node, now)
+                && self.liveness.has_missed_a_report(node, now)
             {
                 out.send_to_address(&member.profile.peer, Message::Invite);
             }

@@ -13,24 +13,24 @@
 //! The planner takes no part, because it may be running on the slow node. Nothing here bears on
 //! safety: a wrong verdict only moves leaders.
 
-mod judge;
+mod lateness;
 mod neighbours;
-mod verdict;
+mod slow_state;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration, vec::Drain};
 
 use bytes::Bytes;
 use fastrand::Rng;
-use judge::{History, Sample};
+use lateness::{History, Sample};
+use slow_state::SlowState;
 use tallyport_model::{
     Instant, NodeId,
     event::Event,
     health::{Load, Message, Ping, Pong, Slowness, SuspicionReport},
     placement::ShardMap,
 };
-use verdict::SlowState;
 
-use crate::{Tuning, View};
+use crate::{PlacementView, Tuning};
 
 /// Neighbours are compared once in each period. It is three of Raft's heartbeats, so that an idle
 /// node never wakes merely to ping.
@@ -39,7 +39,7 @@ const PERIOD: Duration = Duration::from_millis(450);
 /// fall into step with a regular pause.
 const PING_UNIT: Duration = Duration::from_millis(50);
 /// It keeps up that pace for this long after it last had work.
-const ACTIVE_FOR: Duration = Duration::from_secs(2);
+const ACTIVE_TTL: Duration = Duration::from_secs(2);
 /// A follower has work if it logs this many bytes a second. An idle shard map logs far fewer.
 const ACTIVE_LOG_RATE: u32 = 4096;
 /// A node watches this many neighbours of its own choice, and as many again at their request.
@@ -70,7 +70,7 @@ pub struct SlowNodeDetector {
     peers: BTreeMap<NodeId, Peer>,
     /// The round trip to a healthy node of each zone that has a peer in it.
     distances: BTreeMap<String, Duration>,
-    verdict: SlowState,
+    slow_state: SlowState,
     slow_nodes: Vec<(NodeId, Slowness)>,
     period_ends: Instant,
     next_ping: Instant,
@@ -92,7 +92,7 @@ struct Peer {
     sample: Option<Sample>,
     history: History,
     /// When the first ping since its last answer was sent.
-    owes_since: Option<Instant>,
+    unanswered_since: Option<Instant>,
     /// What it last said of itself in an opinion, and when.
     says_slow: Option<Slowness>,
     load: Load,
@@ -104,7 +104,7 @@ impl Peer {
     /// A link can be so choked that no answer arrives in a whole period. If opinions still pass in
     /// both directions then the peer is alive, and its round trip is at least as long as the wait so far.
     fn count_missing_answer(&mut self, now: Instant) {
-        let Some(since) = self.owes_since else { return };
+        let Some(since) = self.unanswered_since else { return };
         let was_alive_meanwhile = self.heard >= since + PERIOD && now - self.heard <= PERIOD;
         if self.sample.is_none() && was_alive_meanwhile && self.hears_us {
             self.sample = Some(Sample::new(now - since, self.load));
@@ -115,7 +115,7 @@ impl Peer {
     fn forget_if_silent(&mut self, now: Instant) {
         if now - self.heard >= MESSAGE_TTL {
             self.says_slow = None;
-            if self.owes_since.is_some_and(|since| now - since >= MESSAGE_TTL) {
+            if self.unanswered_since.is_some_and(|since| now - since >= MESSAGE_TTL) {
                 self.history = History::default();
             }
         }
@@ -132,7 +132,7 @@ impl SlowNodeDetector {
             chosen: Vec::new(),
             peers: BTreeMap::new(),
             distances: BTreeMap::new(),
-            verdict: SlowState::default(),
+            slow_state: SlowState::default(),
             slow_nodes: Vec::new(),
             period_ends: now,
             next_ping: now,
@@ -147,7 +147,7 @@ impl SlowNodeDetector {
         self.effects.drain(..)
     }
 
-    pub fn set_view(&mut self, view: &View, now: Instant) {
+    pub fn set_view(&mut self, view: &PlacementView, now: Instant) {
         self.chosen = neighbours::choose(self.me, view, WATCHED);
         self.map = Some(view.map.clone());
         self.update_peers(now);
@@ -177,8 +177,8 @@ impl SlowNodeDetector {
                     (peer.says_slow, peer.load, peer.heard) = (own_slowness, own_load, now);
                     peer.hears_us = hears_you;
                 }
-                self.verdict.hear(from, suspicion, now);
-                self.reconsider(now);
+                self.slow_state.record_report(from, suspicion, now);
+                self.update_slow_nodes(now);
             }
             Message::Pong(pong) => {
                 let Some(peer) = self.peers.get_mut(&from).filter(|_| pong.sent <= now.0) else {
@@ -186,7 +186,7 @@ impl SlowNodeDetector {
                 };
                 let sample = Sample::new(now - Instant(pong.sent), pong.load);
                 peer.sample = Some(peer.sample.map_or(sample, |earlier| earlier.merge(sample)));
-                peer.owes_since = None;
+                peer.unanswered_since = None;
             }
         }
     }
@@ -222,9 +222,9 @@ impl SlowNodeDetector {
         }
         self.send_pings(begins_period, now);
 
-        let has_doubts = self.watched().any(|peer| peer.history.was_late_recently());
-        if load.serving || load.log_rate >= ACTIVE_LOG_RATE || has_doubts {
-            self.active_until = now + ACTIVE_FOR;
+        let has_late_peer = self.watched().any(|peer| peer.history.was_late_recently());
+        if load.serving || load.log_rate >= ACTIVE_LOG_RATE || has_late_peer {
+            self.active_until = now + ACTIVE_TTL;
         }
         self.next_ping = self.period_ends;
         if now < self.active_until {
@@ -246,7 +246,7 @@ impl SlowNodeDetector {
             self.effects.push(Effect::Send { to, message: Message::Ping(ping) });
         }
         self.peers.values_mut().filter(|peer| peer.watched).for_each(|peer| {
-            peer.owes_since.get_or_insert(now);
+            peer.unanswered_since.get_or_insert(now);
         });
     }
 
@@ -254,7 +254,7 @@ impl SlowNodeDetector {
         for (&to, peer) in self.peers.iter().filter(|(_, peer)| peer.watched) {
             let message = Message::SuspicionReport(SuspicionReport {
                 suspicion: peer.history.suspicion(),
-                own_slowness: self.verdict.slowness(),
+                own_slowness: self.slow_state.slowness(),
                 own_load,
                 hears_you: now - peer.heard <= 2 * PERIOD,
                 watch_me: self.chosen.contains(&to),
@@ -297,7 +297,7 @@ impl SlowNodeDetector {
         if self.peers.iter().any(has_lapsed) {
             self.update_peers(now);
         }
-        self.reconsider(now);
+        self.update_slow_nodes(now);
     }
 
     /// A zone is as far away as its quickest node. With only one node to go by, a longer round trip
@@ -323,21 +323,21 @@ impl SlowNodeDetector {
             let others = samples.iter().filter(|(other, _)| *other != node);
             let others: Vec<_> = others.map(|&(_, sample)| sample).collect();
             // A slow node's measurements say more about itself than about its neighbours.
-            let can_judge = self.verdict.slowness().is_none();
-            (node, judge::lateness(sample, &others, own_load, self.padded).filter(|_| can_judge))
+            let can_judge = self.slow_state.slowness().is_none();
+            (node, lateness::lateness(sample, &others, own_load, self.padded).filter(|_| can_judge))
         };
         samples.iter().map(judge).collect()
     }
 
     /// Brings this node's verdict on itself up to date, and announces any change in who is slow.
-    fn reconsider(&mut self, now: Instant) {
-        if let Some(event) = self.verdict.update(now) {
+    fn update_slow_nodes(&mut self, now: Instant) {
+        if let Some(event) = self.slow_state.update(now) {
             self.peers.values_mut().for_each(|peer| peer.history = History::default());
             self.effects.push(Effect::Event(event));
         }
         let peers = self.peers.iter().filter(|(_, peer)| peer.watched);
         let peers = peers.map(|(&node, peer)| (node, peer.says_slow.or(peer.history.suspicion())));
-        let everyone = peers.chain([(self.me, self.verdict.slowness())]);
+        let everyone = peers.chain([(self.me, self.slow_state.slowness())]);
         let slow_nodes = everyone.filter_map(|(node, slowness)| Some((node, slowness?)));
         if !slow_nodes.clone().eq(self.slow_nodes.iter().copied()) {
             self.slow_nodes = slow_nodes.collect();

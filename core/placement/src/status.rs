@@ -2,6 +2,8 @@
 //! and has room, the planner has accepted that node's disk, and its leader says that it votes and
 //! has caught up. A shard is healthy only if its leader also says that it is not stalled.
 
+pub(crate) mod requests;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -20,7 +22,7 @@ use tallyport_model::{
 const MAX_NAMED: usize = 8;
 
 /// Each node's report and vitals, or `None` if it has not answered.
-pub(crate) type Roll = BTreeMap<NodeId, Option<(Report, Bytes)>>;
+pub(crate) type Responses = BTreeMap<NodeId, Option<(Report, Bytes)>>;
 
 /// Answers a request for a status or an overview.
 pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer {
@@ -45,19 +47,19 @@ pub(crate) fn only_verdict(verdict: &str) -> Overview {
 struct StatusSummary<'a> {
     running: HashSet<(GroupId, ReplicaId)>,
     /// Nodes whose disks are full or damaged, or may yet be found old.
-    doubtful: HashSet<NodeId>,
+    unsound_nodes: HashSet<NodeId>,
     /// The claimant with the highest term.
     leaders: HashMap<GroupId, (NodeId, &'a Leading)>,
 }
 
 impl<'a> StatusSummary<'a> {
     fn take(reports: impl Iterator<Item = &'a Report> + Clone) -> StatusSummary<'a> {
-        let doubtful = reports
+        let unsound_nodes = reports
             .clone()
             .filter(|it| it.disk_full || it.disk_damaged || !it.accepted)
             .map(|it| it.profile.id)
             .collect();
-        let mut summary = StatusSummary { doubtful, ..StatusSummary::default() };
+        let mut summary = StatusSummary { unsound_nodes, ..StatusSummary::default() };
         for replica in reports.flat_map(|report| &report.replicas) {
             summary.running.insert((replica.group, replica.replica));
             if let Some(leading) = &replica.leading
@@ -93,7 +95,7 @@ impl<'a> StatusSummary<'a> {
     }
 
     fn count_sound(&self, group: GroupId, leading: &Leading, voters: &[ReplicaId]) -> usize {
-        let voters = voters.iter().filter(|it| !self.doubtful.contains(&it.node()));
+        let voters = voters.iter().filter(|it| !self.unsound_nodes.contains(&it.node()));
         voters
             .filter(|&&it| self.running.contains(&(group, it)) && leading.caught_up.contains(&it))
             .count()
@@ -106,7 +108,7 @@ impl<'a> StatusSummary<'a> {
             // A learner may have become a voter since its leader reported, on the strength of
             // something that it said before it failed. So an unsound one counts as a voter.
             let is_sound = |it: &&ReplicaId| {
-                self.running.contains(&(group, **it)) && !self.doubtful.contains(&it.node())
+                self.running.contains(&(group, **it)) && !self.unsound_nodes.contains(&it.node())
             };
             let unsound_learners = learners.iter().filter(|it| !is_sound(it)).count();
             [voters, outgoing].into_iter().all(|voters| {
@@ -118,8 +120,8 @@ impl<'a> StatusSummary<'a> {
 }
 
 /// `status` is the verdict on the same status request.
-pub(crate) fn redundancy(map: &ShardMap, roll: &Roll, status: &Status) -> Redundancy {
-    let summary = StatusSummary::take(roll.values().flatten().map(|(report, _)| report));
+pub(crate) fn redundancy(map: &ShardMap, responses: &Responses, status: &Status) -> Redundancy {
+    let summary = StatusSummary::take(responses.values().flatten().map(|(report, _)| report));
     // No files may go while some hold writes that their group has lost.
     let has_diverged = status.nodes.iter().any(|node| node.diverged_replicas > 0);
     if has_diverged || !map.groups.keys().all(|&group| summary.has_sound_majority(group)) {
@@ -133,11 +135,11 @@ pub(crate) fn redundancy(map: &ShardMap, roll: &Roll, status: &Status) -> Redund
 
 /// The nodes that say they are slow. A choked link may keep a node from answering at all, and then
 /// two of its neighbours can say so for it.
-fn slow_nodes(roll: &Roll) -> HashMap<NodeId, Slowness> {
+fn slow_nodes(responses: &Responses) -> HashMap<NodeId, Slowness> {
     let (mut slow, mut suspected) = (HashMap::default(), HashSet::default());
-    for (report, _) in roll.values().flatten() {
+    for (report, _) in responses.values().flatten() {
         for &(node, slowness) in &report.slow_nodes {
-            let is_silent = roll.get(&node).is_some_and(Option::is_none);
+            let is_silent = responses.get(&node).is_some_and(Option::is_none);
             if node == report.profile.id || is_silent && !suspected.insert(node) {
                 slow.insert(node, slowness);
             }
@@ -146,35 +148,36 @@ fn slow_nodes(roll: &Roll) -> HashMap<NodeId, Slowness> {
     slow
 }
 
-pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
-    let summary = StatusSummary::take(roll.values().flatten().map(|(report, _)| report));
+pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
+    let summary = StatusSummary::take(responses.values().flatten().map(|(report, _)| report));
     let cluster = Some(format!("{:016x}", map.cluster.0));
     let mut status = Status { cluster, tolerates: usize::MAX, ..Status::default() };
 
-    let slow = slow_nodes(roll);
-    let mut listed: Vec<_> = roll.iter().map(|(id, said)| (&map.members[id], said)).collect();
+    let slow = slow_nodes(responses);
+    let mut listed: Vec<_> =
+        responses.iter().map(|(id, response)| (&map.members[id], response)).collect();
     // A replaced node's address now names its successor.
-    listed.retain(|(member, said)| member.role != Role::Replaced || said.is_some());
+    listed.retain(|(member, response)| member.role != Role::Replaced || response.is_some());
     listed.sort_by_key(|(member, _)| (member.profile.client.len(), &member.profile.client));
     let (mut places, mut vitals) = (HashMap::default(), Vec::new());
-    for (member, said) in listed {
+    for (member, response) in listed {
         places.insert(member.profile.id, status.nodes.len());
-        vitals.push(said.as_ref().map(|(_, vitals)| vitals.clone()).unwrap_or_default());
+        vitals.push(response.as_ref().map(|(_, vitals)| vitals.clone()).unwrap_or_default());
         status.nodes.push(NodeStatus {
             addr: member.profile.client.clone(),
-            up: said.is_some(),
+            up: response.is_some(),
             replicas: 0,
             leaders: 0,
             id: format!("{:?}", member.profile.id),
             zone: member.profile.zone.clone(),
             threads: member.profile.workers,
             role: member.role,
-            draining: said.as_ref().is_some_and(|(report, _)| report.draining),
-            disk_full: said.as_ref().is_some_and(|(report, _)| report.disk_full),
-            disk_damaged: said.as_ref().is_some_and(|(report, _)| report.disk_damaged),
-            damaged_replicas: said.as_ref().map_or(0, |(report, _)| report.lost.len()),
-            waiting_replicas: count_replicas(said, Participation::Waiting),
-            diverged_replicas: count_replicas(said, Participation::Diverged),
+            draining: response.as_ref().is_some_and(|(report, _)| report.draining),
+            disk_full: response.as_ref().is_some_and(|(report, _)| report.disk_full),
+            disk_damaged: response.as_ref().is_some_and(|(report, _)| report.disk_damaged),
+            damaged_replicas: response.as_ref().map_or(0, |(report, _)| report.lost.len()),
+            waiting_replicas: count_replicas(response, Participation::Waiting),
+            diverged_replicas: count_replicas(response, Participation::Diverged),
             slow: slow.contains_key(&member.profile.id),
             slow_reason: slow.get(&member.profile.id).map(Slowness::to_string),
         });
@@ -231,36 +234,36 @@ pub(crate) fn judge(map: &ShardMap, roll: &Roll) -> Overview {
         && map_is_whole
         && map_stall.is_none();
     // Until a replica has been verified, a restart would leave it waiting for all the others.
-    let mut replicas = roll.values().flatten().flat_map(|(report, _)| &report.replicas);
+    let mut replicas = responses.values().flatten().flat_map(|(report, _)| &report.replicas);
     let is_voter = |it: &ReplicaReport| {
         summary.leader(it.group).is_some_and(|(_, led)| led.membership.voters.contains(&it.replica))
     };
     status.healthy &= !replicas.any(|it| it.participation != Participation::Normal && is_voter(it));
     let mut leaderless = map.groups.iter().filter(|(group, _)| summary.leader(**group).is_none());
-    status.lost_majority = leaderless.any(|(&group, it)| !has_live_majority(group, it, roll));
+    status.lost_majority = leaderless.any(|(&group, it)| !has_live_majority(group, it, responses));
     status.nodes_needed = nodes_needed(map);
-    note_broken_links(map, roll, &mut status);
+    note_broken_links(map, responses, &mut status);
     status.verdict = verdict(&status, map_is_whole);
     if let Some(cause) = map_stall {
         status.verdict +=
             &format!("; the shard map's group commits nothing ({})", cause.describe());
     }
-    note_disks(roll, &mut status);
+    note_disks(responses, &mut status);
     Overview { status, vitals, shards }
 }
 
-fn count_replicas(said: &Option<(Report, Bytes)>, participation: Participation) -> usize {
-    let replicas = said.iter().flat_map(|(report, _)| &report.replicas);
+fn count_replicas(response: &Option<(Report, Bytes)>, participation: Participation) -> usize {
+    let replicas = response.iter().flat_map(|(report, _)| &report.replicas);
     replicas.filter(|replica| replica.participation == participation).count()
 }
 
 /// Names the disks that only an operator, or a missing node, can bring back into use.
-fn note_disks(roll: &Roll, status: &mut Status) {
+fn note_disks(responses: &Responses, status: &mut Status) {
     // The map may still have the address from which a node has moved.
     let nodes_with = |participation| {
-        roll.values().filter_map(move |said| {
-            let count = count_replicas(said, participation);
-            Some((said.as_ref()?.0.profile.client.as_str(), count)).filter(|_| count > 0)
+        responses.values().filter_map(move |response| {
+            let count = count_replicas(response, participation);
+            Some((response.as_ref()?.0.profile.client.as_str(), count)).filter(|_| count > 0)
         })
     };
     let mut waiting = nodes_with(Participation::Waiting);
@@ -294,10 +297,10 @@ fn note_disks(roll: &Roll, status: &mut Status) {
 
 /// Whether most of the group's replicas are on nodes that answered, and were not stopped as damaged.
 /// A group without a leader is then merely holding an election.
-fn has_live_majority(group: GroupId, assignment: &Assignment, roll: &Roll) -> bool {
+fn has_live_majority(group: GroupId, assignment: &Assignment, responses: &Responses) -> bool {
     let is_live = |replica: &ReplicaId| {
-        let said = roll.get(&replica.node()).and_then(Option::as_ref);
-        said.is_some_and(|(report, _)| !report.lost.contains(&(group, *replica)))
+        let response = responses.get(&replica.node()).and_then(Option::as_ref);
+        response.is_some_and(|(report, _)| !report.lost.contains(&(group, *replica)))
     };
     2 * assignment.replicas().filter(is_live).count() > assignment.replicas().count()
 }
@@ -311,12 +314,12 @@ fn nodes_needed(map: &ShardMap) -> usize {
 
 /// Lists the broken links. Losing every node that could relay for one may stop a shard, which
 /// limits how many more failures the cluster tolerates.
-fn note_broken_links(map: &ShardMap, roll: &Roll, status: &mut Status) {
-    let reports = || roll.values().flatten().map(|(report, _)| report);
+fn note_broken_links(map: &ShardMap, responses: &Responses, status: &mut Status) {
+    let reports = || responses.values().flatten().map(|(report, _)| report);
     let pair = |one: NodeId, other: NodeId| [one.min(other), one.max(other)];
     let broken: BTreeSet<_> = reports()
         .flat_map(|report| report.broken_links.iter().map(|&peer| pair(report.profile.id, peer)))
-        .filter(|ends| ends.iter().all(|end| roll.get(end).is_some_and(Option::is_some)))
+        .filter(|ends| ends.iter().all(|end| responses.get(end).is_some_and(Option::is_some)))
         .collect();
     for ends in &broken {
         let reaches_both = |node: &NodeId| {

@@ -125,8 +125,8 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
         shard.huge => [0, 1, 2];
         shard.cleanup_budget => [8, 32];
 
-        placement.quiesce_after => [millis(300), seconds(1)];
-        placement.rest_per_node => [seconds(1)];
+        placement.quiesce_delay => [millis(300), seconds(1)];
+        placement.quiet_interval_per_node => [seconds(1)];
 
         coordinator.deadline => [millis(1500)];
         coordinator.resend => [millis(100)];
@@ -154,10 +154,10 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
         replication.warm_up => [millis(0), millis(500)];
         replication.catch_up_timeout => [seconds(2)];
 
-        placement.save_within => [millis(500)];
-        placement.dead_after => [seconds(2), seconds(3)];
-        placement.settle_for => [millis(500)];
-        placement.remember_marks_every => [millis(500)];
+        placement.save_delay => [millis(500)];
+        placement.dead_timeout => [seconds(2), seconds(3)];
+        placement.rebalance_delay => [millis(500)];
+        placement.mark_save_interval => [millis(500)];
         placement.repairs_per_node => [1];
         placement.busy_rate => [20];
     }

@@ -9,18 +9,18 @@ use tallyport_model::{
     placement::{Assignment, Role, ShardMap},
 };
 
-use super::liveness::{Group, Liveness};
-use crate::layout::{FailureDomain, Tally};
+use super::liveness::{GroupState, Liveness};
+use crate::layout::{FailureDomain, WorkerLoads};
 
 pub(super) struct NodeLoad {
     pub node: NodeId,
-    pub site: FailureDomain,
+    pub failure_domain: FailureDomain,
     pub role: Role,
     pub silence: Duration,
     /// Up, and staying: it may be given replicas and leaders.
-    pub open: bool,
+    pub is_available: bool,
     /// Open for long enough to be given them merely for balance.
-    pub steady: bool,
+    pub is_steady: bool,
     /// It may still be given a replica if no other node can, but no leadership.
     pub slow: bool,
     /// Its disk is about to be replaced, so it is given no new replica.
@@ -32,10 +32,10 @@ pub(super) struct NodeLoad {
     /// How much larger its replicas will be once they are all copied.
     incoming_bytes: i128,
     /// Known to be down, full or going.
-    unfit: bool,
-    pub replicas: Tally,
+    is_unfit: bool,
+    pub replicas: WorkerLoads,
     /// By weight.
-    pub leaders: Tally,
+    pub leaders: WorkerLoads,
     /// How many replicas it is sending or receiving.
     pub copies: usize,
 }
@@ -54,31 +54,34 @@ pub(super) struct ClusterLoad<'a> {
 impl<'a> ClusterLoad<'a> {
     pub fn new(map: &ShardMap, liveness: &'a Liveness, now: Instant) -> ClusterLoad<'a> {
         let tuning = &liveness.tuning;
-        let sites = FailureDomain::of_each(map.members.values().map(|member| &member.profile));
-        let node_loads = map.members.iter().zip(sites).map(|((&id, member), site)| {
-            let node = liveness.node(id);
-            let staying = member.role == Role::Active && !node.draining;
-            let uptime = node.uptime(now, tuning).filter(|_| staying);
-            NodeLoad {
-                node: id,
-                site,
-                role: member.role,
-                silence: node.silence(now),
-                open: uptime.is_some(),
-                steady: uptime.is_some_and(|uptime| uptime >= tuning.settle_for) && !node.slow,
-                slow: node.slow,
-                disk_damaged: node.disk_damaged,
-                full_for: node.full_since.map(|since| now - since),
-                room: node.disk_usage.as_ref().map_or(u64::MAX, |usage| usage.room),
-                incoming_bytes: 0,
-                unfit: node.full_since.is_some()
-                    || !staying
-                    || node.silence(now) >= tuning.down_after,
-                replicas: Tally::new(member.profile.workers),
-                leaders: Tally::new(member.profile.workers),
-                copies: 0,
-            }
-        });
+        let failure_domains =
+            FailureDomain::of_each(map.members.values().map(|member| &member.profile));
+        let node_loads =
+            map.members.iter().zip(failure_domains).map(|((&id, member), failure_domain)| {
+                let node = liveness.node(id);
+                let staying = member.role == Role::Active && !node.draining;
+                let uptime = node.uptime(now, tuning).filter(|_| staying);
+                NodeLoad {
+                    node: id,
+                    failure_domain,
+                    role: member.role,
+                    silence: node.silence(now),
+                    is_available: uptime.is_some(),
+                    is_steady: uptime.is_some_and(|uptime| uptime >= tuning.rebalance_delay)
+                        && !node.slow,
+                    slow: node.slow,
+                    disk_damaged: node.disk_damaged,
+                    full_for: node.full_since.map(|since| now - since),
+                    room: node.disk_usage.as_ref().map_or(u64::MAX, |usage| usage.room),
+                    incoming_bytes: 0,
+                    is_unfit: node.full_since.is_some()
+                        || !staying
+                        || node.silence(now) >= tuning.down_timeout,
+                    replicas: WorkerLoads::new(member.profile.workers),
+                    leaders: WorkerLoads::new(member.profile.workers),
+                    copies: 0,
+                }
+            });
         let index = map.members.keys().enumerate().map(|(index, &node)| (node, index)).collect();
         let mut cluster_load = ClusterLoad {
             liveness,
@@ -93,15 +96,15 @@ impl<'a> ClusterLoad<'a> {
             if let Some(state) = cluster_load.state(group) {
                 let voters = &state.leading.membership.voters;
                 let is_filled = |it| state.leading.caught_up.contains(it);
-                let newcomers =
+                let new_replicas =
                     assignment.target.iter().filter(|it| !voters.contains(it) && !is_filled(*it));
                 // A move that cannot finish must not take up the room that its own repair needs.
                 let is_failing = |it: &ReplicaId| {
                     cluster_load.is_unfit(group, *it)
                         || cluster_load.node_load(it.node()).disk_damaged
                 };
-                if !newcomers.clone().any(is_failing) {
-                    newcomers.for_each(|it| cluster_load.count_copy(state.leader, it.node()));
+                if !new_replicas.clone().any(is_failing) {
+                    new_replicas.for_each(|it| cluster_load.count_copy(state.leader, it.node()));
                 }
             }
         }
@@ -117,22 +120,22 @@ impl<'a> ClusterLoad<'a> {
     }
 
     /// `None` if the group has no leader that is known, and so cannot change.
-    pub fn state(&self, group: GroupId) -> Option<&'a Group> {
+    pub fn state(&self, group: GroupId) -> Option<&'a GroupState> {
         self.liveness.group(group, self.now).filter(|state| self.index.contains_key(&state.leader))
     }
 
     /// Whether the group is where the map wants it, whole, and has been left alone for a while.
-    pub fn is_at_rest(&self, group: GroupId, assignment: &Assignment) -> bool {
+    pub fn is_stable(&self, group: GroupId, assignment: &Assignment) -> bool {
         self.state(group).is_some_and(|state| {
             assignment.leaving.is_empty()
                 && assignment.is_met_by(&state.leading.membership)
-                && state.undisturbed_for(self.now) >= self.liveness.tuning.settle_for
+                && state.unchanged_for(self.now) >= self.liveness.tuning.rebalance_delay
         })
     }
 
     pub fn has_just_lost_a_node(&self) -> bool {
         let tuning = &self.liveness.tuning;
-        let lately = tuning.down_after..tuning.down_after + 3 * tuning.settle_for;
+        let lately = tuning.down_timeout..tuning.down_timeout + 3 * tuning.rebalance_delay;
         self.node_loads
             .iter()
             .any(|node_load| node_load.role == Role::Active && lately.contains(&node_load.silence))
@@ -143,7 +146,7 @@ impl<'a> ClusterLoad<'a> {
     }
 
     pub fn is_unfit(&self, group: GroupId, replica: ReplicaId) -> bool {
-        self.node_load(replica.node()).unfit || self.is_lost(group, replica)
+        self.node_load(replica.node()).is_unfit || self.is_lost(group, replica)
     }
 
     /// Why a replica, or its preference as leader, would be taken from its node.
@@ -153,7 +156,7 @@ impl<'a> ClusterLoad<'a> {
             MoveReason::ReplicaLost
         } else if node_load.role != Role::Active || self.liveness.node(node_load.node).draining {
             MoveReason::NodeLeaving
-        } else if node_load.silence >= self.liveness.tuning.down_after {
+        } else if node_load.silence >= self.liveness.tuning.down_timeout {
             MoveReason::NodeDown
         } else if node_load.full_for.is_some() {
             MoveReason::DiskFull
@@ -165,7 +168,7 @@ impl<'a> ClusterLoad<'a> {
     }
 
     /// How many shards `node` has in common with each of the group's replicas but `replaced`, in all.
-    pub fn kinship(
+    pub fn shared_shards(
         &self,
         node: NodeId,
         assignment: &Assignment,
@@ -175,7 +178,7 @@ impl<'a> ClusterLoad<'a> {
         others.filter_map(|other| self.shared.get(&pair(node, other.node()))).sum()
     }
 
-    fn share(&mut self, group: GroupId, assignment: &Assignment, change: i32) {
+    fn count_shared(&mut self, group: GroupId, assignment: &Assignment, change: i32) {
         let replicas = if group == GroupId::MAP { &[] } else { &assignment.target[..] };
         for (nth, one) in replicas.iter().enumerate() {
             for other in &replicas[..nth] {
@@ -206,11 +209,11 @@ impl<'a> ClusterLoad<'a> {
     }
 
     /// The map's own group is too light to count.
-    fn tally(
+    fn count_on_workers(
         &mut self,
         group: GroupId,
         assignment: &Assignment,
-        change: fn(&mut Tally, GroupId, u32),
+        change: fn(&mut WorkerLoads, GroupId, u32),
     ) {
         if group != GroupId::MAP {
             for replica in &assignment.target {
@@ -222,8 +225,8 @@ impl<'a> ClusterLoad<'a> {
     }
 
     fn count(&mut self, group: GroupId, assignment: &Assignment) {
-        self.tally(group, assignment, Tally::add);
-        self.share(group, assignment, 1);
+        self.count_on_workers(group, assignment, WorkerLoads::add);
+        self.count_shared(group, assignment, 1);
         self.count_bytes(group, assignment, 1);
     }
 
@@ -234,8 +237,8 @@ impl<'a> ClusterLoad<'a> {
         group: GroupId,
         edit: impl FnOnce(&mut Assignment),
     ) {
-        self.tally(group, &map_store.draft().groups[&group], Tally::remove);
-        self.share(group, &map_store.draft().groups[&group], -1);
+        self.count_on_workers(group, &map_store.draft().groups[&group], WorkerLoads::remove);
+        self.count_shared(group, &map_store.draft().groups[&group], -1);
         self.count_bytes(group, &map_store.draft().groups[&group], -1);
         map_store.edit_group(group, edit);
         self.count(group, &map_store.draft().groups[&group]);

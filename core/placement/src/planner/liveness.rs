@@ -23,7 +23,7 @@ pub(super) struct Mark {
 }
 
 pub(super) enum ReportResult {
-    Heard(ReportKind),
+    Accepted(ReportKind),
     /// From a stranger, or overtaken by a later report.
     Ignored,
     OldDisk {
@@ -39,13 +39,13 @@ pub(super) enum ReportKind {
     /// Its shards have served requests.
     Traffic,
     /// It has come back, or one of its groups has changed.
-    News,
+    Change,
     /// It needs something done.
     Urgent,
 }
 
 #[derive(Default)]
-pub(super) struct Node {
+pub(super) struct NodeState {
     /// When it last reported, or its grace began, or its rest will end.
     heard: Instant,
     /// Since when it has been up without a break. `None` until it reports.
@@ -72,7 +72,7 @@ pub(super) struct Node {
     lost_changed: Instant,
 }
 
-pub(super) struct Group {
+pub(super) struct GroupState {
     pub leader: NodeId,
     pub leading: Leading,
     heard: Instant,
@@ -83,17 +83,17 @@ pub(super) struct Group {
     /// How many ordinary shards it counts as.
     weight: u32,
     /// The sample since which `weight` has looked wrong.
-    misweighed: Option<Instant>,
+    weight_wrong_since: Option<Instant>,
     /// When its leader or its voters last changed.
-    disturbed: Instant,
+    changed_at: Instant,
     /// What a copy that filled its disk has shown its size to be at least, and until when.
-    least_size: (u64, Instant),
+    min_size: (u64, Instant),
 }
 
 pub(super) struct Liveness {
     pub tuning: Tuning,
-    nodes: BTreeMap<NodeId, Node>,
-    groups: HashMap<GroupId, Group>,
+    nodes: BTreeMap<NodeId, NodeState>,
+    groups: HashMap<GroupId, GroupState>,
 }
 
 impl Liveness {
@@ -112,7 +112,7 @@ impl Liveness {
     }
 
     pub fn expect(&mut self, node: NodeId, listed_in: u64, now: Instant) {
-        self.nodes.insert(node, Node { heard: now, listed_in, ..Node::default() });
+        self.nodes.insert(node, NodeState { heard: now, listed_in, ..NodeState::default() });
     }
 
     pub fn forget(&mut self, node: NodeId) {
@@ -120,18 +120,18 @@ impl Liveness {
     }
 
     /// Gives every node a fresh grace.
-    pub fn forgive(&mut self, now: Instant) {
+    pub fn restart_grace_periods(&mut self, now: Instant) {
         self.nodes.values_mut().for_each(|node| (node.heard, node.up_since) = (now, None));
     }
 
     /// From now on, silence counts.
-    pub fn end_rests(&mut self, now: Instant) {
+    pub fn end_quiet_periods(&mut self, now: Instant) {
         self.nodes.values_mut().for_each(|node| node.heard = node.heard.min(now));
         self.groups.values_mut().for_each(|group| group.heard = group.heard.min(now));
     }
 
     /// What it has just reported holds good until then.
-    pub fn let_rest(&mut self, report: &Report, until: Instant) {
+    pub fn extend_report(&mut self, report: &Report, until: Instant) {
         let node = report.profile.id;
         self.nodes.entry(node).and_modify(|node| node.heard = until);
         for replica in report.replicas.iter().filter(|replica| replica.leading.is_some()) {
@@ -140,7 +140,7 @@ impl Liveness {
         }
     }
 
-    pub fn hear(&mut self, report: &Report, now: Instant) -> ReportResult {
+    pub fn record_report(&mut self, report: &Report, now: Instant) -> ReportResult {
         let Some(node) = self.nodes.get_mut(&report.profile.id) else {
             return ReportResult::Ignored;
         };
@@ -154,7 +154,7 @@ impl Liveness {
             if is_new && report.disk_damaged && !is_duplicate {
                 // Its sound replicas may be elected, and a group with no known leader never changes.
                 (node.old_sequence, node.disk_damaged) = (report.sequence, true);
-                self.hear_leaders(report, now);
+                self.record_leaders(report, now);
             }
             return ReportResult::OldDisk { is_duplicate };
         }
@@ -167,8 +167,8 @@ impl Liveness {
             node.mark_is_new = true;
         }
         let mut report_kind = ReportKind::Nothing;
-        if restarted || node.up_since.is_none() || now - node.heard >= self.tuning.down_after {
-            (node.up_since, report_kind) = (Some(now), ReportKind::News);
+        if restarted || node.up_since.is_none() || now - node.heard >= self.tuning.down_timeout {
+            (node.up_since, report_kind) = (Some(now), ReportKind::Change);
         }
         if node.draining != report.draining || node.lost != report.lost {
             report_kind = ReportKind::Urgent;
@@ -190,16 +190,16 @@ impl Liveness {
         if node.lost != report.lost {
             (node.lost, node.lost_changed) = (report.lost.clone(), now);
         }
-        ReportResult::Heard(report_kind.max(self.hear_leaders(report, now)))
+        ReportResult::Accepted(report_kind.max(self.record_leaders(report, now)))
     }
 
-    fn hear_leaders(&mut self, report: &Report, now: Instant) -> ReportKind {
+    fn record_leaders(&mut self, report: &Report, now: Instant) -> ReportKind {
         let led = report.replicas.iter().filter_map(|it| Some((it.group, it.leading.as_ref()?)));
-        led.map(|(group, leading)| self.hear_leader(group, report.profile.id, leading, now))
+        led.map(|(group, leading)| self.record_leader(group, report.profile.id, leading, now))
             .fold(ReportKind::Nothing, ReportKind::max)
     }
 
-    fn hear_leader(
+    fn record_leader(
         &mut self,
         group: GroupId,
         leader: NodeId,
@@ -207,32 +207,32 @@ impl Liveness {
         now: Instant,
     ) -> ReportKind {
         let sample = (now, leading.requests);
-        let group = self.groups.entry(group).or_insert_with(|| Group {
+        let group = self.groups.entry(group).or_insert_with(|| GroupState {
             leader,
             leading: leading.clone(),
             heard: now,
             sample,
             rate: 0,
             weight: 1,
-            misweighed: None,
-            disturbed: now,
-            least_size: (0, now),
+            weight_wrong_since: None,
+            changed_at: now,
+            min_size: (0, now),
         });
         if leading.term < group.leading.term {
-            return ReportKind::News;
+            return ReportKind::Change;
         }
         let mut report_kind = if leading.caught_up != group.leading.caught_up {
-            ReportKind::News
+            ReportKind::Change
         } else if leading.requests != group.leading.requests {
             ReportKind::Traffic
         } else {
             ReportKind::Nothing
         };
         if leading.term > group.leading.term || leading.membership != group.leading.membership {
-            (group.sample, group.disturbed, report_kind) = (sample, now, ReportKind::News);
+            (group.sample, group.changed_at, report_kind) = (sample, now, ReportKind::Change);
         }
         let elapsed = now - group.sample.0;
-        if elapsed >= self.tuning.report_every {
+        if elapsed >= self.tuning.report_interval {
             let requests = leading.requests.saturating_sub(group.sample.1);
             let rate = requests.saturating_mul(1000) / (elapsed.as_millis() as u64).max(1);
             // Over about eight reports, so that a burst moves nothing.
@@ -246,7 +246,7 @@ impl Liveness {
 
     /// A weight is a shard's rate as a multiple of the median. It changes only when it is wrong by
     /// nearly one, so noise moves no leaders, and an even load is balanced by count.
-    pub fn weigh(&mut self) {
+    pub fn update_weights(&mut self) {
         let mut rates: Vec<u64> = self.groups.values().map(|group| group.rate).collect();
         rates.sort_unstable();
         let median = rates.get(rates.len() / 2).copied().unwrap_or(0);
@@ -254,10 +254,12 @@ impl Liveness {
         for group in self.groups.values_mut() {
             let is_wrong = group.rate.abs_diff(u64::from(group.weight) * unit) >= unit * 7 / 8;
             let (sampled, _) = group.sample;
-            group.misweighed = is_wrong.then(|| group.misweighed.unwrap_or(sampled));
+            group.weight_wrong_since =
+                is_wrong.then(|| group.weight_wrong_since.unwrap_or(sampled));
             // When traffic begins, the shards that report first look hot for a moment.
-            let has_lasted = |since: &mut Instant| sampled - *since >= self.tuning.report_every * 4;
-            if group.misweighed.take_if(has_lasted).is_some() {
+            let has_lasted =
+                |since: &mut Instant| sampled - *since >= self.tuning.report_interval * 4;
+            if group.weight_wrong_since.take_if(has_lasted).is_some() {
                 group.weight = ((group.rate + unit / 2) / unit).clamp(1, MAX_WEIGHT.into()) as u32;
             }
         }
@@ -271,35 +273,35 @@ impl Liveness {
     pub fn size(&self, group: GroupId, now: Instant) -> u64 {
         let Some(state) = self.groups.get(&group) else { return 0 };
         let reported = self.nodes.get(&state.leader).map_or(0, |leader| leader.size_of(group));
-        let (least, until) = state.least_size;
+        let (least, until) = state.min_size;
         if now < until { reported.max(least) } else { reported }
     }
 
     /// Sizes are estimates. When an unfinished copy turns out larger than expected and its disk is
     /// full, the group counts as larger still for a while, so that the move is not tried again.
-    pub fn learn_from_overflows(&mut self, map: &ShardMap, now: Instant) {
+    pub fn raise_size_estimates(&mut self, map: &ShardMap, now: Instant) {
         for (id, assignment) in &map.groups {
             let Some(group) = self.groups.get_mut(id) else { continue };
             let voters = &group.leading.membership.voters;
-            let newcomers = assignment.target.iter().filter(|it| !voters.contains(it));
-            let nodes = newcomers.filter_map(|replica| self.nodes.get(&replica.node()));
+            let new_replicas = assignment.target.iter().filter(|it| !voters.contains(it));
+            let nodes = new_replicas.filter_map(|replica| self.nodes.get(&replica.node()));
             let full = nodes.filter(|node| node.full_since.is_some());
             if let Some(copied) = full.map(|node| node.size_of(*id)).max() {
-                group.least_size = (copied.saturating_mul(2), now + self.tuning.dead_after);
+                group.min_size = (copied.saturating_mul(2), now + self.tuning.dead_timeout);
             }
         }
     }
 
-    pub fn disturb(&mut self, group: GroupId, now: Instant) {
-        self.groups.entry(group).and_modify(|group| group.disturbed = now);
+    pub fn note_group_change(&mut self, group: GroupId, now: Instant) {
+        self.groups.entry(group).and_modify(|group| group.changed_at = now);
     }
 
     /// `None` unless its leader has reported lately.
-    pub fn group(&self, group: GroupId, now: Instant) -> Option<&Group> {
-        self.groups.get(&group).filter(|group| now - group.heard < self.tuning.down_after)
+    pub fn group(&self, group: GroupId, now: Instant) -> Option<&GroupState> {
+        self.groups.get(&group).filter(|group| now - group.heard < self.tuning.down_timeout)
     }
 
-    pub fn node(&self, node: NodeId) -> &Node {
+    pub fn node(&self, node: NodeId) -> &NodeState {
         &self.nodes[&node]
     }
 
@@ -310,8 +312,8 @@ impl Liveness {
     }
 
     /// Whether the leader's last report of a group must describe a time after this replica was lost.
-    pub fn is_report_after_loss(&self, state: &Group, lost: ReplicaId) -> bool {
-        state.heard - self.node(lost.node()).lost_changed >= self.tuning.report_every * 2
+    pub fn is_report_after_loss(&self, state: &GroupState, lost: ReplicaId) -> bool {
+        state.heard - self.node(lost.node()).lost_changed >= self.tuning.report_interval * 2
     }
 
     /// The version of the map on a node that is up.
@@ -321,17 +323,17 @@ impl Liveness {
     }
 
     /// It has missed a report, which is too little to act on by itself.
-    pub fn has_fallen_silent(&self, node: NodeId, now: Instant) -> bool {
-        self.node(node).silence(now) >= self.tuning.report_every * 2
+    pub fn has_missed_a_report(&self, node: NodeId, now: Instant) -> bool {
+        self.node(node).silence(now) >= self.tuning.report_interval * 2
     }
 
-    pub fn is_speaking(&self, node: NodeId, now: Instant) -> bool {
-        self.node(node).up_since.is_some() && !self.has_fallen_silent(node, now)
+    pub fn is_reporting(&self, node: NodeId, now: Instant) -> bool {
+        self.node(node).up_since.is_some() && !self.has_missed_a_report(node, now)
     }
 
-    /// Whether `speaker`'s last report is from after `other` joined, and not just very late.
-    pub fn has_heard_of(&self, speaker: NodeId, other: NodeId) -> bool {
-        self.node(speaker).version >= self.node(other).listed_in
+    /// Whether `occupant`'s last report is from after `other` joined, and not just very late.
+    pub fn has_heard_of(&self, occupant: NodeId, other: NodeId) -> bool {
+        self.node(occupant).version >= self.node(other).listed_in
     }
 
     pub fn take_new_marks(&mut self) -> impl Iterator<Item = (NodeId, Mark)> + '_ {
@@ -340,7 +342,7 @@ impl Liveness {
     }
 }
 
-impl Node {
+impl NodeState {
     pub fn size_of(&self, group: GroupId) -> u64 {
         self.disk_usage.as_ref().map_or(0, |usage| usage.size_of(group))
     }
@@ -351,12 +353,12 @@ impl Node {
 
     /// `None` unless it is known to be up.
     pub fn uptime(&self, now: Instant, tuning: &Tuning) -> Option<Duration> {
-        self.up_since.filter(|_| self.silence(now) < tuning.down_after).map(|since| now - since)
+        self.up_since.filter(|_| self.silence(now) < tuning.down_timeout).map(|since| now - since)
     }
 }
 
-impl Group {
-    pub fn undisturbed_for(&self, now: Instant) -> Duration {
-        now - self.disturbed
+impl GroupState {
+    pub fn unchanged_for(&self, now: Instant) -> Duration {
+        now - self.changed_at
     }
 }

@@ -26,7 +26,7 @@ use super::liveness::Mark;
 const KEPT_DELTAS: u64 = 128;
 
 /// What a new leader of the map's group loads: all of it.
-pub fn ledger_query() -> Query {
+pub fn map_query() -> Query {
     Query::Prefix(Blob::default())
 }
 
@@ -147,7 +147,7 @@ impl MapStore {
     }
 
     /// Marks are no part of the map, so they make no new version.
-    pub fn remember(&mut self, marks: impl Iterator<Item = (NodeId, Mark)>) {
+    pub fn save_marks(&mut self, marks: impl Iterator<Item = (NodeId, Mark)>) {
         self.marks.extend(marks);
     }
 

@@ -26,19 +26,19 @@ use tallyport_model::{
 
 use super::{
     cluster_load::{ClusterLoad, NodeLoad},
-    liveness::Group,
+    liveness::GroupState,
     map_store::MapStore,
 };
 use crate::{
     Tuning,
-    layout::{self, FailureDomain, Level, Tally},
+    layout::{self, FailureDomain, Level, WorkerLoads},
 };
 
 /// Finding a place means looking at every node, and the planner shares its thread with shards.
 /// So a round looks at only this many pairs of a group and a node; the rest wait for the next.
 const REPAIR_BUDGET: usize = 65_536;
 const BALANCE_BUDGET: usize = 8192;
-/// A newcomer whose node is down for this many times `down_after` is given up on.
+/// A newcomer whose node is down for this many times `down_timeout` is given up on.
 const STALLED_AFTER: u32 = 5;
 /// The space that a new replica must find, as a percentage of its size. A move that is merely for
 /// balance leaves more, so that it need not soon be undone.
@@ -59,14 +59,14 @@ pub(super) fn repair(
     let mut needs = Vec::new();
     for (&group, assignment) in &map_store.draft().groups {
         let Some(state) = cluster_load.state(group) else { continue };
-        let is_doomed =
-            |replica: &ReplicaId| is_doomed(cluster_load, group, state, *replica, tuning);
+        let must_be_replaced =
+            |replica: &ReplicaId| must_be_replaced(cluster_load, group, state, *replica, tuning);
         needs.extend(
             assignment
                 .target
                 .iter()
                 .copied()
-                .filter(is_doomed)
+                .filter(must_be_replaced)
                 .map(|it| (group, state.leader, Some(it))),
         );
         if assignment.target.len() < layout::replicas_wanted(group, active) {
@@ -78,40 +78,45 @@ pub(super) fn repair(
 
     let mut searches = REPAIR_BUDGET.div_ceil(cluster_load.node_loads.len());
     let mut short_of_room = BTreeSet::new();
-    for (group, leader, doomed) in needs {
+    for (group, leader, replaced) in needs {
         let is_busy = |node_load: &NodeLoad| node_load.copies >= tuning.repairs_per_node;
         if searches == 0 || is_busy(cluster_load.node_load(leader)) {
             continue;
         }
         searches -= 1;
         let assignment = &map_store.draft().groups[&group];
-        let place = best_place(cluster_load, group, assignment, doomed, tuning);
+        let place = best_target(cluster_load, group, assignment, replaced, tuning);
         if place.is_none() {
             let idle =
-                candidates(cluster_load, group, assignment, doomed).filter(|it| it.copies == 0);
+                candidates(cluster_load, group, assignment, replaced).filter(|it| it.copies == 0);
             short_of_room.extend(idle.map(|node_load| node_load.node));
         }
-        match (place, doomed) {
+        match (place, replaced) {
             (Some(node_load), _) if !is_busy(node_load) => {
                 probe::reached("placement: a replica is rebuilt");
                 let to = node_load.node;
-                start(cluster_load, map_store, group, leader, doomed, to);
+                start(cluster_load, map_store, group, leader, replaced, to);
             }
-            (None, Some(doomed)) if assignment.target.len() > layout::REPLICAS.max(active) => {
+            (None, Some(replaced)) if assignment.target.len() > layout::REPLICAS.max(active) => {
                 probe::reached("placement: the map's group shrinks");
-                cluster_load.edit(map_store, group, |assignment| dismiss(assignment, doomed));
+                cluster_load
+                    .edit(map_store, group, |assignment| remove_from_target(assignment, replaced));
             }
-            (None, Some(doomed)) => {
-                if let Some(veteran) = veteran(cluster_load, group, assignment, doomed) {
+            (None, Some(replaced)) => {
+                if let Some(restorable_voter) =
+                    restorable_voter(cluster_load, group, assignment, replaced)
+                {
                     probe::reached("placement: a move is called off");
                     cluster_load.edit(map_store, group, |assignment| {
-                        dismiss(assignment, doomed);
-                        assignment.leaving.retain(|&other| other != veteran);
-                        assignment.target.push(veteran);
+                        remove_from_target(assignment, replaced);
+                        assignment.leaving.retain(|&other| other != restorable_voter);
+                        assignment.target.push(restorable_voter);
                     });
-                } else if is_mere_addition(cluster_load, group, assignment, doomed) {
+                } else if is_pure_addition(cluster_load, group, assignment, replaced) {
                     probe::reached("placement: an addition is called off");
-                    cluster_load.edit(map_store, group, |assignment| dismiss(assignment, doomed));
+                    cluster_load.edit(map_store, group, |assignment| {
+                        remove_from_target(assignment, replaced)
+                    });
                 }
             }
             _ => {}
@@ -130,7 +135,7 @@ pub(super) fn promote_second_replicas(cluster_load: &mut ClusterLoad, map_store:
     let is_unfinished = |(&group, assignment): (&GroupId, &Arc<Assignment>)| {
         let Some(state) = cluster_load.state(group) else { return false };
         let is_filling = assignment.target.iter().any(|it| !state.leading.caught_up.contains(it));
-        let may_grow = || vacancies(cluster_load, group, assignment, None).next().is_some();
+        let may_grow = || nodes_with_space(cluster_load, group, assignment, None).next().is_some();
         assignment.defers_promotion && is_filling || assignment.target.len() == 1 && may_grow()
     };
     if !deferred.is_empty() && !groups.iter().any(is_unfinished) {
@@ -141,30 +146,32 @@ pub(super) fn promote_second_replicas(cluster_load: &mut ClusterLoad, map_store:
     }
 }
 
-/// The node that should get the replica which replaces `doomed`, or is added if that is `None`.
-fn best_place<'a>(
+/// The node that should get the replica which replaces `replaced`, or is added if that is `None`.
+fn best_target<'a>(
     cluster_load: &'a ClusterLoad,
     group: GroupId,
     assignment: &'a Assignment,
-    doomed: Option<ReplicaId>,
+    replaced: Option<ReplicaId>,
     tuning: &Tuning,
 ) -> Option<&'a NodeLoad> {
     let is_busy = |node_load: &NodeLoad| node_load.copies >= tuning.repairs_per_node;
-    let others = sites_without(cluster_load, assignment, doomed);
+    let others = other_failure_domains(cluster_load, assignment, replaced);
     // A new disk at the old address restores the layout as it was.
-    let vacated = doomed.map(|replica| cluster_load.node_load(replica.node()).site);
-    let is_transferee =
-        |node_load: &NodeLoad| vacated.is_some_and(|site| site.is_at(node_load.site));
-    vacancies(cluster_load, group, assignment, doomed).min_by_key(|node_load| {
+    let vacated = replaced.map(|replica| cluster_load.node_load(replica.node()).failure_domain);
+    let has_vacated_address = |node_load: &NodeLoad| {
+        vacated.is_some_and(|failure_domain| failure_domain.is_at(node_load.failure_domain))
+    };
+    nodes_with_space(cluster_load, group, assignment, replaced).min_by_key(|node_load| {
         let (worker, average) = node_load.replicas.with(group, 1);
-        let kinship = Reverse(cluster_load.kinship(node_load.node, assignment, doomed));
+        let shared_shards =
+            Reverse(cluster_load.shared_shards(node_load.node, assignment, replaced));
         (
-            node_load.site.clashes(&others),
-            !is_transferee(node_load),
+            node_load.failure_domain.overlaps(&others),
+            !has_vacated_address(node_load),
             node_load.slow,
             is_busy(node_load),
             worker,
-            kinship,
+            shared_shards,
             average,
         )
     })
@@ -200,7 +207,8 @@ pub(super) fn relieve_full_disks(
         let left = |replica: &ReplicaId| leaving.get(&replica.node()).copied().unwrap_or(0);
         let may_leave = |replica: &ReplicaId| {
             cluster_load.node_load(replica.node()).full_for.is_some_and(|full_for| {
-                is_urgent || full_for >= tuning.settle_for && left(replica) < tuning.moves_per_node
+                is_urgent
+                    || full_for >= tuning.rebalance_delay && left(replica) < tuning.moves_per_node
             })
         };
         let from = assignment.target.iter().copied().filter(may_leave).min_by_key(left);
@@ -209,7 +217,7 @@ pub(super) fn relieve_full_disks(
             continue;
         };
         searches -= 1;
-        let best = best_place(cluster_load, group, assignment, Some(from), tuning);
+        let best = best_target(cluster_load, group, assignment, Some(from), tuning);
         if let Some(to) =
             best.filter(|node_load| !is_busy(node_load)).map(|node_load| node_load.node)
         {
@@ -222,18 +230,18 @@ pub(super) fn relieve_full_disks(
 
 /// A leaving voter that could stay after all, because the newcomer meant to replace it is doomed
 /// and there is nowhere else to go. At worst a late report then drops that newcomer early.
-fn veteran(
+fn restorable_voter(
     cluster_load: &ClusterLoad,
     group: GroupId,
     assignment: &Assignment,
-    doomed: ReplicaId,
+    replaced: ReplicaId,
 ) -> Option<ReplicaId> {
     let membership = &cluster_load.state(group)?.leading.membership;
-    let never_voted = !membership.voters.contains(&doomed) && membership.outgoing.is_empty();
+    let never_voted = !membership.voters.contains(&replaced) && membership.outgoing.is_empty();
     assignment.leaving.iter().copied().find(|&replica| {
         never_voted
             && membership.voters.contains(&replica)
-            && cluster_load.node_load(replica.node()).open
+            && cluster_load.node_load(replica.node()).is_available
             && assignment.replica_on(replica.node()) == Some(replica)
             && !cluster_load.is_lost(group, replica)
     })
@@ -242,40 +250,40 @@ fn veteran(
 /// Whether the doomed replica has never voted and replaces no voter, as when a cluster of one grows.
 /// With nowhere else to put it, the group is better off without it: a learner that has failed counts
 /// against the majority that its node is waiting for, before it may set its bad files aside.
-fn is_mere_addition(
+fn is_pure_addition(
     cluster_load: &ClusterLoad,
     group: GroupId,
     assignment: &Assignment,
-    doomed: ReplicaId,
+    replaced: ReplicaId,
 ) -> bool {
     cluster_load.state(group).is_some_and(|state| {
         let Membership { voters, outgoing, .. } = &state.leading.membership;
         outgoing.is_empty()
             && assignment.target.len() > 1
-            && !voters.contains(&doomed)
+            && !voters.contains(&replaced)
             && voters.iter().all(|voter| assignment.target.contains(voter))
     })
 }
 
-fn is_doomed(
+fn must_be_replaced(
     cluster_load: &ClusterLoad,
     group: GroupId,
-    state: &Group,
+    state: &GroupState,
     replica: ReplicaId,
     tuning: &Tuning,
 ) -> bool {
     let node_load = cluster_load.node_load(replica.node());
-    let is_newcomer = !state.leading.membership.voters.contains(&replica);
+    let is_new_replica = !state.leading.membership.voters.contains(&replica);
     node_load.role != Role::Active
-        || node_load.silence >= tuning.dead_after
-        || (is_newcomer && node_load.silence >= tuning.down_after * STALLED_AFTER)
-        || (is_newcomer && node_load.full_for.is_some())
-        || (is_newcomer && node_load.disk_damaged)
+        || node_load.silence >= tuning.dead_timeout
+        || (is_new_replica && node_load.silence >= tuning.down_timeout * STALLED_AFTER)
+        || (is_new_replica && node_load.full_for.is_some())
+        || (is_new_replica && node_load.disk_damaged)
         || (cluster_load.is_lost(group, replica) && is_role_known(cluster_load, state, replica))
 }
 
 /// A report that does not list a damaged replica as a voter may be from just before it became one.
-fn is_role_known(cluster_load: &ClusterLoad, state: &Group, lost: ReplicaId) -> bool {
+fn is_role_known(cluster_load: &ClusterLoad, state: &GroupState, lost: ReplicaId) -> bool {
     state.leading.membership.voters.contains(&lost)
         || cluster_load.liveness.is_report_after_loss(state, lost)
 }
@@ -307,30 +315,30 @@ pub(super) fn balance(
     let groups = map_store.draft().groups.range(cursor..).take(balance_stride(cluster_load));
     let groups: Vec<_> =
         groups.map(|(&group, assignment)| (group, Arc::clone(assignment))).collect();
-    let open = || {
+    let is_available = || {
         cluster_load
             .node_loads
             .iter()
-            .filter(|node_load| node_load.open)
+            .filter(|node_load| node_load.is_available)
             .map(|node_load| &node_load.replicas)
     };
     let fair = FairShare {
-        replicas: open().map(Tally::total).sum(),
-        workers: open().map(Tally::workers).sum(),
+        replicas: is_available().map(WorkerLoads::total).sum(),
+        workers: is_available().map(WorkerLoads::workers).sum(),
     };
     // Only a few can start at once, so they should be the best.
     let possible = groups.iter().filter_map(|(group, assignment)| {
-        Some((best_move(cluster_load, *group, assignment, fair)?.worth, *group, assignment))
+        Some((best_move(cluster_load, *group, assignment, fair)?.score, *group, assignment))
     });
     let mut possible: Vec<_> = possible.collect();
-    possible.sort_by_key(|&(worth, ..)| Reverse(worth));
-    let first_is_lasting = possible.first().is_some_and(|(worth, ..)| worth.is_lasting);
+    possible.sort_by_key(|&(score, ..)| Reverse(score));
+    let first_is_lasting = possible.first().is_some_and(|(score, ..)| score.is_lasting);
     for (_, group, assignment) in possible {
         let is_busy = |node| cluster_load.node_load(node).copies >= tuning.moves_per_node;
         // Waiting for the best place costs less than moving twice.
-        if let Some(Move { leader, from, to, worth }) =
+        if let Some(Move { leader, from, to, score }) =
             best_move(cluster_load, group, assignment, fair)
-            && (worth.is_lasting || !first_is_lasting)
+            && (score.is_lasting || !first_is_lasting)
             && !is_busy(leader)
             && !is_busy(to)
         {
@@ -351,16 +359,16 @@ struct Move {
     leader: NodeId,
     from: ReplicaId,
     to: NodeId,
-    worth: MoveScore,
+    score: MoveScore,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct MoveScore {
-    clashes_left: (usize, usize),
+    overlaps_removed: (usize, usize),
     /// It takes neither node past its fair share, so no later move has to make up for it.
     is_lasting: bool,
-    kinship_gained: i32,
-    level_left: Level,
+    shared_shards_gained: i32,
+    source_level: Level,
 }
 
 /// So many replicas are shared among so many workers.
@@ -371,7 +379,7 @@ struct FairShare {
 }
 
 impl FairShare {
-    fn compare(self, node: &Tally) -> Ordering {
+    fn compare(self, node: &WorkerLoads) -> Ordering {
         (node.total() * self.workers).cmp(&(self.replicas * node.workers()))
     }
 }
@@ -382,47 +390,47 @@ fn best_move(
     assignment: &Assignment,
     fair: FairShare,
 ) -> Option<Move> {
-    let is_steady = |replica: &ReplicaId| cluster_load.node_load(replica.node()).steady;
-    if !cluster_load.is_at_rest(group, assignment) || !assignment.target.iter().all(is_steady) {
+    let is_steady = |replica: &ReplicaId| cluster_load.node_load(replica.node()).is_steady;
+    if !cluster_load.is_stable(group, assignment) || !assignment.target.iter().all(is_steady) {
         return None;
     }
     let leader = cluster_load.state(group)?.leader;
     let improvements = assignment.target.iter().filter_map(|&from| {
-        let others = sites_without(cluster_load, assignment, Some(from));
-        let merit = |node_load: &NodeLoad, added| {
+        let others = other_failure_domains(cluster_load, assignment, Some(from));
+        let cost = |node_load: &NodeLoad, added| {
             let level =
                 if group == GroupId::MAP { (0, 0) } else { node_load.replicas.with(group, added) };
-            (node_load.site.clashes(&others), level)
+            (node_load.failure_domain.overlaps(&others), level)
         };
-        let kinship = |node| cluster_load.kinship(node, assignment, Some(from));
-        let donor = cluster_load.node_load(from.node());
-        let here @ (clashes_left, level_left) = merit(donor, 0);
+        let shared_shards = |node| cluster_load.shared_shards(node, assignment, Some(from));
+        let source = cluster_load.node_load(from.node());
+        let here @ (overlaps_removed, source_level) = cost(source, 0);
         let has_room = |node_load: &NodeLoad| fair.compare(&node_load.replicas).is_lt();
-        let vacancies = vacancies(cluster_load, group, assignment, Some(from))
+        let nodes_with_space = nodes_with_space(cluster_load, group, assignment, Some(from))
             .filter(|node_load| cluster_load.has_space(node_load, group, SPACE_FOR_BALANCE));
-        let best = vacancies
-            .filter(|node_load| node_load.steady && merit(node_load, 1) < here)
+        let best = nodes_with_space
+            .filter(|node_load| node_load.is_steady && cost(node_load, 1) < here)
             .min_by_key(|node_load| {
-                let (clashes, (worker, average)) = merit(node_load, 1);
+                let (overlaps, (worker, average)) = cost(node_load, 1);
                 (
-                    clashes,
+                    overlaps,
                     worker,
                     !has_room(node_load),
-                    Reverse(kinship(node_load.node)),
+                    Reverse(shared_shards(node_load.node)),
                     average,
                     node_load.copies,
                 )
             })?;
-        let kinship_gained = kinship(best.node) - kinship(from.node());
-        let is_lasting = fair.compare(&donor.replicas).is_gt() && has_room(best);
-        let worth = MoveScore { clashes_left, is_lasting, kinship_gained, level_left };
-        Some(Move { leader, from, to: best.node, worth })
+        let shared_shards_gained = shared_shards(best.node) - shared_shards(from.node());
+        let is_lasting = fair.compare(&source.replicas).is_gt() && has_room(best);
+        let score = MoveScore { overlaps_removed, is_lasting, shared_shards_gained, source_level };
+        Some(Move { leader, from, to: best.node, score })
     });
-    improvements.max_by_key(|it| it.worth)
+    improvements.max_by_key(|it| it.score)
 }
 
 /// The nodes that could take a new replica of this group.
-fn vacancies<'a>(
+fn nodes_with_space<'a>(
     cluster_load: &'a ClusterLoad,
     group: GroupId,
     assignment: &'a Assignment,
@@ -446,20 +454,20 @@ fn candidates<'a>(
             && (Some(held) == replaced || !assignment.target.contains(&held))
     };
     cluster_load.node_loads.iter().filter(move |node_load| {
-        node_load.open
+        node_load.is_available
             && !node_load.disk_damaged
             && assignment.generation < u16::MAX
             && assignment.replica_on(node_load.node).is_none_or(yields)
     })
 }
 
-fn sites_without(
+fn other_failure_domains(
     cluster_load: &ClusterLoad,
     assignment: &Assignment,
     replica: Option<ReplicaId>,
 ) -> Vec<FailureDomain> {
     let others = assignment.target.iter().filter(|&&other| Some(other) != replica);
-    others.map(|other| cluster_load.node_load(other.node()).site).collect()
+    others.map(|other| cluster_load.node_load(other.node()).failure_domain).collect()
 }
 
 fn start(
@@ -476,7 +484,7 @@ fn start(
     cluster_load.events.push(event);
     cluster_load.count_copy(leader, to);
     cluster_load.edit(map_store, group, |assignment| {
-        from.into_iter().for_each(|replica| dismiss(assignment, replica));
+        from.into_iter().for_each(|replica| remove_from_target(assignment, replica));
         assignment.generation += 1;
         assignment.target.push(ReplicaId::new(to, assignment.generation));
         let is_second = from.is_none() || assignment.defers_promotion;
@@ -484,7 +492,7 @@ fn start(
     });
 }
 
-fn dismiss(assignment: &mut Assignment, replica: ReplicaId) {
+fn remove_from_target(assignment: &mut Assignment, replica: ReplicaId) {
     assignment.target.retain(|&other| other != replica);
     assignment.leaving.push(replica);
 }

@@ -7,11 +7,11 @@ use tallyport_model::{
     placement::{Role, ShardMap},
 };
 
-use crate::View;
+use crate::PlacementView;
 
 /// Up to `most` nodes, those that share the most shards with `me`. They have much the same work, so
 /// they are a fair comparison. The shard map's group counts only for a node that holds no shard.
-pub fn choose(me: NodeId, view: &View, most: usize) -> Vec<NodeId> {
+pub fn choose(me: NodeId, view: &PlacementView, most: usize) -> Vec<NodeId> {
     let groups = view.replica_assignments.iter().map(|replica_assignment| replica_assignment.group);
     let counted =
         groups.filter(|&group| group != GroupId::MAP || view.replica_assignments.len() == 1);

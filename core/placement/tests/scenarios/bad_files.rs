@@ -195,7 +195,7 @@ fn a_newcomer_to_a_cluster_of_one_that_is_damaged_while_it_is_being_filled_start
         assert_eq!(harness.nodes[1].stops, [Stop::Replaceable(harness.cluster.unwrap())]);
 
         harness.wipe(1);
-        let status = harness.await_rest(seconds(60));
+        let status = harness.await_stable(seconds(60));
         assert_eq!(status.nodes.iter().map(|node| node.replicas).collect::<Vec<_>>(), [12, 12]);
     }
 }
@@ -230,7 +230,7 @@ fn a_cluster_that_moves_as_a_whole_takes_one_new_id_though_a_node_has_an_old_map
             }
         }
     }
-    assert_eq!(harness.await_rest(seconds(30)).nodes.iter().filter(|node| node.up).count(), 4);
+    assert_eq!(harness.await_stable(seconds(30)).nodes.iter().filter(|node| node.up).count(), 4);
     assert_ne!(harness.cluster, former);
 }
 
@@ -247,6 +247,6 @@ fn two_damaged_nodes_of_three_are_replaced_by_adding_nodes_and_decommissioning_t
     for node in [1, 2] {
         assert_eq!(harness.decommission(0, node), AdminAnswer::Decommissioned);
     }
-    let status = harness.await_rest(seconds(30));
+    let status = harness.await_stable(seconds(30));
     assert_eq!((status.nodes.len(), status.tolerates), (3, 1));
 }

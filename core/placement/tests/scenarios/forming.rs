@@ -72,7 +72,7 @@ fn a_second_init_is_refused_even_by_a_node_that_has_not_joined_yet() {
     assert!(matches!(harness.init(1, 3), AdminAnswer::Refused(_)));
     harness.add();
     assert!(matches!(harness.init(3, 1), AdminAnswer::Refused(_)));
-    assert_eq!(harness.await_rest(seconds(60)).nodes.len(), 4);
+    assert_eq!(harness.await_stable(seconds(60)).nodes.len(), 4);
 }
 
 #[test]

@@ -107,7 +107,7 @@ fn a_dead_nodes_replicas_are_not_rebuilt_on_a_full_one() {
 fn a_copy_that_is_larger_than_estimated_is_called_off_and_not_repeated() {
     let mut disks = Disks { estimate: 1, ..Disks::new(&[5000, 5000, 5000, 50]) };
     let mut harness = Harness::formed(3);
-    harness.tuning.dead_after = seconds(600);
+    harness.tuning.dead_timeout = seconds(600);
     harness.groups.values_mut().for_each(|group| group.copy_time = Some(seconds(5)));
     (0..3).for_each(|node| harness.restart_with(node, harness.nodes[node].disk.clone()));
     harness.add();

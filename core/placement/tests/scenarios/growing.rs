@@ -19,7 +19,7 @@ fn three_nodes_grow_to_nine_and_shrink_back_and_are_healthy_throughout() {
             assert!(copies.filter(|copy| copy.node() == harness.nodes[node].disk.id).count() <= 2);
         }
     }
-    let status = harness.await_rest(seconds(60));
+    let status = harness.await_stable(seconds(60));
     assert_eq!(spread(status.nodes.iter().map(|node| node.replicas)), (4, 4));
     assert_eq!(spread(status.nodes.iter().map(|node| node.leaders)), (1, 2));
     assert_eq!(spread(harness.leaders_by_worker()), (0, 1));
@@ -29,7 +29,7 @@ fn three_nodes_grow_to_nine_and_shrink_back_and_are_healthy_throughout() {
         assert_eq!(harness.decommission(node, node), AdminAnswer::Decommissioned);
         assert!(harness.status_at(8).healthy);
     }
-    assert_eq!(harness.await_rest(seconds(30)).nodes.len(), 3);
+    assert_eq!(harness.await_stable(seconds(30)).nodes.len(), 3);
     assert_eq!(harness.leaders_by_worker(), [2; 6]);
     assert!(harness.nodes[..6].iter().all(|node| node.stops == [Stop::Removed]));
     assert!(matches!(harness.decommission(8, 7), AdminAnswer::Refused(_)));
@@ -51,7 +51,7 @@ fn a_single_node_gains_replicas_as_others_join() {
     assert_eq!(harness.status().tolerates, 0);
     harness.add();
     harness.add();
-    assert_eq!(harness.await_rest(seconds(60)).tolerates, 1);
+    assert_eq!(harness.await_stable(seconds(60)).tolerates, 1);
     assert_eq!(harness.voters_of(GroupId::MAP).len(), 3);
 }
 
@@ -103,7 +103,7 @@ fn decommission_is_not_done_because_an_earlier_node_at_that_address_has_left() {
 }
 
 #[test]
-fn nor_does_a_node_say_so_that_may_have_missed_the_newcomer() {
+fn decommission_is_not_done_on_a_node_that_may_have_missed_a_new_member() {
     let mut harness = harness_with_a_reused_address(1, Some(2));
     [0, 1, 4].into_iter().for_each(|node| harness.kill(node));
     harness.start(2);
@@ -116,7 +116,7 @@ fn moves_to_a_node_that_dies_are_called_off() {
     harness.add();
     harness.await_status(seconds(10), |status| status.shards.moving > 0);
     harness.kill(3);
-    assert_eq!(harness.await_rest(seconds(60)).nodes[3].replicas, 0);
+    assert_eq!(harness.await_stable(seconds(60)).nodes[3].replicas, 0);
 }
 
 #[test]
@@ -126,7 +126,7 @@ fn replicas_leave_a_shared_machine_as_soon_as_there_is_a_choice() {
     harness.form();
     harness.add_on(1, "", 2);
     harness.add_on(2, "", 2);
-    harness.await_rest(seconds(120));
+    harness.await_stable(seconds(120));
     for &group in harness.groups.keys() {
         let machines: BTreeSet<_> =
             harness.voters_of(group).iter().map(|node| node.max(&2) - 2).collect();
@@ -156,7 +156,7 @@ fn a_draining_node_gives_up_its_leaders_at_once_and_gets_them_back_after_its_res
     );
 
     harness.restart_with(planner, harness.nodes[planner].disk.clone());
-    harness.await_rest(seconds(30));
+    harness.await_stable(seconds(30));
     assert_eq!(harness.leaders_by_worker(), [2; 6]);
 }
 
@@ -169,17 +169,17 @@ fn hot_shards_get_threads_of_their_own_and_noise_moves_nothing() {
         .filter(|&group| harness.leader_of(group) == harness.leader_of(hot[0]))
         .collect();
     assert_eq!(hot.len(), 2, "these two share a thread");
-    let at_rest = harness.map().version;
+    let is_stable = harness.map().version;
 
     for _ in 0..30 {
         harness.groups.values_mut().for_each(|group| group.rate = harness.rng.u64(6_000..14_000));
         harness.run(seconds(1));
     }
-    assert_eq!(harness.map().version, at_rest);
+    assert_eq!(harness.map().version, is_stable);
 
     hot.iter().for_each(|group| harness.groups.get_mut(group).unwrap().rate = 80_000);
     harness.run(seconds(5));
-    harness.await_rest(seconds(60));
+    harness.await_stable(seconds(60));
     for group in hot {
         let same_worker = harness.groups.keys().filter(|other| other.0 % 2 == group.0 % 2);
         assert_eq!(
@@ -200,11 +200,11 @@ fn a_copy_that_cannot_finish_does_not_hold_up_its_own_repair() {
     harness.add();
     harness.await_status(seconds(10), |status| status.shards.moving > 0);
     harness.wipe(3);
-    assert_eq!(harness.await_rest(seconds(90)).nodes[3].replicas, 9);
+    assert_eq!(harness.await_stable(seconds(90)).nodes[3].replicas, 9);
 }
 
 /// How many others each running node shares a shard with, on average.
-fn mates(harness: &Harness) -> f64 {
+fn copyset_peers(harness: &Harness) -> f64 {
     let mut pairs = BTreeSet::new();
     for &group in harness.groups.keys().filter(|&&group| group != GroupId::MAP) {
         let voters = harness.voters_of(group);
@@ -216,7 +216,7 @@ fn mates(harness: &Harness) -> f64 {
 
 /// Moves that ignored copysets left 17 and 20.
 #[test]
-fn a_fleet_that_doubles_or_replaces_a_third_of_its_nodes_keeps_few_mates() {
+fn a_cluster_that_doubles_or_replaces_a_third_of_its_nodes_keeps_small_copysets() {
     let thirty = || {
         let mut harness = Harness::new(1);
         (0..30).for_each(|machine| harness.add_on(machine, "", 4));
@@ -226,9 +226,9 @@ fn a_fleet_that_doubles_or_replaces_a_third_of_its_nodes_keeps_few_mates() {
     let mut harness = thirty();
     (30..60).for_each(|machine| harness.add_on(machine, "", 4));
     harness.run(seconds(8));
-    let status = harness.await_rest(seconds(400));
+    let status = harness.await_stable(seconds(400));
     assert_eq!(spread(status.nodes.iter().map(|node| node.replicas)), (12, 12));
-    assert!(mates(&harness) < 12.0, "{}", mates(&harness));
+    assert!(copyset_peers(&harness) < 12.0, "{}", copyset_peers(&harness));
 
     let mut harness = thirty();
     for nth in 0..10 {
@@ -237,7 +237,7 @@ fn a_fleet_that_doubles_or_replaces_a_third_of_its_nodes_keeps_few_mates() {
         harness.add_on(30 + nth, "", 4);
         harness.run(seconds(60));
     }
-    assert!(mates(&harness) < 12.0, "{}", mates(&harness));
+    assert!(copyset_peers(&harness) < 12.0, "{}", copyset_peers(&harness));
 }
 
 #[test]
@@ -252,6 +252,6 @@ fn a_machine_that_starts_on_an_empty_disk_as_its_decommission_ends_leaves_no_mem
         harness.step();
         assert_eq!(harness.decommission(asked, 2), AdminAnswer::Decommissioned);
         harness.kill(2);
-        assert_eq!(harness.await_rest(seconds(30)).nodes.len(), 3);
+        assert_eq!(harness.await_stable(seconds(30)).nodes.len(), 3);
     }
 }

@@ -1,6 +1,6 @@
 //! Agents on a network that delays and may lose messages, with disks that forget unsynced saves.
 //!
-//! Whatever the story, the rig checks that only one cluster forms, that no voter is dropped, and
+//! Whatever the story, the harness checks that only one cluster forms, that no voter is dropped, and
 //! that no dropped replica comes back.
 
 use std::{
@@ -20,7 +20,7 @@ use tallyport_model::{
     request::Ticket,
     rows::{Changes, Row},
 };
-use tallyport_placement::{Agent, Effect, Identity, Stop, Tuning, View};
+use tallyport_placement::{Agent, Effect, Identity, PlacementView, Stop, Tuning};
 
 use crate::groups::Group;
 
@@ -53,7 +53,7 @@ pub struct Node {
     pub workers: u16,
     pub disk: Disk,
     pub agent: Option<Agent>,
-    pub view: Option<View>,
+    pub view: Option<PlacementView>,
     pub stops: Vec<Stop>,
     /// Replicas that it has stopped as damaged since it was started.
     stopped: Vec<(GroupId, ReplicaId)>,
@@ -104,7 +104,7 @@ impl Harness {
         Harness {
             now: Instant(0),
             rng: Rng::with_seed(seed),
-            tuning: Tuning { dead_after: seconds(20), ..Tuning::default() },
+            tuning: Tuning { dead_timeout: seconds(20), ..Tuning::default() },
             loss_percent: 0,
             busy: true,
             nodes: Vec::new(),
@@ -142,7 +142,7 @@ impl Harness {
         assert!(matches!(answer, AdminAnswer::Formed(_)), "{answer:?}");
         let end = self.now + seconds(10);
         self.await_status(seconds(10), |status| status.map.version > ShardMap::FIRST_VERSION);
-        self.await_rest(end - self.now);
+        self.await_stable(end - self.now);
     }
 
     /// Adds a node with two workers on a machine of its own.
@@ -273,7 +273,7 @@ impl Harness {
         }
     }
 
-    fn publish(&mut self, index: usize, view: View) {
+    fn publish(&mut self, index: usize, view: PlacementView) {
         assert_eq!(*self.cluster.get_or_insert(view.map.cluster), view.map.cluster, "two clusters");
         for replica_assignment in &view.replica_assignments {
             assert!(
@@ -493,7 +493,7 @@ impl Harness {
     }
 
     /// Waits until the cluster is healthy and its map has stopped changing.
-    pub fn await_rest(&mut self, limit: Duration) -> Status {
+    pub fn await_stable(&mut self, limit: Duration) -> Status {
         let end = self.now + limit;
         let mut version = 0;
         loop {
@@ -502,7 +502,7 @@ impl Harness {
             if mem::replace(&mut version, status.map.version) == status.map.version {
                 return status;
             }
-            self.run(self.tuning.settle_for + seconds(2));
+            self.run(self.tuning.rebalance_delay + seconds(2));
         }
     }
 

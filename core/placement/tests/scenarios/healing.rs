@@ -32,7 +32,7 @@ fn a_short_absence_moves_leaders_but_no_replicas() {
     harness.kill(1);
     harness.run(seconds(15));
     harness.start(1);
-    harness.await_rest(seconds(30));
+    harness.await_stable(seconds(30));
     assert!(harness.map().groups.values().all(|group| group.generation == 0));
     assert_eq!(harness.leaders_by_worker(), [2; 10]);
 }
@@ -58,12 +58,12 @@ fn a_dead_planners_replicas_are_rebuilt_and_it_gets_a_share_when_it_returns() {
     let planner = harness.leader_of(GroupId::MAP).unwrap();
     harness.kill(planner);
     harness.run(seconds(19));
-    let status = harness.await_rest(seconds(30));
+    let status = harness.await_stable(seconds(30));
     assert_eq!((status.nodes[planner].replicas, status.tolerates), (0, 1));
     assert!(!harness.voters_of(GroupId::MAP).contains(&planner));
 
     harness.start(planner);
-    let status = harness.await_rest(seconds(90));
+    let status = harness.await_stable(seconds(90));
     assert_eq!(spread(status.nodes.iter().map(|node| node.replicas)), (12, 12));
 }
 
@@ -100,7 +100,7 @@ fn an_old_disk_is_found_out_even_by_a_later_planner() {
     harness.restart_with(node, backup);
     harness.run(seconds(1));
     assert_eq!(harness.nodes[node].stops, [Stop::OldDisk(None)]);
-    harness.await_rest(seconds(30));
+    harness.await_stable(seconds(30));
     assert_eq!(harness.nodes[local_map_stores[0]].stops, []);
 }
 
@@ -114,7 +114,7 @@ fn a_disk_from_before_init_does_not_found_its_groups_again() {
         assert!(harness.nodes[1].view.is_none());
         harness.step();
     }
-    harness.await_rest(seconds(30));
+    harness.await_stable(seconds(30));
 }
 
 #[test]
@@ -122,9 +122,9 @@ fn a_replaced_disk_that_comes_back_late_is_wiped() {
     let mut harness = Harness::formed(3);
     let original = harness.nodes[1].disk.clone();
     harness.wipe(1);
-    harness.await_rest(seconds(30));
+    harness.await_stable(seconds(30));
     harness.restart_with(1, original);
-    assert_eq!(harness.await_rest(seconds(30)).nodes.len(), 3);
+    assert_eq!(harness.await_stable(seconds(30)).nodes.len(), 3);
     assert_eq!(harness.nodes[1].stops, [Stop::OldDisk(None)]);
 }
 
@@ -153,7 +153,7 @@ fn a_damaged_replica_is_rebuilt_under_a_new_name() {
     let replica = harness.map().groups[&group].replica_on(id).unwrap();
     harness.damage(2, group, replica);
     harness.await_status(seconds(1), |status| !status.healthy);
-    harness.await_rest(seconds(20));
+    harness.await_stable(seconds(20));
     assert_eq!(harness.map().groups[&group].replica_on(id).unwrap().generation(), 1);
 }
 
@@ -174,7 +174,7 @@ fn damaged_replicas_are_kept_while_no_majority_holds_their_shard_without_them() 
         victims
             .iter()
             .for_each(|&node| harness.restart_with(node, harness.nodes[node].disk.clone()));
-        harness.await_rest(seconds(30));
+        harness.await_stable(seconds(30));
     }
 }
 
@@ -190,14 +190,14 @@ fn a_node_finds_the_maps_group_though_all_of_it_moved_while_it_was_away() {
         .for_each(|&local_map_store| drop(harness.decommission(0, local_map_store)));
     harness.start(1);
     harness.run(seconds(10));
-    assert!(harness.await_rest(seconds(90)).nodes[1].replicas > 0);
+    assert!(harness.await_stable(seconds(90)).nodes[1].replicas > 0);
 }
 
 #[test]
 fn crashes_and_lost_messages_in_the_middle_of_moves_cost_only_time() {
     for seed in 0..20 {
         let mut harness = Harness::unformed(seed, 4);
-        harness.tuning.dead_after = seconds(4);
+        harness.tuning.dead_timeout = seconds(4);
         (0..4).for_each(|node| harness.restart_with(node, harness.nodes[node].disk.clone()));
         harness.form();
         harness.loss_percent = 10;
@@ -213,7 +213,7 @@ fn crashes_and_lost_messages_in_the_middle_of_moves_cost_only_time() {
             harness.run(seconds(up));
         }
         harness.loss_percent = 0;
-        let status = harness.await_rest(seconds(120));
+        let status = harness.await_stable(seconds(120));
         assert!(status.nodes.iter().all(|node| node.up && node.replicas > 0), "seed {seed}");
         assert!(harness.nodes.iter().all(|node| node.stops.is_empty()), "seed {seed}");
     }

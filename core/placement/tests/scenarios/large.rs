@@ -9,7 +9,7 @@ use crate::harness::{Harness, seconds, spread};
 const ZONES: [&str; 4] = ["a", "b", "c", "d"];
 
 /// 25 to a machine.
-fn liveness(nodes: usize) -> Harness {
+fn large_cluster(nodes: usize) -> Harness {
     let mut harness = Harness::new(1);
     (0..nodes).for_each(|node| harness.add_on(node % 40, ZONES[node % 4], 1));
     harness.form();
@@ -35,12 +35,12 @@ fn assert_spread_over_zones(harness: &Harness) {
 
 #[test]
 fn a_thousand_nodes_form_idle_cheaply_and_replace_fifty_of_one_zone() {
-    let mut harness = liveness(1000);
+    let mut harness = large_cluster(1000);
     assert_spread_over_zones(&harness);
     assert_eq!(spread(harness.leaders_by_worker()), (2, 2));
     assert_eq!(spread(harness.status().nodes.iter().map(|node| node.replicas)), (6, 6));
 
-    let (large, small) = (idle_traffic(&mut harness), idle_traffic(&mut liveness(40)));
+    let (large, small) = (idle_traffic(&mut harness), idle_traffic(&mut large_cluster(40)));
     assert_eq!(large.0, small.0);
     assert!(large.1 < small.1 * 11 / 10, "{large:?} against {small:?}");
 
@@ -50,7 +50,7 @@ fn a_thousand_nodes_form_idle_cheaply_and_replace_fifty_of_one_zone() {
     let status = harness.await_status(seconds(4), |status| status.shards.unavailable == 0);
     assert_eq!(status.nodes.iter().filter(|node| !node.up).count(), 50);
 
-    harness.run(harness.tuning.dead_after);
+    harness.run(harness.tuning.dead_timeout);
     let status = harness.await_status(seconds(10), |status| status.healthy);
     assert_spread_over_zones(&harness);
     assert_eq!(
@@ -60,8 +60,8 @@ fn a_thousand_nodes_form_idle_cheaply_and_replace_fifty_of_one_zone() {
 }
 
 /// Idle for so long that every node is resting.
-fn resting_fleet(nodes: usize) -> Harness {
-    let mut harness = liveness(nodes);
+fn quiescent_cluster(nodes: usize) -> Harness {
+    let mut harness = large_cluster(nodes);
     harness.busy = false;
     harness.run(seconds(10));
     harness
@@ -70,7 +70,7 @@ fn resting_fleet(nodes: usize) -> Harness {
 #[test]
 fn an_idle_planner_hears_no_more_from_a_larger_fleet() {
     for nodes in [100, 400] {
-        let mut harness = resting_fleet(nodes);
+        let mut harness = quiescent_cluster(nodes);
         harness.sent.fill((0, 0));
         harness.run(seconds(40));
         let (answers, _) = harness.sent[harness.leader_of(GroupId::MAP).unwrap()];
@@ -79,14 +79,14 @@ fn an_idle_planner_hears_no_more_from_a_larger_fleet() {
 }
 
 #[test]
-fn nodes_that_die_in_their_rest_are_replaced_as_soon_as_any_and_so_is_their_planner() {
+fn quiescent_nodes_that_die_are_replaced_as_soon_as_any_and_so_is_their_planner() {
     for (planner_too, loss_percent) in [(false, 0), (true, 0), (true, 10)] {
-        let mut harness = resting_fleet(400);
+        let mut harness = quiescent_cluster(400);
         let (planner, before) = (harness.leader_of(GroupId::MAP).unwrap(), harness.map());
         let dead = (planner + usize::from(!planner_too)) % 400;
         harness.loss_percent = loss_percent;
         harness.kill(dead);
-        harness.run(harness.tuning.dead_after + seconds(4));
+        harness.run(harness.tuning.dead_timeout + seconds(4));
         harness.loss_percent = 0;
         let (after, dead) = (harness.map(), harness.nodes[dead].disk.id);
         for (group, assignment) in &after.groups {

@@ -217,12 +217,11 @@ fn a_node_sends_as_few_pings_among_a_hundred_as_among_nine() {
     assert!(few <= 9 * 25 && many <= 9 * 25, "{few} and {many} messages in 9 s");
 }
 
-fn call_slow(harness: &mut Harness, heartbeater: usize, slow: Option<usize>) {
+fn call_slow(harness: &mut Harness, reporter: usize, slow: Option<usize>) {
     let slowness =
         Slowness { cause: Cause::Disk, measured: millis(50).into(), others: millis(1).into() };
     let slow_nodes = slow.map(|node| (harness.nodes[node].disk.id, slowness));
-    harness
-        .with_agent(heartbeater, |agent, _| agent.set_slow_nodes(slow_nodes.into_iter().collect()));
+    harness.with_agent(reporter, |agent, _| agent.set_slow_nodes(slow_nodes.into_iter().collect()));
 }
 
 #[test]
@@ -234,14 +233,14 @@ fn the_planner_spreads_a_slow_nodes_leaders_and_leaves_its_replicas() {
     call_slow(&mut harness, victim, Some(victim));
     harness.run(seconds(2));
     assert!(harness.groups.keys().all(|&group| harness.leader_of(group) != Some(victim)));
-    let status = harness.await_rest(seconds(60));
+    let status = harness.await_stable(seconds(60));
     let node = &status.nodes[place];
     assert_eq!((node.slow, node.leaders, node.replicas), (true, 0, before.nodes[place].replicas));
     assert!(status.healthy && status.verdict.contains("is slow"), "{}", status.verdict);
 
     call_slow(&mut harness, victim, None);
     harness.run(seconds(2));
-    let status = harness.await_rest(seconds(60));
+    let status = harness.await_stable(seconds(60));
     assert_eq!(status.nodes[place].leaders, before.nodes[place].leaders);
     assert!(status.verdict.starts_with("HEALTHY"), "{}", status.verdict);
 }

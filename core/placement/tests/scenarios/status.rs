@@ -66,7 +66,7 @@ fn without_the_maps_group_a_restarted_node_still_serves_and_explains() {
 }
 
 #[test]
-fn before_init_it_says_so() {
+fn status_says_that_there_is_no_cluster_before_init() {
     let status = Harness::unformed(1, 3).status();
     assert!(!status.healthy && status.verdict.starts_with("NO CLUSTER"));
 }

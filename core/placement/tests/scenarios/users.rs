@@ -33,7 +33,7 @@ fn only_the_next_edition_is_taken_and_it_outlives_its_planner() {
 
     harness.start(planner);
     harness.add();
-    harness.await_rest(seconds(60));
+    harness.await_stable(seconds(60));
     let held = harness.nodes.iter().map(|node| &node.view.as_ref().unwrap().map.users);
     assert!(held.eq(&vec![table(2, "bob"); 6]));
 }

@@ -14,52 +14,52 @@ use tallyport_model::{
 
 use crate::{
     outbox::Outbox,
-    status::{self, Roll},
+    status::{self, Responses},
 };
 
 /// Further requests are refused.
 const MAX_WAITING: usize = 1024;
 /// Requests that come faster share a call, which also bounds the number of calls under way.
-const CALL_SPACING: Duration = Duration::from_millis(100);
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a silent node is asked, in case a message was lost.
-const ASKS: u32 = 3;
+const MAX_SENDS: u32 = 3;
 /// A cluster of this size or more gets twice the time, since connections have to be opened.
 const LARGE_CLUSTER: u32 = 1000;
 
 pub(crate) struct StatusRequests {
     timeout: Duration,
-    waiting: Vec<Asker>,
-    calls: BTreeMap<u64, Call>,
-    last_call: u64,
-    next_call_at: Instant,
+    waiting: Vec<Requester>,
+    rounds: BTreeMap<u64, Round>,
+    last_round: u64,
+    next_round_at: Instant,
 }
 
-enum Asker {
+enum Requester {
     Admin(Ticket, AdminRequest),
     /// A node that has sent a [`Message::RedundancyQuery`].
     Peer(NodeId),
 }
 
-struct Call {
-    askers: Vec<Asker>,
+struct Round {
+    requesters: Vec<Requester>,
     map: Arc<ShardMap>,
-    reports: Roll,
+    reports: Responses,
     silent: usize,
-    asks: u32,
-    ask_at: Instant,
+    sends: u32,
+    send_at: Instant,
 }
 
-impl Call {
+impl Round {
     fn answer(&self, out: &mut Outbox) {
-        let overview = status::judge(&self.map, &self.reports);
+        let overview = status::overview(&self.map, &self.reports);
         let cluster = self.map.cluster;
         let redundancy = status::redundancy(&self.map, &self.reports, &overview.status);
-        for asker in &self.askers {
-            match asker {
-                Asker::Admin(ticket, request) => {
+        for requester in &self.requesters {
+            match requester {
+                Requester::Admin(ticket, request) => {
                     out.answer(*ticket, status::answer(request, &overview));
                 }
-                Asker::Peer(node) => {
+                Requester::Peer(node) => {
                     out.send(*node, Message::RedundancyResponse { cluster, redundancy });
                 }
             }
@@ -68,20 +68,20 @@ impl Call {
 }
 
 impl StatusRequests {
-    /// Calls are numbered on from `last_call`, which is random so that no earlier process's match.
-    pub fn new(timeout: Duration, last_call: u64, now: Instant) -> StatusRequests {
+    /// Calls are numbered on from `last_round`, which is random so that no earlier process's match.
+    pub fn new(timeout: Duration, last_round: u64, now: Instant) -> StatusRequests {
         StatusRequests {
             timeout,
             waiting: Vec::new(),
-            calls: BTreeMap::new(),
-            last_call,
-            next_call_at: now,
+            rounds: BTreeMap::new(),
+            last_round,
+            next_round_at: now,
         }
     }
 
     pub fn request(&mut self, ticket: Ticket, request: AdminRequest, out: &mut Outbox) {
         if self.waiting.len() < MAX_WAITING {
-            self.waiting.push(Asker::Admin(ticket, request));
+            self.waiting.push(Requester::Admin(ticket, request));
         } else {
             out.answer(ticket, AdminAnswer::Refused("too many status requests; try again".into()));
         }
@@ -90,44 +90,45 @@ impl StatusRequests {
     /// A query that finds no room is dropped, and is asked again.
     pub fn request_redundancy(&mut self, from: NodeId) {
         if self.waiting.len() < MAX_WAITING {
-            self.waiting.push(Asker::Peer(from));
+            self.waiting.push(Requester::Peer(from));
         }
     }
 
-    pub fn present(&mut self, number: u64, report: Report, vitals: Bytes, now: Instant) {
-        if let Some(call) = self.calls.get_mut(&number)
+    pub fn record_response(&mut self, number: u64, report: Report, vitals: Bytes, now: Instant) {
+        if let Some(call) = self.rounds.get_mut(&number)
             && report.cluster == call.map.cluster
             && let Some(slot @ None) = call.reports.get_mut(&report.profile.id)
         {
             *slot = Some((report, vitals));
             call.silent -= 1;
             if call.silent == 0 {
-                (call.asks, call.ask_at) = (ASKS, now);
+                (call.sends, call.send_at) = (MAX_SENDS, now);
             }
         }
     }
 
     pub fn tick(&mut self, map: &Arc<ShardMap>, now: Instant, out: &mut Outbox) {
-        if !self.waiting.is_empty() && now >= self.next_call_at {
-            self.next_call_at = now + CALL_SPACING;
-            self.last_call = self.last_call.wrapping_add(1);
+        if !self.waiting.is_empty() && now >= self.next_round_at {
+            self.next_round_at = now + ROUND_INTERVAL;
+            self.last_round = self.last_round.wrapping_add(1);
             let members = map.members.iter().filter(|(_, member)| !member.role.is_gone());
             let reports: BTreeMap<_, _> = members.map(|(&node, _)| (node, None)).collect();
-            let (askers, silent) = (mem::take(&mut self.waiting), reports.len());
-            let call = Call { askers, map: map.clone(), reports, silent, asks: 0, ask_at: now };
-            self.calls.insert(self.last_call, call);
+            let (requesters, silent) = (mem::take(&mut self.waiting), reports.len());
+            let call =
+                Round { requesters, map: map.clone(), reports, silent, sends: 0, send_at: now };
+            self.rounds.insert(self.last_round, call);
         }
-        self.calls.retain(|&number, call| {
-            if now < call.ask_at {
+        self.rounds.retain(|&number, call| {
+            if now < call.send_at {
                 return true;
             }
-            if call.asks == ASKS {
+            if call.sends == MAX_SENDS {
                 call.answer(out);
                 return false;
             }
             let size = (call.reports.len() as u32).min(LARGE_CLUSTER);
-            call.asks += 1;
-            call.ask_at = now + (self.timeout + self.timeout * size / LARGE_CLUSTER) / ASKS;
+            call.sends += 1;
+            call.send_at = now + (self.timeout + self.timeout * size / LARGE_CLUSTER) / MAX_SENDS;
             for (&node, _) in call.reports.iter().filter(|(_, report)| report.is_none()) {
                 out.send(node, Message::StatusRequest { call: number });
             }
@@ -136,7 +137,7 @@ impl StatusRequests {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let next_call = (!self.waiting.is_empty()).then_some(self.next_call_at);
-        self.calls.values().map(|call| call.ask_at).chain(next_call).min()
+        let next_round = (!self.waiting.is_empty()).then_some(self.next_round_at);
+        self.rounds.values().map(|call| call.send_at).chain(next_round).min()
     }
 }

@@ -111,8 +111,8 @@ fn describe_attempt(started: Timestamp, found: &[(GroupId, &Finding)]) -> Option
     let is_committed = findings().any(|finding| finding.is_committed);
     let described = found.iter().filter(|(_, it)| it.is_committed || !it.writes.is_empty());
     let parts = described.map(|(shard, finding)| {
-        let is_doomed = finding.state == PartState::Pending && !is_committed;
-        let state = if is_doomed { PartState::Aborted } else { finding.state };
+        let must_be_replaced = finding.state == PartState::Pending && !is_committed;
+        let state = if must_be_replaced { PartState::Aborted } else { finding.state };
         TxnPart { shard: shard.0, state, writes: finding.writes.clone() }
     });
     Some(AffectedTxn {

@@ -29,7 +29,7 @@ const KEEP_SUSPECTING_AT: (usize, usize) = (2, 12);
 /// A suspect's bandwidth is tested after this many periods in which it was neither late nor tested.
 const PERIODS_BETWEEN_TESTS: usize = 3;
 /// After this long with no other evidence, a narrow link is given work again, which it may well carry.
-const TEST_BANDWIDTH_FOR: Duration = Duration::from_secs(300);
+const BANDWIDTH_TEST_TTL: Duration = Duration::from_secs(300);
 
 /// One neighbour's answers in one period.
 #[derive(Clone, Copy)]
@@ -224,7 +224,7 @@ impl History {
         let mut latest = self.periods.iter().take(PERIODS_BETWEEN_TESTS);
         self.suspicion.is_some_and(|it| it.cause.is_network())
             && latest.all(|period| period.lateness.is_none() && !period.padded)
-            && now - self.late_at < TEST_BANDWIDTH_FOR
+            && now - self.late_at < BANDWIDTH_TEST_TTL
     }
 
     fn is_late(&self, (times, periods): (usize, usize)) -> bool {

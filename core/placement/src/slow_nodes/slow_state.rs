@@ -17,7 +17,7 @@ use super::MESSAGE_TTL;
 const FIRST_HOLD_DOWN: Duration = Duration::from_secs(3);
 const LONGEST_HOLD_DOWN: Duration = Duration::from_secs(300);
 /// The same kind of trouble within this time of a recovery is a relapse.
-const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
+const RELAPSE_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct SlowState {
@@ -42,7 +42,7 @@ impl SlowState {
         self.slow.map(|episode| episode.slowness)
     }
 
-    pub fn hear(&mut self, from: NodeId, suspicion: Option<Slowness>, now: Instant) {
+    pub fn record_report(&mut self, from: NodeId, suspicion: Option<Slowness>, now: Instant) {
         self.suspicion_reports.insert(from, (suspicion, now));
     }
 
@@ -84,7 +84,7 @@ impl SlowState {
         let is_alike = |other: Cause| other == cause || other.is_network() && cause.is_network();
         match self.recovered {
             Some((last, ended))
-                if now - ended < RELAPSE_WITHIN && is_alike(last.slowness.cause) =>
+                if now - ended < RELAPSE_INTERVAL && is_alike(last.slowness.cause) =>
             {
                 (last.hold_down * 2).min(LONGEST_HOLD_DOWN)
             }

@@ -8,28 +8,28 @@ use tallyport_model::{Instant, NodeId, placement::Message};
 use crate::{local_map_store::Record, outbox::Outbox};
 
 /// Greetings from further strangers are not remembered.
-const MAX_ACQUAINTANCES: usize = 8192;
+const MAX_GREETERS: usize = 8192;
 /// A stranger that misses this many greetings in a row is forgotten.
 const FORGET_AFTER_GREETINGS: u32 = 25;
 
 pub(crate) struct Discovery {
     join: Vec<String>,
-    every: Duration,
+    interval: Duration,
     next: Instant,
     /// Who has greeted this node before it had a map, by peer address, and when.
-    acquaintances: BTreeMap<String, Instant>,
+    greeters: BTreeMap<String, Instant>,
     /// A member that came looking for whoever had this address before.
     inviter: Option<NodeId>,
 }
 
 impl Discovery {
-    pub fn new(join: Vec<String>, every: Duration, now: Instant) -> Discovery {
-        Discovery { join, every, next: now, acquaintances: BTreeMap::new(), inviter: None }
+    pub fn new(join: Vec<String>, interval: Duration, now: Instant) -> Discovery {
+        Discovery { join, interval, next: now, greeters: BTreeMap::new(), inviter: None }
     }
 
     pub fn greeted_by(&mut self, peer: String, now: Instant) {
-        if self.acquaintances.len() < MAX_ACQUAINTANCES || self.acquaintances.contains_key(&peer) {
-            self.acquaintances.insert(peer, now);
+        if self.greeters.len() < MAX_GREETERS || self.greeters.contains_key(&peer) {
+            self.greeters.insert(peer, now);
         }
     }
 
@@ -40,7 +40,7 @@ impl Discovery {
     /// Every peer address that this node knows of, the founder of its claim included.
     pub fn peers(&self, record: &Record) -> Vec<String> {
         let founder = record.claim.iter().map(|claim| &claim.founder);
-        self.join.iter().chain(self.acquaintances.keys()).chain(founder).cloned().collect()
+        self.join.iter().chain(self.greeters.keys()).chain(founder).cloned().collect()
     }
 
     pub fn tick(&mut self, record: &Record, now: Instant, out: &mut Outbox) {
@@ -48,8 +48,8 @@ impl Discovery {
             return;
         }
         // A member that has lost the planner is in no hurry, since it serves meanwhile.
-        self.next = now + if record.map.is_some() { self.every * 10 } else { self.every };
-        self.acquaintances.retain(|_, heard| now - *heard < self.every * FORGET_AFTER_GREETINGS);
+        self.next = now + if record.map.is_some() { self.interval * 10 } else { self.interval };
+        self.greeters.retain(|_, heard| now - *heard < self.interval * FORGET_AFTER_GREETINGS);
 
         let holds = record.map.as_ref().map(|map| (map.cluster, map.version));
         let hello = Message::Hello { profile: out.me.clone(), holds };

@@ -45,12 +45,12 @@ pub(crate) struct Relocation {
     contacts: BTreeSet<String>,
     /// The ID that `--new-cluster` asks for, unless the cluster has it already.
     requested: Option<ClusterId>,
-    every: Duration,
+    interval: Duration,
     next: Instant,
     /// How long an answer counts, and how long the node listens before it changes its cluster's ID.
-    listen_for: Duration,
+    listen_timeout: Duration,
     /// How long a running node is given to claim the name.
-    claim_within: Duration,
+    name_query_timeout: Duration,
     began: Instant,
     /// The first and the latest of an unbroken series of answers from members that have not moved.
     answered: Option<(Instant, Instant)>,
@@ -87,10 +87,10 @@ impl Relocation {
             node,
             former_address,
             contacts: identity.join.iter().cloned().collect(),
-            every: tuning.greet_every,
+            interval: tuning.discovery_interval,
             next: now,
-            listen_for: tuning.down_after,
-            claim_within: tuning.down_after,
+            listen_timeout: tuning.down_timeout,
+            name_query_timeout: tuning.down_timeout,
             began: now,
             answered: None,
             moved: BTreeMap::new(),
@@ -157,9 +157,9 @@ impl Relocation {
         if now < self.next {
             return;
         }
-        self.next = now + self.every;
-        self.answered.take_if(|(_, latest)| now - *latest >= self.listen_for);
-        self.moved.retain(|_, it| now - it.heard_at < self.listen_for);
+        self.next = now + self.interval;
+        self.answered.take_if(|(_, latest)| now - *latest >= self.listen_timeout);
+        self.moved.retain(|_, it| now - it.heard_at < self.listen_timeout);
         let (address, map_version) = (out.me.peer.clone(), self.map.version);
         self.moved.insert(self.node, MovedNode { address, map_version, heard_at: now });
         if self.outcome.is_none() {
@@ -192,10 +192,10 @@ impl Relocation {
 
     fn decide(&mut self, now: Instant, out: &Outbox) {
         if let Some((first, latest)) = self.answered {
-            if latest - first >= self.claim_within {
+            if latest - first >= self.name_query_timeout {
                 self.settle(now, out);
             }
-        } else if now - self.began >= self.listen_for
+        } else if now - self.began >= self.listen_timeout
             && let Some(cluster) = self.requested.or_else(|| self.agreed_id())
         {
             probe::reached("placement: a cluster that has moved takes a new ID");

@@ -60,7 +60,7 @@ impl Poll {
         }
     }
 
-    pub fn hear(&mut self, report: &Report) {
+    pub fn record_report(&mut self, report: &Report) {
         if let Some(polled) = self.nodes.get_mut(&report.profile.id) {
             *polled = Polled { unanswered: 0, has_answered: true, report: Some(report.clone()) };
         }

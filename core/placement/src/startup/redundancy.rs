@@ -24,7 +24,7 @@ pub(crate) struct RedundancyCheck {
     inviter: Option<NodeId>,
     /// Whether the planner has said, since the last answer, that a repair waits for room here.
     is_room_needed: bool,
-    every: Duration,
+    interval: Duration,
     next: Instant,
 }
 
@@ -32,7 +32,7 @@ impl RedundancyCheck {
     pub fn new(
         disk: &Recovered,
         join: &[String],
-        every: Duration,
+        interval: Duration,
         now: Instant,
     ) -> RedundancyCheck {
         let (condition, quarantined, join) =
@@ -43,7 +43,7 @@ impl RedundancyCheck {
             join,
             inviter: None,
             is_room_needed: false,
-            every,
+            interval,
             next: now,
         }
     }
@@ -78,7 +78,7 @@ impl RedundancyCheck {
         if self.deadline(map).is_none_or(|due| now < due) {
             return;
         }
-        self.next = now + self.every;
+        self.next = now + self.interval;
         let address = out.me.peer.clone();
         if let DiskCondition::Unusable { node, cluster } = self.condition {
             let query = Message::RedundancyQuery { address, node, cluster };

@@ -37,10 +37,10 @@ pub(crate) const RIVAL: &str =
 pub(crate) enum Outcome {
     Refused(String),
     /// Every node is claimed: save this map.
-    Found(ShardMap),
+    Formed(ShardMap),
 }
 
-pub(crate) struct Init {
+pub(crate) struct Bootstrap {
     wanted: (u16, Option<u16>),
     /// The request being served. Between requests the attempt goes on, but does not commit.
     ticket: Option<Ticket>,
@@ -79,16 +79,16 @@ impl Attempt {
     }
 }
 
-impl Init {
+impl Bootstrap {
     pub fn new(
         wanted: (u16, Option<u16>),
         mut rng: Rng,
         tuning: Tuning,
         now: Instant,
         out: &Outbox,
-    ) -> Init {
+    ) -> Bootstrap {
         let attempt = Attempt::new(&mut rng, &out.me.peer, now);
-        Init {
+        Bootstrap {
             wanted,
             ticket: None,
             timeout_ends: now,
@@ -192,14 +192,14 @@ impl Init {
             unclaimed.remove(&node);
         } else if unclaimed.contains(&node) {
             probe::reached("placement: a claim is denied");
-            self.restart(self.tuning.greet_every, now, out);
+            self.restart(self.tuning.discovery_interval, now, out);
         }
     }
 
     /// Sends the current step's question to all who may still have something new to say.
     fn ask(&mut self, now: Instant, out: &mut Outbox) {
         let attempt = &mut self.attempt;
-        attempt.ask_at = now + self.tuning.greet_every;
+        attempt.ask_at = now + self.tuning.discovery_interval;
         let Some(unclaimed) = &attempt.unclaimed else {
             for address in attempt.addresses.keys() {
                 let probe =
@@ -221,14 +221,15 @@ impl Init {
         if self.ticket.is_some() && self.attempt.unclaimed.as_ref().is_some_and(BTreeSet::is_empty)
         {
             let nodes = self.attempt.found().into_values().map(|node| node.profile.clone());
-            let map = layout::found(self.attempt.id, nodes.collect(), self.wanted.1, &self.tuning);
-            return Some(Outcome::Found(map));
+            let map =
+                layout::first_map(self.attempt.id, nodes.collect(), self.wanted.1, &self.tuning);
+            return Some(Outcome::Formed(map));
         }
         if now >= self.timeout_ends {
             let Some(ticket) = self.ticket.take() else {
                 return Some(Outcome::Refused("nobody is waiting for this init".into()));
             };
-            out.answer(ticket, AdminAnswer::Waiting(self.obstacle()));
+            out.answer(ticket, AdminAnswer::Waiting(self.describe_wait()));
             self.timeout_ends = now + self.tuning.init_timeout;
         }
         if now - self.attempt.began >= self.tuning.init_timeout * ATTEMPT_TIMEOUTS {
@@ -244,7 +245,7 @@ impl Init {
         self.attempt.ask_at.min(self.timeout_ends)
     }
 
-    fn obstacle(&self) -> String {
+    fn describe_wait(&self) -> String {
         let (found, wanted) = (self.attempt.found(), self.wanted.0);
         let unclaimed = self.attempt.unclaimed.iter().flatten().map(|id| &found[id].profile.peer);
         let silent: Vec<&str> =

@@ -105,9 +105,9 @@ impl Recoveries {
     }
 
     /// Takes a node's answer to a status request, if a run made that call.
-    pub fn present(&mut self, call: u64, report: &Report) {
+    pub fn record_response(&mut self, call: u64, report: &Report) {
         if let Some(run) = self.run(call) {
-            run.poll.hear(report);
+            run.poll.record_report(report);
         }
     }
 

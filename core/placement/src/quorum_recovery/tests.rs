@@ -38,7 +38,7 @@ fn replica(node: u64) -> ReplicaId {
 impl Script {
     fn without(silent: &[u64]) -> Script {
         let nodes = (1..=5).map(profile).collect();
-        let mut map = layout::found(ClusterId(7), nodes, Some(1), &Tuning::default());
+        let mut map = layout::first_map(ClusterId(7), nodes, Some(1), &Tuning::default());
         for assignment in map.groups.values_mut() {
             Arc::make_mut(assignment).target = (1..=5).map(replica).collect();
         }
@@ -81,7 +81,7 @@ impl Script {
             match (message, group) {
                 _ if self.silent.contains(&node) => {}
                 (Message::StatusRequest { call }, _) => {
-                    self.recoveries.present(call, &self.report(node))
+                    self.recoveries.record_response(call, &self.report(node))
                 }
                 (Message::Inspect { .. }, _) if self.starting.contains(&node) => {}
                 (Message::Inspect { run, inspection }, Some(group)) => {

@@ -15,42 +15,46 @@ use super::{cluster_load::ClusterLoad, map_store::MapStore};
 /// How many workers a search for a chain of handovers may visit.
 const CHAIN_SEARCH: usize = 16;
 
-type Handover = (GroupId, ReplicaId);
+type Transfer = (GroupId, ReplicaId);
 /// The shards that each worker of each node is meant to lead.
-type Led = HashMap<(NodeId, usize), Vec<GroupId>>;
+type LedShards = HashMap<(NodeId, usize), Vec<GroupId>>;
 
 /// Returns the groups whose preference it changed.
 pub(super) fn choose(cluster_load: &mut ClusterLoad, map_store: &mut MapStore) -> Vec<GroupId> {
     let groups: Vec<GroupId> = map_store.draft().groups.keys().copied().collect();
-    let mut led = Led::default();
+    let mut led = LedShards::default();
     for &group in groups.iter().filter(|&&group| group != GroupId::MAP) {
         let worker = worker(cluster_load, group, preferred(map_store.draft(), group));
         led.entry(worker).or_default().push(group);
     }
-    let open = cluster_load.node_loads.iter().filter(|node_load| node_load.open && !node_load.slow);
-    let workers: usize = open.map(|node_load| node_load.leaders.workers()).sum();
+    let is_available = cluster_load
+        .node_loads
+        .iter()
+        .filter(|node_load| node_load.is_available && !node_load.slow);
+    let workers: usize = is_available.map(|node_load| node_load.leaders.workers()).sum();
     let weight: u32 =
         led.values().flatten().map(|&group| cluster_load.liveness.weight(group)).sum();
     let fair_share = weight.div_ceil(workers.max(1) as u32);
 
-    let is_shaken = cluster_load.has_just_lost_a_node();
+    let has_recent_failure = cluster_load.has_just_lost_a_node();
     let (mut involved, mut changed) = (HashSet::default(), Vec::new());
     for group in groups {
         let map = map_store.draft();
         let from = preferred(map, group);
-        let handovers =
-            if cluster_load.is_unfit(group, from) || cluster_load.node_load(from.node()).slow {
-                Vec::from_iter(successor(cluster_load, map, group))
-            } else if group == GroupId::MAP || is_shaken || involved.contains(&from.node()) {
-                continue;
-            } else if let Some(handover) = improvement(cluster_load, map, group, &involved) {
-                vec![handover]
-            } else if cluster_load.node_load(from.node()).leaders.with(group, 0).0 > fair_share {
-                chain(cluster_load, map, group, &led, &involved)
-            } else {
-                continue;
-            };
-        for (group, to) in handovers {
+        let transfers = if cluster_load.is_unfit(group, from)
+            || cluster_load.node_load(from.node()).slow
+        {
+            Vec::from_iter(successor(cluster_load, map, group))
+        } else if group == GroupId::MAP || has_recent_failure || involved.contains(&from.node()) {
+            continue;
+        } else if let Some(transfer) = improvement(cluster_load, map, group, &involved) {
+            vec![transfer]
+        } else if cluster_load.node_load(from.node()).leaders.with(group, 0).0 > fair_share {
+            chain(cluster_load, map, group, &led, &involved)
+        } else {
+            continue;
+        };
+        for (group, to) in transfers {
             probe::reached("placement: a leader moves");
             let from = preferred(map_store.draft(), group);
             let reason = cluster_load.reason_to_move(group, from);
@@ -78,7 +82,7 @@ fn worker(cluster_load: &ClusterLoad, group: GroupId, replica: ReplicaId) -> (No
 }
 
 /// The replicas that could take over now.
-fn able(
+fn eligible_leaders(
     cluster_load: &ClusterLoad,
     map: &ShardMap,
     group: GroupId,
@@ -86,7 +90,7 @@ fn able(
     let leading = cluster_load.state(group).map(|state| &state.leading);
     map.groups[&group].target[1..].iter().copied().filter(move |replica| {
         let node_load = cluster_load.node_load(replica.node());
-        node_load.open
+        node_load.is_available
             && !node_load.slow
             && node_load.full_for.is_none()
             && leading.is_some_and(|it| {
@@ -96,24 +100,24 @@ fn able(
 }
 
 /// Those of them that may be asked to merely for balance.
-fn willing(
+fn balance_candidates(
     cluster_load: &ClusterLoad,
     map: &ShardMap,
     group: GroupId,
     involved: &HashSet<NodeId>,
 ) -> impl Iterator<Item = ReplicaId> {
-    let at_rest = cluster_load.is_at_rest(group, &map.groups[&group]);
-    able(cluster_load, map, group).filter(move |replica| {
-        at_rest
-            && cluster_load.node_load(replica.node()).steady
+    let is_stable = cluster_load.is_stable(group, &map.groups[&group]);
+    eligible_leaders(cluster_load, map, group).filter(move |replica| {
+        is_stable
+            && cluster_load.node_load(replica.node()).is_steady
             && !involved.contains(&replica.node())
     })
 }
 
 /// Whoever has taken over already is left to it: a failure is no time for a second election.
-fn successor(cluster_load: &ClusterLoad, map: &ShardMap, group: GroupId) -> Option<Handover> {
+fn successor(cluster_load: &ClusterLoad, map: &ShardMap, group: GroupId) -> Option<Transfer> {
     let (leader, weight) = (cluster_load.state(group)?.leader, cluster_load.liveness.weight(group));
-    let best = able(cluster_load, map, group).min_by_key(|replica| {
+    let best = eligible_leaders(cluster_load, map, group).min_by_key(|replica| {
         (
             replica.node() != leader,
             cluster_load.node_load(replica.node()).leaders.with(group, weight),
@@ -127,12 +131,13 @@ fn improvement(
     map: &ShardMap,
     group: GroupId,
     involved: &HashSet<NodeId>,
-) -> Option<Handover> {
+) -> Option<Transfer> {
     let level = |replica: ReplicaId, added| {
         cluster_load.node_load(replica.node()).leaders.with(group, added)
     };
     let weight = cluster_load.liveness.weight(group);
-    let best = willing(cluster_load, map, group, involved).min_by_key(|&it| level(it, weight))?;
+    let best = balance_candidates(cluster_load, map, group, involved)
+        .min_by_key(|&it| level(it, weight))?;
     (level(best, weight) < level(preferred(map, group), 0)).then_some((group, best))
 }
 
@@ -142,29 +147,29 @@ fn chain(
     cluster_load: &ClusterLoad,
     map: &ShardMap,
     first: GroupId,
-    led: &Led,
+    led: &LedShards,
     involved: &HashSet<NodeId>,
-) -> Vec<Handover> {
+) -> Vec<Transfer> {
     let (start, weight) = (preferred(map, first), cluster_load.liveness.weight(first));
     let (here, _) = cluster_load.node_load(start.node()).leaders.with(first, 0);
     let mut visited = vec![worker(cluster_load, first, start)];
     // The handovers so far, and a shard that the last receiver could hand on.
     let mut queue = VecDeque::from([(Vec::new(), first)]);
-    while let Some((handovers, group)) = queue.pop_front() {
-        for to in willing(cluster_load, map, group, involved) {
+    while let Some((transfers, group)) = queue.pop_front() {
+        for to in balance_candidates(cluster_load, map, group, involved) {
             let receiver = worker(cluster_load, group, to);
             if visited.contains(&receiver) || visited.len() == CHAIN_SEARCH {
                 continue;
             }
             visited.push(receiver);
-            let handovers: Vec<_> =
-                handovers.iter().copied().chain(iter::once((group, to))).collect();
+            let transfers: Vec<_> =
+                transfers.iter().copied().chain(iter::once((group, to))).collect();
             if cluster_load.node_load(to.node()).leaders.with(group, weight).0 < here {
-                return handovers;
+                return transfers;
             }
             let onward = led.get(&receiver).into_iter().flatten();
             let onward = onward.filter(|&&next| cluster_load.liveness.weight(next) == weight);
-            queue.extend(onward.map(|&next| (handovers.clone(), next)));
+            queue.extend(onward.map(|&next| (transfers.clone(), next)));
         }
     }
     Vec::new()

@@ -1,0 +1,12 @@
+//! What a node does between starting and being a full member of its cluster.
+//!
+//! | the node starts with | module |
+//! |---|---|
+//! | no shard map | [`discovery`] finds peers, and [`bootstrap`] forms a cluster if there is none |
+//! | files that last ran at another address | [`relocation`] tells a move from a copy |
+//! | damaged or old files | [`redundancy`] asks whether the cluster can do without them |
+
+pub(crate) mod bootstrap;
+pub(crate) mod discovery;
+pub(crate) mod redundancy;
+pub(crate) mod relocation;
