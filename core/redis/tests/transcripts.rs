@@ -122,7 +122,7 @@ impl Node {
             Call::Request(Request::Outcome { id }) => {
                 format!("outcome {:?}", self.asked_about.insert(id))
             }
-            Call::Request(Request::KeyScan(scope)) => format!("key scan {scope:?}"),
+            Call::Request(Request::KeyScan(scope)) => format!("key_scan {scope:?}"),
             Call::Request(Request::ReadPinned(_, steps)) => {
                 format!("pinned read {}", show_steps(&steps))
             }
@@ -160,7 +160,7 @@ impl Node {
                 let (now, wall) = (Instant(nanos), Timestamp(nanos));
                 return Response::Moment(Moment { now, wall, serial: 0 });
             }
-            ["survey", others, next, ref names @ ..] => Answer::KeyScan(KeyScan {
+            ["key_scan", others, next, ref names @ ..] => Answer::KeyScan(KeyScan {
                 names: names.iter().map(|&name| name.into()).collect(),
                 others: others.parse().unwrap(),
                 next: next.parse().ok().map(Cursor),
@@ -201,7 +201,7 @@ fn show_steps(steps: &[Step]) -> String {
     let show = |Step { key, op, position, answered }: &Step| {
         let op = format!("{op:?}").replace("field: None", "").replace("Timestamp", "");
         let noise =
-            ["", "field", "Some", "value", "amount", "test", "since", "Edit", "edit", "Look"];
+            ["", "field", "Some", "value", "amount", "test", "since", "WriteOp", "edit", "ReadOp"];
         let words = op.split(|letter: char| " {}():,".contains(letter));
         let words: Vec<_> = words.filter(|word| !noise.contains(word)).collect();
         format!("{position}:{key:?} {}{}", words.join(" "), if *answered { "*" } else { "" })
