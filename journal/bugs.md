@@ -42,7 +42,7 @@ This is the list of bugs that have been fixed, oldest first. Each has its sympto
 - **Fix.** A leader that refuses an attempt as too old first raises its clock to the floor, and its reply carries that. That still refused
   the first attempt, and seed 29565 later showed a write with no ID getting `UNKNOWN` from a healthy shard, five seconds after the election.
   Now a leader starts its clock above the floor, and above the inherited attempts that will raise it.
-- **Test.** The two in `core/shard/tests/floor.rs`.
+- **Test.** The two in `core/shard/tests/gc_threshold.rs`.
 
 ## A copy to a lost disk blocked its own repair
 

@@ -36,7 +36,7 @@ Each figure is one run, and the same run can differ by a factor of two. Some run
 5. **A draw with repeats is priced by its count,** and not by the size of the set. Coordinators also pause between queued requests from a weight of 8 MiB instead of 16, since a count of -300,000 fell just under the old mark.
    That took its bystander from 1.1 s to 0.4 s.
 6. **Large reads inside a snapshot wait for room.** They had been measured, but were then fetched without a permit.
-7. **`SINTER`, `SINTERCARD` and `SDIFF` look members up** ([`probe.rs`](../core/redis/src/commands/sets/probe.rs)). They are first tried as a read of at most 2 MiB, so small sets pay nothing for this.
+7. **`SINTER`, `SINTERCARD` and `SDIFF` look members up** ([`member_lookup.rs`](../core/redis/src/commands/sets/member_lookup.rs)). They are first tried as a read of at most 2 MiB, so small sets pay nothing for this.
 
 ## Options
 

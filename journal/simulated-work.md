@@ -13,7 +13,7 @@
 |---|---|
 | The real time that the turn took | Argued, not built. A seed would no longer replay. |
 | A price for each input and effect | Not enough alone. The collapse came from loops inside a turn, which retried every waiter and sent nothing. |
-| That, and counts that the core keeps of its own work | **Chosen.** The core adds to a [thread-local counter](../core/model/src/work.rs) for each step, attempt, poll, and waiter or holder looked at. |
+| That, and counts that the core keeps of its own work | **Chosen.** The core adds to a [thread-local counter](../core/model/src/simulation/cpu_cost.rs) for each step, attempt, poll, and waiter or holder looked at. |
 
 A turn's effects now leave when it ends, and its inputs wait until then. This applies to ordinary seeds too, which draw a core that is free, real or ten times slower.
 The [prices](../tools/simulator/src/cost.rs) are round figures, and were not calibrated. The weakness is that a new loop costs nothing until somebody counts it.

@@ -71,5 +71,5 @@ The price is that a node whose link really is narrow is not found out while it s
 
 ## In the simulator
 
-Its links now have a bandwidth and the server's queue limits, from the same rules in [`transport.rs`](../core/model/src/transport.rs). A fifth of storms slow every link,
+Its links now have a bandwidth and the server's queue limits, from the same rules in [`transport.rs`](../core/model/src/messages/transport.rs). A fifth of storms slow every link,
 with the limits scaled down so that small workloads fill the queues. A run fails if the core produces a message over 64 MiB.

@@ -120,10 +120,10 @@ def test_it_works_behind_tls_and_a_login_as_the_python_client_does(browser):
 def inflate(overview, size, shards, down):
     """A real overview, with its first node and shard copied many times."""
     dice, status = random.Random(1), overview["status"]
-    node, vitals, shard = status["nodes"][0], overview["vitals"][0], overview["shards"][0]
+    node, metrics, shard = status["nodes"][0], overview["metrics"][0], overview["shards"][0]
     names = [{"addr": f"10.0.{n // 250}.{n % 250 + 1}:6379", "zone": f"zone-{n % 4}"} for n in range(size)]
     status["nodes"] = [node | name | {"up": n not in down} for n, name in enumerate(names)]
-    overview["vitals"] = [None if n in down else vitals for n in range(size)]
+    overview["metrics"] = [None if n in down else metrics for n in range(size)]
     overview["shards"] = []
     for _ in range(shards):
         replicas = dice.sample(range(size), 3)

@@ -10,8 +10,8 @@
 //! A coordinator does not estimate any queue from its round trips. Each worker measures how long its
 //! inputs wait, and each lock how long its oldest waiter has, and they report that as a [`Pressure`].
 
+mod backlog;
 mod queue;
-mod recovery;
 mod window;
 
 use std::{hash::BuildHasher, ops::Range, time::Duration};
@@ -19,13 +19,13 @@ use std::{hash::BuildHasher, ops::Range, time::Duration};
 use slab::Slab;
 use smallvec::SmallVec;
 use tallyport_model::{
-    GroupId, HashMap, Instant, Pressure, consistency::Consistency, verify, work::Work,
+    GroupId, HashMap, Instant, Pressure, consistency::Consistency, cpu_cost::CpuCost, verify,
 };
 
 pub use self::queue::QueuedRequest;
 use self::{
+    backlog::FaultBacklog,
     queue::{AdmissionQueue, Overload},
-    recovery::Recovery,
     window::Window,
 };
 use crate::Tuning;
@@ -124,7 +124,7 @@ pub struct Admission {
     /// That of all the shards together. With many shards, each queue alone is slow to find an overload.
     general: Overload,
     last_to_refuse: Option<LimiterId>,
-    recovery: Recovery,
+    backlog: FaultBacklog,
     /// Whether its neighbours find this node slow.
     pub is_slow: bool,
     /// Until when no request for a hot key is refused unheard, so that its guards can be tried.
@@ -149,7 +149,7 @@ impl Admission {
             overload: Instant(0)..Instant(0),
             general: Overload::default(),
             last_to_refuse: None,
-            recovery: Recovery::default(),
+            backlog: FaultBacklog::default(),
             is_slow: false,
             racing_until: Instant(0),
             tie_breaker: 0,
@@ -351,11 +351,11 @@ impl Admission {
     /// any backlog, unless there was an overload well before it.
     pub fn note_fault(&mut self, is_outage: bool, tuning: &Tuning, now: Instant) {
         if !self.is_overloaded(now) || now - self.overload.start < tuning.resend {
-            self.recovery.note_fault(tuning, now);
+            self.backlog.note_fault(tuning, now);
             (self.overload.end, self.general) = (now, Overload::default());
         }
         if is_outage {
-            self.recovery.last_outage = now;
+            self.backlog.last_outage = now;
         }
     }
 
@@ -497,7 +497,7 @@ impl Admission {
         outage: impl Fn(GroupId) -> Option<Duration>,
     ) -> Vec<(LimiterId, usize)> {
         self.forget_cold_keys(tuning, now);
-        Work::EntryVisited.count_many(self.pausing.len() + self.with_queues.len());
+        CpuCost::EntryVisited.count_many(self.pausing.len() + self.with_queues.len());
         let ended: Vec<_> = self.pausing.extract_if(.., |(until, _)| *until <= now).collect();
         ended.into_iter().for_each(|(_, permit)| self.release(permit));
 
@@ -525,9 +525,9 @@ impl Admission {
     ) {
         let queue = &mut self.limiters[id.0 as usize].queue;
         if now - queue.last_served.max(queue.formed) >= tuning.resend {
-            self.recovery.last_outage = now;
+            self.backlog.last_outage = now;
         }
-        let is_excused = outage.is_some() || self.recovery.is_under_way(now);
+        let is_excused = outage.is_some() || self.backlog.is_under_way(now);
         if is_excused {
             queue.excuse();
         } else if let Some(time_to_drain) =
@@ -543,7 +543,7 @@ impl Admission {
         // But a queue that has only just begun to move gets its chance to drain.
         let is_stale = queue.requests.len() > SHORT_QUEUE
             && queue.requests.first().is_some_and(|it| !it.is_pipelined)
-            && now - queue.formed.max(self.recovery.last_outage) >= tuning.queue_timeout;
+            && now - queue.formed.max(self.backlog.last_outage) >= tuning.queue_timeout;
         let timeout = match outage {
             Some(outage) if outage >= tuning.outage_timeout() => tuning.ping_timeout(),
             None if is_stale => tuning.queue_timeout,
@@ -611,7 +611,7 @@ impl Admission {
         permits: impl Iterator<Item = &'a Permit>,
         queued: impl Iterator<Item = (LimiterId, QueuedRequest)>,
     ) -> Consistency {
-        Work::EntryVisited.count_many(self.limiters.len());
+        CpuCost::EntryVisited.count_many(self.limiters.len());
         let mut expected = vec![(0, 0); self.limiters.capacity()];
         for permit in permits.chain(self.pausing.iter().map(|(_, permit)| permit)) {
             expected[permit.limiter.0 as usize].0 += permit.cost;

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{
     Clock, GroupId, Instant,
-    order::{Order, Pin, Report},
-    probe,
+    control::{ControlRequest, ControlResponse, Pin},
+    coverage,
     protocol::{Attempt, ToCoordinator, ToShard},
     request::Answer,
     step::{Output, Reason, Step},
@@ -25,7 +25,7 @@ pub struct Broadcast {
     /// The name of the round in flight, and the shards that have yet to answer it.
     pub call: Option<Attempt>,
     awaited: BTreeMap<GroupId, Option<Sent>>,
-    reports: BTreeMap<GroupId, Report>,
+    responses: BTreeMap<GroupId, ControlResponse>,
     /// The shards that a partial pin leaves out.
     without: Vec<GroupId>,
 }
@@ -40,7 +40,7 @@ enum Purpose {
         shard_batches: ShardBatches,
         bulk: Option<usize>,
     },
-    Relay(Order),
+    Relay(ControlRequest),
 }
 
 impl Broadcast {
@@ -60,14 +60,14 @@ impl Broadcast {
         Broadcast::new(Purpose::Read { pin, shard_batches, bulk: None }, asked.into_iter())
     }
 
-    pub fn relay(order: Order, only: Option<GroupId>, shards: u16) -> Broadcast {
+    pub fn relay(control: ControlRequest, only: Option<GroupId>, shards: u16) -> Broadcast {
         let asked = all(shards).filter(|&shard| only.is_none_or(|only| only == shard));
-        Broadcast::new(Purpose::Relay(order), asked)
+        Broadcast::new(Purpose::Relay(control), asked)
     }
 
     fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Broadcast {
         let awaited = shards.map(|shard| (shard, None)).collect();
-        Broadcast { purpose, call: None, awaited, reports: BTreeMap::new(), without: Vec::new() }
+        Broadcast { purpose, call: None, awaited, responses: BTreeMap::new(), without: Vec::new() }
     }
 
     /// The steps of a pinned read. Making a pin and an operator's orders have none, and are never
@@ -109,26 +109,26 @@ impl Broadcast {
         let call = *self.call.get_or_insert_with(|| context.name(clock));
         for (&shard, sent) in &mut self.awaited {
             if context.is_due(shard, *sent, now) {
-                let order = Box::new(match self.purpose.order(call, shard) {
-                    Order::Fix(pin) if !self.without.is_empty() => {
+                let control = Box::new(match self.purpose.control(call, shard) {
+                    ControlRequest::FixPin(pin) if !self.without.is_empty() => {
                         let (shards, without) = (context.routes.shards(), self.without.clone());
-                        Order::FixPartial { pin, shards, without }
+                        ControlRequest::FixPartialPin { pin, shards, without }
                     }
-                    order => order,
+                    control => control,
                 });
-                *sent = context.send(shard, ToShard::Order { call, order }, now);
+                *sent = context.send(shard, ToShard::Control { call, control }, now);
             }
         }
         Progress::Waiting
     }
 
     pub fn receive(&mut self, shard: GroupId, reply: ToCoordinator) -> Option<Progress> {
-        let ToCoordinator::Report { report, .. } = reply else { return None };
+        let ToCoordinator::Control { response, .. } = reply else { return None };
         self.awaited.remove(&shard)?;
-        if matches!((&self.purpose, &*report), (Purpose::Read { .. }, Report::Lost)) {
+        if matches!((&self.purpose, &*response), (Purpose::Read { .. }, ControlResponse::Lost)) {
             return Some(Progress::Done(Answer::SnapshotLost));
         }
-        self.reports.insert(shard, *report);
+        self.responses.insert(shard, *response);
         // With thousands of shards, polling after each report would be quadratic.
         (!self.awaited.is_empty()).then_some(Progress::Waiting)
     }
@@ -145,19 +145,19 @@ impl Broadcast {
         context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Progress {
-        let mut reports = std::mem::take(&mut self.reports).into_iter();
+        let mut responses = std::mem::take(&mut self.responses).into_iter();
         let next = match &mut self.purpose {
             Purpose::Relay(_) => {
-                return Progress::Done(Answer::Reports(reports.map(|(_, it)| it).collect()));
+                return Progress::Done(Answer::Control(responses.map(|(_, it)| it).collect()));
             }
             Purpose::Read { pin, shard_batches, bulk } => {
                 let mut measured = 0;
-                for (shard, report) in reports {
-                    match (shard_batches.find(shard), report) {
-                        (Some(place), Report::Outputs(outputs)) => {
+                for (shard, response) in responses {
+                    match (shard_batches.find(shard), response) {
+                        (Some(place), ControlResponse::Outputs(outputs)) => {
                             shard_batches.shard_batches[place].outputs = Some(outputs)
                         }
-                        (_, Report::Large { bytes }) if bulk.is_none() => {
+                        (_, ControlResponse::Large { bytes }) if bulk.is_none() => {
                             measured += bytes as usize;
                             self.awaited.insert(shard, None);
                         }
@@ -180,9 +180,9 @@ impl Broadcast {
                 // With every shard left out, none was asked.
                 let Some(name) = self.call else { return Progress::Done(Answer::Unavailable) };
                 let highest =
-                    reports.try_fold(name.start_ts, |highest, (_, report)| match report {
-                        Report::Clock(clock) => Ok(highest.max(clock)),
-                        Report::Full => Err(Answer::Overloaded),
+                    responses.try_fold(name.start_ts, |highest, (_, response)| match response {
+                        ControlResponse::Clock(clock) => Ok(highest.max(clock)),
+                        ControlResponse::Full => Err(Answer::Overloaded),
                         _ => Err(Answer::Unavailable),
                     });
                 match highest {
@@ -193,12 +193,14 @@ impl Broadcast {
                     }
                 }
             }
-            Purpose::Fix(pin) if reports.all(|(_, report)| report == Report::Done) => {
+            Purpose::Fix(pin)
+                if responses.all(|(_, response)| response == ControlResponse::Done) =>
+            {
                 context.pins.insert(pin.name, clock.now());
                 return Progress::Done(Answer::Pinned(*pin));
             }
             Purpose::Fix(_) => {
-                probe::reached("a pin is lost before it is made");
+                coverage::reached("a pin is lost before it is made");
                 self.let_go(context, clock.now());
                 Purpose::Open
             }
@@ -220,16 +222,17 @@ impl Broadcast {
 }
 
 impl Purpose {
-    fn order(&self, call: Attempt, shard: GroupId) -> Order {
+    fn control(&self, call: Attempt, shard: GroupId) -> ControlRequest {
         match self {
-            Purpose::Open => Order::Open(call),
-            Purpose::Fix(pin) => Order::Fix(*pin),
+            Purpose::Open => ControlRequest::OpenPin(call),
+            Purpose::Fix(pin) => ControlRequest::FixPin(*pin),
             Purpose::Read { pin, shard_batches, bulk } => {
                 let place = shard_batches.find(shard).expect("only its parts' shards are asked");
-                let order = if bulk.is_some() { Order::Read } else { Order::ReadIfSmall };
-                order(*pin, shard_batches.shard_batches[place].steps.clone())
+                let control =
+                    if bulk.is_some() { ControlRequest::Read } else { ControlRequest::ReadIfSmall };
+                control(*pin, shard_batches.shard_batches[place].steps.clone())
             }
-            Purpose::Relay(order) => order.clone(),
+            Purpose::Relay(control) => control.clone(),
         }
     }
 }
@@ -237,20 +240,20 @@ impl Purpose {
 impl TaskContext {
     pub fn unpin(&mut self, name: Attempt, now: Instant) {
         self.pins.remove(&name);
-        self.tell_all(name, Order::Release(name), now);
+        self.tell_all(name, ControlRequest::ReleasePin(name), now);
     }
 
     pub fn renew_pins(&mut self, now: Instant) {
         let due = self.pins.iter().filter(|(_, due)| **due <= now).map(|(name, _)| *name);
         for name in due.collect::<Vec<_>>() {
             self.pins.insert(name, now + self.tuning.renewal);
-            self.tell_all(name, Order::Renew(name), now);
+            self.tell_all(name, ControlRequest::RenewPin(name), now);
         }
     }
 
-    fn tell_all(&mut self, call: Attempt, order: Order, now: Instant) {
+    fn tell_all(&mut self, call: Attempt, control: ControlRequest, now: Instant) {
         for shard in all(self.routes.shards()) {
-            self.send(shard, ToShard::Order { call, order: Box::new(order.clone()) }, now);
+            self.send(shard, ToShard::Control { call, control: Box::new(control.clone()) }, now);
         }
     }
 }

@@ -105,7 +105,7 @@ impl TaskContext {
             | Answer::KeyScan(_)
             | Answer::NoOutcome
             | Answer::Pinned(_)
-            | Answer::Reports(_) => &mut counters.snapshots,
+            | Answer::Control(_) => &mut counters.snapshots,
             Answer::Outdated | Answer::Outages(_) => &mut counters.retries,
             Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,
             Answer::Final(Outcome::Aborted(_)) | Answer::IdReused | Answer::Expired => {

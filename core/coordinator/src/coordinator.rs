@@ -12,11 +12,11 @@ use std::{
 
 use slab::Slab;
 use tallyport_model::{
-    Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, probe,
+    Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, coverage,
+    cpu_cost::CpuCost,
     protocol::{Attempt, ToCoordinator},
     request::{Answer, Outages, Request, Ticket},
-    stages::{Stage, StageTimer},
-    work::Work,
+    request_stage::{RequestStage, StageTimer},
 };
 
 use self::admit::{CallAdmission, SheddingLog};
@@ -119,7 +119,7 @@ impl Coordinator {
         }
         if let Request::Unpin(pin) = request {
             self.context.unpin(pin.name, clock.now());
-            return self.context.answer(ticket, Answer::Reports(Vec::new()));
+            return self.context.answer(ticket, Answer::Control(Vec::new()));
         }
         if self.context.routes.shards() == 0 {
             return self.context.answer(ticket, Answer::Unavailable);
@@ -145,7 +145,7 @@ impl Coordinator {
                 if self.joined >= self.context.tuning.max_requests {
                     return self.context.answer(ticket, Answer::Overloaded);
                 }
-                probe::reached("a resent request joins its first copy");
+                coverage::reached("a resent request joins its first copy");
                 self.joined += 1;
                 return first.copies.push(ticket);
             }
@@ -164,7 +164,7 @@ impl Coordinator {
             awaits_leader: None,
             is_to_poll: false,
             locked_on: None,
-            timer: StageTimer::start(Stage::Admission, clock.now()),
+            timer: StageTimer::start(RequestStage::Admission, clock.now()),
             bulk,
         });
         let progress = self.admit(place, clock);
@@ -200,7 +200,7 @@ impl Coordinator {
     ) {
         let (TaskContext { routes, heat, tuning, effects, .. }, now) =
             (&mut self.context, clock.now());
-        let Endpoint::Group(shard) = from.place else { return };
+        let Endpoint::Group(shard) = from.endpoint else { return };
         if shard.0 >= routes.shards() {
             return;
         }
@@ -242,7 +242,7 @@ impl Coordinator {
             ToCoordinator::Prepared { attempt, .. }
             | ToCoordinator::Decided { attempt, .. }
             | ToCoordinator::OutcomeFinalized { call: attempt, .. }
-            | ToCoordinator::Report { call: attempt, .. }
+            | ToCoordinator::Control { call: attempt, .. }
             | ToCoordinator::KeysScanned { call: attempt, .. }
             | ToCoordinator::Read { call: attempt, .. } => {
                 routes.heard(shard, from.node, false, now);
@@ -384,7 +384,7 @@ impl Coordinator {
     }
 
     fn poll(&mut self, place: usize, clock: &mut Clock) -> Progress {
-        Work::CoordinatorPoll.count();
+        CpuCost::CoordinatorPoll.count();
         if self.calls[place].admission.is_queued() {
             return Progress::Waiting;
         }

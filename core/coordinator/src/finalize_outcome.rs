@@ -4,7 +4,7 @@
 //! whichever comes first of a commit, a failure and a fence is the ID's outcome for ever.
 
 use tallyport_model::{
-    Blob, Clock, GroupId, Instant, Slot, probe,
+    Blob, Clock, GroupId, Instant, Slot, coverage,
     protocol::{Attempt, Refusal, ToCoordinator, ToShard},
     request::{Answer, IdempotencyKey, Outcome, Receipt},
     step::{Reason, StepError},
@@ -147,7 +147,7 @@ impl FinalizeOutcome {
             }
             (Ok(None), Purpose::Peek) => return Some(Progress::Done(Answer::NoOutcome)),
             (Ok(None), Purpose::Outcome) => {
-                probe::reached("OUTCOME sets out to fence an ID");
+                coverage::reached("OUTCOME sets out to fence an ID");
                 self.purpose = Purpose::Abort(FENCED);
                 context.tuning.outcome_grace
             }

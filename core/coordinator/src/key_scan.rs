@@ -2,8 +2,8 @@
 
 use tallyport_model::{
     Clock, GroupId,
+    control::{ControlRequest, Pin},
     key_scan::{KeyScan, Scope},
-    order::{Order, Pin},
     protocol::{Attempt, ToCoordinator, ToShard},
     request::Answer,
 };
@@ -55,9 +55,10 @@ impl KeyScanTask {
         for (shard, sent) in &mut self.awaited {
             if context.is_due(*shard, *sent, now) {
                 let message = match self.pin {
-                    Some(pin) => {
-                        ToShard::Order { call, order: Order::KeyScan(pin, self.scope).into() }
-                    }
+                    Some(pin) => ToShard::Control {
+                        call,
+                        control: ControlRequest::KeyScan(pin, self.scope).into(),
+                    },
                     None => ToShard::KeyScan { call, scope: self.scope },
                 };
                 *sent = context.send(*shard, message, now);

@@ -46,7 +46,7 @@ use tallyport_model::{
     event::Event,
     protocol::ToShard,
     request::{Answer, Ticket},
-    stages::StageTimes,
+    request_stage::StageTimes,
 };
 
 /// What a coordinator needs of the shard map.

@@ -5,8 +5,8 @@
 //! later than the first pass's timestamp, a second and last pass reads at that.
 
 use tallyport_model::{
-    Clock, GroupId, Timestamp, probe,
-    protocol::{Attempt, Pass, Refusal, ToCoordinator, ToShard},
+    Clock, GroupId, Timestamp, coverage,
+    protocol::{Attempt, ReadPass, Refusal, ToCoordinator, ToShard},
     request::Answer,
     step::{Output, Reason, Step},
 };
@@ -90,9 +90,9 @@ impl Read {
             call
         });
         let pass = match (self.first_pass, self.shard_batches.shard_batches.len()) {
-            (false, _) => Pass::Second,
-            (true, 1) => Pass::Alone,
-            (true, _) => Pass::First,
+            (false, _) => ReadPass::Second,
+            (true, 1) => ReadPass::Alone,
+            (true, _) => ReadPass::First,
         };
         for part in
             self.shard_batches.shard_batches.iter_mut().filter(|part| part.outputs.is_none())
@@ -123,7 +123,7 @@ impl Read {
         let reading = match result {
             Ok(reading) => reading,
             Err(Refusal::Large { bytes }) if self.bulk.is_none() => {
-                probe::reached("a read needs room for its reply");
+                coverage::reached("a read needs room for its reply");
                 self.sizes.retain(|(other, _)| *other != shard);
                 self.sizes.push((shard, bytes as usize));
                 return None;
@@ -142,7 +142,7 @@ impl Read {
 
         let behind = self.first_pass && self.newest > self.at;
         if self.is_complete() && (behind || self.too_old) {
-            probe::reached(if behind {
+            coverage::reached(if behind {
                 "a read takes a second pass"
             } else {
                 "a read starts again"

@@ -9,7 +9,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_model::{Address, Endpoint, GroupId, Instant, NodeId, probe, protocol::ToShard};
+use tallyport_model::{Address, Endpoint, GroupId, Instant, NodeId, coverage, protocol::ToShard};
 
 use crate::{Directory, Effect, Tuning};
 
@@ -109,7 +109,7 @@ impl Routes {
     /// Where to send what will get no answer.
     pub fn guess(&self, shard: GroupId) -> Option<Address> {
         let node = self.leader(shard).or_else(|| self.replicas(shard).first().copied())?;
-        Some(Address { node, place: Endpoint::Group(shard) })
+        Some(Address { node, endpoint: Endpoint::Group(shard) })
     }
 
     /// Whether the message went to a node that is no longer thought to lead.
@@ -217,7 +217,7 @@ impl Routes {
                     if route.leader.is_some()
                         && now - first >= route.stretch(tuning.unanswered, now) =>
                 {
-                    probe::reached("a silent leader is given up");
+                    coverage::reached("a silent leader is given up");
                     route.suspect = route.leader;
                     route.give_up();
                     true
@@ -281,7 +281,7 @@ impl Route {
 
 fn leader_ping(shard: GroupId, node: NodeId) -> Effect {
     Effect::Send {
-        to: Address { node, place: Endpoint::Group(shard) },
+        to: Address { node, endpoint: Endpoint::Group(shard) },
         message: ToShard::LeaderPing,
     }
 }

@@ -55,8 +55,8 @@ impl Task {
             Request::ReadPinned(pin, steps) => {
                 Task::Broadcast(Broadcast::read(pin, steps, shards).into())
             }
-            Request::Order { shard, order } => {
-                Task::Broadcast(Broadcast::relay(order, shard, shards).into())
+            Request::Control { shard, control } => {
+                Task::Broadcast(Broadcast::relay(control, shard, shards).into())
             }
             Request::Unpin(_) | Request::Outages | Request::Continuation { .. } => {
                 unreachable!("the coordinator sees to these")

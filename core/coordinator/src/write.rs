@@ -9,10 +9,13 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Clock, GroupId, Instant, Slot, Threshold, TimeLeft, Timestamp, probe,
-    protocol::{Attempt, Decide, Done, Pass, Reading, Refusal, ToCoordinator, ToShard, TxnMeta},
+    Clock, GroupId, Instant, Slot, Threshold, TimeLeft, Timestamp, coverage,
+    protocol::{
+        Attempt, Decide, ReadPass, ReadResult, Refusal, ToCoordinator, ToShard, TxnMeta,
+        WriteResult,
+    },
     request::{Answer, IdempotencyKey, Outcome, max_reply_bytes},
-    stages::Stage,
+    request_stage::RequestStage,
     step::{Op, Output, Reason, Step, StepError},
 };
 
@@ -130,12 +133,12 @@ impl Write {
         self.idempotency_key.as_ref().map(|idempotency_key| &*idempotency_key.id)
     }
 
-    pub fn stage(&self) -> Stage {
+    pub fn stage(&self) -> RequestStage {
         match self.phase {
-            _ if self.unproven_failure.is_some() => Stage::Read,
-            Phase::Resting { .. } => Stage::Backoff,
-            Phase::Preparing { .. } => Stage::Prepare,
-            Phase::Deciding(_) => Stage::Decide,
+            _ if self.unproven_failure.is_some() => RequestStage::Read,
+            Phase::Resting { .. } => RequestStage::Backoff,
+            Phase::Preparing { .. } => RequestStage::Prepare,
+            Phase::Deciding(_) => RequestStage::Decide,
         }
     }
 
@@ -165,7 +168,7 @@ impl Write {
             // Never wait for a shard that may have no leader while holding keys on the others.
             let lost = |part: &ShardBatch| part.outputs.is_none() && context.is_lost(part, now);
             if is_out_of_time || self.participants().any(lost) {
-                probe::reached("a Prepare goes unanswered");
+                coverage::reached("a Prepare goes unanswered");
                 self.abandon(context, now);
             } else {
                 self.send_prepares(deadline, context, now);
@@ -188,7 +191,7 @@ impl Write {
             if self.adds_to_full_shard(context, now) {
                 return self.give_up(Answer::DiskFull, context);
             }
-            // Hearing from each shard first also keeps the attempt's start timestamp above their floors.
+            // Hearing from each shard first also keeps the attempt's start timestamp above their GC thresholds.
             let shards = self.shard_batches.shard_batches.iter().map(|part| part.shard);
             if let Some(shard) = shards.filter(|&shard| !context.reach_fresh(shard, now)).min() {
                 return Progress::Held(shard);
@@ -214,7 +217,7 @@ impl Write {
             // After a long wait for a lock, the anchor is silent only because nobody has asked it.
             let may_yet_answer = now - since < context.tuning.quiet && context.reach(anchor, now);
             if !may_yet_answer && !context.reach_fresh(anchor, now) {
-                probe::reached("an anchor goes quiet before the Decide");
+                coverage::reached("an anchor goes quiet before the Decide");
                 self.abandon(context, now);
                 return Progress::Held(anchor);
             }
@@ -224,7 +227,7 @@ impl Write {
             if self.shard_batches.shard_batches.len() > 1
                 && !context.confirm_majority(anchor, since, now)
             {
-                probe::reached("a Decide waits for its anchor to show a majority");
+                coverage::reached("a Decide waits for its anchor to show a majority");
                 return Progress::Confirming(anchor);
             }
             self.phase = Phase::Deciding(self.decide(txn_meta, above));
@@ -406,7 +409,7 @@ impl Write {
                 let name = || *self.guard_check.get_or_insert_with(|| context.name(clock));
                 let call = self.phase.attempt().unwrap_or_else(name);
                 let (at, steps) = (clock.reading(), guard_check::conditions(&part.steps));
-                let (pass, large, leader_ack) = (Pass::GuardCheck, false, None);
+                let (pass, large, leader_ack) = (ReadPass::GuardCheck, false, None);
                 // A check is only worth having at once.
                 let time_left = TimeLeft::default();
                 context.send(
@@ -432,7 +435,7 @@ impl Write {
             Phase::Preparing { .. } => self.abandon(context, now),
             Phase::Deciding(_) => return None,
         }
-        probe::reached("a waiting transaction's guard is found to be false");
+        coverage::reached("a waiting transaction's guard is found to be false");
         self.refused(Refusal::Failed(fault), context, now)
     }
 
@@ -443,9 +446,9 @@ impl Write {
             return;
         }
         if self.is_wounded {
-            probe::reached("a wounded attempt gives way");
+            coverage::reached("a wounded attempt gives way");
         } else if self.is_out_of_order(context, now) {
-            probe::reached("an attempt that locks out of order gives way");
+            coverage::reached("an attempt that locks out of order gives way");
         } else {
             return;
         }
@@ -491,7 +494,12 @@ impl Write {
         let part = &mut self.shard_batches.shard_batches[place];
         let is_unanswered = part.sent.is_some() && part.outputs.is_none();
         let refusal = match (reply, &mut self.phase) {
-            (ToCoordinator::Read { result: Ok(Reading { outputs: Some(outputs), .. }), .. }, _) => {
+            (
+                ToCoordinator::Read {
+                    result: Ok(ReadResult { outputs: Some(outputs), .. }), ..
+                },
+                _,
+            ) => {
                 return self.receive_guard_check(place, &outputs, context, clock.now());
             }
             (ToCoordinator::Waiting { .. }, Phase::Preparing { .. }) if is_unanswered => {
@@ -523,7 +531,7 @@ impl Write {
                     *since = clock.now();
                 }
                 match result {
-                    Ok(Done { at, outputs }) => {
+                    Ok(WriteResult { at, outputs }) => {
                         *above = at.max(*above);
                         self.reply_bytes += outputs.iter().map(Output::size).sum::<usize>();
                         part.outputs = Some(outputs);
@@ -543,13 +551,15 @@ impl Write {
             }
             (ToCoordinator::Decided { result, .. }, Phase::Deciding(_)) if place == self.anchor => {
                 match result {
-                    Ok(Done { outputs, .. }) if outputs.len() != self.shard_batches.answered() => {
+                    Ok(WriteResult { outputs, .. })
+                        if outputs.len() != self.shard_batches.answered() =>
+                    {
                         // The outputs were too large for the record, and so for this answer to a
                         // repeated Decide. The first answer has them, and may only be slower.
                         self.awaits_first_answer = true;
                         return None;
                     }
-                    Ok(Done { at, outputs }) => {
+                    Ok(WriteResult { at, outputs }) => {
                         clock.observe(at);
                         return Some(self.committed(outputs));
                     }
@@ -575,7 +585,7 @@ impl Write {
     /// The anchor no longer knows. An earlier copy of the Decide may have committed, so nothing is
     /// released, and only a receipt can make another attempt safe.
     fn forgotten(&mut self, now: Instant) -> Option<Progress> {
-        probe::reached("an anchor has forgotten an attempt");
+        coverage::reached("an anchor has forgotten an attempt");
         self.doubt = true;
         self.shard_batches.reset();
         self.phase = Phase::Resting { until: now };
@@ -631,7 +641,7 @@ impl Write {
         if consulted.is_empty() {
             return Some(self.abort(fault, context));
         }
-        probe::reached("a failure is checked for being out of date");
+        coverage::reached("a failure is checked for being out of date");
         let read = Read::new(consulted, context.routes.shards(), usize::MAX);
         self.unproven_failure = Some((fault, Box::new(read)));
         None

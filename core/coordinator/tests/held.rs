@@ -46,7 +46,7 @@ fn a_queue_for_a_dead_shard_is_not_taken_for_overload_before_its_silence_is_noti
     let tuning = Tuning { max_window: 1, admission_interval: ms(20), ..Tuning::default() };
     let mut coordinator = Coordinator::new(1, tuning);
     coordinator.set_routes(Arc::new(TwoShards));
-    let leader = Address { node: NodeId(2), place: Endpoint::Group(GroupId(1)) };
+    let leader = Address { node: NodeId(2), endpoint: Endpoint::Group(GroupId(1)) };
     coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
     clock.advance(clock.now() + ms(1000));
     for ticket in 0..3 {

@@ -69,13 +69,13 @@ pub struct ReplicaRecord {
     /// The position just before the log's first entry, and then where each later term begins.
     pub terms: Vec<Position>,
     /// The group's first voters, if this replica was one and still has the log from its start.
-    pub founders: Vec<ReplicaId>,
-    pub standing: Standing,
+    pub initial_voters: Vec<ReplicaId>,
+    pub verification: DiskVerification,
 }
 
 /// What a replica knows about whether its own disk, and each of the others', is the current one.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct DiskVerification {
     /// The [`Evidence::id`] under which the replica was found to be current, if it has been.
     pub evidence: Option<u64>,
     /// The number under which it speaks. It rises with each start that has no evidence.
@@ -97,32 +97,32 @@ pub struct Applied {
 #[derive(Debug, Clone)]
 pub enum DiskRequest {
     /// The disk files everything by `group`, and only echoes `replica` in its events.
-    Replica { group: GroupId, replica: ReplicaId, work: Work },
+    Replica { group: GroupId, replica: ReplicaId, work: DiskOp },
     /// Log: replaces the placement agent's record. Answered by [`DiskEvent::NodeSaved`].
     SaveNode { save: u64, record: Bytes },
 }
 
 #[derive(Debug, Clone)]
-pub enum Work {
-    /// Log. Answered by [`Done::Appended`].
+pub enum DiskOp {
+    /// Log. Answered by [`DiskCompletion::Appended`].
     Append(Append),
     /// Reads entries `first..=last`, all of which were reported as appended. It may stop once it
-    /// has `max_bytes` of bodies. Answered by [`Done::Fetched`].
+    /// has `max_bytes` of bodies. Answered by [`DiskCompletion::Fetched`].
     Fetch { fetch: u64, first: u64, last: u64, max_bytes: usize },
 
     /// Engine: applies these [`Changes`](crate::rows::Changes) in order and records `applied`, as
-    /// one atomic write. Answered by [`Done::Stored`].
+    /// one atomic write. Answered by [`DiskCompletion::Stored`].
     Checkpoint { bodies: Vec<Bytes>, applied: Applied },
-    /// Reads the engine. Answered by [`Done::Loaded`].
+    /// Reads the engine. Answered by [`DiskCompletion::Loaded`].
     Load { load: u64, query: Query },
 
     /// Engine, in order with its writes: freezes a view of the group's rows. Answered by
-    /// [`Done::SnapshotOpened`]. A snapshot is named by its group and its number.
+    /// [`DiskCompletion::SnapshotOpened`]. A snapshot is named by its group and its number.
     OpenSnapshot { snapshot: u64 },
     /// Reads an opened view's rows whose names follow `after`, in order: at least one, if any is
-    /// left, and about `max_bytes`. Answered by [`Done::SnapshotRead`], unless closed meanwhile.
+    /// left, and about `max_bytes`. Answered by [`DiskCompletion::SnapshotRead`], unless closed meanwhile.
     ReadSnapshot { snapshot: u64, after: Option<Blob>, max_bytes: usize },
-    /// Engine, in order with its writes: queries a view. Answered by [`Done::Loaded`], even if the
+    /// Engine, in order with its writes: queries a view. Answered by [`DiskCompletion::Loaded`], even if the
     /// view is closed right after.
     LoadSnapshot { snapshot: u64, load: u64, query: Query },
     /// Engine, in order with its writes: releases a view. Not answered.
@@ -131,9 +131,9 @@ pub enum Work {
     /// Engine: deletes all the group's rows and records `applied`, as one atomic write. Not
     /// answered.
     Wipe { applied: Applied },
-    /// Engine: puts these rows. Answered by [`Done::Ingested`].
+    /// Engine: puts these rows. Answered by [`DiskCompletion::Ingested`].
     Ingest { chunk: u64, rows: Vec<Row> },
-    /// Engine: records `applied` and flushes at once. Answered by [`Done::Installed`].
+    /// Engine: records `applied` and flushes at once. Answered by [`DiskCompletion::Installed`].
     Install { applied: Applied },
 
     /// Both halves, each in its own order: forgets the group's entries, record, rows, `Applied`
@@ -166,9 +166,9 @@ pub enum Discard {
 #[derive(Debug, Clone)]
 pub enum DiskEvent {
     /// For the worker that owns `group`.
-    Replica { group: GroupId, replica: ReplicaId, done: Done },
-    /// For worker 0: this save, and every earlier one, is durable. See [`Recovered::mark`].
-    NodeSaved { save: u64, mark: u64 },
+    Replica { group: GroupId, replica: ReplicaId, done: DiskCompletion },
+    /// For worker 0: this save, and every earlier one, is durable. See [`Recovered::sync_seq`].
+    NodeSaved { save: u64, sync_seq: u64 },
     /// For every worker, whenever it changes; a disk starts out not full. It should say `full`
     /// while it still has a reserve, since votes and truncation need a little room.
     Space { full: bool },
@@ -185,11 +185,11 @@ pub enum DiskEvent {
 }
 
 #[derive(Debug, Clone)]
-pub enum Done {
-    /// This write, and the replica's earlier ones, are durable. See [`Recovered::mark`].
+pub enum DiskCompletion {
+    /// This write, and the replica's earlier ones, are durable. See [`Recovered::sync_seq`].
     Appended {
         write: u64,
-        mark: u64,
+        sync_seq: u64,
     },
     /// Consecutive from `first`, and at least one, unless `first` was discarded meanwhile.
     Fetched {
@@ -272,8 +272,8 @@ pub struct Recovered {
     /// Every group that has a record. The disk deletes the rows of any that has none.
     pub replicas: Vec<RecoveredReplica>,
     /// A count of the node's synced log writes, itself stored with each of them. It is never below
-    /// a `mark` that this disk has reported, unless the disk has been rolled back.
-    pub mark: u64,
+    /// a `sync_seq` that this disk has reported, unless the disk has been rolled back.
+    pub sync_seq: u64,
     pub evidence: Evidence,
     pub condition: DiskCondition,
     /// The clusters from whose nodes the directory keeps files in quarantine.
@@ -352,19 +352,22 @@ pub struct Evidence {
 
 /// What the machine keeps: the mark of the disk's last write, noted before that is acknowledged.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct LastMark {
+pub struct LastSyncSeq {
     pub evidence: Evidence,
-    pub mark: u64,
+    pub sync_seq: u64,
 }
 
 impl Evidence {
-    /// The evidence for a disk that opens at `mark`. Unless `last` vouches for it, that has `new_id`.
-    pub fn weigh(last: Option<LastMark>, mark: u64, new_id: u64) -> Evidence {
+    /// The evidence for a disk that opens at `sync_seq`. Unless `last` vouches for it, that has `new_id`.
+    pub fn weigh(last: Option<LastSyncSeq>, sync_seq: u64, new_id: u64) -> Evidence {
         match last {
             // A process may end between a write and noting it. A disk that is further on than that
             // has been run somewhere else.
-            Some(last) if (last.mark..=last.mark + 1).contains(&mark) => last.evidence,
-            _ => Evidence { id: new_id, is_rolled_back: last.is_some_and(|it| it.mark > mark) },
+            Some(last) if (last.sync_seq..=last.sync_seq + 1).contains(&sync_seq) => last.evidence,
+            _ => Evidence {
+                id: new_id,
+                is_rolled_back: last.is_some_and(|it| it.sync_seq > sync_seq),
+            },
         }
     }
 }

@@ -1,47 +1,37 @@
-//! The words that every other crate speaks: keys, steps, timestamps, messages and rows.
+//! The types that every other crate shares: keys, steps, timestamps, messages and rows.
 //!
 //! Nothing here does anything by itself. Start with [`request`] for what a client may ask, and
-//! [`protocol`] for how coordinators and shards settle it.
+//! [`protocol`] for how coordinators and shards commit it. The files are grouped in folders, but
+//! every public module is exported from the root, so that the paths in other crates stay short.
+//!
+//! Messages and rows are encoded by position, so the order of fields and variants is part of the
+//! format on the wire and on disk. Their names are not, except in the types that are shown as JSON.
 
-pub mod activity;
-mod attempt;
-mod blob;
 pub mod codec;
-pub mod consistency;
+mod diagnostics;
 pub mod disk;
-mod envelope;
-pub mod event;
-pub mod health;
-mod identity;
-pub mod key_scan;
-pub mod leader_transfer;
-pub mod link;
-pub mod order;
-pub mod placement;
-mod pressure;
-pub mod probe;
-pub mod protocol;
-mod receipt;
-pub mod recovery;
-pub mod replication;
-pub mod request;
+mod messages;
 pub mod rows;
-mod slot;
-pub mod stages;
-pub mod step;
-mod threshold;
-mod time;
-pub mod transport;
+mod simulation;
+mod txn;
+mod types;
 pub mod users;
-pub mod work;
 
-pub use blob::{Blob, integer};
-pub use envelope::{Address, Endpoint, Envelope, Message};
-pub use identity::{ClusterId, GroupId, NodeId, ReplicaId};
-pub use pressure::Pressure;
-pub use slot::Slot;
-pub use threshold::Threshold;
-pub use time::{Clock, Instant, TimeLeft, Timestamp};
+pub use diagnostics::{activity, event, request_stage};
+pub use messages::{
+    control,
+    envelope::{Address, Endpoint, Envelope, Message},
+    health, leader_transfer, link, placement, protocol, quorum_recovery, replication, transport,
+};
+pub use simulation::{consistency, coverage, cpu_cost, threshold::Threshold};
+pub use txn::{key_scan, request, step};
+pub use types::{
+    blob::{Blob, integer},
+    ids::{ClusterId, GroupId, NodeId, ReplicaId},
+    pressure::Pressure,
+    slot::Slot,
+    time::{Clock, Instant, TimeLeft, Timestamp},
+};
 
 /// A map whose order depends only on what was put in it, so that a seed replays exactly.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -40,7 +40,7 @@ pub struct KeyPattern {
 
 impl User {
     /// Switched on and allowed everything, but with no way to log in yet.
-    pub fn almighty() -> User {
+    pub fn superuser() -> User {
         let keys = vec![KeyPattern { glob: "*".into(), read: true, write: true }];
         let (enabled, may_read, may_write, is_admin) = (true, true, true, true);
         User { enabled, may_read, may_write, is_admin, keys, ..User::default() }

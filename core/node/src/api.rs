@@ -9,10 +9,10 @@ use tallyport_model::{
     disk::Stop,
     disk::{DiskEvent, DiskRequest, DiskUsage},
     event::Event,
-    placement::{AdminAnswer, AdminRequest, Leading, Participation, ShardMap},
+    placement::{AdminAnswer, AdminRequest, LeaderStatus, Participation, ShardMap},
     request::{Answer, Request, Ticket},
+    request_stage::StageTimes,
     rows::{Query, Row},
-    stages::StageTimes,
 };
 use tallyport_placement::{self as placement, Identity};
 use tallyport_replication as replication;
@@ -78,7 +78,7 @@ pub enum Input {
     Locate(Ticket, Blob),
     /// For worker 0 only. Gets exactly one [`Effect::Admin`].
     Admin(Ticket, AdminRequest),
-    /// For the worker that owns `to.place`. One that makes no sense there is dropped.
+    /// For the worker that owns `to.endpoint`. One that makes no sense there is dropped.
     Envelope(Envelope),
     /// The driver could not connect to this peer, so the link to it should be tested.
     Unreachable(NodeId),
@@ -91,7 +91,7 @@ pub enum Input {
     /// What a sibling emitted as [`Effect::WorkerMessage`].
     WorkerMessage(WorkerMessage),
     /// For worker 0 only: what the node says of itself in any [`AdminAnswer::Overview`].
-    Vitals(Bytes),
+    ConsoleMetrics(Bytes),
     /// For worker 0 only: hand over every leadership, and then emit [`Stop::Drained`]. Requests
     /// are served throughout, so that no client is refused on a connection that is still open.
     Drain,
@@ -164,7 +164,7 @@ pub struct ReplicaState {
     pub knows_leader: bool,
     pub participation: Participation,
     /// Only while it leads and serves.
-    pub leading: Option<Leading>,
+    pub leading: Option<LeaderStatus>,
     /// Likewise, and never for the map's group.
     pub shard: Option<shard::Report>,
 }

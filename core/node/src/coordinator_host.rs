@@ -18,7 +18,7 @@ const SEEK_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub(crate) struct CoordinatorHost {
     coordinator: Coordinator,
-    place: Endpoint,
+    endpoint: Endpoint,
     map: Option<Arc<ShardMap>>,
     is_draining: bool,
     /// The `LOCATE`s that wait, at most one for each connection, and until when.
@@ -41,7 +41,7 @@ impl CoordinatorHost {
     pub fn new(config: &Config, incarnation: u64) -> CoordinatorHost {
         CoordinatorHost {
             coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone()),
-            place: Endpoint::Coordinator(config.index),
+            endpoint: Endpoint::Coordinator(config.index),
             map: None,
             is_draining: false,
             seekers: Vec::new(),
@@ -121,7 +121,7 @@ impl CoordinatorHost {
         for effect in self.coordinator.effects() {
             match effect {
                 coordinator::Effect::Send { to, message } => {
-                    router.send(self.place, to, Message::Shard(message));
+                    router.send(self.endpoint, to, Message::Shard(message));
                 }
                 coordinator::Effect::Slow { ticket, stages } => {
                     router.emit(Effect::Slow(ticket, stages))

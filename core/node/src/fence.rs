@@ -4,9 +4,8 @@
 //! that they send may reach a replica, a coordinator or the planner.
 
 use tallyport_model::{
-    Address, ClusterId, Endpoint, Message, NodeId,
+    Address, ClusterId, Endpoint, Message, NodeId, coverage,
     placement::{self, Role, ShardMap},
-    probe,
 };
 
 use crate::router::Router;
@@ -31,13 +30,13 @@ impl Fence {
         let Some(cluster) = self.cluster.filter(|_| self.lost.binary_search(&node).is_ok()) else {
             return false;
         };
-        probe::reached("a lost node is turned away");
+        coverage::reached("a lost node is turned away");
         // Two halves of a cluster that have declared each other lost must not answer for ever.
         let is_notice = matches!(message, Message::Placement(message)
             if matches!(**message, placement::Message::DeclaredLost { .. }));
         if !is_notice {
             let notice = Box::new(placement::Message::DeclaredLost { cluster, node });
-            let to = Address { node, place: Endpoint::Agent };
+            let to = Address { node, endpoint: Endpoint::Agent };
             router.send(Endpoint::Agent, to, Message::Placement(notice));
         }
         true

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use tallyport_model::{
     Endpoint, GroupId, HashMap, Instant, Message, ReplicaId,
     codec::Malformed,
-    disk::{DiskRequest, Work},
+    coverage,
+    disk::{DiskOp, DiskRequest},
     leader_transfer::Cached,
-    probe,
     rows::{Query, Row},
 };
 use tallyport_placement as placement;
@@ -111,9 +111,9 @@ impl LeaderState {
         self.last_load += 1;
         self.loads.insert(self.last_load, Purpose::WarmUp);
         let (snapshot, load, query) = (self.last_load, self.last_load, Leader::ledger_query());
-        self.give_disk(Work::OpenSnapshot { snapshot }, ctx);
-        self.give_disk(Work::LoadSnapshot { snapshot, load, query }, ctx);
-        self.give_disk(Work::CloseSnapshot { snapshot }, ctx);
+        self.give_disk(DiskOp::OpenSnapshot { snapshot }, ctx);
+        self.give_disk(DiskOp::LoadSnapshot { snapshot, load, query }, ctx);
+        self.give_disk(DiskOp::CloseSnapshot { snapshot }, ctx);
     }
 
     pub fn follow(&mut self, entries: Vec<Followed>, stored: u64, ctx: &mut WorkerContext) {
@@ -136,7 +136,7 @@ impl LeaderState {
 
     /// Makes the standby the leader, once it has followed these last entries.
     pub fn succeeded(&mut self, entries: Vec<Followed>, ctx: &mut WorkerContext) {
-        probe::reached("a standby takes leader state");
+        coverage::reached("a standby takes leader state");
         ctx.router.counters.elections_won += 1;
         ctx.leader_states_changed = true;
         let Holder::Standby(mut transferee) = std::mem::replace(&mut self.holder, Holder::Nobody)
@@ -174,7 +174,7 @@ impl LeaderState {
         }
         self.loads.clear();
         for snapshot in std::mem::take(&mut self.views).into_values() {
-            self.give_disk(Work::CloseSnapshot { snapshot }, ctx);
+            self.give_disk(DiskOp::CloseSnapshot { snapshot }, ctx);
         }
         self.wanted.clear();
         ctx.leader_states_changed = true;
@@ -243,17 +243,17 @@ impl LeaderState {
                 shard::Effect::OpenView { view } => {
                     self.last_load += 1;
                     self.views.insert(view, self.last_load);
-                    for_views.push(Work::OpenSnapshot { snapshot: self.last_load });
+                    for_views.push(DiskOp::OpenSnapshot { snapshot: self.last_load });
                 }
                 shard::Effect::LoadView { view, load, query } => {
                     self.last_load += 1;
                     self.loads.insert(self.last_load, Purpose::Leader(load));
                     let (snapshot, load) = (self.views[&view], self.last_load);
-                    for_views.push(Work::LoadSnapshot { snapshot, load, query });
+                    for_views.push(DiskOp::LoadSnapshot { snapshot, load, query });
                 }
                 shard::Effect::CloseView { view } => {
                     let snapshot = self.views.remove(&view).expect("a view is closed once");
-                    for_views.push(Work::CloseSnapshot { snapshot });
+                    for_views.push(DiskOp::CloseSnapshot { snapshot });
                 }
             }
         }
@@ -263,10 +263,10 @@ impl LeaderState {
     fn ask_disk(&mut self, purpose: Purpose, query: Query, ctx: &mut WorkerContext) {
         self.last_load += 1;
         self.loads.insert(self.last_load, purpose);
-        self.give_disk(Work::Load { load: self.last_load, query }, ctx);
+        self.give_disk(DiskOp::Load { load: self.last_load, query }, ctx);
     }
 
-    fn give_disk(&self, work: Work, ctx: &mut WorkerContext) {
+    fn give_disk(&self, work: DiskOp, ctx: &mut WorkerContext) {
         let request = DiskRequest::Replica { group: self.group, replica: self.replica, work };
         ctx.router.emit(Effect::Disk(request));
     }
@@ -280,7 +280,7 @@ impl LeaderState {
     pub fn loaded(&mut self, load: u64, rows: Vec<Row>, ctx: &mut WorkerContext) {
         match self.loads.remove(&load) {
             Some(purpose) => self.accept(purpose, rows, ctx),
-            None => probe::reached("a load outlived its leadership"),
+            None => coverage::reached("a load outlived its leadership"),
         }
     }
 

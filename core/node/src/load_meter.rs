@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     GroupId, Instant, NodeId,
-    disk::{DiskRequest, Work},
-    health::{Load, PacketCount},
+    disk::{DiskOp, DiskRequest},
+    health::{NodeMetrics, PacketCount},
 };
 
 /// The timer whose lateness is measured. It falls due together with Raft's tick.
@@ -32,7 +32,7 @@ pub(crate) struct LoadMeter {
     sampled: Option<(Instant, Duration)>,
     reported: (Instant, Duration),
     /// What has been measured since the last report.
-    load: Load,
+    load: NodeMetrics,
     sending_bulk_until: Instant,
     log_bytes: usize,
     /// What has been sent to each peer since the share of retransmissions was last reported.
@@ -57,7 +57,7 @@ impl LoadMeter {
     }
 
     pub fn note_disk_request(&mut self, request: &DiskRequest, now: Instant) {
-        if let DiskRequest::Replica { group, work: Work::Append(append), .. } = request {
+        if let DiskRequest::Replica { group, work: DiskOp::Append(append), .. } = request {
             self.log_bytes += append.entries.iter().map(|entry| entry.body.len()).sum::<usize>();
             self.timed_write.get_or_insert((*group, append.write, now));
         }
@@ -83,7 +83,7 @@ impl LoadMeter {
         now: Instant,
         has_ticks: bool,
         cpu_time: impl FnOnce() -> Duration,
-    ) -> Option<Load> {
+    ) -> Option<NodeMetrics> {
         if self.sampled.is_some_and(|(at, _)| now < next_sample(at)) {
             return None;
         }
@@ -106,10 +106,10 @@ impl LoadMeter {
             return None;
         }
         self.load.saturated = ran_for(SATURATED_PERCENT, self.reported);
-        Some(self.report(now, cpu)).filter(|load| *load != Load::default())
+        Some(self.report(now, cpu)).filter(|load| *load != NodeMetrics::default())
     }
 
-    fn report(&mut self, now: Instant, cpu: Duration) -> Load {
+    fn report(&mut self, now: Instant, cpu: Duration) -> NodeMetrics {
         let (began, _) = std::mem::replace(&mut self.reported, (now, cpu));
         self.load.sending_bulk = now < self.sending_bulk_until;
         // Writes are timed one after another, so a stall of any length is only one of them. Weighing
@@ -144,22 +144,22 @@ fn next_sample(after: Instant) -> Instant {
 }
 
 /// Each worker's last two reports, which worker 0 keeps, and when they came.
-pub(crate) struct NodeLoad(Vec<[(Load, Instant); 2]>);
+pub(crate) struct NodeLoad(Vec<[(NodeMetrics, Instant); 2]>);
 
 impl NodeLoad {
     pub fn new(workers: u16) -> NodeLoad {
         NodeLoad(vec![Default::default(); usize::from(workers)])
     }
 
-    pub fn update(&mut self, worker: u16, load: Load, now: Instant) {
+    pub fn update(&mut self, worker: u16, load: NodeMetrics, now: Instant) {
         let reports = &mut self.0[usize::from(worker)];
         *reports = [(load, now), reports[0]];
     }
 
     /// The load of the whole node.
-    pub fn total(&self, now: Instant) -> Load {
-        let mut total = Load::default();
-        let is_fresh = |(_, at): &&(Load, Instant)| now - *at < REPORT_TTL;
+    pub fn total(&self, now: Instant) -> NodeMetrics {
+        let mut total = NodeMetrics::default();
+        let is_fresh = |(_, at): &&(NodeMetrics, Instant)| now - *at < REPORT_TTL;
         for (load, _) in self.0.iter().flatten().filter(is_fresh) {
             total.paused = total.paused.max(load.paused);
             total.working = total.working.max(load.working);
@@ -182,7 +182,7 @@ mod tests {
     use super::*;
 
     /// The report of a worker that takes no sample for 300 ms, and runs for `ran` of that time.
-    fn after_a_stall(ran: Duration) -> Load {
+    fn after_a_stall(ran: Duration) -> NodeMetrics {
         let mut meter = LoadMeter::default();
         assert_eq!(meter.sample(Instant(0), true, || Duration::ZERO), None);
         meter.sample(Instant(300_000_000), true, || ran).expect("a stall is worth a report")
@@ -192,9 +192,9 @@ mod tests {
     fn a_stall_is_work_only_if_the_thread_ran() {
         let stall = Duration::from_millis(250).into();
         let stopped = after_a_stall(Duration::from_millis(50));
-        assert_eq!(stopped, Load { paused: stall, ..Load::default() });
+        assert_eq!(stopped, NodeMetrics { paused: stall, ..NodeMetrics::default() });
         let sharing_a_core = after_a_stall(Duration::from_millis(150));
-        assert_eq!(sharing_a_core, Load { working: stall, ..Load::default() });
+        assert_eq!(sharing_a_core, NodeMetrics { working: stall, ..NodeMetrics::default() });
         assert!(after_a_stall(Duration::from_millis(290)).saturated);
     }
 

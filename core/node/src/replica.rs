@@ -1,7 +1,7 @@
 //! One replica: a Raft group, and the [`LeaderState`] that it runs while it leads.
 
 mod leader_transfer;
-mod recovery;
+mod quorum_recovery;
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,9 +9,9 @@ use tallyport_model::{
     Address, Endpoint, GroupId, Instant, Message, NodeId, ReplicaId,
     activity::{self, Scope},
     consistency::Consistency,
-    disk::{DiskCondition, DiskUsage, Done},
-    placement::{Assignment, Leading, Participation, StallCause},
-    probe,
+    coverage,
+    disk::{DiskCompletion, DiskCondition, DiskUsage},
+    placement::{Assignment, LeaderStatus, Participation, StallCause},
     protocol::{LeaderAck, ToCoordinator, ToShard},
     replication,
 };
@@ -20,7 +20,7 @@ use tallyport_shard as shard;
 
 use self::{
     leader_transfer::{OutgoingTransfer, WarmUp},
-    recovery::Inspector,
+    quorum_recovery::Inspector,
 };
 use crate::{
     Effect, QuickLoad, ReplicaState, Stop,
@@ -113,7 +113,7 @@ impl Replica {
         let target = &self.assignment.target;
         self.raft.defer_promotion(self.assignment.defers_promotion);
         if self.assignment.is_behind(&self.raft.report().membership) {
-            probe::reached("a replica is ahead of its node's map");
+            coverage::reached("a replica is ahead of its node's map");
             self.raft.set_target(&[], None);
         } else {
             self.raft.set_target(target, target.first().copied());
@@ -186,17 +186,17 @@ impl Replica {
         self.raft.receive(from, message);
     }
 
-    pub fn disk_done(&mut self, replica: ReplicaId, done: Done, ctx: &mut WorkerContext) {
+    pub fn disk_done(&mut self, replica: ReplicaId, done: DiskCompletion, ctx: &mut WorkerContext) {
         let _activity = self.enter();
         match done {
             done if replica == self.id() && self.is_for_inspector(&done) => {
                 self.continue_inspection(done, ctx);
             }
-            Done::Loaded { load, rows } if replica == self.id() => {
+            DiskCompletion::Loaded { load, rows } if replica == self.id() => {
                 self.leader_state.loaded(load, rows, ctx);
             }
-            Done::Loaded { .. } => {}
-            Done::SnapshotOpened { snapshot, .. }
+            DiskCompletion::Loaded { .. } => {}
+            DiskCompletion::SnapshotOpened { snapshot, .. }
                 if replica == self.id() && self.leader_state.view_opened(snapshot) => {}
             done => self.raft.disk_done(replica, done),
         }
@@ -227,7 +227,7 @@ impl Replica {
         } else if self.held.len() < ctx.tuning.max_held {
             self.held.push((from, message));
         } else {
-            probe::reached("too many messages waited for a new leader");
+            coverage::reached("too many messages waited for a new leader");
         }
     }
 
@@ -249,7 +249,7 @@ impl Replica {
             }
         }
         if !self.held.is_empty() && (self.leader_state.is_open() || !self.expects_to_lead()) {
-            probe::reached("messages waited for a new leader");
+            coverage::reached("messages waited for a new leader");
             for (from, message) in std::mem::take(&mut self.held) {
                 self.serve(from, message, ctx);
             }
@@ -271,7 +271,7 @@ impl Replica {
         if self.raft.can_propose() {
             let is_last = self.is_ready_to_transfer();
             if let Some(leader) = self.leader_state.leader_mut().filter(|_| is_last) {
-                leader.lower_ceiling(&ctx.router.clock);
+                leader.lower_max_read_ts(&ctx.router.clock);
             }
             if let Some(batch) = self.leader_state.take_batch(ctx) {
                 ctx.router.counters.entries += 1;
@@ -292,13 +292,13 @@ impl Replica {
     }
 
     fn relay_raft(&mut self, ctx: &mut WorkerContext) {
-        let place = Endpoint::Group(self.group);
+        let endpoint = Endpoint::Group(self.group);
         let (mut elected, mut deposed) = (false, false);
         for effect in self.raft.effects() {
             match effect {
                 RaftEffect::Send { to, message } => {
-                    let to = Address { node: to, place };
-                    ctx.router.send(place, to, Message::Replication(message));
+                    let to = Address { node: to, endpoint };
+                    ctx.router.send(endpoint, to, Message::Replication(message));
                 }
                 RaftEffect::Disk(request) => {
                     ctx.load_meter.note_disk_request(&request, ctx.router.now());
@@ -404,7 +404,8 @@ impl Replica {
         let leading = self.leader_state.is_open().then(|| {
             let RaftReport { term, membership, caught_up, .. } = self.raft.report();
             let stall = self.stall;
-            let mut leading = Leading { term, membership, caught_up, stall, ..Leading::default() };
+            let mut leading =
+                LeaderStatus { term, membership, caught_up, stall, ..LeaderStatus::default() };
             if let Some(shard) = &shard {
                 let shard::Counters { prepares, commits, reads, .. } = shard.counters;
                 leading.requests = prepares + commits + reads;
@@ -438,8 +439,8 @@ pub(crate) fn turn_away(
 
     // A coordinator sends again at once, but a shard only after a timeout, with keys held meanwhile.
     // The copy comes from `here`, so it is not passed on a second time.
-    let from_another_shard = matches!(from.place, Endpoint::Group(_)) && from.place != here;
+    let from_another_shard = matches!(from.endpoint, Endpoint::Group(_)) && from.endpoint != here;
     if from_another_shard && let Some(node) = leader {
-        router.send(here, Address { node, place: here }, Message::Shard(message));
+        router.send(here, Address { node, endpoint: here }, Message::Shard(message));
     }
 }

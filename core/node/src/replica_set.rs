@@ -8,9 +8,9 @@ use std::{
 };
 
 use tallyport_model::{
-    Endpoint, GroupId, Instant, NodeId, ReplicaId,
-    disk::{DiskRequest, DiskUsage, Evidence, Recovered, RecoveredReplica, Work},
-    probe, replication,
+    Endpoint, GroupId, Instant, NodeId, ReplicaId, coverage,
+    disk::{DiskOp, DiskRequest, DiskUsage, Evidence, Recovered, RecoveredReplica},
+    replication,
 };
 use tallyport_placement::{PlacementView, ReplicaAssignment};
 use tallyport_replication::{Group, Identity};
@@ -149,7 +149,8 @@ impl ReplicaSet {
         let mut diverged = self.diverged();
         // The map holds no client's data, and a recovery cannot finish without founding it anew.
         let founds_map = |replica_assignment: &&ReplicaAssignment| {
-            replica_assignment.group == GroupId::MAP && !replica_assignment.founders.is_empty()
+            replica_assignment.group == GroupId::MAP
+                && !replica_assignment.initial_voters.is_empty()
         };
         if let Some(founder) = view.replica_assignments.iter().find(founds_map) {
             diverged.retain(|old| old.group != GroupId::MAP || old.replica == founder.replica);
@@ -167,7 +168,7 @@ impl ReplicaSet {
                 self.stop(group, ctx);
                 self.recovered.remove(&group);
                 self.damaged.remove(&group);
-                let drop = DiskRequest::Replica { group, replica, work: Work::Drop };
+                let drop = DiskRequest::Replica { group, replica, work: DiskOp::Drop };
                 ctx.router.emit(Effect::Disk(drop));
             }
         }
@@ -192,9 +193,10 @@ impl ReplicaSet {
     fn diverged(&self) -> Vec<ReplicaAssignment> {
         let running = self.running.iter().filter(|(_, slot)| slot.replica.is_diverged());
         let running = running.map(|(&group, slot)| (group, slot.replica.id()));
-        let recovered = self.recovered.values().filter(|found| found.record.standing.is_diverged);
+        let recovered =
+            self.recovered.values().filter(|found| found.record.verification.is_diverged);
         let all = running.chain(recovered.map(|found| (found.group, found.record.replica)));
-        all.map(|(group, replica)| ReplicaAssignment { group, replica, founders: Vec::new() })
+        all.map(|(group, replica)| ReplicaAssignment { group, replica, initial_voters: Vec::new() })
             .collect()
     }
 
@@ -216,11 +218,13 @@ impl ReplicaSet {
         };
         let mut raft = match self.recovered.remove(&replica_assignment.group) {
             Some(found) => Group::recover(found, self.evidence, seed, tuning, now),
-            None if replica_assignment.founders.is_empty() => Group::join(identity, tuning, now),
-            None if self.has_run_before && replica_assignment.replica.generation() == 0 => {
-                Group::found_late(identity, &replica_assignment.founders, tuning, now)
+            None if replica_assignment.initial_voters.is_empty() => {
+                Group::join(identity, tuning, now)
             }
-            None => Group::found(identity, &replica_assignment.founders, tuning, now),
+            None if self.has_run_before && replica_assignment.replica.generation() == 0 => {
+                Group::found_late(identity, &replica_assignment.initial_voters, tuning, now)
+            }
+            None => Group::found(identity, &replica_assignment.initial_voters, tuning, now),
         };
         raft.set_start_time(ctx.router.clock.wall());
         raft.set_disk_full(self.disk_full);
@@ -246,7 +250,7 @@ impl ReplicaSet {
     /// Stops a replica whose data is damaged, and asks for another in its place.
     pub fn lose(&mut self, group: GroupId, ctx: &mut WorkerContext) {
         if let Some(replica) = self.stop(group, ctx) {
-            probe::reached("a damaged replica was stopped");
+            coverage::reached("a damaged replica was stopped");
             self.damaged.insert(group, replica);
             ctx.router.tell_supervisor(WorkerReport::Lost(group, replica));
         }

@@ -58,19 +58,19 @@ impl Router {
     }
 
     pub fn envelope(&self, from: Endpoint, to: Address, message: Message) -> Envelope {
-        let from = Address { node: self.node, place: from };
+        let from = Address { node: self.node, endpoint: from };
         Envelope::new(from, to, self.clock.reading(), message)
     }
 
     pub fn send(&mut self, from: Endpoint, to: Address, message: Message) {
         let mut envelope = self.envelope(from, to, message);
-        if let Endpoint::Coordinator(_) = to.place {
+        if let Endpoint::Coordinator(_) = to.endpoint {
             envelope.pressure = self.pressure;
         }
         if to.node != self.node {
             self.routes.route(&mut envelope, self.clock.now());
         }
-        if to.node != self.node || !self.owns(to.place) {
+        if to.node != self.node || !self.owns(to.endpoint) {
             self.counters.sent += 1;
             return self.emit(Effect::Send(envelope));
         }

@@ -83,7 +83,7 @@ impl StepLimiter {
 mod tests {
     use tallyport_model::{
         Timestamp,
-        protocol::Pass,
+        protocol::ReadPass,
         step::{Op, Step},
     };
 
@@ -112,7 +112,7 @@ mod tests {
         let read = |number, keys| {
             let step = Step { key: "k".into(), op: Op::Count, position: 1, answered: true };
             let (call, at, steps) = (attempt(number), Timestamp(0), vec![step; keys]);
-            let (pass, time_left) = (Pass::First, Default::default());
+            let (pass, time_left) = (ReadPass::First, Default::default());
             ToShard::Read { call, at, pass, large: false, leader_ack: None, steps, time_left }
         };
         let mut limiter = StepLimiter::default();

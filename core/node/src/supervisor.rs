@@ -83,9 +83,9 @@ impl Supervisor {
         match report {
             WorkerReport::Silent(peer) => self.links.note_silence(peer, router.now()),
             WorkerReport::Lost(group, replica) => self.agent().lose(group, replica),
-            WorkerReport::Load(load) => self.load.update(worker, load, router.now()),
-            WorkerReport::WorkerStatus(WorkerStatus { replicas, mark, drained }) => {
-                self.agent().synced(mark);
+            WorkerReport::NodeMetrics(load) => self.load.update(worker, load, router.now()),
+            WorkerReport::WorkerStatus(WorkerStatus { replicas, sync_seq, drained }) => {
+                self.agent().synced(sync_seq);
                 self.agent().observe(worker, replicas, router.now());
 
                 self.drained[usize::from(worker)] = drained;
@@ -112,7 +112,7 @@ impl Supervisor {
         for effect in self.links.effects() {
             match effect {
                 LinkEffect::Send { to, relays, message } => {
-                    let to = Address { node: to, place: Endpoint::Agent };
+                    let to = Address { node: to, endpoint: Endpoint::Agent };
                     let mut envelope = router.envelope(Endpoint::Agent, to, Message::Link(message));
                     envelope.relay = (!relays.is_empty()).then(|| RelayPath::through(relays));
                     router.emit(Effect::Send(envelope));
@@ -195,7 +195,7 @@ impl Supervisor {
                     router.emit(Effect::SendToAddress(address, envelope));
                 }
                 placement::Effect::SendToReplica { node, group, message } => {
-                    let to = Address { node, place: Endpoint::Group(group) };
+                    let to = Address { node, endpoint: Endpoint::Group(group) };
                     router.send(Endpoint::Agent, to, Message::Placement(Box::new(message)));
                 }
                 placement::Effect::Save { save, record } => {
@@ -243,7 +243,7 @@ impl Supervisor {
 }
 
 fn agent_of(node: NodeId) -> Address {
-    Address { node, place: Endpoint::Agent }
+    Address { node, endpoint: Endpoint::Agent }
 }
 
 fn all(workers: &[bool]) -> bool {

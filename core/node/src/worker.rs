@@ -6,7 +6,7 @@ use tallyport_model::{
     Endpoint, Envelope, GroupId, Instant, Message, NodeId, Timestamp,
     codec::Malformed,
     consistency::Consistency,
-    disk::{DiskEvent, Done, Recovered},
+    disk::{DiskCompletion, DiskEvent, Recovered},
     health::PacketCount,
     placement,
     protocol::ToCoordinator,
@@ -72,7 +72,7 @@ impl Worker {
         let Config { tuning, memory, .. } = config;
         Ok(Worker {
             replica_set: ReplicaSet::new(recovered, &router),
-            status_reporter: StatusReporter::new(&tuning, recovered.mark, now),
+            status_reporter: StatusReporter::new(&tuning, recovered.sync_seq, now),
             fence: Fence::default(),
             pressure_meter: PressureMeter::new(tuning.delay_target),
             ctx: WorkerContext {
@@ -115,7 +115,7 @@ impl Worker {
         if let Some(load) =
             load_meter.sample(now, self.replica_set.iter().next().is_some(), cpu_time)
         {
-            router.tell_supervisor(WorkerReport::Load(load));
+            router.tell_supervisor(WorkerReport::NodeMetrics(load));
         }
     }
 
@@ -176,7 +176,7 @@ impl Worker {
     /// a replica of the shard, that replica vouches for the leader. Calling it is optional.
     pub fn attach_leader_ack(&self, envelope: &mut Envelope) {
         if let (Endpoint::Group(shard), Message::Shard(message)) =
-            (envelope.to.place, &mut envelope.message)
+            (envelope.to.endpoint, &mut envelope.message)
             && let Some(leader_ack) = message.leader_ack()
         {
             *leader_ack = self.replica_set.get(shard).and_then(Replica::leader_ack);
@@ -317,7 +317,9 @@ impl Worker {
                 let (supervisor, router) = ctx.supervisor();
                 supervisor.hear(worker, report, router);
             }
-            Input::Vitals(vitals) => ctx.agent().set_vitals(vitals),
+            Input::ConsoleMetrics(console_metrics) => {
+                ctx.agent().set_console_metrics(console_metrics)
+            }
             Input::Drain => {
                 let limit = ctx.tuning.drain_limit;
                 let (supervisor, router) = ctx.supervisor();
@@ -340,12 +342,12 @@ impl Worker {
         let Envelope { from, to, clock, pressure, message, relay } = envelope;
         ctx.router.clock.observe(clock);
         // A stranger greets the agent without knowing whose it is.
-        let for_this_node = to.node == ctx.router.node || to.place == Endpoint::Agent;
-        if !for_this_node || !ctx.router.owns(to.place) {
+        let for_this_node = to.node == ctx.router.node || to.endpoint == Endpoint::Agent;
+        if !for_this_node || !ctx.router.owns(to.endpoint) {
             ctx.router.counters.dropped += 1;
             return;
         }
-        match (from.place, to.place, message) {
+        match (from.endpoint, to.endpoint, message) {
             (
                 Endpoint::Coordinator(_) | Endpoint::Group(_),
                 Endpoint::Group(shard),
@@ -412,17 +414,17 @@ impl Worker {
         let ctx = &mut self.ctx;
         match event {
             DiskEvent::Replica { group, replica: id, done } => {
-                if let Done::Appended { mark, write } = done {
+                if let DiskCompletion::Appended { sync_seq, write } = done {
                     ctx.load_meter.note_appended(group, write, ctx.router.now());
-                    self.status_reporter.synced(mark);
+                    self.status_reporter.synced(sync_seq);
                 }
                 if let Some(replica) = self.replica_set.touch(group) {
                     replica.disk_done(id, done, ctx);
                 }
             }
-            DiskEvent::NodeSaved { save, mark } => {
+            DiskEvent::NodeSaved { save, sync_seq } => {
                 let now = ctx.router.now();
-                ctx.agent().synced(mark);
+                ctx.agent().synced(sync_seq);
                 ctx.agent().saved(save, now);
             }
             DiskEvent::Reserve { spare } => self.replica_set.set_spare_reserve(spare),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyport_model::{GroupId, NodeId, ReplicaId, health::Load, placement::ReplicaReport};
+use tallyport_model::{GroupId, NodeId, ReplicaId, health::NodeMetrics, placement::ReplicaReport};
 use tallyport_placement::PlacementView;
 
 /// A message between two workers of one node. The driver only carries it.
@@ -36,15 +36,15 @@ pub(crate) enum WorkerReport {
     Lost(GroupId, ReplicaId),
     /// This peer has left the worker's messages unanswered, or could not be dialled.
     Silent(NodeId),
-    Load(Load),
+    NodeMetrics(NodeMetrics),
 }
 
 /// All that the supervisor needs to know of one worker.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct WorkerStatus {
     pub replicas: Vec<ReplicaReport>,
-    /// The highest sync mark that the disk has reported.
-    pub mark: u64,
+    /// The highest sync sequence number that the disk has reported.
+    pub sync_seq: u64,
     /// The worker was told to drain, and has nothing left to hand over.
     pub drained: bool,
 }

@@ -22,19 +22,19 @@ pub(crate) struct StatusReporter {
     /// Something may have changed, so the next worker status is worth waking for. Otherwise it waits for
     /// a turn that would have happened anyway.
     may_have_changed: bool,
-    mark: u64,
+    sync_seq: u64,
     sent: Option<WorkerStatus>,
 }
 
 impl StatusReporter {
-    pub fn new(tuning: &Tuning, mark: u64, now: Instant) -> StatusReporter {
+    pub fn new(tuning: &Tuning, sync_seq: u64, now: Instant) -> StatusReporter {
         StatusReporter {
             every: tuning.report_every,
             stall_timeout: tuning.placement.stall_timeout,
             next: now,
             sent_at: now,
             may_have_changed: false,
-            mark,
+            sync_seq,
             sent: None,
         }
     }
@@ -49,8 +49,8 @@ impl StatusReporter {
         self.note_change();
     }
 
-    pub fn synced(&mut self, mark: u64) {
-        self.mark = self.mark.max(mark);
+    pub fn synced(&mut self, sync_seq: u64) {
+        self.sync_seq = self.sync_seq.max(sync_seq);
         self.note_change();
     }
 
@@ -77,7 +77,7 @@ impl StatusReporter {
         };
         let worker_status = WorkerStatus {
             replicas: replica_set.iter().map(report).collect(),
-            mark: self.mark,
+            sync_seq: self.sync_seq,
             drained,
         };
         self.may_have_changed = self.sent.as_ref() != Some(&worker_status);

@@ -39,7 +39,7 @@ fn turn(worker: &mut Worker, now: Instant, inputs: impl IntoIterator<Item = Inpu
 }
 
 fn from_peer(from: Endpoint, to: Endpoint, clock: Timestamp, message: Message) -> Input {
-    let (from, to) = (Address { node: PEER, place: from }, Address { node: HERE, place: to });
+    let (from, to) = (Address { node: PEER, endpoint: from }, Address { node: HERE, endpoint: to });
     Input::Envelope(Envelope::new(from, to, clock, message))
 }
 

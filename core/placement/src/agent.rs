@@ -8,14 +8,14 @@ use fastrand::Rng;
 use tallyport_model::{
     ClusterId, GroupId, Instant, NodeId, ReplicaId, Slot,
     codec::Malformed,
+    coverage,
     disk::{DiskCondition, DiskUsage, Recovered},
     health::Slowness,
     placement::{
-        AdminAnswer, AdminRequest, Candidate, Claim, Delta, Message, Profile, ReplicaReport,
-        ShardMap, Standing,
+        AdminAnswer, AdminRequest, BootstrapState, Candidate, Claim, Delta, Message, Profile,
+        ReplicaReport, ShardMap,
     },
-    probe,
-    recovery::RecoveryPlan,
+    quorum_recovery::RecoveryPlan,
     request::Ticket,
     rows::Row,
 };
@@ -38,7 +38,7 @@ use crate::{
     status::{self, requests::StatusRequests},
 };
 
-/// How many founders each one passes the first map on to.
+/// How many initiators each one passes the first map on to.
 const FAN_OUT: usize = 8;
 /// How long a decommissioned node stays, so that an operator who is asking it hears the end.
 const EXIT_DELAY: Duration = Duration::from_millis(1500);
@@ -64,7 +64,7 @@ pub struct Agent {
     relocation: Option<Relocation>,
     recoveries: Recoveries,
     decommissions: Decommissions,
-    vitals: Bytes,
+    console_metrics: Bytes,
     init: Option<Bootstrap>,
     /// An `init` that is answered once its map is durable.
     init_ticket: Option<Ticket>,
@@ -94,7 +94,7 @@ impl Agent {
         let mut rng = Rng::with_seed(seed);
         let mut out = Outbox::new(Profile { id: node, client, peer, zone, workers });
         let mut heartbeater =
-            Heartbeater::new(rng.u64(..), workers, disk.mark, tuning.report_interval, now);
+            Heartbeater::new(rng.u64(..), workers, disk.sync_seq, tuning.report_interval, now);
         heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;
         let mut agent = Agent {
             local_map_store: LocalMapStore::new(record, tuning.save_delay, &mut out),
@@ -105,7 +105,7 @@ impl Agent {
             status_requests: StatusRequests::new(tuning.status_timeout, rng.u64(..), now),
             recoveries: Recoveries::default(),
             decommissions: Decommissions::new(tuning.report_interval * 2),
-            vitals: Bytes::new(),
+            console_metrics: Bytes::new(),
             init: None,
             init_ticket: None,
             planner: None,
@@ -135,7 +135,7 @@ impl Agent {
 
     fn accept_declared_lost(&mut self, now: Instant) {
         if !self.local_map_store.record().declared_lost {
-            probe::reached("placement: a node learns that it was declared lost");
+            coverage::reached("placement: a node learns that it was declared lost");
             self.local_map_store.declare_lost(now, &mut self.out);
             self.exit_at = Some(now + DECLARED_LOST_TIMEOUT);
         }
@@ -146,7 +146,7 @@ impl Agent {
         if let Some(map) =
             held.and_then(|map| quorum_recovery::recovered_map(map, &plan, self.out.me.id))
         {
-            probe::reached("placement: a recovery founds a new group for the map");
+            coverage::reached("placement: a recovery founds a new group for the map");
             self.consider_map(Arc::new(map), now);
         } else if let Some(planner) = &mut self.planner {
             planner.receive(Message::Recover(plan), now, &mut self.out);
@@ -232,9 +232,9 @@ impl Agent {
         self.tick(now);
     }
 
-    /// The disk has reported this sync mark.
-    pub fn synced(&mut self, mark: u64) {
-        self.heartbeater.mark = self.heartbeater.mark.max(mark);
+    /// The disk has reported this sync sequence number.
+    pub fn synced(&mut self, sync_seq: u64) {
+        self.heartbeater.sync_seq = self.heartbeater.sync_seq.max(sync_seq);
     }
 
     pub fn set_disk_full(&mut self, full: bool) {
@@ -266,8 +266,8 @@ impl Agent {
     }
 
     /// What to add to this node's answer to a status request from now on. The agent never reads it.
-    pub fn set_vitals(&mut self, vitals: Bytes) {
-        self.vitals = vitals;
+    pub fn set_console_metrics(&mut self, console_metrics: Bytes) {
+        self.console_metrics = console_metrics;
     }
 
     /// A replica is damaged and has been stopped. It stays in the view, and so keeps its data, until
@@ -455,7 +455,7 @@ impl Agent {
                 self.apply_deltas(from, cluster, &deltas, quiet_period, now)
             }
             Message::OldDisk { incarnation } if incarnation == self.heartbeater.incarnation => {
-                probe::reached("placement: the planner knows that this disk is old");
+                coverage::reached("placement: the planner knows that this disk is old");
                 self.stop(Stop::OldDisk(None));
             }
             Message::OldDisk { .. } => {}
@@ -464,13 +464,13 @@ impl Agent {
                 if let Some(report) =
                     self.heartbeater.report(self.local_map_store.record(), &self.out.me)
                 {
-                    let vitals = self.vitals.clone();
-                    self.out.send(from, Message::StatusResponse { call, report, vitals });
+                    let console_metrics = self.console_metrics.clone();
+                    self.out.send(from, Message::StatusResponse { call, report, console_metrics });
                 }
             }
-            Message::StatusResponse { call, report, vitals } => {
+            Message::StatusResponse { call, report, console_metrics } => {
                 self.recoveries.record_response(call, &report);
-                self.status_requests.record_response(call, report, vitals, now);
+                self.status_requests.record_response(call, report, console_metrics, now);
             }
             Message::Inspected { run, group, result } => {
                 self.recoveries.inspected(run, group, result);
@@ -483,7 +483,7 @@ impl Agent {
                 }
             }
             Message::Started | Message::Inspect { .. } => {}
-            Message::Report(_)
+            Message::NodeReport(_)
             | Message::ForwardJoin { .. }
             | Message::Decommission { .. }
             | Message::ProposeUsers { .. } => {
@@ -518,10 +518,10 @@ impl Agent {
             Some(_) => self.adopt(map, now),
             None if !map.members.contains_key(&me) => {}
             None if record.claimed_by() == Some(map.cluster) => self.adopt(map, now),
-            // Its founder may have lost its disk, and another `init` have taken over since.
+            // Its initiator may have lost its disk, and another `init` have taken over since.
             None if map.version == ShardMap::FIRST_VERSION => {}
             None if map.replicas_on(me).any(|(_, replica)| replica.generation() == 0) => {
-                probe::reached("placement: a founder has forgotten its claim");
+                coverage::reached("placement: an initiator has forgotten its claim");
                 self.stop(Stop::OldDisk(None));
             }
             None => self.adopt(map, now),
@@ -557,7 +557,7 @@ impl Agent {
         } else if map.members.contains_key(&self.out.me.id) {
             self.local_map_store.adopt(map, now, &mut self.out);
         } else {
-            probe::reached("placement: a forgotten node returns");
+            coverage::reached("placement: a forgotten node returns");
             self.stop(Stop::OldDisk(None));
         }
     }
@@ -592,14 +592,14 @@ impl Agent {
 
     fn answer_bootstrap_probe(&mut self, from: NodeId, attempt: ClusterId, address: String) {
         let record = self.local_map_store.record();
-        let standing = if record.map.is_some() {
-            Standing::Member
+        let bootstrap_state = if record.map.is_some() {
+            BootstrapState::Member
         } else if self.init.is_some() && from != self.out.me.id {
-            Standing::Founding
+            BootstrapState::Founding
         } else {
-            Standing::Unformed { claimed_by: record.claimed_by() }
+            BootstrapState::Unformed { claimed_by: record.claimed_by() }
         };
-        let node = Candidate { profile: self.out.me.clone(), standing };
+        let node = Candidate { profile: self.out.me.clone(), bootstrap_state };
         let peers = self.discovery.peers(record);
         self.out.send(from, Message::BootstrapProbeResponse { attempt, address, node, peers });
     }
@@ -615,7 +615,7 @@ impl Agent {
         if record.claimed_by() == Some(claim.cluster) {
             return self.grant_claim();
         }
-        // A founder claims itself first, so this also turns away the rivals of its own `init`.
+        // An initiator claims itself first, so this also turns away the rivals of its own `init`.
         if record.map.is_some() || record.claimed_by() != replacing {
             return self
                 .out
@@ -625,11 +625,11 @@ impl Agent {
     }
 
     fn grant_claim(&mut self) {
-        if let Some(Claim { cluster, founder }) = &self.local_map_store.record().claim
+        if let Some(Claim { cluster, initiator }) = &self.local_map_store.record().claim
             && self.local_map_store.durable_claim() == Some(*cluster)
         {
             self.out
-                .send_to_address(founder, Message::Claimed { attempt: *cluster, granted: true });
+                .send_to_address(initiator, Message::Claimed { attempt: *cluster, granted: true });
         }
     }
 

@@ -83,7 +83,7 @@ pub struct ReplicaAssignment {
     pub replica: ReplicaId,
     /// If the disk has no trace of the replica, it starts the group with these voters. If there
     /// are none, it starts empty and waits for the leader to add it as a learner.
-    pub founders: Vec<ReplicaId>,
+    pub initial_voters: Vec<ReplicaId>,
 }
 
 #[derive(Debug, Clone)]
@@ -112,7 +112,7 @@ pub struct Tuning {
     pub dead_timeout: Duration,
     /// How long a node must have been up, or a group left alone, before a move made for balance.
     pub rebalance_delay: Duration,
-    /// How often the planner makes durable the sync marks that it has heard.
+    /// How often the planner makes durable the sync sequence numbers that it has heard.
     pub mark_save_interval: Duration,
     /// How many copies a node may be sending or receiving when one more starts, to restore a
     /// replica or empty a node, and for balance.

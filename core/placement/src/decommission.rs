@@ -7,9 +7,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Instant, NodeId,
+    Instant, NodeId, coverage,
     placement::{AdminAnswer, Message, Profile, Role, ShardMap},
-    probe,
 };
 
 use crate::{agent::AWAITING_PLANNER, heartbeater::Heartbeater, layout, outbox::Outbox};
@@ -85,7 +84,7 @@ impl Decommissions {
             return AdminAnswer::Decommissioned;
         }
         if !former.peer.is_empty() {
-            probe::reached("placement: a decommission checks that the address is vacant");
+            coverage::reached("placement: a decommission checks that the address is vacant");
             out.send_to_address(&former.peer, Message::Invite);
         }
         AdminAnswer::Waiting(format!("making sure that no new node runs at {}", former.client))

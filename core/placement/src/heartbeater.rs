@@ -11,7 +11,8 @@ use tallyport_model::{
     disk::DiskUsage,
     health::Slowness,
     placement::{
-        Leading, Message, Participation, Profile, ReplicaReport, Report, ShardMap, StallCause,
+        LeaderStatus, Message, NodeReport, Participation, Profile, ReplicaReport, ShardMap,
+        StallCause,
     },
 };
 
@@ -22,7 +23,7 @@ const LOST_AFTER_REPORTS: u32 = 6;
 
 pub(crate) struct Heartbeater {
     pub incarnation: u64,
-    pub mark: u64,
+    pub sync_seq: u64,
     pub draining: bool,
     pub disk_full: bool,
     pub broken_links: Vec<NodeId>,
@@ -31,7 +32,7 @@ pub(crate) struct Heartbeater {
     /// Not durable: the damage may have been a passing fault, and a restart tries each one again.
     pub lost: Vec<(GroupId, ReplicaId)>,
     pub slow_nodes: Vec<(NodeId, Slowness)>,
-    boot_mark: u64,
+    boot_sync_seq: u64,
     sequence: u64,
     /// Each worker's replicas.
     replicas: Vec<Vec<ReplicaReport>>,
@@ -42,7 +43,7 @@ pub(crate) struct Heartbeater {
     next: Instant,
     planner: Option<NodeId>,
     unanswered: u32,
-    last_sent: Option<Report>,
+    last_sent: Option<NodeReport>,
     quiet_until: Instant,
 }
 
@@ -50,13 +51,13 @@ impl Heartbeater {
     pub fn new(
         incarnation: u64,
         workers: u16,
-        mark: u64,
+        sync_seq: u64,
         interval: Duration,
         now: Instant,
     ) -> Heartbeater {
         Heartbeater {
             incarnation,
-            mark,
+            sync_seq,
             draining: false,
             disk_full: false,
             broken_links: Vec::new(),
@@ -64,7 +65,7 @@ impl Heartbeater {
             disk_damaged: false,
             lost: Vec::new(),
             slow_nodes: Vec::new(),
-            boot_mark: mark,
+            boot_sync_seq: sync_seq,
             sequence: 0,
             replicas: vec![Vec::new(); usize::from(workers)],
             observed_at: vec![now; usize::from(workers)],
@@ -82,10 +83,11 @@ impl Heartbeater {
         // The planner acts on who leads, who votes and which learners are filled, so it should hear of those soon.
         let led = |replicas: &[ReplicaReport]| -> Vec<_> {
             let leaders = replicas.iter().filter_map(|it| Some((it.group, it.leading.as_ref()?)));
-            let summary = |(group, Leading { membership, caught_up, .. }): (_, &Leading)| {
-                let filled = membership.learners.iter().filter(|it| caught_up.contains(it));
-                (group, membership.clone(), filled.count())
-            };
+            let summary =
+                |(group, LeaderStatus { membership, caught_up, .. }): (_, &LeaderStatus)| {
+                    let filled = membership.learners.iter().filter(|it| caught_up.contains(it));
+                    (group, membership.clone(), filled.count())
+                };
             leaders.map(summary).collect()
         };
         let worker = usize::from(worker);
@@ -113,20 +115,20 @@ impl Heartbeater {
         self.next = self.next.min(self.last + self.interval / 10);
     }
 
-    pub fn report(&mut self, record: &Record, me: &Profile) -> Option<Report> {
+    pub fn report(&mut self, record: &Record, me: &Profile) -> Option<NodeReport> {
         let map = record.map.as_ref()?;
         self.sequence += 1;
         self.lost.retain(|(group, lost)| {
             map.groups.get(group).and_then(|group| group.replica_on(me.id)) == Some(*lost)
         });
-        Some(Report {
+        Some(NodeReport {
             cluster: map.cluster,
             profile: me.clone(),
             version: map.version,
             incarnation: self.incarnation,
             sequence: self.sequence,
-            boot_mark: self.boot_mark,
-            mark: self.mark,
+            boot_sync_seq: self.boot_sync_seq,
+            sync_seq: self.sync_seq,
             accepted: self.planner.is_some(),
             draining: self.draining,
             disk_full: self.disk_full,
@@ -175,9 +177,9 @@ impl Heartbeater {
             && let Some(report) = self.report(record, &out.me)
         {
             (self.last, self.next) = (now, now + self.interval);
-            let unnumbered = Some(Report { sequence: 0, ..report.clone() });
+            let unnumbered = Some(NodeReport { sequence: 0, ..report.clone() });
             if now >= self.quiet_until || self.unanswered > 0 || unnumbered != self.last_sent {
-                self.send_to_planner(map, Message::Report(report), out);
+                self.send_to_planner(map, Message::NodeReport(report), out);
                 (self.unanswered, self.last_sent) = (self.unanswered.saturating_add(1), unnumbered);
             }
         }

@@ -71,7 +71,7 @@ pub(crate) fn first_map(
         let target: Vec<_> =
             copyset.iter().map(|&node| ReplicaId::new(nodes[node].id, 0)).collect();
         Arc::new(Assignment {
-            founders: target.clone(),
+            initial_voters: target.clone(),
             target,
             leaving: Vec::new(),
             generation: 0,

@@ -54,9 +54,10 @@ impl Record {
     fn view(&self, node: NodeId) -> Option<PlacementView> {
         let map = self.map.clone().filter(|_| !self.declared_lost)?;
         let replica_assignment = |(group, replica)| {
-            let founders = &map.groups[&group].founders;
-            let founders = if founders.contains(&replica) { founders.clone() } else { Vec::new() };
-            ReplicaAssignment { group, replica, founders }
+            let initial_voters = &map.groups[&group].initial_voters;
+            let initial_voters =
+                if initial_voters.contains(&replica) { initial_voters.clone() } else { Vec::new() };
+            ReplicaAssignment { group, replica, initial_voters }
         };
         Some(PlacementView {
             replica_assignments: map.replicas_on(node).map(replica_assignment).collect(),

@@ -22,10 +22,10 @@ use quiescence::Quiescence;
 use tallyport_model::{
     GroupId, HashMap, HashSet, Instant, NodeId,
     codec::Malformed,
+    coverage,
     event::Event,
-    placement::{Member, Message, Profile, Report, Role, ShardMap},
-    probe,
-    recovery::RecoveryPlan,
+    placement::{Member, Message, NodeReport, Profile, Role, ShardMap},
+    quorum_recovery::RecoveryPlan,
     rows::Row,
 };
 
@@ -81,7 +81,7 @@ impl Planner {
     pub fn receive(&mut self, message: Message, now: Instant, out: &mut Outbox) {
         let map = self.map_store.draft();
         match message {
-            Message::Report(report) if report.cluster == map.cluster => {
+            Message::NodeReport(report) if report.cluster == map.cluster => {
                 self.record_report(report, now, out)
             }
             Message::ForwardJoin { cluster, profile }
@@ -113,7 +113,7 @@ impl Planner {
     fn recover(&mut self, plan: &RecoveryPlan, now: Instant) {
         let edits = quorum_recovery::amend(self.map_store.draft(), plan);
         let Some(edits) = edits.filter(|it| !it.groups.contains_key(&GroupId::MAP)) else { return };
-        probe::reached("placement: the planner takes a recovery's plan");
+        coverage::reached("placement: the planner takes a recovery's plan");
         for member in edits.members.into_values().flatten() {
             self.map_store.set_member(Arc::unwrap_or_clone(member));
         }
@@ -139,14 +139,15 @@ impl Planner {
             assignment.rebuild.as_ref().is_some_and(|rebuild| is_finished(**group, rebuild.term))
         });
         for group in finished.map(|(&group, _)| group).collect::<Vec<_>>() {
-            self.map_store.edit_group(group, |it| (it.rebuild, it.founders) = (None, Vec::new()));
+            self.map_store
+                .edit_group(group, |it| (it.rebuild, it.initial_voters) = (None, Vec::new()));
         }
     }
 
-    fn record_report(&mut self, report: Report, now: Instant, out: &mut Outbox) {
+    fn record_report(&mut self, report: NodeReport, now: Instant, out: &mut Outbox) {
         let node = report.profile.id;
         if report.version > self.map_store.committed_map().version {
-            return probe::reached("placement: a planner has been superseded");
+            return coverage::reached("placement: a planner has been superseded");
         }
         let quiet_period = match self.liveness.record_report(&report, now) {
             // Its files already wait to be replaced, and it needs the present map for that. Telling it
@@ -190,7 +191,7 @@ impl Planner {
 
     /// Lets leaving replicas go once their group has committed its target. A report may be late,
     /// but every move brings in a new generation, so it cannot describe the target by accident.
-    fn finish_moves(&mut self, report: &Report, now: Instant, out: &mut Outbox) {
+    fn finish_moves(&mut self, report: &NodeReport, now: Instant, out: &mut Outbox) {
         for replica in &report.replicas {
             if let Some(leading) = &replica.leading
                 && let Some(assignment) = self.map_store.draft().groups.get(&replica.group)
@@ -214,7 +215,7 @@ impl Planner {
     ) {
         let map = self.map_store.committed_map();
         let deltas = self.map_store.deltas_after(version).unwrap_or_else(|| {
-            probe::reached("placement: a node is too far behind for deltas");
+            coverage::reached("placement: a node is too far behind for deltas");
             out.offer_map(node, map, now);
             Vec::new()
         });
@@ -275,7 +276,7 @@ impl Planner {
         }
         if now - self.plan_at >= self.tuning.down_timeout {
             // The silence was this node's own.
-            probe::reached("placement: a planner wakes from a pause");
+            coverage::reached("placement: a planner wakes from a pause");
             self.liveness.restart_grace_periods(now);
             self.quiescence.note_change(now);
         }
@@ -322,7 +323,7 @@ impl Planner {
             self.quiescence.note_change(now);
         }
         if self.quiescence.must_end_quiet_periods(&self.tuning, now) {
-            probe::reached("placement: rests are ended");
+            coverage::reached("placement: rests are ended");
             self.liveness.end_quiet_periods(now);
             present.for_each(|node| out.send(node, Message::Invite));
         }
@@ -341,7 +342,7 @@ impl Planner {
             let is_replaced = self.liveness.has_missed_a_report(node, now)
                 && self.liveness.has_heard_of(occupant, node);
             if !matches!(member.role, Role::Replaced | Role::Lost) && is_replaced {
-                probe::reached("placement: a new disk takes over an address");
+                coverage::reached("placement: a new disk takes over an address");
                 changes.push((node, Role::Replaced));
             } else if member.role == Role::Replaced && occupant == node {
                 changes.push((node, Role::Active));

@@ -22,8 +22,8 @@ pub(crate) use plan::{amend, recovered_map};
 use poll::Poll;
 use tallyport_model::{
     GroupId, Instant, NodeId, ReplicaId,
-    placement::{AdminAnswer, Message, RecoverRequest, Report, Role, ShardMap},
-    recovery::{
+    placement::{AdminAnswer, Message, NodeReport, RecoverRequest, Role, ShardMap},
+    quorum_recovery::{
         Audit, AuditRequest, Inspection, InspectionResult, Rebuild, RecoveryPlan, RecoveryReport,
         Survivor,
     },
@@ -105,7 +105,7 @@ impl Recoveries {
     }
 
     /// Takes a node's answer to a status request, if a run made that call.
-    pub fn record_response(&mut self, call: u64, report: &Report) {
+    pub fn record_response(&mut self, call: u64, report: &NodeReport) {
         if let Some(run) = self.run(call) {
             run.poll.record_report(report);
         }

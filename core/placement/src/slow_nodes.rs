@@ -26,7 +26,7 @@ use slow_state::SlowState;
 use tallyport_model::{
     Instant, NodeId,
     event::Event,
-    health::{Load, Message, Ping, Pong, Slowness, SuspicionReport},
+    health::{Message, NodeMetrics, Ping, Pong, Slowness, SuspicionReport},
     placement::ShardMap,
 };
 
@@ -95,7 +95,7 @@ struct Peer {
     unanswered_since: Option<Instant>,
     /// What it last said of itself in an opinion, and when.
     says_slow: Option<Slowness>,
-    load: Load,
+    metrics: NodeMetrics,
     hears_us: bool,
     heard: Instant,
 }
@@ -107,7 +107,7 @@ impl Peer {
         let Some(since) = self.unanswered_since else { return };
         let was_alive_meanwhile = self.heard >= since + PERIOD && now - self.heard <= PERIOD;
         if self.sample.is_none() && was_alive_meanwhile && self.hears_us {
-            self.sample = Some(Sample::new(now - since, self.load));
+            self.sample = Some(Sample::new(now - since, self.metrics));
         }
     }
 
@@ -153,20 +153,21 @@ impl SlowNodeDetector {
         self.update_peers(now);
     }
 
-    /// `load` is this node's own.
-    pub fn receive(&mut self, from: NodeId, message: Message, load: Load, now: Instant) {
+    /// `metrics` is this node's own.
+    pub fn receive(&mut self, from: NodeId, message: Message, metrics: NodeMetrics, now: Instant) {
         if from == self.me || self.map.as_ref().is_none_or(|map| map.profile(from).is_none()) {
             return;
         }
         match message {
             Message::Ping(Ping { sent, pad_answer, .. }) => {
-                let message = Message::Pong(Pong { sent, load, padding: self.padding(pad_answer) });
+                let message =
+                    Message::Pong(Pong { sent, metrics, padding: self.padding(pad_answer) });
                 self.effects.push(Effect::Send { to: from, message });
             }
             Message::SuspicionReport(SuspicionReport {
                 suspicion,
                 own_slowness,
-                own_load,
+                own_metrics,
                 hears_you,
                 watch_me,
             }) => {
@@ -174,7 +175,7 @@ impl SlowNodeDetector {
                     self.watch_on_request(from, now);
                 }
                 if let Some(peer) = self.peers.get_mut(&from) {
-                    (peer.says_slow, peer.load, peer.heard) = (own_slowness, own_load, now);
+                    (peer.says_slow, peer.metrics, peer.heard) = (own_slowness, own_metrics, now);
                     peer.hears_us = hears_you;
                 }
                 self.slow_state.record_report(from, suspicion, now);
@@ -184,7 +185,7 @@ impl SlowNodeDetector {
                 let Some(peer) = self.peers.get_mut(&from).filter(|_| pong.sent <= now.0) else {
                     return;
                 };
-                let sample = Sample::new(now - Instant(pong.sent), pong.load);
+                let sample = Sample::new(now - Instant(pong.sent), pong.metrics);
                 peer.sample = Some(peer.sample.map_or(sample, |earlier| earlier.merge(sample)));
                 peer.unanswered_since = None;
             }
@@ -209,21 +210,21 @@ impl SlowNodeDetector {
         has_work.then_some(self.next_ping)
     }
 
-    /// `load` is this node's own.
-    pub fn tick(&mut self, load: Load, now: Instant) {
+    /// `metrics` is this node's own.
+    pub fn tick(&mut self, metrics: NodeMetrics, now: Instant) {
         if self.deadline().is_none_or(|due| now < due) {
             return;
         }
         let begins_period = now >= self.period_ends;
         if begins_period {
             self.period_ends = next_multiple(now, PERIOD);
-            self.end_period(load, now);
-            self.send_suspicion_reports(load, now);
+            self.end_period(metrics, now);
+            self.send_suspicion_reports(metrics, now);
         }
         self.send_pings(begins_period, now);
 
         let has_late_peer = self.watched().any(|peer| peer.history.was_late_recently());
-        if load.serving || load.log_rate >= ACTIVE_LOG_RATE || has_late_peer {
+        if metrics.serving || metrics.log_rate >= ACTIVE_LOG_RATE || has_late_peer {
             self.active_until = now + ACTIVE_TTL;
         }
         self.next_ping = self.period_ends;
@@ -250,12 +251,12 @@ impl SlowNodeDetector {
         });
     }
 
-    fn send_suspicion_reports(&mut self, own_load: Load, now: Instant) {
+    fn send_suspicion_reports(&mut self, own_metrics: NodeMetrics, now: Instant) {
         for (&to, peer) in self.peers.iter().filter(|(_, peer)| peer.watched) {
             let message = Message::SuspicionReport(SuspicionReport {
                 suspicion: peer.history.suspicion(),
                 own_slowness: self.slow_state.slowness(),
-                own_load,
+                own_metrics,
                 hears_you: now - peer.heard <= 2 * PERIOD,
                 watch_me: self.chosen.contains(&to),
             });
@@ -267,10 +268,10 @@ impl SlowNodeDetector {
         vec![0; if wanted { self.padding_bytes } else { 0 }].into()
     }
 
-    fn end_period(&mut self, load: Load, now: Instant) {
+    fn end_period(&mut self, metrics: NodeMetrics, now: Instant) {
         self.measure_distances();
         self.peers.values_mut().for_each(|peer| peer.count_missing_answer(now));
-        let findings = self.compare_peers(load);
+        let findings = self.compare_peers(metrics);
         // Only a minority can usefully be called slow, since a majority has to do the work.
         let slow = self.watched().filter(|peer| peer.says_slow.is_some()).count();
         let may_suspect_more = 2 * (slow + 1) <= self.watched().count();
@@ -312,7 +313,7 @@ impl SlowNodeDetector {
     }
 
     /// For each watched peer that has answered in this period, why it was late, if it was.
-    fn compare_peers(&self, own_load: Load) -> Vec<(NodeId, Option<Slowness>)> {
+    fn compare_peers(&self, own_metrics: NodeMetrics) -> Vec<(NodeId, Option<Slowness>)> {
         let watched = self.peers.iter().filter(|(_, peer)| peer.watched);
         let samples: Vec<_> = watched
             .filter_map(|(&node, peer)| {
@@ -324,7 +325,10 @@ impl SlowNodeDetector {
             let others: Vec<_> = others.map(|&(_, sample)| sample).collect();
             // A slow node's measurements say more about itself than about its neighbours.
             let can_judge = self.slow_state.slowness().is_none();
-            (node, lateness::lateness(sample, &others, own_load, self.padded).filter(|_| can_judge))
+            (
+                node,
+                lateness::lateness(sample, &others, own_metrics, self.padded).filter(|_| can_judge),
+            )
         };
         samples.iter().map(judge).collect()
     }

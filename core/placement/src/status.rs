@@ -12,9 +12,9 @@ use tallyport_model::{
     disk::Membership,
     health::Slowness,
     placement::{
-        AdminAnswer, AdminRequest, Assignment, Condition, IntentStatus, Leading, NodeStatus,
-        Overview, Participation, Redundancy, ReplicaReport, Report, Role, ShardDetail, ShardMap,
-        StalledShard, Status,
+        AdminAnswer, AdminRequest, Assignment, Condition, IntentStatus, LeaderStatus, NodeReport,
+        NodeStatus, Overview, Participation, Redundancy, ReplicaReport, Role, ShardDetail,
+        ShardMap, StalledShard, Status,
     },
 };
 
@@ -22,7 +22,7 @@ use tallyport_model::{
 const MAX_NAMED: usize = 8;
 
 /// Each node's report and vitals, or `None` if it has not answered.
-pub(crate) type Responses = BTreeMap<NodeId, Option<(Report, Bytes)>>;
+pub(crate) type Responses = BTreeMap<NodeId, Option<(NodeReport, Bytes)>>;
 
 /// Answers a request for a status or an overview.
 pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer {
@@ -49,11 +49,11 @@ struct StatusSummary<'a> {
     /// Nodes whose disks are full or damaged, or may yet be found old.
     unsound_nodes: HashSet<NodeId>,
     /// The claimant with the highest term.
-    leaders: HashMap<GroupId, (NodeId, &'a Leading)>,
+    leaders: HashMap<GroupId, (NodeId, &'a LeaderStatus)>,
 }
 
 impl<'a> StatusSummary<'a> {
-    fn take(reports: impl Iterator<Item = &'a Report> + Clone) -> StatusSummary<'a> {
+    fn take(reports: impl Iterator<Item = &'a NodeReport> + Clone) -> StatusSummary<'a> {
         let unsound_nodes = reports
             .clone()
             .filter(|it| it.disk_full || it.disk_damaged || !it.accepted)
@@ -72,7 +72,7 @@ impl<'a> StatusSummary<'a> {
     }
 
     /// The group's leader, unless it has lost its majority and not yet noticed.
-    fn leader(&self, group: GroupId) -> Option<(NodeId, &'a Leading)> {
+    fn leader(&self, group: GroupId) -> Option<(NodeId, &'a LeaderStatus)> {
         let &(node, leading) = self.leaders.get(&group)?;
         let has_majority = |voters: &[ReplicaId]| {
             let running = voters.iter().filter(|&&voter| self.running.contains(&(group, voter)));
@@ -85,7 +85,7 @@ impl<'a> StatusSummary<'a> {
 
     /// While its voters change, a group needs a majority of the old ones and of the new. So this is
     /// the count, and the size, of whichever of the two has less to spare.
-    fn sound_voters(&self, group: GroupId, leading: &Leading) -> (usize, usize) {
+    fn sound_voters(&self, group: GroupId, leading: &LeaderStatus) -> (usize, usize) {
         let Membership { voters, outgoing, .. } = &leading.membership;
         let sets = [voters, outgoing].into_iter().filter(|set| !set.is_empty());
         let counts = sets.map(|set| (self.count_sound(group, leading, set), set.len()));
@@ -94,7 +94,7 @@ impl<'a> StatusSummary<'a> {
             .unwrap_or_default()
     }
 
-    fn count_sound(&self, group: GroupId, leading: &Leading, voters: &[ReplicaId]) -> usize {
+    fn count_sound(&self, group: GroupId, leading: &LeaderStatus, voters: &[ReplicaId]) -> usize {
         let voters = voters.iter().filter(|it| !self.unsound_nodes.contains(&it.node()));
         voters
             .filter(|&&it| self.running.contains(&(group, it)) && leading.caught_up.contains(&it))
@@ -159,10 +159,15 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     // A replaced node's address now names its successor.
     listed.retain(|(member, response)| member.role != Role::Replaced || response.is_some());
     listed.sort_by_key(|(member, _)| (member.profile.client.len(), &member.profile.client));
-    let (mut places, mut vitals) = (HashMap::default(), Vec::new());
+    let (mut places, mut console_metrics) = (HashMap::default(), Vec::new());
     for (member, response) in listed {
         places.insert(member.profile.id, status.nodes.len());
-        vitals.push(response.as_ref().map(|(_, vitals)| vitals.clone()).unwrap_or_default());
+        console_metrics.push(
+            response
+                .as_ref()
+                .map(|(_, console_metrics)| console_metrics.clone())
+                .unwrap_or_default(),
+        );
         status.nodes.push(NodeStatus {
             addr: member.profile.client.clone(),
             up: response.is_some(),
@@ -249,10 +254,10 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
             &format!("; the shard map's group commits nothing ({})", cause.describe());
     }
     note_disks(responses, &mut status);
-    Overview { status, vitals, shards }
+    Overview { status, console_metrics, shards }
 }
 
-fn count_replicas(response: &Option<(Report, Bytes)>, participation: Participation) -> usize {
+fn count_replicas(response: &Option<(NodeReport, Bytes)>, participation: Participation) -> usize {
     let replicas = response.iter().flat_map(|(report, _)| &report.replicas);
     replicas.filter(|replica| replica.participation == participation).count()
 }
@@ -428,7 +433,8 @@ mod tests {
             outgoing: replicas[..2].into(),
             learners: vec![],
         };
-        let leading = Leading { membership, caught_up: replicas.into(), ..Leading::default() };
+        let leading =
+            LeaderStatus { membership, caught_up: replicas.into(), ..LeaderStatus::default() };
         let mut summary = StatusSummary::default();
         summary.running.extend(replicas.map(|replica| (GroupId::MAP, replica)));
         assert_eq!(summary.sound_voters(GroupId::MAP, &leading), (2, 2));
@@ -440,7 +446,8 @@ mod tests {
         let has_sound_majority = |learners: &[ReplicaId]| {
             let membership =
                 Membership { voters: vec![voter], outgoing: vec![], learners: learners.into() };
-            let leading = Leading { membership, caught_up: vec![voter], ..Leading::default() };
+            let leading =
+                LeaderStatus { membership, caught_up: vec![voter], ..LeaderStatus::default() };
             let mut summary = StatusSummary::default();
             summary.running.insert((GroupId::MAP, voter));
             summary.leaders.insert(GroupId::MAP, (voter.node(), &leading));

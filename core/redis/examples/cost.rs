@@ -55,7 +55,7 @@ fn encode(command: &str) -> String {
 }
 
 fn answer(request: Request) -> Answer {
-    let value = Output::Text("70".into());
+    let value = Output::String("70".into());
     match request {
         Request::Read(steps) | Request::MergedRead(steps) => {
             Answer::Snapshot { at: Timestamp(1), outputs: vec![value; steps.len()] }

@@ -42,7 +42,7 @@ pub struct Policy {
 impl Default for Policy {
     /// Anyone may do anything.
     fn default() -> Policy {
-        let anyone = Arc::new(User { needs_no_password: true, ..User::almighty() });
+        let anyone = Arc::new(User { needs_no_password: true, ..User::superuser() });
         let by_name = BTreeMap::from([(DEFAULT_USER.to_owned(), anyone)]);
         Policy { users: Users { edition: 0, by_name }, provisional: false, require_ids: false }
     }
@@ -183,7 +183,7 @@ impl Access {
             // Pins are few, and backups need them.
             Request::Pin => Err(login.lacks("pin a snapshot of all keys")),
             Request::Unpin(_) | Request::Outages => Ok(()),
-            Request::Order { .. } | Request::PinPartial { .. } => self.require_admin(),
+            Request::Control { .. } | Request::PinPartial { .. } => self.require_admin(),
             Request::Continuation { request, .. } => self.examine_request(login, request),
             Request::Outcome { id } => login.may_settle(id),
             Request::Peek { id } => login.may(Right::Read, id),

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 use tallyport_model::{
     Blob, Instant, Timestamp,
     request::{Answer, Request},
-    stages::StageTimes,
+    request_stage::StageTimes,
 };
 
 use crate::acl::rules::{Password, UserEdit};

@@ -6,7 +6,7 @@ pub mod read_modify_write;
 use slab::Slab;
 use tallyport_model::{
     Blob, Instant,
-    order::{Order, Pin},
+    control::{ControlRequest, Pin},
     request::{Outcome, Request},
 };
 
@@ -192,7 +192,10 @@ fn confine(request: Request, pin: Pin) -> Result<Request> {
     match request {
         Request::Read(steps) => Ok(Request::ReadPinned(pin, steps)),
         Request::KeyScan(scope) => Ok(Request::KeyScanPinned(pin, scope)),
-        Request::Order { order: Order::Export(..) | Order::Retain(None), .. } => Ok(request),
+        Request::Control {
+            control: ControlRequest::Export(..) | ControlRequest::Retain(None),
+            ..
+        } => Ok(request),
         _ => Err("ERR only keys can be read inside a snapshot; send SNAPSHOT END first".into()),
     }
 }

@@ -291,7 +291,7 @@ fn value(output: &Output, replies: &mut Replies) {
     match output {
         Output::Nil | Output::Failed(_) => replies.nil(),
         Output::Integer(integer) => replies.integer(*integer),
-        Output::Text(text) => replies.bulk(&**text),
+        Output::String(text) => replies.bulk(&**text),
         Output::Fields(pairs) => {
             replies.map(pairs.len());
             pairs.iter().for_each(|(name, value)| replies.entry(name, value));
@@ -334,7 +334,7 @@ pub fn integer(output: &Output) -> i64 {
 
 /// A missing string counts as an empty one.
 fn text(output: &Output) -> &[u8] {
-    if let Output::Text(text) = output { text } else { &[] }
+    if let Output::String(text) = output { text } else { &[] }
 }
 
 /// Where the scan that a [`ReplyFormat::Slice`] belongs to went on: it cut a hash into at most 64

@@ -607,7 +607,7 @@ mod tests {
             else {
                 panic!()
             };
-            let value = tallyport_model::step::Output::Text("v".repeat(value_bytes)[..].into());
+            let value = tallyport_model::step::Output::String("v".repeat(value_bytes)[..].into());
             let (at, outputs) = (Default::default(), vec![value; steps.len()]);
             session.respond(id, Response::Answer(Answer::Snapshot { at, outputs }));
             session.written(session.output().len());
@@ -639,7 +639,7 @@ mod tests {
             while let Some((id, _)) = session.poll(NOW) {
                 ids.push(id);
             }
-            let value = tallyport_model::step::Output::Text("v".repeat(value_bytes)[..].into());
+            let value = tallyport_model::step::Output::String("v".repeat(value_bytes)[..].into());
             let answer = Answer::Snapshot { at: Default::default(), outputs: vec![value] };
             session.respond(ids.pop().unwrap(), Response::Answer(answer));
             session.written(session.output().len());

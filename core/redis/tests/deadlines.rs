@@ -121,7 +121,7 @@ fn commands_that_succeed_beside_a_slow_key_give_those_that_wait_for_it_no_extra_
 #[test]
 fn time_does_not_run_while_the_client_leaves_its_replies_untaken() {
     let mut harness = Harness::new("GET a|GET b|");
-    let outputs = vec![Output::Text("v".repeat(MAX_VALUE_BYTES)[..].into())];
+    let outputs = vec![Output::String("v".repeat(MAX_VALUE_BYTES)[..].into())];
     harness.answer(1, |_| Answer::Snapshot { at: Timestamp(1), outputs });
     harness.session.written(10);
     assert!(harness.poll().is_none());
@@ -192,7 +192,7 @@ fn a_lifetime_counts_from_when_its_command_starts_however_long_it_was_queued() {
 fn a_small_command_is_not_taken_for_a_large_one_because_of_the_unparsed_input_behind_it() {
     // Refusing this MULTI for want of memory would have the commands of its block run one by one.
     let mut harness = Harness::new("GET a|*1|$5|MU");
-    let outputs = vec![Output::Text("v".repeat(MAX_VALUE_BYTES)[..].into())];
+    let outputs = vec![Output::String("v".repeat(MAX_VALUE_BYTES)[..].into())];
     harness.answer(1, |_| Answer::Snapshot { at: Timestamp(1), outputs });
     harness.send(&format!("LTI|{}", "PING|".repeat(10_000)));
     assert!(harness.poll().is_none());

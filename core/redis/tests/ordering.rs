@@ -238,7 +238,7 @@ impl Model {
 fn success(call: Call) -> Response {
     let outputs = |steps: Vec<Step>| {
         let answered = steps.iter().filter(|step| step.answered);
-        answered.map(|step| Output::Text(step.op.field().unwrap().clone())).collect()
+        answered.map(|step| Output::String(step.op.field().unwrap().clone())).collect()
     };
     Response::Answer(match call {
         Call::Admin { mut arguments, .. } => return Response::Admin(Ok(arguments.remove(0))),

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
     Instant,
-    stages::{Stage, StageTimes},
+    request_stage::{RequestStage, StageTimes},
     users::{DEFAULT_USER, KeyPattern},
 };
 use tallyport_redis::{
@@ -40,8 +40,8 @@ fn summary_of(lines: &str) -> RequestSummary {
 
 fn get(session: &mut Session, summary: RequestSummary) -> String {
     let mut stages = StageTimes::default();
-    stages.add(Stage::Lock, Duration::from_millis(30));
-    stages.add(Stage::Pipeline, Duration::from_millis(1));
+    stages.add(RequestStage::Lock, Duration::from_millis(30));
+    stages.add(RequestStage::Pipeline, Duration::from_millis(1));
     stages.retries = 2;
     let (duration, result) = (Duration::from_micros(31_005), "committed");
     let entry = SlowRequest { id: 7, unix_seconds: 99, duration, summary, result, stages };

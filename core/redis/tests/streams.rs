@@ -71,7 +71,7 @@ impl Harness {
     fn answer(&mut self, request: Request) -> Answer {
         let outputs = |steps: &[Step]| {
             let answered = steps.iter().filter(|step| step.answered);
-            answered.map(|step| Output::Text(step.key.clone())).collect()
+            answered.map(|step| Output::String(step.key.clone())).collect()
         };
         let answer = match &request {
             Request::Read(steps) | Request::MergedRead(steps) => {
@@ -104,7 +104,7 @@ impl Harness {
             | Request::Unpin(_)
             | Request::ReadPinned(..)
             | Request::KeyScanPinned(..)
-            | Request::Order { .. } => Answer::Unavailable,
+            | Request::Control { .. } => Answer::Unavailable,
             Request::Outages => return Answer::Unavailable,
             Request::Peek { .. } => Answer::NoOutcome,
             Request::KeyScan(_) => {
@@ -402,7 +402,7 @@ fn replies_that_wait_behind_a_slow_command_are_bounded() {
     session.receive(transactions.as_bytes(), NOW);
     let (slow, _) = session.poll(NOW).unwrap();
     let large = || {
-        let outputs = vec![Output::Text(Blob::new(&[b'v'; 60 << 10]))];
+        let outputs = vec![Output::String(Blob::new(&[b'v'; 60 << 10]))];
         Response::Answer(Answer::Final(Outcome::Committed { outputs, memo: Blob::default() }))
     };
     while let Some((id, _)) = session.poll(NOW) {
@@ -469,7 +469,7 @@ fn fingerprints_and_memos_never_change() {
 #[test]
 fn the_memos_of_earlier_releases_still_give_their_replies() {
     let memo = Blob::new(&[3, 7, 8, 0, 2, 25, 3, 0, 10, 1, b'*']);
-    let (text, members) = (Output::Text("sword".into()), [(&b"m"[..], &b""[..])]);
+    let (text, members) = (Output::String("sword".into()), [(&b"m"[..], &b""[..])]);
     let slice = Output::Fields(members.into_iter().collect());
     let outputs = vec![text.clone(), text, Output::Integer(1024), slice];
     let mut session = Session::new(1);

@@ -14,8 +14,8 @@
 
 use tallyport_model::{
     Blob, HashMap, Instant, Slot, Timestamp,
+    control::Pin,
     key_scan::{Cursor, KeyScan},
-    order::Pin,
     request::{Answer, IdempotencyKey, Outages, Outcome, Request},
     step::{Output, Reason, Step, StepError},
 };
@@ -167,7 +167,7 @@ impl Node {
             }),
             ["pinned"] => Answer::Pinned(Pin { name: Default::default(), at: Timestamp(50) }),
             ["lost"] => Answer::SnapshotLost,
-            ["reports"] => Answer::Reports(Vec::new()),
+            ["reports"] => Answer::Control(Vec::new()),
             ["outdated"] => Answer::Outdated,
             ["reused"] => Answer::IdReused,
             ["unavailable"] => Answer::Unavailable,
@@ -219,7 +219,7 @@ fn output(word: &str) -> Output {
             let pairs = pairs.split([',', '}']).filter_map(|pair| pair.split_once('='));
             Output::Fields(pairs.map(|(name, value)| (name.as_bytes(), value.as_bytes())).collect())
         }
-        _ => Output::Text(word.into()),
+        _ => Output::String(word.into()),
     }
 }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tallyport_model::{
     Instant,
     consistency::Consistency,
-    disk::{Applied, Entry, EntryKind, Position, Work},
+    disk::{Applied, DiskOp, Entry, EntryKind, Position},
     verify,
 };
 
@@ -173,7 +173,7 @@ impl Applier {
         });
         let applied =
             Applied { replica: ctx.replica, position, membership: ctx.membership.clone() };
-        ctx.ask_disk(Work::Checkpoint { bodies: next.bodies, applied });
+        ctx.ask_disk(DiskOp::Checkpoint { bodies: next.bodies, applied });
     }
 
     pub fn on_stored(&mut self, index: u64) {
@@ -210,7 +210,7 @@ impl Applier {
         let last = ctx.log().tail_start().min(first + MAX_PAGE_ENTRIES) - 1;
         let fetch = ctx.rng.u64(..);
         self.fetching = Some(fetch);
-        ctx.ask_disk(Work::Fetch { fetch, first, last, max_bytes });
+        ctx.ask_disk(DiskOp::Fetch { fetch, first, last, max_bytes });
     }
 
     /// Returns the fetched entries that are still in the log, unless the fetch was abandoned.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use raft::{Progress, Raft};
 use tallyport_model::{
     GroupId, Instant, ReplicaId,
-    disk::{DiskRequest, Membership, Position, Work},
+    disk::{DiskOp, DiskRequest, Membership, Position},
     event::Event,
     replication::Message,
 };
@@ -97,7 +97,7 @@ impl Context {
         self.effects.push(Effect::Send { to: message.to.node(), message });
     }
 
-    pub fn ask_disk(&mut self, work: Work) {
+    pub fn ask_disk(&mut self, work: DiskOp) {
         let request = DiskRequest::Replica { group: self.group, replica: self.replica, work };
         self.effects.push(Effect::Disk(request));
     }

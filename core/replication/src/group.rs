@@ -17,7 +17,7 @@ use raft::{Progress, StateRole};
 use tallyport_model::{
     Instant, ReplicaId,
     consistency::Consistency,
-    disk::{Done, Evidence, LogPressure},
+    disk::{DiskCompletion, Evidence, LogPressure},
     replication::{Body, Health, Message},
     verify,
 };
@@ -75,32 +75,32 @@ pub struct Group {
 
 impl Group {
     /// Takes the result of disk work. A result for an earlier replica of this group is ignored.
-    pub fn disk_done(&mut self, replica: ReplicaId, done: Done) {
+    pub fn disk_done(&mut self, replica: ReplicaId, done: DiskCompletion) {
         if replica != self.ctx.replica {
             return;
         }
         self.wants_turn = true;
         match done {
-            Done::Appended { write, .. } => {
+            DiskCompletion::Appended { write, .. } => {
                 self.writer.on_durable(&mut self.ctx, WriteId(write));
                 self.observe_raft();
             }
-            Done::Fetched { fetch, entries } => self.on_fetched(fetch, entries),
-            Done::Stored { index } => self.on_stored(index),
-            Done::Flushed { index } => self.applier.on_flushed(index),
-            Done::Trim { through, pressure } => self.trim_request = (through, pressure),
-            Done::SnapshotOpened { snapshot, applied } => {
+            DiskCompletion::Fetched { fetch, entries } => self.on_fetched(fetch, entries),
+            DiskCompletion::Stored { index } => self.on_stored(index),
+            DiskCompletion::Flushed { index } => self.applier.on_flushed(index),
+            DiskCompletion::Trim { through, pressure } => self.trim_request = (through, pressure),
+            DiskCompletion::SnapshotOpened { snapshot, applied } => {
                 self.on_snapshot_opened(snapshot, applied)
             }
-            Done::SnapshotRead { snapshot, rows, last } => {
+            DiskCompletion::SnapshotRead { snapshot, rows, last } => {
                 self.on_snapshot_read(snapshot, rows, last)
             }
-            Done::Ingested { chunk } => {
+            DiskCompletion::Ingested { chunk } => {
                 self.snapshot_receiver.on_ingested(chunk);
                 self.fetch_chunk_if_due();
             }
-            Done::Installed { index } => self.on_snapshot_installed(index),
-            Done::Loaded { .. } => {}
+            DiskCompletion::Installed { index } => self.on_snapshot_installed(index),
+            DiskCompletion::Loaded { .. } => {}
         }
     }
 

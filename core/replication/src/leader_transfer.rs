@@ -7,9 +7,8 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Instant, ReplicaId,
+    Instant, ReplicaId, coverage,
     event::{Event, TransferReason},
-    probe,
     replication::Health,
 };
 
@@ -101,7 +100,7 @@ impl LeaderTransfer {
         // Proposals wait during a transfer, so a transfer that is not working must not go on.
         let since_attempt = self.last_attempt.map_or(Duration::MAX, |(_, at)| ctx.age - at);
         if ctx.raft.lead_transferee.is_some() && since_attempt > 2 * ctx.heartbeat_interval() {
-            probe::reached("replication: leader transfer given up");
+            coverage::reached("replication: leader transfer given up");
             ctx.raft.abort_leader_transfer();
         }
 
@@ -121,7 +120,7 @@ impl LeaderTransfer {
     /// Records an attempt, and returns the transferee that raft-rs must be told of.
     pub fn start(&mut self, ctx: &mut Context, node: NodeConditions) -> Option<ReplicaId> {
         let (transferee, _) = self.chosen.take()?;
-        probe::reached("replication: lead handed over");
+        coverage::reached("replication: lead handed over");
         let reason = self.reason(ctx, node);
         ctx.log_event(Event::LeaderTransfer { group: ctx.group, to: transferee.node(), reason });
         let is_preferred = Some(transferee) == self.preferred;

@@ -14,7 +14,7 @@ use raft::{
     eraftpb::{self, ConfChangeTransition, ConfChangeType, ConfChangeV2},
 };
 use serde::{Deserialize, Serialize};
-use tallyport_model::{ReplicaId, codec, disk::Membership, probe};
+use tallyport_model::{ReplicaId, codec, coverage, disk::Membership};
 
 use crate::{context::Context, leader::Leadership, quorum};
 
@@ -52,7 +52,7 @@ impl ConfChange {
     /// Changes the membership, here and in raft-rs. Returns whether raft-rs accepted the step.
     pub fn apply(&self, ctx: &mut Context) -> bool {
         let Ok(state) = ctx.raft.apply_conf_change(&self.to_raft()) else { return false };
-        probe::reached("replication: membership changed");
+        coverage::reached("replication: membership changed");
         let replicas = |ids: Vec<u64>| quorum::sorted(ids.into_iter().map(ReplicaId));
         ctx.membership = Membership {
             voters: replicas(state.voters),
@@ -61,7 +61,7 @@ impl ConfChange {
         };
         if !ctx.raft.promotable() && ctx.raft.state != StateRole::Follower {
             // It inherited its own removal from an earlier leader. raft-rs would carry on and panic.
-            probe::reached("replication: removed while leading or campaigning");
+            coverage::reached("replication: removed while leading or campaigning");
             ctx.become_follower(ctx.raft.term);
         }
         true

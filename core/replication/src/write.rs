@@ -9,7 +9,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 use tallyport_model::{
     Instant, ReplicaId,
     consistency::Consistency,
-    disk::{Append, Discard, EntryKind, Position, ReplicaRecord, Standing, Work},
+    disk::{Append, Discard, DiskOp, DiskVerification, EntryKind, Position, ReplicaRecord},
     replication::{Body, Message},
     verify,
 };
@@ -33,11 +33,11 @@ pub(crate) struct LogWriter {
     ballot: (u64, u64),
     /// The write that carried that term and vote.
     ballot_write: WriteId,
-    /// The replica's [`Standing`] has changed, so the next write must carry its record.
+    /// The replica's [`DiskVerification`] has changed, so the next write must carry its record.
     is_record_stale: bool,
     /// The last write that carried the record.
     record_write: WriteId,
-    founders: Vec<ReplicaId>,
+    initial_voters: Vec<ReplicaId>,
     /// Messages, each with the write that it waits for.
     held: VecDeque<(WriteId, Message)>,
 }
@@ -53,7 +53,7 @@ impl LogWriter {
     pub fn new(record: &ReplicaRecord) -> LogWriter {
         LogWriter {
             ballot: (record.term, record.vote.map_or(raft::INVALID_ID, |vote| vote.0)),
-            founders: record.founders.clone(),
+            initial_voters: record.initial_voters.clone(),
             ..LogWriter::default()
         }
     }
@@ -70,7 +70,7 @@ impl LogWriter {
         self.pending.is_empty() && ctx.raft.raft_log.unstable_entries().is_empty()
     }
 
-    /// Makes the next write carry the replica's record, because its [`Standing`] has changed.
+    /// Makes the next write carry the replica's record, because its [`DiskVerification`] has changed.
     pub fn mark_record_stale(&mut self) {
         self.is_record_stale = true;
     }
@@ -105,7 +105,7 @@ impl LogWriter {
         &mut self,
         ctx: &mut Context,
         discard: Discard,
-        standing: impl FnOnce() -> Standing,
+        verification: impl FnOnce() -> DiskVerification,
     ) -> usize {
         let ballot = (ctx.raft.term, ctx.raft.vote);
         let is_new_ballot = ballot != self.ballot;
@@ -145,12 +145,12 @@ impl LogWriter {
         self.unwritten_bytes += bytes;
         self.pending.push_back(Write { id: self.latest, last, bytes, asked: ctx.age });
 
-        let record = needs_record.then(|| self.record(ctx, standing()));
-        ctx.ask_disk(Work::Append(Append { write: self.latest.0, discard, record, entries }));
+        let record = needs_record.then(|| self.record(ctx, verification()));
+        ctx.ask_disk(DiskOp::Append(Append { write: self.latest.0, discard, record, entries }));
         body_bytes
     }
 
-    fn record(&self, ctx: &Context, standing: Standing) -> ReplicaRecord {
+    fn record(&self, ctx: &Context, verification: DiskVerification) -> ReplicaRecord {
         let has_origin = ctx.log().start().index <= 1;
         ReplicaRecord {
             replica: ctx.replica,
@@ -158,8 +158,8 @@ impl LogWriter {
             vote: (ctx.raft.vote != raft::INVALID_ID).then_some(ReplicaId(ctx.raft.vote)),
             commit: ctx.committed(),
             terms: ctx.log().terms().to_vec(),
-            founders: if has_origin { self.founders.clone() } else { Vec::new() },
-            standing,
+            initial_voters: if has_origin { self.initial_voters.clone() } else { Vec::new() },
+            verification,
         }
     }
 

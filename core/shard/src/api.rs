@@ -86,9 +86,9 @@ pub struct Tuning {
     /// How long overwritten versions can still be read.
     pub undo_log: Duration,
     /// How long finished attempts are remembered. Longer than any request lives.
-    pub floor_lag: Duration,
-    /// How far ahead of its reads the logged ceiling runs.
-    pub ceiling_lead: Duration,
+    pub gc_delay: Duration,
+    /// How far ahead of its reads the logged read-timestamp bound runs.
+    pub max_read_ts_lead: Duration,
     /// How long changes that no client waits for may wait for others to share their log entry.
     pub linger: Duration,
     /// Writes are refused while the open log entry is larger than this.
@@ -128,8 +128,8 @@ impl Default for Tuning {
             stuck: ms(1500),
             sweep: ms(20),
             undo_log: ms(1000),
-            floor_lag: ms(3000),
-            ceiling_lead: ms(500),
+            gc_delay: ms(3000),
+            max_read_ts_lead: ms(500),
             linger: ms(20),
             max_batch_bytes: 4 << 20,
             large: 64 << 10,

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     Address,
-    order::Report,
+    control::ControlResponse,
     protocol::{Attempt, ToCoordinator},
 };
 
@@ -24,8 +24,8 @@ pub struct Caller {
 
 impl Caller {
     /// The effect that answers the caller with this report.
-    pub fn reply(self, report: Report) -> Effect {
-        let message = ToCoordinator::Report { call: self.call, report: Box::new(report) };
+    pub fn reply(self, response: ControlResponse) -> Effect {
+        let message = ToCoordinator::Control { call: self.call, response: Box::new(response) };
         Effect::Reply { to: self.from, message }
     }
 }

@@ -12,11 +12,11 @@ use tallyport_model::{
     Address, Blob, Clock, HashMap, Instant, TimeLeft, Timestamp,
     codec::{self, Malformed},
     consistency::Consistency,
+    cpu_cost::CpuCost,
     leader_transfer::WarmupKeys,
     protocol::{Attempt, ToCoordinator, ToShard},
     rows::{MAX_ENTRY_BYTES, Query, Row},
     verify,
-    work::Work,
 };
 
 use crate::{
@@ -161,7 +161,7 @@ impl Leader {
         }
         if followed > BatchId::NONE {
             // Once its first batch is stored, so is all that it inherited. The first reads would
-            // need one anyway, for the ceiling.
+            // need one anyway, for the read-timestamp bound.
             let first =
                 leader.txn_records.cover(clock.reading(), &leader.tuning, &mut leader.outbox);
             leader.outbox.expedite(first.max(followed.next()));
@@ -202,8 +202,8 @@ impl Leader {
             ToShard::CheckStatus(lookup) => self.answer_lookup(lookup, clock),
             ToShard::Status { attempt, status } => self.apply_status(attempt, status, clock),
             ToShard::KeyScan { call, scope } => self.scan(Caller { from, call }, scope),
-            ToShard::Order { call, order } => {
-                self.handle_control(Caller { from, call }, *order, clock)
+            ToShard::Control { call, control } => {
+                self.handle_control(Caller { from, call }, *control, clock)
             }
             ToShard::CancelWait { attempt } => self.cancel(attempt, clock),
             ToShard::LeaderPing => {
@@ -314,9 +314,9 @@ impl Leader {
     }
 
     /// Call this just before taking the last batch ahead of a leader transfer, so that the
-    /// successor's clock need not leap. A later read waits for the ceiling to be raised again.
-    pub fn lower_ceiling(&mut self, clock: &Clock) {
-        self.txn_records.lower_ceiling(clock.reading(), &mut self.outbox);
+    /// successor's clock need not leap. A later read waits for the read-timestamp bound to be raised again.
+    pub fn lower_max_read_ts(&mut self, clock: &Clock) {
+        self.txn_records.lower_max_read_ts(clock.reading(), &mut self.outbox);
     }
 
     /// The next log entry, if it is time for one. Changes that nobody waits for, such as
@@ -396,7 +396,7 @@ impl Leader {
     /// Checks that the lock table, the delegations and the record table are consistent, in themselves and
     /// with each other. A [`Leader::tick`] that was due before `now` must have been made.
     pub fn verify(&self, now: Instant) -> Consistency {
-        Work::EntryVisited
+        CpuCost::EntryVisited
             .count_many(self.intents.len() + self.jobs.len() + self.txn_records.len());
         let held = self.intents.values().flat_map(|intent| {
             intent.requests.iter().map(move |request| (&intent.holder, request))

@@ -16,7 +16,9 @@ use tallyport_model::{
     Blob, GroupId, HashMap, HashSet, Slot, Timestamp,
     codec::{self, Malformed},
     protocol::Attempt,
-    recovery::{AttemptState, Audit, AuditRequest, Finding, PartState, TxnOutcome, TxnSummary},
+    quorum_recovery::{
+        AttemptState, Audit, AuditRequest, Finding, PartState, TxnOutcome, TxnSummary,
+    },
     rows::{Change, Changes, Row},
     step::{Op, Step},
 };
@@ -114,7 +116,8 @@ impl LogScan {
     /// the group may then have gone on to accept older attempts. So only a committed threshold counts.
     pub fn summarize(&self) -> Result<TxnSummary, Malformed> {
         let last_commit = self.marks()?.highest_commit;
-        let Marks { floor, highest_commit, .. } = self.committed_marks.unwrap_or(self.marks()?);
+        let Marks { gc_threshold, highest_commit, .. } =
+            self.committed_marks.unwrap_or(self.marks()?);
         let mut attempts = BTreeMap::new();
         let deleted = self.deleted_rows.iter().map(|(name, value)| (name, value));
         for (name, value) in self.txn_records.iter().chain(deleted) {
@@ -138,12 +141,7 @@ impl LogScan {
                 _ => {}
             }
         }
-        Ok(TxnSummary {
-            gc_threshold: floor,
-            last_commit,
-            last_sure_commit: highest_commit,
-            attempts,
-        })
+        Ok(TxnSummary { gc_threshold, last_commit, last_sure_commit: highest_commit, attempts })
     }
 
     /// Looks in the next entry of the log for transactions that involve a rebuilt shard.
@@ -213,7 +211,7 @@ impl LogScan {
                 _ => {}
             }
         }
-        self.find_forgotten(marks.floor, request);
+        self.find_forgotten(marks.gc_threshold, request);
         self.audit.findings = self.findings.into_values().collect();
         Ok(self.audit)
     }

@@ -218,7 +218,7 @@ mod tests {
     #[test]
     fn notices_of_who_leads_wait_for_a_round_without_counting_as_reads() {
         let mut outbox = Outbox::default();
-        let to = Address { node: NodeId(1), place: Endpoint::Coordinator(0) };
+        let to = Address { node: NodeId(1), endpoint: Endpoint::Coordinator(0) };
         outbox.send_confirmed(
             BatchId::NONE,
             Effect::Reply { to, message: ToCoordinator::LeaderPong },

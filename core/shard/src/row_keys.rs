@@ -1,11 +1,11 @@
 //! The names of a shard's rows.
 //!
 //! ```text
-//! 0 0                          floor, ceiling, highest commit and the number of keys
+//! 0 0                          GC threshold, read-timestamp bound, highest commit and the number of keys
 //! 0 1 attempt                  an intent
 //! 0 1 attempt 0                when a hash was last emptied under that intent, if one was
 //! 0 2 number                   a page of the record table
-//! 0 3                          the retention of outcomes, and its horizon
+//! 0 3                          the retention of outcomes, and its retention cutoff
 //! 0 4                          how far a restore has come
 //! 1 cursor length key          a key's head: its version, its string or its size, and its
 //!                              metadata if it has any
@@ -27,8 +27,8 @@ use smallvec::SmallVec;
 use tallyport_model::{
     Blob, Slot, Timestamp,
     codec::Malformed,
+    control::{ControlRequest, RestorePhase},
     key_scan::Cursor,
-    order::{Order, Stage},
     protocol::{Attempt, ToShard},
     step::UnixMillis,
 };
@@ -124,9 +124,11 @@ pub fn can_name_keys_of(message: &ToShard) -> bool {
         }
         ToShard::Read { steps, .. } => (&steps[..], None),
         ToShard::FinalizeOutcome { id, .. } => (&[][..], Some(id)),
-        ToShard::Order { order, .. } => match &**order {
-            Order::Read(_, steps) | Order::ReadIfSmall(_, steps) => (&steps[..], None),
-            Order::Restore(_, Stage::Fill(entries)) => {
+        ToShard::Control { control, .. } => match &**control {
+            ControlRequest::Read(_, steps) | ControlRequest::ReadIfSmall(_, steps) => {
+                (&steps[..], None)
+            }
+            ControlRequest::Restore(_, RestorePhase::Fill(entries)) => {
                 return entries.iter().all(|it| can_name(&it.name));
             }
             _ => return true,
@@ -169,7 +171,7 @@ pub fn parse_head(name: &[u8]) -> Result<(Cursor, &[u8]), Malformed> {
 /// Which of a key's rows a name stands for.
 pub enum KeyRow<'a> {
     Head,
-    LongText,
+    LongString,
     Field(&'a [u8]),
 }
 
@@ -178,7 +180,7 @@ pub fn parse_row(name: &[u8]) -> Result<(&[u8], KeyRow<'_>), Malformed> {
     let (_, key, rest) = split_name(name).ok_or(Malformed)?;
     match rest {
         [] => Ok((key, KeyRow::Head)),
-        [0] => Ok((key, KeyRow::LongText)),
+        [0] => Ok((key, KeyRow::LongString)),
         [0, _, _, _, _, field @ ..] => Ok((key, KeyRow::Field(field))),
         _ => Err(Malformed),
     }

@@ -12,7 +12,7 @@ use anyhow::{Result, bail, ensure};
 use tallyport_client::Client;
 use tallyport_model::{
     placement::{AdminAnswer, RecoverRequest},
-    recovery::{AffectedTxn, LostNode, PartState, RecoveryReport, ShardLoss, TxnOutcome},
+    quorum_recovery::{AffectedTxn, LostNode, PartState, RecoveryReport, ShardLoss, TxnOutcome},
 };
 
 use crate::{

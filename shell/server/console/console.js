@@ -76,17 +76,17 @@ function legend(element, tones, states, words = {}) {
   element.replaceChildren(...Object.entries(tones).flatMap(entry));
 }
 
-function stateOf(node, vitals) {
+function stateOf(node, metrics) {
   if (node.slow) return "slow";
   if (!node.up) return "down";
-  if (vitals?.disk.full) return "disk full";
+  if (metrics?.disk.full) return "disk full";
   if (node.draining) return "draining";
   return node.role === "active" ? "up" : "leaving";
 }
 
-function showNodes({ status, vitals, shards }) {
+function showNodes({ status, metrics, shards }) {
   const nodes = status.nodes.map((node, index) => {
-    return { ...node, vitals: vitals[index], state: stateOf(node, vitals[index]), load: 0 };
+    return { ...node, metrics: metrics[index], state: stateOf(node, metrics[index]), load: 0 };
   });
   shards.filter((shard) => shard.leader !== null).forEach((shard) => (nodes[shard.leader].load += shard.rate));
   const [busiest, many] = [most(nodes, (node) => node.load), nodes.length > MOST_ROWS];
@@ -97,14 +97,14 @@ function showNodes({ status, vitals, shards }) {
   const worstFirst = (node) => Object.keys(NODE_TONES).indexOf(node.state);
   const ranked = nodes.toSorted((a, b) => worstFirst(a) - worstFirst(b) || b.load - a.load);
   const headings = ["Address", "Zone", "Leads", "Holds", "Shard requests/s", "Commits/s", "Write p99", "Clients", "Disk used", "Free"];
-  const row = ({ addr, zone, state, leaders, replicas, load, vitals }) => [
+  const row = ({ addr, zone, state, leaders, replicas, load, metrics }) => [
     el("span", `dot mono ${NODE_TONES[state]}`, addr, el("span", "toned", state === "up" ? "" : ` ${state}`)),
     zone || "–",
     leaders,
     replicas,
     bar(count(load), load / busiest, "good"),
-    ...(vitals
-      ? [count(vitals.rates.committed), time(vitals.rates.write_ms.p99), count(vitals.clients), bytes(vitals.disk.used), bytes(vitals.disk.free)]
+    ...(metrics
+      ? [count(metrics.rates.committed), time(metrics.rates.write_ms.p99), count(metrics.clients), bytes(metrics.disk.used), bytes(metrics.disk.free)]
       : Array(5).fill("–")),
   ];
   table($("nodes"), many && "Those in trouble, then the busiest", headings, (many ? ranked.slice(0, FEW_ROWS) : nodes).map(row));
@@ -117,14 +117,14 @@ function showZones(nodes, busiest) {
   if ($("zones").children.length !== zones.length) {
     $("zones").replaceChildren(...zones.map(() => el("div", "", el("h3", ""))));
   }
-  const cell = ({ addr, state, leaders, replicas, load, vitals }) => ({
+  const cell = ({ addr, state, leaders, replicas, load, metrics }) => ({
     tone: NODE_TONES[state],
     load: load / busiest,
     describe: () => [
       `${addr}: ${state}`,
       `leads ${leaders} of its ${plural(replicas, "shard")}, at ${count(load)} requests/s`,
-      vitals && `${count(vitals.rates.committed)} commits/s, p99 ${time(vitals.rates.write_ms.p99)}`,
-      vitals && `${plural(vitals.clients, "client")}, ${bytes(vitals.disk.free)} of disk free`,
+      metrics && `${count(metrics.rates.committed)} commits/s, p99 ${time(metrics.rates.write_ms.p99)}`,
+      metrics && `${plural(metrics.clients, "client")}, ${bytes(metrics.disk.free)} of disk free`,
     ],
   });
   zones.forEach((zone, index) => {

@@ -220,7 +220,7 @@ impl Driver {
     fn read_peers(&mut self, now: Instant) {
         let Dispatcher { node, index, peers, for_siblings, .. } = &mut self.dispatcher;
         peers.read(&mut self.scratch, now, |envelope| {
-            let owner = envelope.to.place.worker(node.config.threads);
+            let owner = envelope.to.endpoint.worker(node.config.threads);
             if owner == *index {
                 self.worker.handle(now, Input::Envelope(envelope));
             } else {
@@ -395,7 +395,7 @@ impl Dispatcher {
         let (address_book, workers) = (&self.node.address_book, self.node.config.threads);
         let next_hop = envelope.next_hop();
         if next_hop == address_book.node {
-            let owner = envelope.to.place.worker(workers);
+            let owner = envelope.to.endpoint.worker(workers);
             return self.hand_to(owner, Mail::Input(Input::Envelope(envelope)));
         }
         let lane = Lane::of(&envelope, workers, address_book.peers());

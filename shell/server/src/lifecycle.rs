@@ -145,9 +145,10 @@ pub fn live(
 
 /// Minds the acceptor until the node should stop, and lets it stop gracefully if it can.
 fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
-    let (mut draining, mut next_vitals) = (false, Instant::now() + monitor::VITALS_EVERY);
+    let (mut draining, mut next_console_metrics) =
+        (false, Instant::now() + monitor::CONSOLE_METRICS_INTERVAL);
     let (mut memory_monitor, mut next_look) =
-        (MemoryMonitor::new(shared.config.memory), next_vitals);
+        (MemoryMonitor::new(shared.config.memory), next_console_metrics);
     let mut disk_usage = None;
     shared.publish_disk_usage(&mut disk_usage);
     let stop = loop {
@@ -180,13 +181,13 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
             None => {
                 let (now, resident) = (Instant::now(), memory::resident().unwrap_or(0));
                 let wait = memory_monitor.look(resident, || shared.relieve_memory());
-                if now >= next_vitals {
-                    monitor::take_vitals(shared);
+                if now >= next_console_metrics {
+                    monitor::take_console_metrics(shared);
                     shared.fit_caches();
                     shared.publish_disk_usage(&mut disk_usage);
-                    next_vitals = now + monitor::VITALS_EVERY;
+                    next_console_metrics = now + monitor::CONSOLE_METRICS_INTERVAL;
                 }
-                next_look = next_vitals.min(now + wait);
+                next_look = next_console_metrics.min(now + wait);
             }
         }
     };

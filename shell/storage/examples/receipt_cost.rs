@@ -34,7 +34,7 @@ fn main() {
     let (sender, events) = mpsc::channel();
     let (disk, _) = Disk::open(&config, move |_, batch| drop(sender.send(batch))).unwrap();
     let mut events = events.iter().flatten();
-    let mut wait_for = |count: u16, is_wanted: fn(&Done) -> bool| {
+    let mut wait_for = |count: u16, is_wanted: fn(&DiskCompletion) -> bool| {
         let wanted = events
             .by_ref()
             .filter(|event| matches!(event, DiskEvent::Replica { done, .. } if is_wanted(done)));
@@ -51,14 +51,14 @@ fn main() {
                 lookups += 1;
                 if disk.try_load(group, &query).is_none() {
                     misses += 1;
-                    disk.submit([request(group, Work::Load { load: 0, query })]);
-                    wait_for(1, |done| matches!(done, Done::Loaded { .. }));
+                    disk.submit([request(group, DiskOp::Load { load: 0, query })]);
+                    wait_for(1, |done| matches!(done, DiskCompletion::Loaded { .. }));
                 }
             }
             disk.submit(
                 (0..GROUPS).map(|group| request(GroupId(group), checkpoint(made, is_timed))),
             );
-            wait_for(GROUPS, |done| matches!(done, Done::Stored { .. }));
+            wait_for(GROUPS, |done| matches!(done, DiskCompletion::Stored { .. }));
             made += RECEIPTS_PER_CHECKPOINT * u64::from(GROUPS);
         }
         wait_for_compactions();
@@ -74,7 +74,7 @@ fn main() {
     println!("{} bytes stored a receipt", disk.usage().engine_bytes / made);
 }
 
-fn checkpoint(made: u64, is_timed: bool) -> Work {
+fn checkpoint(made: u64, is_timed: bool) -> DiskOp {
     let mut changes = Changes::default();
     for nth in 0..RECEIPTS_PER_CHECKPOINT {
         let row = &receipt(made + nth * u64::from(GROUPS), is_timed);
@@ -82,7 +82,7 @@ fn checkpoint(made: u64, is_timed: bool) -> Work {
     }
     let position = Position { term: 1, index: made + 1 };
     let applied = Applied { replica: REPLICA, position, membership: Membership::default() };
-    Work::Checkpoint { bodies: vec![changes.take()], applied }
+    DiskOp::Checkpoint { bodies: vec![changes.take()], applied }
 }
 
 /// A row's name, as a shard makes it for an ID with a hash tag and a UUID.
@@ -94,7 +94,7 @@ fn receipt(nth: u64, is_timed: bool) -> Vec<u8> {
     [&[2], &order[..], &cursor, &length, id.as_bytes()].concat()
 }
 
-fn request(group: GroupId, work: Work) -> DiskRequest {
+fn request(group: GroupId, work: DiskOp) -> DiskRequest {
     DiskRequest::Replica { group, replica: REPLICA, work }
 }
 

@@ -52,15 +52,15 @@ fn main() {
 
 impl Bench {
     fn appends(&mut self, count: u32) {
-        let (terms, founders) = Default::default();
+        let (terms, initial_voters) = Default::default();
         let record = ReplicaRecord {
             replica: REPLICA,
             term: 1,
             vote: None,
             commit: 0,
             terms,
-            founders,
-            standing: Default::default(),
+            initial_voters,
+            verification: Default::default(),
         };
         let body = bytes::Bytes::from(self.noise(1000));
         let (cpu, start) = (background_cpu(), seconds(ClockId::Monotonic));
@@ -69,7 +69,8 @@ impl Bench {
             let entries = vec![Entry { position, kind: EntryKind::Rows, body: body.clone() }];
             let record = Some(record.clone());
             let append = Append { write: index, discard: Discard::Nothing, record, entries };
-            self.disk.submit((0..GROUPS).map(|group| request(group, Work::Append(append.clone()))));
+            self.disk
+                .submit((0..GROUPS).map(|group| request(group, DiskOp::Append(append.clone()))));
             self.wait(GROUPS);
         }
         let each = |seconds: f64| seconds * 1e6 / f64::from(count);
@@ -149,7 +150,7 @@ impl Bench {
             reads.hits += (count - queries.len()) as f64;
             let misses = queries.len() as u32;
             let load =
-                |(GroupId(group), query)| request(group.into(), Work::Load { load: 0, query });
+                |(GroupId(group), query)| request(group.into(), DiskOp::Load { load: 0, query });
             self.disk.submit(queries.into_iter().map(load));
             self.wait(misses);
         }
@@ -192,7 +193,7 @@ impl Bench {
         for (group, changes) in (0..).zip(&mut self.pending) {
             let position = Position { term: 1, index: self.index };
             let applied = Applied { replica: REPLICA, position, membership: Membership::default() };
-            let work = Work::Checkpoint { bodies: vec![changes.take()], applied };
+            let work = DiskOp::Checkpoint { bodies: vec![changes.take()], applied };
             self.disk.submit([request(group, work)]);
         }
         self.wait(GROUPS);
@@ -201,7 +202,7 @@ impl Bench {
     fn wait(&self, answers: u32) {
         let asked = |event: &DiskEvent| match event {
             DiskEvent::Replica { done, .. } => {
-                !matches!(done, Done::Flushed { .. } | Done::Trim { .. })
+                !matches!(done, DiskCompletion::Flushed { .. } | DiskCompletion::Trim { .. })
             }
             other => panic!("{other:?}"),
         };
@@ -227,7 +228,7 @@ struct Reads {
     hits: f64,
 }
 
-fn request(group: u32, work: Work) -> DiskRequest {
+fn request(group: u32, work: DiskOp) -> DiskRequest {
     DiskRequest::Replica { group: GroupId(group as u16), replica: REPLICA, work }
 }
 

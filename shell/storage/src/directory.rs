@@ -54,7 +54,7 @@ struct Identity {
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub(crate) struct Witness {
     /// The number of a write to the log.
-    pub mark: u64,
+    pub sync_seq: u64,
     /// The number of one of the engine's tables.
     pub table: u64,
 }
@@ -65,7 +65,7 @@ pub(crate) struct Directory {
     witness_file: File,
     witness: Mutex<Witness>,
     /// A copy of the witness's mark, since its lock is held while a write hangs.
-    mark: AtomicU64,
+    sync_seq: AtomicU64,
     new: bool,
     _lock: File,
 }
@@ -97,7 +97,7 @@ impl Directory {
             path: path.into(),
             identity,
             witness_file: File::options().write(true).open(path.join(WITNESS))?,
-            mark: witness.map_or(0, |witness| witness.mark).into(),
+            sync_seq: witness.map_or(0, |witness| witness.sync_seq).into(),
             witness: Mutex::new(witness.unwrap_or_default()),
             new,
             _lock: lock,
@@ -128,7 +128,7 @@ impl Directory {
     pub fn witness(&self, update: impl FnOnce(&mut Witness)) -> io::Result<()> {
         let mut witness = self.witness.lock().expect("not poisoned");
         update(&mut witness);
-        self.mark.store(witness.mark, Relaxed);
+        self.sync_seq.store(witness.sync_seq, Relaxed);
         self.witness_file.write_all_at(&witness.encode(), 0)
     }
 
@@ -137,8 +137,8 @@ impl Directory {
     }
 
     /// Never waits for the disk, so a worker may ask.
-    pub fn mark(&self) -> u64 {
-        self.mark.load(Relaxed)
+    pub fn sync_seq(&self) -> u64 {
+        self.sync_seq.load(Relaxed)
     }
 
     pub fn witnessed(&self) -> Witness {
@@ -148,12 +148,12 @@ impl Directory {
 
 impl Witness {
     fn encode(self) -> Vec<u8> {
-        checksummed([self.mark, self.table].map(u64::to_le_bytes).as_flattened())
+        checksummed([self.sync_seq, self.table].map(u64::to_le_bytes).as_flattened())
     }
 
     fn decode(bytes: &[u8]) -> Option<Witness> {
-        let ([mark, table], []) = verified(bytes)?.as_chunks() else { return None };
-        Some(Witness { mark: u64::from_le_bytes(*mark), table: u64::from_le_bytes(*table) })
+        let ([sync_seq, table], []) = verified(bytes)?.as_chunks() else { return None };
+        Some(Witness { sync_seq: u64::from_le_bytes(*sync_seq), table: u64::from_le_bytes(*table) })
     }
 }
 
@@ -177,7 +177,7 @@ pub fn node_of(path: &Path) -> Option<NodeId> {
 /// The last write to the log that `WITNESS` knows of, which is zero if it cannot be read.
 pub(crate) fn witnessed_mark(path: &Path) -> io::Result<u64> {
     let witness = if_found(fs::read(path.join(WITNESS)))?.and_then(|it| Witness::decode(&it));
-    Ok(witness.map_or(0, |witness| witness.mark))
+    Ok(witness.map_or(0, |witness| witness.sync_seq))
 }
 
 /// Returns `None` if neither file passes its checksum.

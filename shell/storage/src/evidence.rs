@@ -21,7 +21,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     NodeId, codec,
-    disk::{Evidence, LastMark},
+    disk::{Evidence, LastSyncSeq},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,7 +32,7 @@ const EXTENSION: &str = ".mark";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// The numbers by which Linux knows tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
-/// The file begins with the [`LastMark`] and its checksum. What follows never changes.
+/// The file begins with the [`LastSyncSeq`] and its checksum. What follows never changes.
 const HEADER_BYTES: usize = 32;
 /// How long a file is kept after its last use although its node's directory cannot be found. That
 /// may be on a volume which is not mounted at the moment, or in another container.
@@ -54,8 +54,13 @@ pub(crate) struct EvidenceFile {
 }
 
 impl EvidenceFile {
-    /// Weighs the file for the node in `dir`, whose log is at `mark`, and brings it up to date.
-    pub fn open(run_dir: &Path, dir: &Path, node: NodeId, mark: u64) -> io::Result<EvidenceFile> {
+    /// Weighs the file for the node in `dir`, whose log is at `sync_seq`, and brings it up to date.
+    pub fn open(
+        run_dir: &Path,
+        dir: &Path,
+        node: NodeId,
+        sync_seq: u64,
+    ) -> io::Result<EvidenceFile> {
         let boot = fs::read_to_string(BOOT_ID)?;
         let owner = Owner { boot, node, dir: fs::canonicalize(dir)? };
         create_private(run_dir)?;
@@ -70,8 +75,8 @@ impl EvidenceFile {
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         file.try_lock()?;
         let last = read(&file).filter(|(_, found)| *found == owner).map(|(last, _)| last);
-        let evidence = Evidence::weigh(last, mark, random());
-        let header = encode_header(LastMark { evidence, mark });
+        let evidence = Evidence::weigh(last, sync_seq, random());
+        let header = encode_header(LastSyncSeq { evidence, sync_seq });
         let contents = [header, checksummed(&codec::encode(&owner))].concat();
         file.write_all_at(&contents, 0)?;
         file.set_len(contents.len() as u64)?;
@@ -81,8 +86,8 @@ impl EvidenceFile {
 
     /// The log has synced the write with this mark. A file that fell behind would vouch for a copy
     /// that lacks the write, so one that cannot be written is removed.
-    pub fn advance(&self, mark: u64) -> io::Result<()> {
-        let header = encode_header(LastMark { evidence: self.evidence, mark });
+    pub fn advance(&self, sync_seq: u64) -> io::Result<()> {
+        let header = encode_header(LastSyncSeq { evidence: self.evidence, sync_seq });
         self.file.write_all_at(&header, 0).or_else(|_| self.remove())
     }
 
@@ -112,19 +117,19 @@ fn create_private(run_dir: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn encode_header(LastMark { evidence, mark }: LastMark) -> Vec<u8> {
-    let words = [evidence.id, evidence.is_rolled_back.into(), mark];
+fn encode_header(LastSyncSeq { evidence, sync_seq }: LastSyncSeq) -> Vec<u8> {
+    let words = [evidence.id, evidence.is_rolled_back.into(), sync_seq];
     checksummed(words.map(u64::to_le_bytes).as_flattened())
 }
 
-fn read(mut file: &File) -> Option<(LastMark, Owner)> {
+fn read(mut file: &File) -> Option<(LastSyncSeq, Owner)> {
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes).ok()?;
     let (header, owner) = bytes.split_at_checked(HEADER_BYTES)?;
-    let (&[id, is_rolled_back, mark], []) = verified(header)?.as_chunks() else { return None };
-    let [id, is_rolled_back, mark] = [id, is_rolled_back, mark].map(u64::from_le_bytes);
+    let (&[id, is_rolled_back, sync_seq], []) = verified(header)?.as_chunks() else { return None };
+    let [id, is_rolled_back, sync_seq] = [id, is_rolled_back, sync_seq].map(u64::from_le_bytes);
     let evidence = Evidence { id, is_rolled_back: is_rolled_back != 0 };
-    Some((LastMark { evidence, mark }, codec::decode(verified(owner)?).ok()?))
+    Some((LastSyncSeq { evidence, sync_seq }, codec::decode(verified(owner)?).ok()?))
 }
 
 /// Removes the files of nodes that are gone, so that they do not pile up in memory.

@@ -23,10 +23,10 @@ mod evidence;
 mod log;
 mod maintenance;
 mod notifier;
+mod open;
 pub mod quarantine;
 mod queue;
 mod reader;
-mod recovery;
 mod salvage;
 mod space;
 mod unused;
@@ -40,7 +40,7 @@ use std::{
 use crossbeam_channel::{Sender, unbounded};
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
-    disk::{DiskEvent, DiskRequest, DiskUsage, Done, Recovered, Work},
+    disk::{DiskCompletion, DiskEvent, DiskOp, DiskRequest, DiskUsage, Recovered},
     rows::{Query, Row},
 };
 
@@ -109,7 +109,7 @@ impl Shared {
     }
 
     /// Reports how a read went. Damage that a read meets stops only the replica that asked.
-    fn answer_read(&self, asker: Asker, result: Result<Done, DiskError>) {
+    fn answer_read(&self, asker: Asker, result: Result<DiskCompletion, DiskError>) {
         match result {
             Ok(done) => self.notifier.notify([asker.answer(done)]),
             Err(error @ DiskError::Failed(_)) => self.fail(error),
@@ -126,7 +126,7 @@ struct Asker {
 }
 
 impl Asker {
-    fn answer(self, done: Done) -> DiskEvent {
+    fn answer(self, done: DiskCompletion) -> DiskEvent {
         DiskEvent::Replica { group: self.group, replica: self.replica, done }
     }
 }
@@ -141,7 +141,7 @@ impl Disk {
         deliver: impl Fn(usize, Vec<DiskEvent>) + Send + Sync + 'static,
     ) -> Result<(Disk, Recovered), OpenError> {
         let notifier = Arc::new(Notifier::new(config, Box::new(deliver)));
-        let (shared, log_writer, recovered) = recovery::recover(config, notifier)?;
+        let (shared, log_writer, recovered) = open::recover(config, notifier)?;
         let shared = Arc::new(shared);
 
         // Declared before the queues, so that they close first if a thread fails to start.
@@ -204,30 +204,30 @@ impl Disk {
         }
     }
 
-    fn route(&self, asker: Asker, work: Work, writes: &mut Vec<log::Job>) {
+    fn route(&self, asker: Asker, work: DiskOp, writes: &mut Vec<log::Job>) {
         use engine::Job;
         let job = match work {
-            Work::Append(append) => return writes.push(log::Job::Append(asker, append)),
-            Work::Load { load, query } => {
+            DiskOp::Append(append) => return writes.push(log::Job::Append(asker, append)),
+            DiskOp::Load { load, query } => {
                 return self.reads.push((asker, reader::Job::Load { load, query }));
             }
-            Work::Fetch { fetch, first, last, max_bytes } => {
+            DiskOp::Fetch { fetch, first, last, max_bytes } => {
                 let job = reader::Job::Fetch { fetch, range: first..=last, max_bytes };
                 return self.fetches.push((asker, job));
             }
-            Work::Checkpoint { bodies, applied } => Job::Checkpoint { bodies, applied },
-            Work::OpenSnapshot { snapshot } => Job::OpenSnapshot { snapshot },
-            Work::ReadSnapshot { snapshot, after, max_bytes } => {
+            DiskOp::Checkpoint { bodies, applied } => Job::Checkpoint { bodies, applied },
+            DiskOp::OpenSnapshot { snapshot } => Job::OpenSnapshot { snapshot },
+            DiskOp::ReadSnapshot { snapshot, after, max_bytes } => {
                 Job::ReadSnapshot { snapshot, after, max_bytes }
             }
-            Work::LoadSnapshot { snapshot, load, query } => {
+            DiskOp::LoadSnapshot { snapshot, load, query } => {
                 Job::LoadSnapshot { snapshot, load, query }
             }
-            Work::CloseSnapshot { snapshot } => Job::CloseSnapshot { snapshot },
-            Work::Wipe { applied } => Job::Wipe { applied },
-            Work::Ingest { chunk, rows } => Job::Ingest { chunk, rows },
-            Work::Install { applied } => Job::Install { applied },
-            Work::Drop => {
+            DiskOp::CloseSnapshot { snapshot } => Job::CloseSnapshot { snapshot },
+            DiskOp::Wipe { applied } => Job::Wipe { applied },
+            DiskOp::Ingest { chunk, rows } => Job::Ingest { chunk, rows },
+            DiskOp::Install { applied } => Job::Install { applied },
+            DiskOp::Drop => {
                 writes.push(log::Job::Drop(asker.group));
                 Job::Drop
             }
@@ -236,7 +236,7 @@ impl Disk {
     }
 
     /// Answers a query on the caller's thread, if that is quick and takes no I/O. Otherwise the
-    /// caller submits it as a [`Work::Load`].
+    /// caller submits it as a [`DiskOp::Load`].
     pub fn try_load(&self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
         self.shared.engine.try_load(group, query)
     }
@@ -266,7 +266,7 @@ impl Disk {
             engine_bytes: engine.size(),
             memory_bytes: engine.memory(),
             free_bytes: space.free(),
-            syncs: directory.mark(),
+            syncs: directory.sync_seq(),
         }
     }
 }

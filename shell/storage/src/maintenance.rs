@@ -8,7 +8,7 @@ use std::{
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 use tallyport_model::{
     GroupId, ReplicaId,
-    disk::{Applied, DiskEvent, Done, LogPressure},
+    disk::{Applied, DiskCompletion, DiskEvent, LogPressure},
 };
 
 use crate::{Asker, Shared, directory::Witness, error::DiskError};
@@ -64,7 +64,9 @@ impl Maintenance<'_> {
             match maintenance_tasks.recv_deadline(next_round.min(next_trim)) {
                 Ok(MaintenanceTask::Install(asker, index)) => {
                     self.flush()?;
-                    self.shared.notifier.notify([asker.answer(Done::Installed { index })]);
+                    self.shared
+                        .notifier
+                        .notify([asker.answer(DiskCompletion::Installed { index })]);
                 }
                 Ok(MaintenanceTask::Trim(wishes)) => self.trim(wishes)?,
                 Err(RecvTimeoutError::Timeout) => {}
@@ -124,7 +126,7 @@ impl Maintenance<'_> {
         let gap = span / wishes.len().max(1) as u32;
         let pressure = self.log_pressure();
         for (turn, (asker, through)) in (0..).zip(wishes) {
-            let trim = asker.answer(Done::Trim { through, pressure });
+            let trim = asker.answer(DiskCompletion::Trim { through, pressure });
             self.trims.push_back((self.last_stride + gap * turn, trim));
         }
         Ok(())
@@ -164,7 +166,7 @@ impl Maintenance<'_> {
             let index = position.index;
             self.flushed.insert(group, (replica, index));
             if index > 0 && told.get(&group) != Some(&(replica, index)) {
-                events.push(Asker { group, replica }.answer(Done::Flushed { index }));
+                events.push(Asker { group, replica }.answer(DiskCompletion::Flushed { index }));
             }
         }
         self.shared.notifier.notify(events);

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use tallyport_model::{disk::Done, rows::Query};
+use tallyport_model::{disk::DiskCompletion, rows::Query};
 
 use crate::{Asker, Shared, queue::Queue};
 
@@ -17,11 +17,11 @@ pub(crate) fn run(shared: &Shared, jobs: &Queue<(Asker, Job)>) {
         let group = asker.group;
         let done = match job {
             Job::Load { load, query } => {
-                shared.engine.load(group, &query).map(|rows| Done::Loaded { load, rows })
+                shared.engine.load(group, &query).map(|rows| DiskCompletion::Loaded { load, rows })
             }
             Job::Fetch { fetch, range, max_bytes } => {
                 let entries = shared.log.fetch(group, range, max_bytes);
-                entries.map(|entries| Done::Fetched { fetch, entries })
+                entries.map(|entries| DiskCompletion::Fetched { fetch, entries })
             }
         };
         shared.answer_read(asker, done);

@@ -22,7 +22,7 @@ use crate::{
     engine::Engine,
     log::{self, Files, SurvivingState},
     notifier::Notifier,
-    recovery::Access,
+    open::Access,
     space::Space,
 };
 
@@ -61,12 +61,12 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
 
     // The mark does not go back. The planner would take the whole disk for old, while the replicas
     // that have lost entries are found out one by one.
-    let mark = surviving.mark.max(directory.witnessed().mark);
+    let sync_seq = surviving.sync_seq.max(directory.witnessed().sync_seq);
     let (path, new_path) = (config.dir.join(LOG), config.dir.join(NEW_LOG));
     directory::if_found(fs::remove_dir_all(&new_path))?;
     let files = Files { space, notifier, access: Access::ReadWrite };
     let logs = replicas.into_iter().map(|it| (it.group, it.record, it.entries));
-    log::create(config, &new_path, files, (directory.secret(), mark), node, logs)?;
+    log::create(config, &new_path, files, (directory.secret(), sync_seq), node, logs)?;
 
     let original = keep_original(&config.dir)?;
     renameat_with(CWD, &new_path, CWD, &path, RenameFlags::EXCHANGE)
@@ -105,12 +105,12 @@ impl Replica {
         if let Some(rows) = rows.filter(|it| it.position.index > start.index + entries.len() as u64)
         {
             (start, entries) = (rows.position, entries_after(rows.position));
-            record.founders.clear();
+            record.initial_voters.clear();
         }
         let end = start.index + entries.len() as u64;
         record.terms.retain(|run| (start.index + 1..=end).contains(&run.index));
         record.terms.insert(0, start);
-        record.standing.evidence = None;
+        record.verification.evidence = None;
         record.commit = record.commit.clamp(start.index, end);
         if record.term < start.term {
             (record.term, record.vote) = (start.term, None);
@@ -127,8 +127,8 @@ impl Replica {
             vote: None,
             commit,
             terms,
-            founders: Vec::new(),
-            standing: Default::default(),
+            initial_voters: Vec::new(),
+            verification: Default::default(),
         };
         Replica { group, record, entries: Vec::new(), lost: 0 }
     }

@@ -15,7 +15,7 @@ use std::{
 use libtest_mimic::{Arguments, Trial};
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
-    disk::{Applied, DiskEvent, DiskRequest, Done, Membership, Position, Work},
+    disk::{Applied, DiskCompletion, DiskEvent, DiskOp, DiskRequest, Membership, Position},
     rows::Row,
 };
 use tallyport_storage::{Config, Disk};
@@ -88,8 +88,8 @@ fn run_out_of_space(volume: &Path, free: u64, chunks: Vec<Vec<Row>>) {
     let (group, replica) = (GroupId(0), ReplicaId::new(NodeId(7), 1));
     let position = Position { term: 1, index: 1 };
     let applied = Applied { replica, position, membership: Membership::default() };
-    let work = (1..).zip(chunks).map(|(chunk, rows)| Work::Ingest { chunk, rows });
-    let work = work.chain([Work::Install { applied }]);
+    let work = (1..).zip(chunks).map(|(chunk, rows)| DiskOp::Ingest { chunk, rows });
+    let work = work.chain([DiskOp::Install { applied }]);
     disk.submit(work.map(|work| DiskRequest::Replica { group, replica, work }));
     // The flush fails, and is tried again several times.
     thread::sleep(Duration::from_secs(4));
@@ -99,7 +99,7 @@ fn run_out_of_space(volume: &Path, free: u64, chunks: Vec<Vec<Row>>) {
     let mut events =
         std::iter::from_fn(|| events.recv_timeout(Duration::from_secs(40)).ok()).flatten();
     let is_installed =
-        |event| matches!(event, DiskEvent::Replica { done: Done::Installed { .. }, .. });
+        |event| matches!(event, DiskEvent::Replica { done: DiskCompletion::Installed { .. }, .. });
     if !events.any(is_installed) {
         // Closing a disk whose engine is stuck would never end.
         std::mem::forget(disk);

@@ -14,7 +14,7 @@ use tallyport_storage::{Config, Disk};
 const ROW: &[u8] = b"\x01sword";
 
 /// Opens the disk, gives it the work, closes it, and returns all that it said.
-fn run(dir: &Path, work: Vec<Work>, descriptors: Option<u64>) -> Vec<DiskEvent> {
+fn run(dir: &Path, work: Vec<DiskOp>, descriptors: Option<u64>) -> Vec<DiskEvent> {
     let config = Config { reserve: Some(0), ..Config::new(dir, 32 << 20, 1) };
     let (sender, events) = mpsc::channel();
     let (disk, _) = Disk::open(&config, move |_, batch| sender.send(batch).unwrap()).unwrap();
@@ -33,23 +33,23 @@ fn replica() -> ReplicaId {
 }
 
 /// A value so large that it is kept in a file of its own, which is opened when it is first read.
-fn store_a_large_value() -> Vec<Work> {
-    let (replica, terms, founders) = (replica(), Vec::new(), Vec::new());
+fn store_a_large_value() -> Vec<DiskOp> {
+    let (replica, terms, initial_voters) = (replica(), Vec::new(), Vec::new());
     let record = Some(ReplicaRecord {
         replica,
         term: 1,
         vote: None,
         commit: 0,
         terms,
-        founders,
-        standing: Default::default(),
+        initial_voters,
+        verification: Default::default(),
     });
     let (position, membership) = (Position { term: 1, index: 1 }, Membership::default());
     let mut body = Changes::default();
     body.push(Change::Put { row: ROW, value: &[3; 8192] });
     vec![
-        Work::Append(Append { write: 1, discard: Discard::Nothing, record, entries: Vec::new() }),
-        Work::Checkpoint {
+        DiskOp::Append(Append { write: 1, discard: Discard::Nothing, record, entries: Vec::new() }),
+        DiskOp::Checkpoint {
             bodies: vec![body.take()],
             applied: Applied { replica, position, membership },
         },
@@ -62,14 +62,14 @@ fn a_read_that_finds_no_file_descriptor_costs_no_replica() {
     run(dir.path(), store_a_large_value(), None);
     let read_twice = || {
         vec![
-            Work::Load { load: 1, query: Query::Row(ROW.into()) },
-            Work::OpenSnapshot { snapshot: 1 },
-            Work::ReadSnapshot { snapshot: 1, after: None, max_bytes: 1 },
+            DiskOp::Load { load: 1, query: Query::Row(ROW.into()) },
+            DiskOp::OpenSnapshot { snapshot: 1 },
+            DiskOp::ReadSnapshot { snapshot: 1, after: None, max_bytes: 1 },
         ]
     };
     let rows_read = |event: &DiskEvent| match event {
         DiskEvent::Replica {
-            done: Done::Loaded { rows, .. } | Done::SnapshotRead { rows, .. },
+            done: DiskCompletion::Loaded { rows, .. } | DiskCompletion::SnapshotRead { rows, .. },
             ..
         } => rows.len(),
         DiskEvent::Damaged { detail, .. } => panic!("this was taken for damage: {detail}"),

@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tallyport_model::{Envelope, GroupId, probe, transport::QueueLimits};
+use tallyport_model::{Envelope, GroupId, coverage, transport::QueueLimits};
 
 use crate::rng::Time;
 
@@ -80,7 +80,7 @@ impl LinkQueue {
         let backlog =
             capacity.bytes_in(if is_large { large_until } else { self.small_until } - now);
         if !capacity.limits.admits(&envelope.message, backlog) {
-            probe::reached("network: a send queue is full");
+            coverage::reached("network: a send queue is full");
             return None;
         }
         if !is_large {
@@ -91,7 +91,7 @@ impl LinkQueue {
         }
         let fingerprint = envelope.fingerprint(encoded);
         if self.large.iter().any(|message| message.fingerprint == fingerprint) {
-            probe::reached("network: a resend finds the original still queued");
+            coverage::reached("network: a resend finds the original still queued");
             return None;
         }
         let leaves = large_until.max(self.small_until) + duration;

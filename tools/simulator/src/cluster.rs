@@ -10,9 +10,9 @@ use std::{
 
 use tallyport_model::{
     Envelope, GroupId, Message, NodeId, Threshold, Timestamp, codec,
-    disk::{DiskCondition, DiskEvent, DiskRequest, EntryKind, Work},
+    disk::{DiskCondition, DiskEvent, DiskOp, DiskRequest, EntryKind},
     event::Event,
-    placement::{AdminAnswer, AdminRequest, Leading, Role, ShardMap},
+    placement::{AdminAnswer, AdminRequest, LeaderStatus, Role, ShardMap},
     protocol::ToShard,
     request::{Answer, Request, Ticket},
     rows::{Change, Changes},
@@ -136,7 +136,7 @@ impl Cluster {
 
     /// Whether every group has three voters, as it has from the start or once the cluster has grown.
     pub fn tolerates_a_failure(&self) -> bool {
-        let is_whole = |(_, leading): &&(_, Leading)| {
+        let is_whole = |(_, leading): &&(_, LeaderStatus)| {
             leading.membership.voters.len() >= 3 && leading.membership.outgoing.is_empty()
         };
         let groups = usize::from(self.setup.shards) + 1;
@@ -181,7 +181,7 @@ impl Cluster {
     }
 
     /// For each group that has one, the machine that leads in the highest term and what it says.
-    pub fn leaders(&self) -> BTreeMap<GroupId, (usize, Leading)> {
+    pub fn leaders(&self) -> BTreeMap<GroupId, (usize, LeaderStatus)> {
         let mut claims = Vec::new();
         for (index, machine) in self.machines.iter().enumerate() {
             let threads = machine.process.iter().flat_map(|process| &process.threads);
@@ -415,7 +415,7 @@ impl Cluster {
         if self.network.storm.as_ref().is_some_and(|storm| storm.hides_clocks) {
             envelope.clock = Timestamp(0);
         }
-        let (source, target) = (envelope.from.place, envelope.to.place);
+        let (source, target) = (envelope.from.endpoint, envelope.to.endpoint);
         say!(self, "m{to} {target:?} <- m{from} {source:?} {:?}", envelope.message);
         match &envelope.relay {
             None => _ = process.callers.insert(envelope.from.node, from),
@@ -497,14 +497,14 @@ impl Cluster {
                 self.notices.push_back(Notice::Admin(ticket, answer));
             }
             Effect::Send(mut envelope) if envelope.next_hop() == machine.node => {
-                let worker = process.owner(envelope.to.place);
+                let worker = process.owner(envelope.to.endpoint);
                 // A leader's word for itself proves nothing, and a zombie must see that.
                 process.threads[usize::from(worker)].worker.attach_leader_ack(&mut envelope);
                 self.observe_within(index, &envelope);
                 self.post(index, worker, Input::Envelope(envelope));
             }
             Effect::Send(mut envelope) => {
-                let owner = usize::from(process.owner(envelope.to.place));
+                let owner = usize::from(process.owner(envelope.to.endpoint));
                 process.threads[owner].worker.attach_leader_ack(&mut envelope);
                 let next_hop = envelope.next_hop();
                 if let Some(to) = self.route(index, next_hop) {
@@ -519,7 +519,7 @@ impl Cluster {
             Effect::Delivered(envelope) => self.observe_within(index, &envelope),
             Effect::Disk(request) => {
                 say!(self, "m{index} disk asked {request:?}");
-                if let DiskRequest::Replica { group, work: Work::Append(append), .. } = &request
+                if let DiskRequest::Replica { group, work: DiskOp::Append(append), .. } = &request
                     && let Some(entry) = append.entries.last()
                 {
                     self.history.elections.entry((*group, entry.position.term)).or_insert(self.now);
@@ -621,7 +621,7 @@ impl Cluster {
         if let Some(process) =
             self.machines[from].process.as_mut().filter(|_| envelope.is_bulk(size))
         {
-            let owner = usize::from(process.owner(envelope.from.place));
+            let owner = usize::from(process.owner(envelope.from.endpoint));
             process.threads[owner].worker.note_bulk_transfer();
         }
         let arrivals = self.network.carry((from, to), envelope, &bytes, self.now);
@@ -634,7 +634,7 @@ impl Cluster {
     }
 
     fn observe_within(&mut self, index: usize, envelope: &Envelope) {
-        let (source, target) = (envelope.from.place, envelope.to.place);
+        let (source, target) = (envelope.from.endpoint, envelope.to.endpoint);
         say!(self, "m{index} {target:?} <- m{index} {source:?} {:?}", envelope.message);
         self.observe(index, index, envelope);
     }
@@ -656,10 +656,10 @@ impl Cluster {
 fn note_commits(request: &DiskRequest, history: &mut History, wall: UnixMillis, now: Time) {
     let (bodies, is_fact): (Vec<_>, _) = match request {
         DiskRequest::Replica { group: GroupId::MAP, .. } => return,
-        DiskRequest::Replica { work: Work::Checkpoint { bodies, .. }, .. } => {
+        DiskRequest::Replica { work: DiskOp::Checkpoint { bodies, .. }, .. } => {
             (bodies.iter().collect(), true)
         }
-        DiskRequest::Replica { work: Work::Append(append), .. } => {
+        DiskRequest::Replica { work: DiskOp::Append(append), .. } => {
             let rows = append.entries.iter().filter(|entry| entry.kind == EntryKind::Rows);
             (rows.map(|entry| &entry.body).collect(), false)
         }

@@ -150,7 +150,7 @@ impl Run {
         if let Some(AdminAnswer::DiskTrusted { replicas: 1.. }) =
             self.ask(machine, AdminRequest::TrustDisk)?
         {
-            tallyport_model::probe::reached("an operator trusts a disk that has moved");
+            tallyport_model::coverage::reached("an operator trusts a disk that has moved");
         }
         self.pass(seconds(2))
     }
@@ -185,7 +185,7 @@ impl Run {
             if waiting.contains(&name) && !self.old_disks.contains(&machine) {
                 let answer = self.ask(machine, AdminRequest::TrustDisk)?;
                 if let Some(AdminAnswer::DiskTrusted { replicas: 1.. }) = answer {
-                    tallyport_model::probe::reached("an operator trusts a disk");
+                    tallyport_model::coverage::reached("an operator trusts a disk");
                 }
             }
         }

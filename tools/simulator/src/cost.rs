@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tallyport_model::work::Work;
+use tallyport_model::cpu_cost::CpuCost;
 use tallyport_node::{Effect, Input};
 
 /// Nanoseconds on a real core.
@@ -50,15 +50,15 @@ impl TurnCost {
 
 /// Of what the core has counted since this was last called.
 fn price_of_counted_work() -> u64 {
-    Work::ALL.into_iter().map(|work| work.take() * price_of(work)).sum()
+    CpuCost::ALL.into_iter().map(|work| work.take() * price_of(work)).sum()
 }
 
-fn price_of(work: Work) -> u64 {
+fn price_of(work: CpuCost) -> u64 {
     match work {
-        Work::Step => 1500,
-        Work::ShardAttempt => 2000,
-        Work::CoordinatorPoll => 300,
-        Work::EntryVisited => 5,
+        CpuCost::Step => 1500,
+        CpuCost::ShardAttempt => 2000,
+        CpuCost::CoordinatorPoll => 300,
+        CpuCost::EntryVisited => 5,
     }
 }
 

@@ -7,10 +7,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Blob, GroupId, Slot,
+    Blob, GroupId, Slot, coverage,
     placement::{AdminAnswer, AdminRequest, RecoverRequest},
-    probe,
-    recovery::{AffectedTxn, RecoveryReport, TxnOutcome},
+    quorum_recovery::{AffectedTxn, RecoveryReport, TxnOutcome},
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Op, Output},
 };
@@ -239,7 +238,7 @@ impl Disaster<'_> {
         let losses = self.reports.iter().flat_map(|report| &report.shards);
         let losses: Vec<_> = losses.filter(|loss| shards.contains(&loss.shard)).collect();
         if losses.iter().any(|loss| loss.survivor.is_none()) {
-            probe::reached("disaster: a transaction was on a shard with no survivor");
+            coverage::reached("disaster: a transaction was on a shard with no survivor");
             return Ok(());
         }
         let (id, is_whole) = (&trade.id, present == trade.keys.len() + 1);
@@ -248,7 +247,7 @@ impl Disaster<'_> {
             let may_be_lost = !losses.is_empty() && !was_replicated;
             ensure!(is_whole || may_be_lost, Durable, "{id:?} has {present} of its parts");
             if !is_whole {
-                probe::reached("disaster: an acknowledged commit is lost");
+                coverage::reached("disaster: an acknowledged commit is lost");
             }
         }
 
@@ -257,11 +256,11 @@ impl Disaster<'_> {
         let is_unaudited =
             losses.iter().any(|loss| loss.unaudited.iter().any(|other| shards.contains(other)));
         if present > 0 && !is_whole {
-            probe::reached("disaster: a transaction is half applied");
+            coverage::reached("disaster: a transaction is half applied");
             let is_listed = fates.iter().any(|&fate| fate != TxnOutcome::Completed);
             ensure!(is_listed || is_unaudited, WholeReads, "{id:?} is half applied: {fates:?}");
         } else if fates == [TxnOutcome::Completed] {
-            probe::reached("disaster: a transaction is completed");
+            coverage::reached("disaster: a transaction is completed");
             ensure!(is_whole, Durable, "{id:?} was to be completed, and is absent");
         } else {
             let is_accused = fates.contains(&TxnOutcome::HalfApplied);

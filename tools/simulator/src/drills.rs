@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     Blob, GroupId, Slot,
-    placement::Leading,
+    placement::LeaderStatus,
     request::{Answer, Outcome, Request},
     step::Op,
 };
@@ -60,7 +60,7 @@ impl Run {
         // A shard may be between two leaders at just this moment, so look at each new one too.
         let mut unseen: Vec<_> = (0..self.cluster.setup.shards).map(GroupId).collect();
         for _ in 0..50 {
-            for (shard, (_, Leading { open_intents, .. })) in self.cluster.leaders() {
+            for (shard, (_, LeaderStatus { open_intents, .. })) in self.cluster.leaders() {
                 ensure!(open_intents == 0, SettledInTime, "{shard:?} has {open_intents} intents");
                 unseen.retain(|&other| other != shard);
             }
@@ -92,7 +92,7 @@ impl Run {
         self.pass(SETTLE_WITHIN)?;
 
         let (mut serving, mut refusing) = (Vec::new(), Vec::new());
-        for (&shard, (_, Leading { membership, .. })) in leaders.range(..GroupId::MAP) {
+        for (&shard, (_, LeaderStatus { membership, .. })) in leaders.range(..GroupId::MAP) {
             // A shard in the middle of a move has no one majority.
             if map.groups[&shard].is_met_by(membership) {
                 let homes = membership.voters.iter().map(|voter| self.cluster.home(voter.node()));

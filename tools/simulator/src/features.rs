@@ -3,7 +3,7 @@
 //! Features break each other in pairs and threes, so they are drawn together. They are also left out
 //! together, because a feature that is always on hides the states that it prevents.
 
-use tallyport_model::probe;
+use tallyport_model::coverage;
 
 use crate::{faults::StepError, rng::SeededRng};
 
@@ -84,6 +84,9 @@ impl Features {
             (self.overload, "feature: overload"),
             (self.small_thresholds != 0, "feature: small thresholds"),
         ];
-        features.into_iter().filter(|(is_on, _)| *is_on).for_each(|(_, name)| probe::reached(name));
+        features
+            .into_iter()
+            .filter(|(is_on, _)| *is_on)
+            .for_each(|(_, name)| coverage::reached(name));
     }
 }

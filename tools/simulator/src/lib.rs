@@ -48,7 +48,7 @@ pub use fuzz::fuzz;
 pub use overload::{Figures, Scenario, USUAL_SLOWDOWN};
 pub use promise::{Promise, Verdict, Violation};
 use tallyport_model::{
-    probe,
+    coverage,
     request::{Answer, Outcome},
 };
 pub use trace::Narrator;
@@ -117,7 +117,7 @@ fn report(run: &Run, verdict: Verdict) -> Report {
     answers.insert("Redis replies", replies.count() as u64);
     let digest = run.cluster.trace.digest;
     let simulated = Duration::from_nanos(run.cluster.now.0) - run.skipped;
-    Report { verdict, digest, simulated, answers, probes: probe::take() }
+    Report { verdict, digest, simulated, answers, probes: coverage::take() }
 }
 
 fn kind_of_answer(call: &Call) -> &'static str {
@@ -128,7 +128,7 @@ fn kind_of_answer(call: &Call) -> &'static str {
         Some(Answer::Expired) => "expired",
         Some(Answer::Pinned(_)) => "pinned",
         Some(Answer::SnapshotLost) => "snapshot lost",
-        Some(Answer::Reports(_)) => "reports",
+        Some(Answer::Control(_)) => "reports",
         Some(Answer::IdReused) => "ID reused",
         Some(Answer::NoOutcome) => "no outcome",
         Some(Answer::Outages(_)) => "outages",

@@ -9,10 +9,10 @@ use std::{
 use tallyport_model::{
     Endpoint, GroupId, Instant, NodeId, Timestamp,
     consistency::Consistency,
+    coverage,
+    cpu_cost::CpuCost,
     disk::{DiskCondition, DiskEvent, Recovered},
     placement::ShardMap,
-    probe,
-    work::Work,
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 
@@ -90,7 +90,7 @@ impl Thread {
             return Ok(());
         }
         let result = self.worker.verify();
-        self.unverified_turns = Work::EntryVisited.take() / ENTRIES_VERIFIED_EACH_TURN;
+        self.unverified_turns = CpuCost::EntryVisited.take() / ENTRIES_VERIFIED_EACH_TURN;
         result
     }
 
@@ -122,7 +122,7 @@ impl Machine {
         let contents = &mut self.disk.contents;
         let is_bad = contents.unreadable || self.condition != DiskCondition::Sound;
         if is_bad && contents.node_record().is_none() {
-            probe::reached("a node that was damaged before it joined starts afresh");
+            coverage::reached("a node that was damaged before it joined starts afresh");
             let quarantined = std::mem::take(contents).quarantined;
             contents.quarantined = quarantined;
             (self.node, self.condition) = (new_name(), DiskCondition::Sound);

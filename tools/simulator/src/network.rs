@@ -75,7 +75,7 @@ pub struct Storm {
     late: [f64; Kind::COUNT],
     lateness: Duration,
     /// Envelopes arrive without the sender's clock. It keeps nodes so well in step that it would
-    /// hide a broken ceiling, and safety must never depend on it.
+    /// hide a broken read-timestamp bound, and safety must never depend on it.
     pub hides_clocks: bool,
     /// What every link is slowed to, in place of [`Network::capacity`].
     congestion: Option<Capacity>,

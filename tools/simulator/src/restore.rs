@@ -8,8 +8,8 @@ use std::mem;
 
 use tallyport_model::{
     Blob, GroupId,
-    order::{Entry, Order, Page, Pin, Report, Stage},
-    probe,
+    control::{ControlRequest, ControlResponse, Entry, Page, Pin, RestorePhase},
+    coverage,
     request::{Answer, Request},
 };
 
@@ -31,10 +31,10 @@ impl Run {
         self.form()?;
         self.recover()?;
         say!(self.cluster, "== restore");
-        self.restore_stage(None, Stage::Claim)?;
+        self.restore_stage(None, RestorePhase::Claim)?;
         self.begin_storm();
         self.fill(&pages)?;
-        probe::reached("a backup is restored");
+        coverage::reached("a backup is restored");
         self.pass(self.storm_until - self.cluster.now)?;
         self.recover()
     }
@@ -55,11 +55,12 @@ impl Run {
         for shard in (0..self.cluster.setup.shards).map(GroupId).map(Some) {
             let mut next = Some(Blob::default());
             while let Some(bookmark) = next {
-                let request = Request::Order { shard, order: Order::Export(pin, bookmark) };
-                let Some(Answer::Reports(mut reports)) = self.call(machine, request)? else {
+                let request =
+                    Request::Control { shard, control: ControlRequest::Export(pin, bookmark) };
+                let Some(Answer::Control(mut responses)) = self.call(machine, request)? else {
                     return Ok(None);
                 };
-                let Some(Report::Page(page)) = reports.pop() else { return Ok(None) };
+                let Some(ControlResponse::Page(page)) = responses.pop() else { return Ok(None) };
                 next = page.next.clone();
                 pages.push(page);
             }
@@ -88,19 +89,24 @@ impl Run {
         let shards = self.cluster.setup.shards;
         let home = |entry: &Entry| entry.slot().shard(shards);
         for run in pages.iter().flat_map(|page| page.entries.chunk_by(|a, b| home(a) == home(b))) {
-            self.restore_stage(Some(home(&run[0])), Stage::Fill(run.to_vec()))?;
+            self.restore_stage(Some(home(&run[0])), RestorePhase::Fill(run.to_vec()))?;
         }
-        let horizon = pages.iter().map(|page| page.horizon).max().unwrap_or_default();
+        let retention_cutoff =
+            pages.iter().map(|page| page.retention_cutoff).max().unwrap_or_default();
         for shard in (0..shards).map(GroupId) {
             let entries = pages.iter().flat_map(|page| &page.entries);
             let keys = entries.filter(|entry| entry.is_key() && home(entry) == shard).count();
-            self.restore_stage(Some(shard), Stage::Finish { keys: keys as u64, horizon })?;
+            self.restore_stage(
+                Some(shard),
+                RestorePhase::Finish { keys: keys as u64, retention_cutoff },
+            )?;
         }
         Ok(())
     }
 
-    fn restore_stage(&mut self, shard: Option<GroupId>, stage: Stage) -> Verdict {
-        let request = Request::Order { shard, order: Order::Restore(BACKUP_ID, stage) };
+    fn restore_stage(&mut self, shard: Option<GroupId>, phase: RestorePhase) -> Verdict {
+        let request =
+            Request::Control { shard, control: ControlRequest::Restore(BACKUP_ID, phase) };
         self.eventually(|run| {
             if run.cluster.now > run.storm_until {
                 run.cluster.network.storm = None;
@@ -111,8 +117,10 @@ impl Run {
             }
             let machine = run.rng.pick(&running);
             let answer = run.call(machine, request.clone())?;
-            let is_done = |report: &Report| matches!(report, Report::Done | Report::Restored);
-            let done = matches!(&answer, Some(Answer::Reports(all)) if all.iter().all(is_done));
+            let is_done = |response: &ControlResponse| {
+                matches!(response, ControlResponse::Done | ControlResponse::Restored)
+            };
+            let done = matches!(&answer, Some(Answer::Control(all)) if all.iter().all(is_done));
             Ok((!done).then(|| format!("restoring {shard:?} gets {answer:?}")))
         })
     }

@@ -8,7 +8,7 @@ use std::{
 
 use tallyport_model::{
     GroupId, NodeId,
-    order::Report,
+    control::ControlResponse,
     placement::{AdminAnswer, AdminRequest},
     request::{Answer, Request, Ticket},
 };
@@ -321,7 +321,7 @@ impl Run {
         let outcomes = ids.into_iter().map(|id| Request::Outcome { id });
         let requests: Vec<_> = self.workload.audit().into_iter().chain(outcomes).collect();
         requests.into_iter().try_for_each(|request| self.insist(request))?;
-        // The horizon must stand still for the replicas' rows to be compared.
+        // The retention cutoff must stand still for the replicas' rows to be compared.
         self.insist(self.workload.retain(0))?;
         self.commit_on_every_shard()
     }
@@ -381,8 +381,8 @@ impl Run {
             let machine = run.rng.pick(&run.cluster.running());
             let answer = run.call(machine, request.clone())?;
             let served = match &answer {
-                Some(Answer::Reports(reports)) => {
-                    reports.iter().all(|report| *report == Report::Retains { seconds: 0 })
+                Some(Answer::Control(reports)) => {
+                    reports.iter().all(|report| *report == ControlResponse::Retains { seconds: 0 })
                 }
                 answer => matches!(
                     answer,

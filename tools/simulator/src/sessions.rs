@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_model::{Instant, probe};
+use tallyport_model::{Instant, coverage};
 use tallyport_redis::{Call, CallId, Moment, Response, Session};
 
 use crate::{
@@ -206,7 +206,7 @@ impl Connection {
         };
         let exchanges: Vec<_> = self.session.commands_of(id).into_iter().map(containing).collect();
         if exchanges.len() > 1 {
-            probe::reached("a request serves several statements");
+            coverage::reached("a request serves several statements");
         }
         exchanges
     }

@@ -70,7 +70,7 @@ impl Setup {
         self.tuning.replication.prefer_availability = !features.copies && rng.chance(0.2);
         if !features.faults {
             // An anchor that forgets attempts while their requests still live must answer `UNKNOWN`.
-            self.tuning.shard.floor_lag = Tuning::default().shard.floor_lag;
+            self.tuning.shard.gc_delay = Tuning::default().shard.gc_delay;
         }
         if features.overload {
             self.slowdown = 10;
@@ -117,8 +117,8 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
         shard.resend => [millis(20), millis(100)];
         shard.stuck => [millis(500)];
         shard.undo_log => [millis(20), millis(200)];
-        shard.floor_lag => [millis(10), millis(100), millis(500)];
-        shard.ceiling_lead => [millis(0), millis(5), seconds(5), seconds(60)];
+        shard.gc_delay => [millis(10), millis(100), millis(500)];
+        shard.max_read_ts_lead => [millis(0), millis(5), seconds(5), seconds(60)];
         shard.linger => [millis(0), millis(2)];
         shard.hot => [1, 10];
         shard.large => [0, 20];

@@ -206,7 +206,7 @@ impl Workload {
     /// Reads that between them show all of every key that was ever used.
     pub fn audit(&self) -> Vec<Request> {
         let looks =
-            [Op::GetIfText, Op::Fields, Op::ReadOp(ReadOp::Members), Op::ReadOp(ReadOp::Expiry)];
+            [Op::GetIfString, Op::Fields, Op::ReadOp(ReadOp::Members), Op::ReadOp(ReadOp::Expiry)];
         let whole = |key| looks.clone().map(|op| answered(key, op));
         let steps: Vec<_> = self.keys.iter().flat_map(whole).collect();
         steps.chunks(200).map(|steps| Request::Read(steps.to_vec())).collect()
@@ -245,7 +245,7 @@ impl Workload {
             0 => Op::Exists { field },
             1 if field.is_some() => self.rng.pick(&[Op::Count, Op::Exists { field: None }]),
             2 | 3 if field.is_some() => Op::Fields,
-            1 => Op::GetIfText,
+            1 => Op::GetIfString,
             _ => Op::Get { field },
         };
         answered(key, op)

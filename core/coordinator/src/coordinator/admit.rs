@@ -7,12 +7,12 @@ use smallvec::SmallVec;
 use tallyport_model::{
     Clock, GroupId, Instant, Pressure, Slot,
     consistency::Consistency,
+    coverage,
+    cpu_cost::CpuCost,
     event::Event,
-    probe,
     protocol::{Attempt, Contention},
     request::{Answer, Outcome},
     verify,
-    work::Work,
 };
 
 use super::{Call, Coordinator};
@@ -116,7 +116,7 @@ impl Coordinator {
                 None
             }
             Some(id) if self.admission.has_room_in_queue(id, is_short_of_bytes, tuning) => {
-                probe::reached("a request queues for admission");
+                coverage::reached("a request queues for admission");
                 // Time that it spent behind others on its connection says nothing about this queue.
                 let arrived = *call.first_queued.get_or_insert(now);
                 let request = QueuedRequest {
@@ -155,7 +155,7 @@ impl Coordinator {
 
     /// Refuses a call for which this limiter has no room.
     fn shed(&mut self, place: usize, id: LimiterId, now: Instant) -> Progress {
-        probe::reached("a request is shed");
+        coverage::reached("a request is shed");
         let error = self.refusal(id, now);
         self.calls[place].task.shed(error, &self.context)
     }
@@ -363,7 +363,7 @@ impl Coordinator {
     /// Checks that the calls, the limiters and the totals agree. It is too slow for a server.
     pub fn verify(&self) -> Consistency {
         let calls = || self.calls.iter().map(|(_, call)| call);
-        Work::EntryVisited.count_many(self.calls.len());
+        CpuCost::EntryVisited.count_many(self.calls.len());
         let (mut bulk, mut joined) = (0, 0);
         for call in calls() {
             let CallAdmission { queued, permits, .. } = &call.admission;

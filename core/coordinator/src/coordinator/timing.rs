@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Instant, stages::Stage};
+use tallyport_model::{Instant, request_stage::RequestStage};
 
 use super::{Call, Coordinator};
 use crate::{Effect, task::Task};
@@ -26,12 +26,12 @@ impl Call {
     /// The call has done all that it can, and this is what it now waits for.
     pub(super) fn note_stage(&mut self, now: Instant) {
         let stage = match &self.task {
-            _ if self.admission.is_queued() => Stage::Admission,
-            _ if self.awaits_leader.is_some() => Stage::Leader,
-            _ if self.locked_on.is_some() => Stage::Lock,
+            _ if self.admission.is_queued() => RequestStage::Admission,
+            _ if self.awaits_leader.is_some() => RequestStage::Leader,
+            _ if self.locked_on.is_some() => RequestStage::Lock,
             Task::Write(write) => write.stage(),
-            Task::FinalizeOutcome(_) => Stage::Outcome,
-            Task::Read(_) | Task::KeyScan(_) | Task::Broadcast(_) => Stage::Read,
+            Task::FinalizeOutcome(_) => RequestStage::Outcome,
+            Task::Read(_) | Task::KeyScan(_) | Task::Broadcast(_) => RequestStage::Read,
         };
         self.timer.enter(stage, now);
         if let Task::Write(write) = &self.task {

@@ -8,11 +8,10 @@ use std::{
 };
 
 use tallyport_model::{
-    Instant, NodeId,
+    Instant, NodeId, coverage,
     event::Event,
     link::{Message, RelayPath},
     placement::{Role, ShardMap},
-    probe,
 };
 
 use super::LinkTuning;
@@ -212,7 +211,7 @@ impl LinkMonitor {
     /// Pings by both paths, unless the relays have stopped working.
     fn relayed_round(&mut self, peer: NodeId, relayed: Relayed, now: Instant) -> Suspect {
         if now - relayed.heard > self.tuning.relay_timeout {
-            probe::reached("links: a relay stops working");
+            coverage::reached("links: a relay stops working");
             self.effects.push(LinkEffect::Reroute { peer, relays: Vec::new() });
             return Suspect { next_round: now, state: State::search(now) };
         }
@@ -235,7 +234,7 @@ impl LinkMonitor {
             if sent - first < self.tuning.mend_delay {
                 return;
             }
-            probe::reached("links: a direct link is used again");
+            coverage::reached("links: a direct link is used again");
             self.effects.push(LinkEffect::Event(Event::LinkMended { peer }));
             self.effects.push(LinkEffect::Reroute { peer, relays: Vec::new() });
         }
@@ -266,7 +265,7 @@ impl LinkMonitor {
 
     /// Has every worker send to `peer` through `relays`, and returns the peer's new state.
     fn adopt(&mut self, peer: NodeId, relays: Vec<NodeId>, now: Instant) -> Suspect {
-        probe::reached("links: a relay is adopted");
+        coverage::reached("links: a relay is adopted");
         self.effects.push(LinkEffect::Reroute { peer, relays: relays.clone() });
         self.effects.push(LinkEffect::Event(Event::LinkBroken { peer, relay: relays[0] }));
         let relayed = Relayed { relays, heard: now, answered: now, direct_run: None };

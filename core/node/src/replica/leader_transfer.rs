@@ -6,7 +6,7 @@
 //!   │◄─Ask───────────────────│
 //!   │──List of warm-up keys─────────────►│ loads those keys, a few at a time, and asks for more
 //!   │◄─Ready─────────────────│
-//!   │    the leader's last entry lowers the ceiling, so that the transferee's clock need not leap
+//!   │    the leader's last entry lowers the read-timestamp bound, so that the transferee's clock need not leap
 //!   │    Raft passes the lead; the transferee opens as soon as its first entry commits
 //!   └──NotLeading──► everyone who has lately called, and who then finds the transferee
 //! ```
@@ -17,9 +17,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
-    Address, Endpoint, HashSet, Instant, Message, NodeId,
+    Address, Endpoint, HashSet, Instant, Message, NodeId, coverage,
     leader_transfer::{self, Cached},
-    probe,
     protocol::ToCoordinator,
 };
 
@@ -69,9 +68,9 @@ impl Replica {
                 self.prepare_to_lead(from, ctx);
             }
             leader_transfer::Message::Prepare => {}
-            leader_transfer::Message::Ask { from: place } => {
+            leader_transfer::Message::Ask { from: endpoint } => {
                 if let Some(leader) = self.leader_state.leader() {
-                    let warmup_keys = Box::new(leader.brief(place));
+                    let warmup_keys = Box::new(leader.brief(endpoint));
                     self.say(from, leader_transfer::Message::WarmupKeys(warmup_keys), ctx);
                 }
             }
@@ -90,7 +89,7 @@ impl Replica {
             leader_transfer::Message::Ready
                 if self.raft.transferee().is_some_and(|it| it.node() == from) =>
             {
-                probe::reached("a transferee is ready to lead");
+                coverage::reached("a transferee is ready to lead");
                 self.outgoing_transfer
                     .iter_mut()
                     .for_each(|outgoing_transfer| outgoing_transfer.ready = Some(from));
@@ -177,7 +176,7 @@ impl Replica {
         let Some(warm_up) = &mut self.warm_up else { return };
         let now = ctx.router.now();
         if warm_up.lapses <= now || !self.raft.is_warming_up() {
-            probe::reached("a warm-up comes to nothing");
+            coverage::reached("a warm-up comes to nothing");
             self.warm_up = None;
             self.raft.end_warm_up();
             return self.leader_state.deposed(ctx);
@@ -221,7 +220,7 @@ impl Replica {
     }
 
     fn say(&self, node: NodeId, message: leader_transfer::Message, ctx: &mut WorkerContext) {
-        let place = Endpoint::Group(self.group);
-        ctx.router.send(place, Address { node, place }, Message::LeaderTransfer(message));
+        let endpoint = Endpoint::Group(self.group);
+        ctx.router.send(endpoint, Address { node, endpoint }, Message::LeaderTransfer(message));
     }
 }

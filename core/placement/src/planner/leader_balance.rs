@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, iter};
 
 use tallyport_model::{
-    GroupId, HashMap, HashSet, NodeId, ReplicaId, event::Event, placement::ShardMap, probe,
+    GroupId, HashMap, HashSet, NodeId, ReplicaId, coverage, event::Event, placement::ShardMap,
 };
 
 use super::{cluster_load::ClusterLoad, map_store::MapStore};
@@ -55,7 +55,7 @@ pub(super) fn choose(cluster_load: &mut ClusterLoad, map_store: &mut MapStore) -
             continue;
         };
         for (group, to) in transfers {
-            probe::reached("placement: a leader moves");
+            coverage::reached("placement: a leader moves");
             let from = preferred(map_store.draft(), group);
             let reason = cluster_load.reason_to_move(group, from);
             cluster_load.events.push(Event::PreferredLeaderChanged {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     GroupId, HashMap, Instant, NodeId, ReplicaId,
     disk::DiskUsage,
-    placement::{Leading, Report, ShardMap},
+    placement::{LeaderStatus, NodeReport, ShardMap},
 };
 
 use crate::Tuning;
@@ -59,7 +59,7 @@ pub(super) struct NodeState {
     version: u64,
     /// A version of the map that lists it.
     listed_in: u64,
-    mark: Mark,
+    sync_seq: Mark,
     mark_is_new: bool,
     pub draining: bool,
     /// Since when its disk has been full.
@@ -74,7 +74,7 @@ pub(super) struct NodeState {
 
 pub(super) struct GroupState {
     pub leader: NodeId,
-    pub leading: Leading,
+    pub leading: LeaderStatus,
     heard: Instant,
     /// The count of requests when `rate` was last updated.
     sample: (Instant, u64),
@@ -105,8 +105,8 @@ impl Liveness {
     ) -> Liveness {
         let mut liveness = Liveness { tuning, nodes: BTreeMap::new(), groups: HashMap::default() };
         map.members.keys().for_each(|&node| liveness.expect(node, map.version, now));
-        for (node, mark) in marks {
-            liveness.nodes.entry(node).and_modify(|node| node.mark = mark);
+        for (node, sync_seq) in marks {
+            liveness.nodes.entry(node).and_modify(|node| node.sync_seq = sync_seq);
         }
         liveness
     }
@@ -131,7 +131,7 @@ impl Liveness {
     }
 
     /// What it has just reported holds good until then.
-    pub fn extend_report(&mut self, report: &Report, until: Instant) {
+    pub fn extend_report(&mut self, report: &NodeReport, until: Instant) {
         let node = report.profile.id;
         self.nodes.entry(node).and_modify(|node| node.heard = until);
         for replica in report.replicas.iter().filter(|replica| replica.leading.is_some()) {
@@ -140,11 +140,13 @@ impl Liveness {
         }
     }
 
-    pub fn record_report(&mut self, report: &Report, now: Instant) -> ReportResult {
+    pub fn record_report(&mut self, report: &NodeReport, now: Instant) -> ReportResult {
         let Some(node) = self.nodes.get_mut(&report.profile.id) else {
             return ReportResult::Ignored;
         };
-        if report.incarnation != node.mark.incarnation && report.boot_mark < node.mark.synced {
+        if report.incarnation != node.sync_seq.incarnation
+            && report.boot_sync_seq < node.sync_seq.synced
+        {
             // Or this is a late report from an earlier process, which is not there to be told.
             let earlier = node.old_report.replace((report.incarnation, node.sequence));
             let is_duplicate =
@@ -162,8 +164,8 @@ impl Liveness {
         if !restarted && report.sequence <= node.sequence {
             return ReportResult::Ignored;
         }
-        if report.mark > node.mark.synced {
-            node.mark = Mark { incarnation: report.incarnation, synced: report.mark };
+        if report.sync_seq > node.sync_seq.synced {
+            node.sync_seq = Mark { incarnation: report.incarnation, synced: report.sync_seq };
             node.mark_is_new = true;
         }
         let mut report_kind = ReportKind::Nothing;
@@ -193,7 +195,7 @@ impl Liveness {
         ReportResult::Accepted(report_kind.max(self.record_leaders(report, now)))
     }
 
-    fn record_leaders(&mut self, report: &Report, now: Instant) -> ReportKind {
+    fn record_leaders(&mut self, report: &NodeReport, now: Instant) -> ReportKind {
         let led = report.replicas.iter().filter_map(|it| Some((it.group, it.leading.as_ref()?)));
         led.map(|(group, leading)| self.record_leader(group, report.profile.id, leading, now))
             .fold(ReportKind::Nothing, ReportKind::max)
@@ -203,7 +205,7 @@ impl Liveness {
         &mut self,
         group: GroupId,
         leader: NodeId,
-        leading: &Leading,
+        leading: &LeaderStatus,
         now: Instant,
     ) -> ReportKind {
         let sample = (now, leading.requests);
@@ -338,7 +340,9 @@ impl Liveness {
 
     pub fn take_new_marks(&mut self) -> impl Iterator<Item = (NodeId, Mark)> + '_ {
         let nodes = self.nodes.iter_mut();
-        nodes.filter_map(|(&id, node)| mem::take(&mut node.mark_is_new).then_some((id, node.mark)))
+        nodes.filter_map(|(&id, node)| {
+            mem::take(&mut node.mark_is_new).then_some((id, node.sync_seq))
+        })
     }
 }
 

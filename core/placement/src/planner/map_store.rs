@@ -79,7 +79,7 @@ impl MapStore {
                 // A copy of a cluster begins with whatever its disks hold, however much further the
                 // original's had got by the time that this row was copied.
                 Name::Mark(node) => match codec::decode::<(ClusterId, Mark)>(&value)? {
-                    (cluster, mark) if cluster == map.cluster => marks.push((node, mark)),
+                    (cluster, sync_seq) if cluster == map.cluster => marks.push((node, sync_seq)),
                     _ => {}
                 },
                 Name::Delta(_) => history.push(codec::decode(&value)?),
@@ -168,8 +168,8 @@ impl MapStore {
             // A map that a recovery wrote may have users already.
             put(&mut changes, Name::Users, &self.draft.users);
         }
-        for (node, mark) in mem::take(&mut self.marks) {
-            put(&mut changes, Name::Mark(node), &(self.draft.cluster, mark));
+        for (node, sync_seq) in mem::take(&mut self.marks) {
+            put(&mut changes, Name::Mark(node), &(self.draft.cluster, sync_seq));
         }
         if edited {
             self.draft.version += 1;

@@ -17,11 +17,10 @@ use std::{
 };
 
 use tallyport_model::{
-    GroupId, HashMap, NodeId, ReplicaId,
+    GroupId, HashMap, NodeId, ReplicaId, coverage,
     disk::Membership,
     event::{Event, MoveReason},
-    placement::{Assignment, Leading, Role},
-    probe,
+    placement::{Assignment, LeaderStatus, Role},
 };
 
 use super::{
@@ -93,12 +92,12 @@ pub(super) fn repair(
         }
         match (place, replaced) {
             (Some(node_load), _) if !is_busy(node_load) => {
-                probe::reached("placement: a replica is rebuilt");
+                coverage::reached("placement: a replica is rebuilt");
                 let to = node_load.node;
                 start(cluster_load, map_store, group, leader, replaced, to);
             }
             (None, Some(replaced)) if assignment.target.len() > layout::REPLICAS.max(active) => {
-                probe::reached("placement: the map's group shrinks");
+                coverage::reached("placement: the map's group shrinks");
                 cluster_load
                     .edit(map_store, group, |assignment| remove_from_target(assignment, replaced));
             }
@@ -106,14 +105,14 @@ pub(super) fn repair(
                 if let Some(restorable_voter) =
                     restorable_voter(cluster_load, group, assignment, replaced)
                 {
-                    probe::reached("placement: a move is called off");
+                    coverage::reached("placement: a move is called off");
                     cluster_load.edit(map_store, group, |assignment| {
                         remove_from_target(assignment, replaced);
                         assignment.leaving.retain(|&other| other != restorable_voter);
                         assignment.target.push(restorable_voter);
                     });
                 } else if is_pure_addition(cluster_load, group, assignment, replaced) {
-                    probe::reached("placement: an addition is called off");
+                    coverage::reached("placement: an addition is called off");
                     cluster_load.edit(map_store, group, |assignment| {
                         remove_from_target(assignment, replaced)
                     });
@@ -139,7 +138,7 @@ pub(super) fn promote_second_replicas(cluster_load: &mut ClusterLoad, map_store:
         assignment.defers_promotion && is_filling || assignment.target.len() == 1 && may_grow()
     };
     if !deferred.is_empty() && !groups.iter().any(is_unfinished) {
-        probe::reached("placement: second replicas are promoted");
+        coverage::reached("placement: second replicas are promoted");
         for group in deferred {
             cluster_load.edit(map_store, group, |assignment| assignment.defers_promotion = false);
         }
@@ -221,7 +220,7 @@ pub(super) fn relieve_full_disks(
         if let Some(to) =
             best.filter(|node_load| !is_busy(node_load)).map(|node_load| node_load.node)
         {
-            probe::reached("placement: a replica leaves a full disk");
+            coverage::reached("placement: a replica leaves a full disk");
             *leaving.entry(from.node()).or_default() += 1;
             start(cluster_load, map_store, group, leader, Some(from), to);
         }
@@ -292,7 +291,7 @@ fn is_role_known(cluster_load: &ClusterLoad, state: &GroupState, lost: ReplicaId
 /// sound majority since. Only then may a new replica on the same node delete the damaged one's data.
 fn is_held_without(cluster_load: &ClusterLoad, group: GroupId, lost: ReplicaId) -> bool {
     let Some(state) = cluster_load.state(group) else { return false };
-    let Leading { membership, caught_up, .. } = &state.leading;
+    let LeaderStatus { membership, caught_up, .. } = &state.leading;
     let is_sound = |voter: &&ReplicaId| {
         caught_up.contains(voter) && cluster_load.liveness.is_sound(group, **voter)
     };
@@ -342,7 +341,7 @@ pub(super) fn balance(
             && !is_busy(leader)
             && !is_busy(to)
         {
-            probe::reached("placement: a replica moves for balance");
+            coverage::reached("placement: a replica moves for balance");
             start(cluster_load, map_store, group, leader, Some(from), to);
         }
     }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
     placement::{Assignment, Delta, Member, Role, ShardMap},
-    recovery::{Audit, GroupPlan, Rebuild, RecoveryPlan, Survivor},
+    quorum_recovery::{Audit, GroupPlan, Rebuild, RecoveryPlan, Survivor},
     replication::TERMS_PER_GENERATION,
 };
 
@@ -37,8 +37,8 @@ pub(super) fn choose(
             && !is_being_rebuilt(&map.groups[&group], &survivors)
     };
     // The choice depends only on who is alive, so that rival runs choose the same founder for the map.
-    let mut founders = live.to_vec();
-    founders.sort_by_key(|node| (map.members[node].role != Role::Active, *node));
+    let mut initial_voters = live.to_vec();
+    initial_voters.sort_by_key(|node| (map.members[node].role != Role::Active, *node));
 
     let refounds_map = has_lost_majority(GroupId::MAP);
     let mut planned = BTreeMap::new();
@@ -49,8 +49,8 @@ pub(super) fn choose(
         let generation = highest.saturating_add(if refounds_map { GENERATION_MARGIN } else { 1 });
         let rebuild = has_lost_majority(group).then(|| {
             let founder = match group {
-                GroupId::MAP => founders[0],
-                GroupId(shard) => founders[usize::from(shard) % founders.len()],
+                GroupId::MAP => initial_voters[0],
+                GroupId(shard) => initial_voters[usize::from(shard) % initial_voters.len()],
             };
             // Every node's copy of the map is as good as the rows of the map's group.
             let survivor = most_up_to_date(&survivors).filter(|_| group != GroupId::MAP);
@@ -144,7 +144,7 @@ pub(crate) fn amend(map: &ShardMap, plan: &RecoveryPlan) -> Option<Delta> {
             new.leaving = old.replicas().filter(|it| !is_new && survives(it)).collect();
             new.replicas_before_recovery = old.replicas_needed().min(REPLICAS) as u8;
             (new.target, new.defers_promotion) = (vec![*source], false);
-            new.founders = if is_new { vec![*source] } else { Vec::new() };
+            new.initial_voters = if is_new { vec![*source] } else { Vec::new() };
             new.rebuild = Some(rebuild.clone());
         }
         delta.groups.insert(group, Arc::new(new));

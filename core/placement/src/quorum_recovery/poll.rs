@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tallyport_model::{
     GroupId, Instant, NodeId, ReplicaId,
     disk::Membership,
-    placement::{AdminAnswer, Message, Report, Role, ShardMap},
+    placement::{AdminAnswer, Message, NodeReport, Role, ShardMap},
 };
 
 use super::waiting;
@@ -26,7 +26,7 @@ pub(super) struct Poll {
 struct Polled {
     unanswered: u32,
     has_answered: bool,
-    report: Option<Report>,
+    report: Option<NodeReport>,
 }
 
 /// A group, as the nodes that answer describe it.
@@ -60,7 +60,7 @@ impl Poll {
         }
     }
 
-    pub fn record_report(&mut self, report: &Report) {
+    pub fn record_report(&mut self, report: &NodeReport) {
         if let Some(polled) = self.nodes.get_mut(&report.profile.id) {
             *polled = Polled { unanswered: 0, has_answered: true, report: Some(report.clone()) };
         }
@@ -163,7 +163,7 @@ impl Poll {
         groups
     }
 
-    fn reports(&self) -> impl Iterator<Item = &Report> {
+    fn reports(&self) -> impl Iterator<Item = &NodeReport> {
         self.nodes.values().filter_map(|polled| polled.report.as_ref())
     }
 }

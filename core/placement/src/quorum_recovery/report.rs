@@ -6,7 +6,7 @@ use tallyport_model::{
     GroupId, NodeId, ReplicaId, Timestamp,
     placement::ShardMap,
     protocol::Attempt,
-    recovery::{
+    quorum_recovery::{
         AffectedTxn, Audit, Finding, LostNode, PartState, RecoveryPlan, RecoveryReport, ShardLoss,
         Survivor, TxnOutcome, TxnPart,
     },

@@ -6,7 +6,7 @@ use tallyport_model::{
     ClusterId,
     disk::{Membership, Position},
     placement::{Profile, ReplicaReport},
-    recovery::TxnSummary,
+    quorum_recovery::TxnSummary,
 };
 
 use super::*;
@@ -93,7 +93,7 @@ impl Script {
         }
     }
 
-    fn report(&self, node: u64) -> Report {
+    fn report(&self, node: u64) -> NodeReport {
         let mut heartbeater = Heartbeater::new(0, 1, 0, ROUND_INTERVAL, self.now);
         let record =
             crate::local_map_store::Record { map: Some(self.map.clone()), ..Default::default() };

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
     Instant,
-    health::{Cause, Load, Micros, Slowness},
+    health::{Cause, Micros, NodeMetrics, Slowness},
 };
 
 /// A round trip is late if it exceeds twice the other neighbours' by this much.
@@ -39,32 +39,32 @@ pub struct Sample {
     answers: u32,
     /// The part of each round trip that the distance to its zone explains.
     distance: Duration,
-    load: Load,
+    metrics: NodeMetrics,
 }
 
 impl Sample {
-    pub fn new(round_trip: Duration, load: Load) -> Sample {
+    pub fn new(round_trip: Duration, metrics: NodeMetrics) -> Sample {
         Sample {
             quickest: round_trip,
             slowest: round_trip,
             answers: 1,
             distance: Duration::ZERO,
-            load,
+            metrics,
         }
     }
 
     pub fn merge(self, later: Sample) -> Sample {
-        let load = Load {
-            paused: self.load.paused.max(later.load.paused),
-            working: self.load.working.max(later.load.working),
-            saturated: self.load.saturated || later.load.saturated,
-            sending_bulk: self.load.sending_bulk || later.load.sending_bulk,
-            retransmitted: self.load.retransmitted.max(later.load.retransmitted),
-            ..later.load
+        let metrics = NodeMetrics {
+            paused: self.metrics.paused.max(later.metrics.paused),
+            working: self.metrics.working.max(later.metrics.working),
+            saturated: self.metrics.saturated || later.metrics.saturated,
+            sending_bulk: self.metrics.sending_bulk || later.metrics.sending_bulk,
+            retransmitted: self.metrics.retransmitted.max(later.metrics.retransmitted),
+            ..later.metrics
         };
         let (quickest, slowest) =
             (self.quickest.min(later.quickest), self.slowest.max(later.slowest));
-        Sample { quickest, slowest, answers: self.answers.saturating_add(1), load, ..self }
+        Sample { quickest, slowest, answers: self.answers.saturating_add(1), metrics, ..self }
     }
 
     pub fn at(self, distance: Duration) -> Sample {
@@ -73,15 +73,20 @@ impl Sample {
 
     /// The delay that its own work explains. A node that was paused has a backlog, which is no excuse.
     fn delay_from_work(&self) -> Duration {
-        let Load { paused, working, .. } = self.load;
+        let NodeMetrics { paused, working, .. } = self.metrics;
         if working >= paused { working.get() * TURNS_WAITED } else { Duration::ZERO }
     }
 }
 
 /// Why `sample` is much later than the `others`, if it is. `own` is the load of the node that took them.
-pub fn lateness(sample: Sample, others: &[Sample], own: Load, padded: bool) -> Option<Slowness> {
+pub fn lateness(
+    sample: Sample,
+    others: &[Sample],
+    own: NodeMetrics,
+    padded: bool,
+) -> Option<Slowness> {
     // Moving the leaders of a node that works flat out would only overload another.
-    if others.is_empty() || sample.load.saturated {
+    if others.is_empty() || sample.metrics.saturated {
         return None;
     }
     long_pauses(sample, others, own)
@@ -91,10 +96,10 @@ pub fn lateness(sample: Sample, others: &[Sample], own: Load, padded: bool) -> O
 }
 
 /// A node's own measure of its pauses stays clear when load makes every round trip long.
-fn long_pauses(sample: Sample, others: &[Sample], own: Load) -> Option<Slowness> {
-    let loads = others.iter().map(|other| other.load).chain([own]);
-    let usual = median(loads.map(|load| load.paused.get()))?;
-    let measured = sample.load.paused;
+fn long_pauses(sample: Sample, others: &[Sample], own: NodeMetrics) -> Option<Slowness> {
+    let loads = others.iter().map(|other| other.metrics).chain([own]);
+    let usual = median(loads.map(|metrics| metrics.paused.get()))?;
+    let measured = sample.metrics.paused;
     let limit = 2 * usual + ROUND_TRIP_MARGIN + sample.delay_from_work();
     (measured.get() > limit).then_some(Slowness {
         cause: Cause::Pauses,
@@ -105,11 +110,13 @@ fn long_pauses(sample: Sample, others: &[Sample], own: Load) -> Option<Slowness>
 
 /// TCP repairs most losses within a few round trips, so too few pings are late to show them. But a
 /// transaction needs many packets, and waits for the latest.
-fn lost_packets(sample: Sample, others: &[Sample], own: Load) -> Option<Slowness> {
-    let share = |load: Load| load.retransmitted.map(|share| Duration::from_micros(share.into()));
+fn lost_packets(sample: Sample, others: &[Sample], own: NodeMetrics) -> Option<Slowness> {
+    let share = |metrics: NodeMetrics| {
+        metrics.retransmitted.map(|share| Duration::from_micros(share.into()))
+    };
     // A transfer finds the speed of a link by overfilling it.
-    let measured = share(sample.load).filter(|_| !sample.load.sending_bulk)?;
-    let usual = median(others.iter().map(|other| other.load).chain([own]).filter_map(share))?;
+    let measured = share(sample.metrics).filter(|_| !sample.metrics.sending_bulk)?;
+    let usual = median(others.iter().map(|other| other.metrics).chain([own]).filter_map(share))?;
     (measured > 3 * usual + Duration::from_micros(LOSS_MARGIN_MILLIONTHS)).then_some(Slowness {
         cause: Cause::Loss,
         measured: measured.into(),
@@ -117,7 +124,12 @@ fn lost_packets(sample: Sample, others: &[Sample], own: Load) -> Option<Slowness
     })
 }
 
-fn late_answers(sample: Sample, others: &[Sample], own: Load, padded: bool) -> Option<Slowness> {
+fn late_answers(
+    sample: Sample,
+    others: &[Sample],
+    own: NodeMetrics,
+    padded: bool,
+) -> Option<Slowness> {
     let compare = |cause, round_trip: fn(&Sample) -> Duration, allowance: Duration| {
         let excess = |sample: &Sample| round_trip(sample).saturating_sub(sample.distance);
         let usual = median(others.iter().map(excess))?;
@@ -128,9 +140,9 @@ fn late_answers(sample: Sample, others: &[Sample], own: Load, padded: bool) -> O
     // A long path varies more, and a stall of this node's own may catch only one of the answers.
     let variation = sample.distance / 2 + own.paused.max(own.working).get();
     let slowest = |sample: &Sample| sample.slowest;
-    if 2 * sample.load.paused.get() > sample.slowest.saturating_sub(sample.distance) {
+    if 2 * sample.metrics.paused.get() > sample.slowest.saturating_sub(sample.distance) {
         compare(Cause::Pauses, slowest, variation)
-    } else if sample.load.sending_bulk && !has_fixed_delay(sample, others) {
+    } else if sample.metrics.sending_bulk && !has_fixed_delay(sample, others) {
         // The transfer would follow its leaders to another node, and fill that node's link instead.
         None
     } else if padded {
@@ -152,13 +164,13 @@ fn has_fixed_delay(sample: Sample, others: &[Sample]) -> bool {
 }
 
 /// A disk is compared only with those that are given at least half as much to write.
-fn late_syncs(sample: Sample, others: &[Sample], own: Load) -> Option<Slowness> {
-    let measured = sample.load.sync?;
-    let loads = others.iter().map(|other| other.load).chain([own]);
-    let comparable = loads.filter(|load| load.log_rate >= sample.load.log_rate / 2);
-    let usual = median(comparable.filter_map(|load| load.sync).map(Micros::get))?;
+fn late_syncs(sample: Sample, others: &[Sample], own: NodeMetrics) -> Option<Slowness> {
+    let measured = sample.metrics.sync?;
+    let loads = others.iter().map(|other| other.metrics).chain([own]);
+    let comparable = loads.filter(|metrics| metrics.log_rate >= sample.metrics.log_rate / 2);
+    let usual = median(comparable.filter_map(|metrics| metrics.sync).map(Micros::get))?;
     // The write was timed by a worker, so the worker's own stalls are part of it.
-    let limit = 3 * usual + SYNC_MARGIN + sample.delay_from_work() + sample.load.paused.get();
+    let limit = 3 * usual + SYNC_MARGIN + sample.delay_from_work() + sample.metrics.paused.get();
     (measured.get() > limit).then_some(Slowness {
         cause: Cause::Disk,
         measured,

@@ -3,10 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Instant, NodeId,
+    Instant, NodeId, coverage,
     event::Event,
     health::{Cause, Slowness},
-    probe,
 };
 
 use super::MESSAGE_TTL;
@@ -55,7 +54,7 @@ impl SlowState {
                 None
             }
             (Some(slowness), None) => {
-                probe::reached("placement: a node is found slow");
+                coverage::reached("placement: a node is found slow");
                 let hold_down = self.hold_down(slowness.cause, now);
                 self.slow = Some(Episode { slowness, began: now, suspected: now, hold_down });
                 Some(Event::NodeSlow { slowness })

@@ -3,11 +3,11 @@
 //! 1. **Canvass** every address that any node knows of, until all have answered and enough nodes
 //!    are found. A member or a rival `init` ends the attempt.
 //! 2. **Claim** them all. Each records the claim durably, provided that it has not changed.
-//! 3. The founder saves the first map. That is the commit point.
+//! 3. The initiator saves the first map. That is the commit point.
 //!
-//! An attempt lives in its founder's memory only, so one whose founder is no longer trying can
+//! An attempt lives in its initiator's memory only, so one whose initiator is no longer trying can
 //! never commit, and nothing has to be released after a crash. A claim is taken over when its
-//! founder, asked *after* the claim was seen, is neither founding nor a member.
+//! initiator, asked *after* the claim was seen, is neither founding nor a member.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,9 +16,8 @@ use std::{
 
 use fastrand::Rng;
 use tallyport_model::{
-    ClusterId, Instant, NodeId,
-    placement::{AdminAnswer, Candidate, Claim, Message, ShardMap, Standing},
-    probe,
+    ClusterId, Instant, NodeId, coverage,
+    placement::{AdminAnswer, BootstrapState, Candidate, Claim, Message, ShardMap},
     request::Ticket,
 };
 
@@ -135,15 +134,15 @@ impl Bootstrap {
         if self.is_claiming() {
             return None;
         }
-        match node.standing {
-            Standing::Member => return Some(Outcome::Refused(ALREADY_FORMED.into())),
+        match node.bootstrap_state {
+            BootstrapState::Member => return Some(Outcome::Refused(ALREADY_FORMED.into())),
             // Of two that meet, one gives way, and the other waits for it to.
-            Standing::Founding if node.profile.id < out.me.id => {
-                probe::reached("placement: init gives way to a rival");
+            BootstrapState::Founding if node.profile.id < out.me.id => {
+                coverage::reached("placement: init gives way to a rival");
                 return Some(Outcome::Refused(RIVAL.into()));
             }
-            Standing::Founding => return None,
-            Standing::Unformed { .. } => {}
+            BootstrapState::Founding => return None,
+            BootstrapState::Unformed { .. } => {}
         }
         let attempt = &mut self.attempt;
         *attempt.addresses.get_mut(&address)? = Some(node);
@@ -177,8 +176,8 @@ impl Bootstrap {
             }
         }
         if self.earlier_claims.len() > known {
-            // Its founder may have answered before it began, so ask everyone again.
-            probe::reached("placement: init finds an earlier claim");
+            // Its initiator may have answered before it began, so ask everyone again.
+            coverage::reached("placement: init finds an earlier claim");
             self.restart(Duration::ZERO, now, out);
         } else {
             self.attempt.unclaimed = Some(self.attempt.found().into_keys().collect());
@@ -191,7 +190,7 @@ impl Bootstrap {
         if granted {
             unclaimed.remove(&node);
         } else if unclaimed.contains(&node) {
-            probe::reached("placement: a claim is denied");
+            coverage::reached("placement: a claim is denied");
             self.restart(self.tuning.discovery_interval, now, out);
         }
     }
@@ -208,7 +207,7 @@ impl Bootstrap {
             }
             return;
         };
-        let claim = Claim { cluster: attempt.id, founder: out.me.peer.clone() };
+        let claim = Claim { cluster: attempt.id, initiator: out.me.peer.clone() };
         for (id, node) in attempt.found() {
             if unclaimed.contains(&id) {
                 let message = Message::Claim { claim: claim.clone(), replacing: claimed_by(node) };
@@ -263,8 +262,8 @@ impl Bootstrap {
 }
 
 fn claimed_by(node: &Candidate) -> Option<ClusterId> {
-    match node.standing {
-        Standing::Unformed { claimed_by } => claimed_by,
-        Standing::Founding | Standing::Member => None,
+    match node.bootstrap_state {
+        BootstrapState::Unformed { claimed_by } => claimed_by,
+        BootstrapState::Founding | BootstrapState::Member => None,
     }
 }

@@ -37,10 +37,10 @@ impl Discovery {
         self.inviter = Some(node);
     }
 
-    /// Every peer address that this node knows of, the founder of its claim included.
+    /// Every peer address that this node knows of, the initiator of its claim included.
     pub fn peers(&self, record: &Record) -> Vec<String> {
-        let founder = record.claim.iter().map(|claim| &claim.founder);
-        self.join.iter().chain(self.greeters.keys()).chain(founder).cloned().collect()
+        let initiator = record.claim.iter().map(|claim| &claim.initiator);
+        self.join.iter().chain(self.greeters.keys()).chain(initiator).cloned().collect()
     }
 
     pub fn tick(&mut self, record: &Record, now: Instant, out: &mut Outbox) {
@@ -53,8 +53,8 @@ impl Discovery {
 
         let holds = record.map.as_ref().map(|map| (map.cluster, map.version));
         let hello = Message::Hello { profile: out.me.clone(), holds };
-        let founder = record.claim.iter().map(|claim| &claim.founder);
-        for address in self.join.iter().chain(founder.filter(|at| !self.join.contains(at))) {
+        let initiator = record.claim.iter().map(|claim| &claim.initiator);
+        for address in self.join.iter().chain(initiator.filter(|at| !self.join.contains(at))) {
             out.send_to_address(address, hello.clone());
         }
         if let Some(inviter) = self.inviter {

@@ -19,9 +19,8 @@ use std::{
 };
 
 use tallyport_model::{
-    ClusterId, Instant, NodeId, codec,
+    ClusterId, Instant, NodeId, codec, coverage,
     placement::{Message, Role, ShardMap},
-    probe,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -129,7 +128,7 @@ impl Relocation {
                 }
             }
             Message::Map(map) if self.is_newer(&map) => {
-                probe::reached("placement: a node that has moved is given a newer map");
+                coverage::reached("placement: a node that has moved is given a newer map");
                 (self.record.map, self.map) = (Some(map.clone()), map);
             }
             Message::Hello { profile, holds: Some((cluster, _)) }
@@ -141,7 +140,7 @@ impl Relocation {
                 self.answered = Some((self.answered.map_or(now, |(first, _)| first), now));
             }
             Message::NameInUse { asker } if asker == out.me.id => {
-                probe::reached("placement: a copy finds its original running");
+                coverage::reached("placement: a copy finds its original running");
                 self.record.duplicate_at = Some(out.me.peer.clone());
                 self.conclude(Stop::Duplicate, now);
             }
@@ -198,7 +197,7 @@ impl Relocation {
         } else if now - self.began >= self.listen_timeout
             && let Some(cluster) = self.requested.or_else(|| self.agreed_id())
         {
-            probe::reached("placement: a cluster that has moved takes a new ID");
+            coverage::reached("placement: a cluster that has moved takes a new ID");
             let moved = self.moved.iter().map(|(&node, it)| (node, it.address.clone()));
             self.rename_cluster(cluster, moved.collect());
             self.settle(now, out);

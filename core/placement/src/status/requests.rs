@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyport_model::{
     Instant, NodeId,
-    placement::{AdminAnswer, AdminRequest, Message, Report, ShardMap},
+    placement::{AdminAnswer, AdminRequest, Message, NodeReport, ShardMap},
     request::Ticket,
 };
 
@@ -94,12 +94,18 @@ impl StatusRequests {
         }
     }
 
-    pub fn record_response(&mut self, number: u64, report: Report, vitals: Bytes, now: Instant) {
+    pub fn record_response(
+        &mut self,
+        number: u64,
+        report: NodeReport,
+        console_metrics: Bytes,
+        now: Instant,
+    ) {
         if let Some(call) = self.rounds.get_mut(&number)
             && report.cluster == call.map.cluster
             && let Some(slot @ None) = call.reports.get_mut(&report.profile.id)
         {
-            *slot = Some((report, vitals));
+            *slot = Some((report, console_metrics));
             call.silent -= 1;
             if call.silent == 0 {
                 (call.sends, call.send_at) = (MAX_SENDS, now);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_model::{
     Instant, ReplicaId,
     disk::Membership,
-    placement::{Assignment, Leading},
+    placement::{Assignment, LeaderStatus},
 };
 
 const ELECTION: Duration = Duration::from_millis(800);
@@ -77,10 +77,10 @@ impl Group {
         }
     }
 
-    pub fn leading(&self, runs: impl Fn(ReplicaId) -> bool) -> Leading {
+    pub fn leading(&self, runs: impl Fn(ReplicaId) -> bool) -> LeaderStatus {
         let filled = self.learners.iter().filter(|(_, done)| **done <= self.last_led);
         let members = self.voters.iter().chain(filled.map(|(learner, _)| learner));
-        Leading {
+        LeaderStatus {
             term: self.term,
             membership: self.membership(),
             caught_up: members.copied().filter(|&member| runs(member)).collect(),

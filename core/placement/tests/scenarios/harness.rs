@@ -36,7 +36,7 @@ pub fn seconds(count: u64) -> Duration {
 pub struct Disk {
     pub id: NodeId,
     record: Option<Bytes>,
-    mark: u64,
+    sync_seq: u64,
     pub condition: DiskCondition,
     pub quarantined: Vec<ClusterId>,
 }
@@ -173,8 +173,8 @@ impl Harness {
     }
 
     pub fn empty_disk(&mut self) -> Disk {
-        let (record, mark, condition, quarantined) = Default::default();
-        Disk { id: NodeId::from_random(self.rng.u64(..)), record, mark, condition, quarantined }
+        let (record, sync_seq, condition, quarantined) = Default::default();
+        Disk { id: NodeId::from_random(self.rng.u64(..)), record, sync_seq, condition, quarantined }
     }
 
     pub fn start(&mut self, index: usize) {
@@ -183,7 +183,7 @@ impl Harness {
         self.by_id.insert(disk.id, index);
         let found = Recovered {
             node: disk.record.clone(),
-            mark: disk.mark,
+            sync_seq: disk.sync_seq,
             condition: disk.condition,
             quarantined: disk.quarantined.clone(),
             ..Recovered::default()
@@ -282,7 +282,7 @@ impl Harness {
             );
             let group = self.groups.entry(replica_assignment.group).or_default();
             if group.voters.is_empty() {
-                group.voters.clone_from(&replica_assignment.founders);
+                group.voters.clone_from(&replica_assignment.initial_voters);
             }
         }
         let node = &mut self.nodes[index];
@@ -361,10 +361,10 @@ impl Harness {
                     participation: Default::default(),
                 }
             });
-            disk.mark += u64::from(self.busy);
-            let (replicas, mark) = (replicas.collect(), disk.mark);
+            disk.sync_seq += u64::from(self.busy);
+            let (replicas, sync_seq) = (replicas.collect(), disk.sync_seq);
             self.with_agent(index, |agent, now| {
-                agent.synced(mark);
+                agent.synced(sync_seq);
                 agent.observe(0, replicas, now);
             });
         }
@@ -399,7 +399,8 @@ impl Harness {
         let id = self.nodes[index].disk.id;
         loop {
             self.step();
-            let is_report = |it: &mut (_, _, _)| it.0 == id && matches!(it.2, Message::Report(_));
+            let is_report =
+                |it: &mut (_, _, _)| it.0 == id && matches!(it.2, Message::NodeReport(_));
             let caught = |packets: &mut Vec<_>| packets.extract_if(.., is_report).next();
             if let Some((.., report)) = self.network.values_mut().find_map(caught) {
                 return report;

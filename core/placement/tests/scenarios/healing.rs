@@ -81,7 +81,7 @@ fn an_empty_disk_takes_over_its_address_without_waiting_for_the_old_one_to_die()
         assert!(
             replica_assignments
                 .iter()
-                .all(|replica_assignment| replica_assignment.founders.is_empty())
+                .all(|replica_assignment| replica_assignment.initial_voters.is_empty())
         );
     }
 }

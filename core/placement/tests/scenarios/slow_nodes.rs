@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_model::{
     GroupId, Instant, NodeId,
     event::Event,
-    health::{Cause, Load, Message, Slowness},
+    health::{Cause, Message, NodeMetrics, Slowness},
 };
 use tallyport_placement::slow_nodes::{Effect, SlowNodeDetector};
 
@@ -21,7 +21,7 @@ struct Detectors {
     detectors: Vec<SlowNodeDetector>,
     /// How late each node sends its messages, and what it has measured of itself.
     delays: Vec<Duration>,
-    loads: Vec<Load>,
+    loads: Vec<NodeMetrics>,
     /// Further delay from one node to another.
     link_delays: BTreeMap<(usize, usize), Duration>,
     now: Instant,
@@ -43,7 +43,7 @@ impl Detectors {
             ids: harness.nodes.iter().map(|node| node.disk.id).collect(),
             detectors: detectors.collect(),
             delays: vec![Duration::ZERO; nodes],
-            loads: vec![Load::default(); nodes],
+            loads: vec![NodeMetrics::default(); nodes],
             link_delays: BTreeMap::new(),
             now: Instant(0),
             network: BTreeMap::new(),
@@ -95,28 +95,29 @@ impl Detectors {
 }
 
 /// What is found in a cluster of three whose node 0 answers 200 ms late, and has this load.
-fn late_node_with(load: Load) -> Vec<(usize, Cause)> {
+fn late_node_with(metrics: NodeMetrics) -> Vec<(usize, Cause)> {
     let mut cluster = Detectors::of(&Harness::formed(3));
-    (cluster.delays[0], cluster.loads[0]) = (millis(200), load);
+    (cluster.delays[0], cluster.loads[0]) = (millis(200), metrics);
     cluster.run(seconds(10));
     cluster.found_slow()
 }
 
 #[test]
 fn a_node_that_is_late_because_of_its_own_work_is_not_slow() {
-    let idle = Load::default();
+    let idle = NodeMetrics::default();
     assert_eq!(late_node_with(idle), [(0, Cause::Delay)]);
-    assert_eq!(late_node_with(Load { saturated: true, ..idle }), []);
-    assert_eq!(late_node_with(Load { working: millis(70).into(), ..idle }), []);
-    let catching_up = Load { working: millis(70).into(), paused: millis(190).into(), ..idle };
+    assert_eq!(late_node_with(NodeMetrics { saturated: true, ..idle }), []);
+    assert_eq!(late_node_with(NodeMetrics { working: millis(70).into(), ..idle }), []);
+    let catching_up =
+        NodeMetrics { working: millis(70).into(), paused: millis(190).into(), ..idle };
     assert_eq!(late_node_with(catching_up), [(0, Cause::Pauses)]);
 }
 
 #[test]
 fn a_node_that_keeps_pausing_is_found_although_load_makes_every_answer_late() {
     let mut cluster = Detectors::of(&Harness::formed(3));
-    cluster.loads.fill(Load { working: millis(150).into(), ..Load::default() });
-    cluster.loads[0] = Load { paused: millis(190).into(), ..Load::default() };
+    cluster.loads.fill(NodeMetrics { working: millis(150).into(), ..NodeMetrics::default() });
+    cluster.loads[0] = NodeMetrics { paused: millis(190).into(), ..NodeMetrics::default() };
     cluster.delays = vec![millis(300), millis(150), millis(150)];
     cluster.run(seconds(4));
     assert_eq!(cluster.found_slow(), [(0, Cause::Pauses)]);
@@ -126,12 +127,13 @@ fn a_node_that_keeps_pausing_is_found_although_load_makes_every_answer_late() {
 fn a_disk_is_slow_only_beside_disks_that_write_as_much() {
     for (log_rate, expected) in [(1 << 20, vec![(0, Cause::Disk)]), (10 << 20, vec![])] {
         let mut cluster = Detectors::of(&Harness::formed(3));
-        cluster.loads.fill(Load {
+        cluster.loads.fill(NodeMetrics {
             sync: Some(millis(1).into()),
             log_rate: 1 << 20,
-            ..Load::default()
+            ..NodeMetrics::default()
         });
-        cluster.loads[0] = Load { sync: Some(millis(30).into()), log_rate, ..Load::default() };
+        cluster.loads[0] =
+            NodeMetrics { sync: Some(millis(30).into()), log_rate, ..NodeMetrics::default() };
         cluster.run(seconds(10));
         assert_eq!(cluster.found_slow(), expected);
     }
@@ -141,8 +143,9 @@ fn a_disk_is_slow_only_beside_disks_that_write_as_much() {
 fn a_node_that_alone_retransmits_is_slow_although_its_pings_are_on_time() {
     let found = |usual, sending_bulk| {
         let mut cluster = Detectors::of(&Harness::formed(5));
-        cluster.loads.fill(Load { retransmitted: usual, ..Load::default() });
-        cluster.loads[0] = Load { retransmitted: Some(45_000), sending_bulk, ..Load::default() };
+        cluster.loads.fill(NodeMetrics { retransmitted: usual, ..NodeMetrics::default() });
+        cluster.loads[0] =
+            NodeMetrics { retransmitted: Some(45_000), sending_bulk, ..NodeMetrics::default() };
         cluster.run(seconds(4));
         cluster.found_slow()
     };
@@ -261,14 +264,14 @@ fn two_neighbours_can_tell_status_that_a_silent_node_is_slow() {
 
 #[test]
 fn a_node_that_fills_its_link_with_large_values_is_not_slow() {
-    assert_eq!(late_node_with(Load { sending_bulk: true, ..Load::default() }), []);
+    assert_eq!(late_node_with(NodeMetrics { sending_bulk: true, ..NodeMetrics::default() }), []);
 }
 
 #[test]
 fn large_values_excuse_a_queue_that_grows_and_shrinks_but_not_a_fixed_delay() {
     for (swing, expected) in [(0, vec![(0, Cause::Delay)]), (5, vec![])] {
         let mut cluster = Detectors::of(&Harness::formed(3));
-        cluster.loads.fill(Load { serving: true, ..Load::default() });
+        cluster.loads.fill(NodeMetrics { serving: true, ..NodeMetrics::default() });
         cluster.loads[0].sending_bulk = true;
         for step in 0..200 {
             cluster.delays[0] = millis(100 + swing * (step % 20));

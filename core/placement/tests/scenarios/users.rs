@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyport_model::{GroupId, placement::AdminRequest, probe, users::Users};
+use tallyport_model::{GroupId, coverage, placement::AdminRequest, users::Users};
 
 use crate::harness::{Harness, seconds};
 
@@ -45,9 +45,9 @@ fn a_node_that_has_missed_more_changes_than_are_kept_is_sent_the_whole_map() {
     harness.kill(absent);
     harness.run(seconds(5));
     (1..=150).for_each(|edition| propose(&mut harness, (absent + 1) % 4, table(edition, "ann")));
-    probe::take();
+    coverage::take();
     harness.start(absent);
     harness.run(seconds(2));
-    assert!(probe::take().contains_key("placement: a node is too far behind for deltas"));
+    assert!(coverage::take().contains_key("placement: a node is too far behind for deltas"));
     assert_eq!(harness.nodes[absent].view.as_ref().unwrap().map.users, table(150, "ann"));
 }

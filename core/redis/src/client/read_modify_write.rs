@@ -7,7 +7,7 @@
 //! that keeps starting again.
 
 use tallyport_model::{
-    Timestamp, probe,
+    Timestamp, coverage,
     request::{Answer, Request},
     step::{Op, Output, Reason, Step, StepError},
 };
@@ -74,7 +74,7 @@ impl ReadModifyWrite {
         match (response, self.ending.take()) {
             (Response::Moment(moment), _) => self.restart(moment),
             (Response::Answer(Answer::Outdated), _) => {
-                probe::reached("a read-modify-write starts again");
+                coverage::reached("a read-modify-write starts again");
                 return Ok(Next::AskTime(self));
             }
             (Response::Answer(Answer::Snapshot { outputs, .. }), None)

@@ -111,7 +111,7 @@ fn duplicate(source: &[u8], destination: &[u8], replace: bool, plan: &mut Plan) 
     plan.apply(
         destination,
         match contents {
-            Output::Text(text) => Op::Set { field: None, value: text.clone() },
+            Output::String(text) => Op::Set { field: None, value: text.clone() },
             _ => Op::Delete { field: None },
         },
     )?;

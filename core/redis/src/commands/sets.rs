@@ -1,6 +1,6 @@
 //! Sets. Those that combine sets read them all from one snapshot.
 
-mod probe;
+mod member_lookup;
 
 use tallyport_model::{
     Blob,
@@ -181,7 +181,7 @@ fn smove(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 fn combine(algebra: Algebra, keys: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     // A session sends this on a read-modify-write only after the sets have turned out to be large.
     if plan.read_phase.is_some()
-        && let Some(members) = probe::combine(algebra, keys, plan)?
+        && let Some(members) = member_lookup::combine(algebra, keys, plan)?
     {
         return Ok(ReplyFormat::Members(members));
     }

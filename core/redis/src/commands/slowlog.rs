@@ -6,7 +6,7 @@
 
 use std::{fmt::Write, net::SocketAddr};
 
-use tallyport_model::{Blob, request::Request, stages::Stage};
+use tallyport_model::{Blob, request::Request, request_stage::RequestStage};
 
 use super::command::{Command, Keys, Run::Alone, subcommand};
 use crate::{
@@ -162,7 +162,7 @@ fn shorten(name: &[u8]) -> Vec<u8> {
 /// Such as `(committed prepare=900us lock=31000us decide=1200us)`. The times add up to the
 /// duration, and `other` is whatever no stage accounts for.
 fn explain(entry: &SlowRequest) -> String {
-    let stages = Stage::ALL.map(|stage| (stage.name(), entry.stages.get(stage).as_micros()));
+    let stages = RequestStage::ALL.map(|stage| (stage.name(), entry.stages.get(stage).as_micros()));
     let explained: u128 = stages.iter().map(|(_, micros)| micros).sum();
     let other = ("other", entry.duration.as_micros().saturating_sub(explained));
     let mut text = format!("({}", entry.result);

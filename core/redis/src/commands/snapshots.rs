@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     GroupId, codec,
-    order::{Order, Report, Retention},
+    control::{ControlRequest, ControlResponse, Retention},
     request::{Answer, Request},
 };
 
@@ -91,16 +91,18 @@ pub fn set_retention(client: &mut Client, seconds: u32, moment: Moment) -> Resul
 }
 
 fn ask_retention(client: &mut Client, new: Option<Retention>) -> Result {
-    let request = Request::Order { shard: None, order: Order::Retain(new) };
+    let request = Request::Control { shard: None, control: ControlRequest::Retain(new) };
     client.request(request, Awaited::Retention(new.map(|new| new.seconds)))
 }
 
 pub fn reply_to_retention(client: &mut Client, set: Option<u32>, answer: Answer) -> Result {
-    let Answer::Reports(reports) = answer else { return settled(answer).map(drop) };
-    let all_say = |seconds| reports.iter().all(|report| *report == Report::Retains { seconds });
-    match (set, reports.first()) {
+    let Answer::Control(responses) = answer else { return settled(answer).map(drop) };
+    let all_say = |seconds| {
+        responses.iter().all(|response| *response == ControlResponse::Retains { seconds })
+    };
+    match (set, responses.first()) {
         (Some(seconds), _) if all_say(seconds) => client.replies.ok(),
-        (None, Some(&Report::Retains { seconds })) if all_say(seconds) => {
+        (None, Some(&ControlResponse::Retains { seconds })) if all_say(seconds) => {
             client.replies.integer(seconds.into());
         }
         _ => return Err("UNKNOWN the shards differ in their retention; set it again".into()),
@@ -111,13 +113,13 @@ pub fn reply_to_retention(client: &mut Client, set: Option<u32>, answer: Answer)
 /// An order may be longer than one argument can be, so it comes in parts.
 fn archive(client: &mut Client, parts: Arguments) -> Result {
     let encoded = parts.iter().collect::<Vec<_>>().concat();
-    let (shard, order) = codec::decode(&encoded)
+    let (shard, control) = codec::decode(&encoded)
         .map_err(|_| "ERR malformed order; use the release that this node runs")?;
-    client.request(Request::Order { shard, order }, Awaited::Archive)
+    client.request(Request::Control { shard, control }, Awaited::Archive)
 }
 
 pub fn reply_to_archive(client: &mut Client, answer: Answer) -> Result {
-    let Answer::Reports(reports) = answer else { return settled(answer).map(drop) };
-    client.replies.bulk(codec::encode(&reports));
+    let Answer::Control(responses) = answer else { return settled(answer).map(drop) };
+    client.replies.bulk(codec::encode(&responses));
     Ok(())
 }

@@ -110,7 +110,7 @@ fn get(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 }
 
 fn mget(keys: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    keys.iter().try_for_each(|key| plan.ask(key, Op::GetIfText))?;
+    keys.iter().try_for_each(|key| plan.ask(key, Op::GetIfString))?;
     Ok(ReplyFormat::Values(keys.len()))
 }
 

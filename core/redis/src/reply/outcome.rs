@@ -43,7 +43,7 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
         Answer::SnapshotLost => {
             "SNAPSHOTLOST a shard no longer holds this snapshot; send SNAPSHOT END and begin again"
         }
-        Answer::KeyScan(_) | Answer::Pinned(_) | Answer::Reports(_) | Answer::Outages(_) => {
+        Answer::KeyScan(_) | Answer::Pinned(_) | Answer::Control(_) | Answer::Outages(_) => {
             panic!("{answer:?} is no outcome")
         }
         Answer::Overloaded | Answer::Outdated => OVERLOADED,

@@ -19,7 +19,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Blob, Instant, probe,
+    Blob, Instant, coverage,
     request::Request,
     step::{Op, Step},
 };
@@ -208,7 +208,7 @@ impl Pipeline {
             // Two plain commands are in order already, and may share a batch.
             let must_wait = earlier.awaited.is_some() && !(is_plain && earlier.is_plain);
             if must_wait && earlier.dependents.last() != Some(&sequence) {
-                probe::reached("a pipelined command waits for another on its key");
+                coverage::reached("a pipelined command waits for another on its key");
                 earlier.dependents.push(sequence);
                 self.entry(sequence).blockers += 1;
             }
@@ -234,7 +234,7 @@ impl Pipeline {
         if let Some((request, ending)) =
             entry.read_modify_write.as_mut().and_then(|it| it.recompile_at(wall))
         {
-            probe::reached("a queued command is compiled again with a later time");
+            coverage::reached("a queued command is compiled again with a later time");
             (entry.request, entry.awaited) = (Some(request), Some(ending.into()));
         }
     }

@@ -1,7 +1,7 @@
 //! How a [`Group`] gains its leadership and gives it away: campaigns, leader transfers and warm-ups.
 
 use raft::{StateRole, eraftpb::MessageType};
-use tallyport_model::{NodeId, ReplicaId, probe};
+use tallyport_model::{NodeId, ReplicaId, coverage};
 
 use super::Group;
 use crate::{
@@ -20,7 +20,7 @@ impl Group {
     /// can share out a node's leaderships evenly.
     pub fn note_exit(&mut self, node: NodeId, turn: usize) {
         if self.leadership.is_none() && self.leader().is_some_and(|leader| leader.node() == node) {
-            probe::reached("replication: the leader's process has ended");
+            coverage::reached("replication: the leader's process has ended");
             self.election_timer.note_leader_exit(&mut self.ctx, node, turn);
         }
     }
@@ -53,7 +53,7 @@ impl Group {
         if log_wait >= self.ctx.tuning.log_stall_timeout
             || engine_wait >= self.ctx.tuning.engine_stall_timeout
         {
-            probe::reached("replication: disk stalled");
+            coverage::reached("replication: disk stalled");
             self.transfer.note_disk_stall(&self.ctx);
         }
         if self.leader().is_some() {

@@ -6,7 +6,7 @@
 //! it did not know to be committed, since a client may have been told that they were.
 
 use raft::eraftpb;
-use tallyport_model::{disk::Discard, event::Event, probe};
+use tallyport_model::{coverage, disk::Discard, event::Event};
 
 use super::Group;
 use crate::{api::LogState, membership::ConfChange, recovery::DiskStatus};
@@ -45,7 +45,7 @@ impl Group {
         if self.ctx.raft.term >= term || !is_usable {
             return;
         }
-        probe::reached("replication: forced to be the only voter");
+        coverage::reached("replication: forced to be the only voter");
         // The operator has accepted that this disk may be old, and no witness is left to ask.
         self.disk_status = DiskStatus::Verified;
         self.incarnations.adopt(self.incarnations.next(self.ctx.replica));

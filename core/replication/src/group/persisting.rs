@@ -4,9 +4,8 @@ use std::mem;
 
 use raft::ProgressState;
 use tallyport_model::{
-    ReplicaId,
-    disk::{Discard, Entry, LogPressure, Standing},
-    probe,
+    ReplicaId, coverage,
+    disk::{Discard, DiskVerification, Entry, LogPressure},
     replication::{Body, Health},
 };
 
@@ -48,13 +47,13 @@ impl Group {
 
     /// Asks for one write of all that has changed, if anything has.
     pub(super) fn write(&mut self, discard: Discard) {
-        let standing = || Standing {
+        let verification = || DiskVerification {
             evidence: self.disk_status.is_current().then_some(self.evidence.id),
             incarnation: self.incarnations.own(),
             known: self.incarnations.highest().clone(),
             is_diverged: matches!(self.disk_status, DiskStatus::Diverged),
         };
-        let bytes = self.writer.write(&mut self.ctx, discard, standing);
+        let bytes = self.writer.write(&mut self.ctx, discard, verification);
         self.applier.note_appended(bytes);
     }
 
@@ -154,7 +153,7 @@ impl Group {
         self.ctx.raft.mut_store().page = page;
         self.apply();
         for (follower, _) in self.followers_awaiting_disk().collect::<Vec<_>>() {
-            probe::reached("replication: follower caught up from the disk");
+            coverage::reached("replication: follower caught up from the disk");
             self.ctx.raft.send_append(follower.0);
         }
         self.ctx.raft.mut_store().page = Vec::new();
@@ -173,7 +172,7 @@ impl Group {
             through = through.min(needed);
         }
         if through > self.ctx.log().start().index {
-            probe::reached("replication: log trimmed");
+            coverage::reached("replication: log trimmed");
             self.ctx.raft.mut_store().discard_through(through);
             self.write(Discard::Through(through));
         }

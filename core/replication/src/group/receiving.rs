@@ -2,9 +2,8 @@
 
 use raft::eraftpb::{self, MessageType as Type};
 use tallyport_model::{
-    NodeId, ReplicaId,
+    NodeId, ReplicaId, coverage,
     disk::{Entry, Position},
-    probe,
     replication::{Body, Health, Message},
 };
 
@@ -21,7 +20,7 @@ impl Group {
         // Drop what is misaddressed, malformed or from an earlier incarnation.
         let is_ours = message.to == self.ctx.replica && message.from != self.ctx.replica;
         if !is_ours || message.from.node() != sender || !wire::is_well_formed(&message) {
-            return probe::reached("replication: message fenced off");
+            return coverage::reached("replication: message fenced off");
         }
         if self.disk_status.is_stopped() {
             // A replica that has rebooted waits for every other's answer, even an old disk's.
@@ -142,7 +141,7 @@ impl Group {
     }
 
     fn decline_entries(&mut self, leader: ReplicaId, term: u64) {
-        probe::reached("replication: entries declined");
+        coverage::reached("replication: entries declined");
         self.step_heartbeat(leader, term, 0);
         // An answer would draw the same entries again at once. The next heartbeat is soon enough.
         self.ctx.raft.msgs.pop_if(|answer| answer.msg_type == Type::MsgHeartbeatResponse);

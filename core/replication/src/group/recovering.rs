@@ -2,11 +2,10 @@
 //! [incarnations](crate::incarnation), and how it stops when its disk is proved wrong.
 
 use tallyport_model::{
-    ReplicaId,
+    ReplicaId, coverage,
     disk::{Discard, Position},
     event::Event,
     placement::Participation,
-    probe,
     replication::{Body, Health, Message, RecoveryState},
     step::UnixMillis,
 };
@@ -105,7 +104,7 @@ impl Group {
             }
         }
         if recovery.is_claiming() && !state.granted {
-            probe::reached("replication: an incarnation was taken already");
+            coverage::reached("replication: an incarnation was taken already");
             return self.claim_incarnation();
         }
 
@@ -125,7 +124,7 @@ impl Group {
             NextStep::Claim => self.claim_incarnation(),
             NextStep::ResumeAs(incarnation) => self.end_silence(incarnation),
             NextStep::ResumeOnTrust => {
-                probe::reached("replication: took part on an operator's word");
+                coverage::reached("replication: took part on an operator's word");
                 recovery.skip_forgotten_terms(&mut self.ctx, self.wall_at_start);
                 self.observe_raft();
                 self.end_silence(self.incarnations.next(self.ctx.replica));
@@ -157,7 +156,7 @@ impl Group {
 
     /// Stops for good, because the disk has forgotten entries that it had accepted.
     pub(super) fn stop_as_old(&mut self) {
-        probe::reached("replication: old disk proved");
+        coverage::reached("replication: old disk proved");
         self.step_down();
         self.disk_status = DiskStatus::Old;
         self.ctx.effects.push(Effect::OldDisk);
@@ -165,7 +164,7 @@ impl Group {
 
     /// Stops for good, and records why, because a leader has contradicted a committed entry.
     pub(super) fn diverge(&mut self) {
-        probe::reached("replication: a committed entry is contradicted");
+        coverage::reached("replication: a committed entry is contradicted");
         self.step_down();
         self.stop_as_diverged();
         self.writer.mark_record_stale();
@@ -237,7 +236,7 @@ impl Group {
             Body::RecoveryRequest { .. } | Body::RecoveryResponse { .. } | Body::Superseded
         );
         if !is_recovery && message.incarnation < self.incarnations.known(message.from) {
-            probe::reached("replication: an earlier incarnation is refused");
+            coverage::reached("replication: an earlier incarnation is refused");
             self.send(message.from, Body::Superseded);
             return false;
         }
@@ -264,7 +263,7 @@ impl Group {
     /// any word that an operator gave for the disk before that was known.
     fn recover_again(&mut self) {
         if !self.disk_status.recovery().is_some_and(Recovery::is_unverified) {
-            probe::reached("replication: superseded by a later incarnation");
+            coverage::reached("replication: superseded by a later incarnation");
             self.step_down();
             self.writer.mark_record_stale();
             self.begin_recovery(false, false);

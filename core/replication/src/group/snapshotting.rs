@@ -3,9 +3,8 @@
 use std::mem;
 
 use tallyport_model::{
-    Blob, ReplicaId,
-    disk::{Applied, Discard, Position, Work},
-    probe,
+    Blob, ReplicaId, coverage,
+    disk::{Applied, Discard, DiskOp, Position},
     replication::{Body, Health},
     rows::Row,
 };
@@ -57,10 +56,10 @@ impl Group {
         let Some(peer) = peer_mut(&mut self.leadership, follower) else { return };
         if applied == ORIGIN {
             // The engine has never been written, and a view must say what it holds.
-            probe::reached("replication: snapshot of the origin");
+            coverage::reached("replication: snapshot of the origin");
             let membership = ctx.membership.clone();
             let applied = Applied { replica: ctx.replica, position: ORIGIN, membership };
-            ctx.ask_disk(Work::Checkpoint { bodies: Vec::new(), applied });
+            ctx.ask_disk(DiskOp::Checkpoint { bodies: Vec::new(), applied });
         }
         self.applier.checkpoint(ctx);
         peer.snapshot.open(ctx, applied.index, self.disk_space.stored_bytes);
@@ -91,7 +90,7 @@ impl Group {
     /// offer. What the follower knows to be committed breaks the circle.
     pub(super) fn on_snapshot_outdated(&mut self, follower: ReplicaId, commit: Position) {
         let Some(peer) = peer_mut(&mut self.leadership, follower) else { return };
-        probe::reached("replication: snapshot outdated");
+        coverage::reached("replication: snapshot outdated");
         if peer.snapshot.index().is_some_and(|index| index < commit.index) {
             peer.snapshot.close(&mut self.ctx);
         }
@@ -156,10 +155,10 @@ impl Group {
             );
         }
         if self.disk_space.is_full && !frees_space {
-            return probe::reached("replication: no room for a snapshot");
+            return coverage::reached("replication: no room for a snapshot");
         }
 
-        probe::reached("replication: snapshot begun");
+        coverage::reached("replication: snapshot begun");
         self.applier = Applier::new(None);
         self.snapshot_receiver.begin(&mut self.ctx, leader, term, applied);
         self.fetch_chunk_if_due();
@@ -177,7 +176,7 @@ impl Group {
     pub(super) fn on_snapshot_installed(&mut self, index: u64) {
         let Some(applied) = self.snapshot_receiver.on_installed(index) else { return };
         let Applied { position, membership, .. } = applied;
-        probe::reached("replication: snapshot installed");
+        coverage::reached("replication: snapshot installed");
         self.flush();
 
         // Restart raft-rs with the same term and vote. The log stays if it carries on from the rows.

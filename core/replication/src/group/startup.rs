@@ -1,11 +1,11 @@
-//! The ways in which a [`Group`] starts: as a founder, as a blank replica, or from its disk.
+//! The ways in which a [`Group`] starts: as an initial voter, as a blank replica, or from its disk.
 
 use raft::eraftpb::HardState;
 use tallyport_model::{
     Instant, ReplicaId,
     disk::{
-        Applied, Discard, Evidence, LogPressure, Membership, Position, RecoveredReplica,
-        ReplicaRecord, Standing, Work,
+        Applied, Discard, DiskOp, DiskVerification, Evidence, LogPressure, Membership, Position,
+        RecoveredReplica, ReplicaRecord,
     },
 };
 
@@ -28,15 +28,15 @@ impl Group {
     /// once. A replica that has ever had a record must not be founded again.
     pub fn found(
         identity: Identity,
-        founders: &[ReplicaId],
+        initial_voters: &[ReplicaId],
         tuning: Tuning,
         now: Instant,
     ) -> Group {
-        assert!(founders.contains(&identity.replica));
-        let voters = quorum::sorted(founders.iter().copied());
+        assert!(initial_voters.contains(&identity.replica));
+        let voters = quorum::sorted(initial_voters.iter().copied());
         let mut group = Group::create(identity, ORIGIN, voters, tuning, now);
         group.write(Discard::Everything);
-        if founders[0] == identity.replica {
+        if initial_voters[0] == identity.replica {
             group.election_timer.campaign_at_once();
         }
         group
@@ -46,11 +46,11 @@ impl Group {
     /// It asks the others first.
     pub fn found_late(
         identity: Identity,
-        founders: &[ReplicaId],
+        initial_voters: &[ReplicaId],
         tuning: Tuning,
         now: Instant,
     ) -> Group {
-        let voters = quorum::sorted(founders.iter().copied());
+        let voters = quorum::sorted(initial_voters.iter().copied());
         Group::create(identity, ORIGIN, voters, tuning, now).unverified()
     }
 
@@ -74,7 +74,8 @@ impl Group {
         tuning: Tuning,
         now: Instant,
     ) -> Group {
-        let Standing { evidence: verified_under, is_diverged, .. } = found.record.standing;
+        let DiskVerification { evidence: verified_under, is_diverged, .. } =
+            found.record.verification;
         let (mut group, is_log_replaced) = Group::open(found, evidence, seed, tuning, now);
         if is_diverged {
             group.stop_as_diverged();
@@ -88,7 +89,7 @@ impl Group {
             group.begin_recovery(has_evidence, is_trusted);
         }
         if is_log_replaced {
-            tallyport_model::probe::reached("replication: crashed while replacing its log");
+            tallyport_model::coverage::reached("replication: crashed while replacing its log");
             group.write(Discard::Everything);
         }
         group
@@ -97,7 +98,7 @@ impl Group {
     fn create(
         Identity { group, replica, seed, evidence }: Identity,
         start: Position,
-        founders: Vec<ReplicaId>,
+        initial_voters: Vec<ReplicaId>,
         tuning: Tuning,
         now: Instant,
     ) -> Group {
@@ -108,8 +109,8 @@ impl Group {
             vote: None,
             commit,
             terms: vec![start],
-            founders,
-            standing: Standing::default(),
+            initial_voters,
+            verification: DiskVerification::default(),
         };
         let found = RecoveredReplica { group, record, last_index: None, applied: None };
         Group::open(found, evidence, seed, tuning, now).0
@@ -128,13 +129,13 @@ impl Group {
         let writer = LogWriter::new(&record);
         let mut log = Log::new(record.terms, last_index);
 
-        // A crash can undo the deletion of an earlier replica's rows, and a founder starts with none.
-        let has_stale_rows = !record.founders.is_empty()
+        // A crash can undo the deletion of an earlier replica's rows, and an initial voter starts with none.
+        let has_stale_rows = !record.initial_voters.is_empty()
             && applied.as_ref().is_some_and(|rows| rows.replica != replica);
         let (applied, membership) = match applied {
             Some(applied) if applied.replica == replica => (applied.position, applied.membership),
-            None if !record.founders.is_empty() => {
-                (ORIGIN, Membership { voters: record.founders, ..Membership::default() })
+            None if !record.initial_voters.is_empty() => {
+                (ORIGIN, Membership { voters: record.initial_voters, ..Membership::default() })
             }
             _ => Default::default(),
         };
@@ -162,7 +163,7 @@ impl Group {
             Context { group, replica, tuning, rng, effects: Vec::new(), age, raft, membership };
         if has_stale_rows {
             let applied = Applied { replica, position: ORIGIN, membership: ctx.membership.clone() };
-            ctx.ask_disk(Work::Wipe { applied });
+            ctx.ask_disk(DiskOp::Wipe { applied });
         }
         let group = Group {
             ctx,
@@ -180,7 +181,10 @@ impl Group {
             disk_status: DiskStatus::Verified,
             evidence,
             wall_at_start: 0,
-            incarnations: Incarnations::new(record.standing.incarnation, record.standing.known),
+            incarnations: Incarnations::new(
+                record.verification.incarnation,
+                record.verification.known,
+            ),
             commit_source: Default::default(),
             memory_limit: Default::default(),
             disk_space: Default::default(),

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use raft::ProgressState;
-use tallyport_model::{ReplicaId, disk::Entry, probe};
+use tallyport_model::{ReplicaId, coverage, disk::Entry};
 
 use crate::context::Context;
 
@@ -58,7 +58,7 @@ pub(crate) fn screen_append(
         return None;
     }
     if is_probing(ctx, follower) {
-        probe::reached("replication: a probe leaves out its large entries");
+        coverage::reached("replication: a probe leaves out its large entries");
         entries.clear();
     }
     Some((entries.last()?.position.index, bytes))

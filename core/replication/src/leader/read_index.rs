@@ -6,7 +6,7 @@
 //! Unlike in etcd, a round has its own messages, and at first it asks only the quorum that answered
 //! last time. If that quorum is late, the round is *widened* to every member.
 
-use tallyport_model::{Instant, ReplicaId, consistency::Consistency, probe, verify};
+use tallyport_model::{Instant, ReplicaId, consistency::Consistency, coverage, verify};
 
 use super::peer::Peer;
 use crate::{api::Effect, context::Context};
@@ -47,7 +47,7 @@ impl ReadIndex {
     pub fn widen_if_due(&mut self, ctx: &Context, now: Instant) -> bool {
         let is_due = self.widen_at.is_some_and(|due| due <= now);
         if is_due {
-            probe::reached("replication: round put to everyone");
+            coverage::reached("replication: round put to everyone");
             self.widen_at = Some(now + ctx.tuning.confirm_timeout.max(ctx.tuning.tick));
         }
         is_due

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     Blob, Instant, ReplicaId,
-    disk::{Applied, Position, Work},
+    disk::{Applied, DiskOp, Position},
     replication::Body,
     rows::Row,
 };
@@ -55,7 +55,7 @@ impl SnapshotReceiver {
     pub fn begin(&mut self, ctx: &mut Context, source: ReplicaId, term: u64, applied: Applied) {
         let applied = Applied { replica: ctx.replica, ..applied };
         let empty = Applied { position: Position::default(), ..applied.clone() };
-        ctx.ask_disk(Work::Wipe { applied: empty });
+        ctx.ask_disk(DiskOp::Wipe { applied: empty });
         // The engine may still hold chunks of an abandoned snapshot, so the counts carry on.
         let (chunks, ingested) =
             self.download.take().map_or((0, 0), |old| (old.chunks, old.ingested));
@@ -108,9 +108,9 @@ impl SnapshotReceiver {
         }
         download.chunks += 1;
         download.is_installing = last;
-        ctx.ask_disk(Work::Ingest { chunk: download.chunks, rows });
+        ctx.ask_disk(DiskOp::Ingest { chunk: download.chunks, rows });
         if last {
-            ctx.ask_disk(Work::Install { applied: download.applied.clone() });
+            ctx.ask_disk(DiskOp::Install { applied: download.applied.clone() });
         }
     }
 

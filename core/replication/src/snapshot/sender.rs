@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     Blob,
-    disk::{Applied, Work},
+    disk::{Applied, DiskOp},
     replication::Body,
     rows::Row,
 };
@@ -45,12 +45,12 @@ impl SnapshotSender {
         assert!(!self.is_open(), "a view would never be closed");
         let id = ctx.rng.u64(..);
         self.view = Some(View { id, index, applied: None, bytes, reading: None });
-        ctx.ask_disk(Work::OpenSnapshot { snapshot: id });
+        ctx.ask_disk(DiskOp::OpenSnapshot { snapshot: id });
     }
 
     pub fn close(&mut self, ctx: &mut Context) {
         if let Some(view) = self.view.take() {
-            ctx.ask_disk(Work::CloseSnapshot { snapshot: view.id });
+            ctx.ask_disk(DiskOp::CloseSnapshot { snapshot: view.id });
         }
     }
 
@@ -78,7 +78,7 @@ impl SnapshotSender {
         if view.applied.is_some() && view.reading.is_none() {
             view.reading = Some(after.clone());
             let max_bytes = ctx.tuning.message_bytes;
-            ctx.ask_disk(Work::ReadSnapshot { snapshot: view.id, after, max_bytes });
+            ctx.ask_disk(DiskOp::ReadSnapshot { snapshot: view.id, after, max_bytes });
         }
         true
     }

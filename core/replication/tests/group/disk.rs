@@ -7,7 +7,9 @@ use std::{
 
 use tallyport_model::{
     Blob, GroupId,
-    disk::{Append, Applied, Discard, Done, Entry, RecoveredReplica, ReplicaRecord, Work},
+    disk::{
+        Append, Applied, Discard, DiskCompletion, DiskOp, Entry, RecoveredReplica, ReplicaRecord,
+    },
     rows::{Change, Changes, Row},
 };
 
@@ -20,8 +22,8 @@ pub struct Disk {
     pub engine: Engine,
     flushed: Engine,
     views: BTreeMap<u64, Rows>,
-    log_queue: VecDeque<Work>,
-    engine_queue: VecDeque<Work>,
+    log_queue: VecDeque<DiskOp>,
+    engine_queue: VecDeque<DiskOp>,
     pub log_stalled: bool,
     pub log_pressure: tallyport_model::disk::LogPressure,
     pub engine_stalled: bool,
@@ -35,25 +37,28 @@ pub struct Engine {
 }
 
 impl Disk {
-    pub fn submit(&mut self, work: Work) {
+    pub fn submit(&mut self, work: DiskOp) {
         match work {
-            Work::Append(_) | Work::Fetch { .. } => self.log_queue.push_back(work),
+            DiskOp::Append(_) | DiskOp::Fetch { .. } => self.log_queue.push_back(work),
             _ => self.engine_queue.push_back(work),
         }
     }
 
     /// Does the oldest piece of work in each half.
-    pub fn run(&mut self) -> Vec<Done> {
+    pub fn run(&mut self) -> Vec<DiskCompletion> {
         let log = self.log_queue.pop_front_if(|_| !self.log_stalled);
         let engine = self.engine_queue.pop_front_if(|_| !self.engine_stalled);
         log.into_iter().chain(engine).filter_map(|work| self.perform(work)).collect()
     }
 
     /// Flushes the engine, and asks for all the log that this allows to go.
-    pub fn flush_and_trim(&mut self) -> [Done; 2] {
+    pub fn flush_and_trim(&mut self) -> [DiskCompletion; 2] {
         self.flushed = self.engine.clone();
         let index = self.engine.applied.as_ref().map_or(0, |applied| applied.position.index);
-        [Done::Flushed { index }, Done::Trim { through: index, pressure: self.log_pressure }]
+        [
+            DiskCompletion::Flushed { index },
+            DiskCompletion::Trim { through: index, pressure: self.log_pressure },
+        ]
     }
 
     /// Loses all that is not durable, and returns what a restart finds.
@@ -68,31 +73,34 @@ impl Disk {
         })
     }
 
-    fn perform(&mut self, work: Work) -> Option<Done> {
+    fn perform(&mut self, work: DiskOp) -> Option<DiskCompletion> {
         match work {
-            Work::Append(append) => return Some(self.append(append)),
-            Work::Fetch { fetch, first, last, .. } => {
+            DiskOp::Append(append) => return Some(self.append(append)),
+            DiskOp::Fetch { fetch, first, last, .. } => {
                 let found = (first..=last).map_while(|index| self.entries.get(&index));
-                return Some(Done::Fetched { fetch, entries: found.take(8).cloned().collect() });
+                return Some(DiskCompletion::Fetched {
+                    fetch,
+                    entries: found.take(8).cloned().collect(),
+                });
             }
-            Work::Checkpoint { bodies, applied } => {
+            DiskOp::Checkpoint { bodies, applied } => {
                 for change in bodies.iter().flat_map(|body| Changes::decode(body)) {
                     if let Ok(Change::Put { row, value }) = change {
                         self.engine.rows.insert(row.into(), value.into());
                     }
                 }
-                return Some(Done::Stored {
+                return Some(DiskCompletion::Stored {
                     index: self.engine.applied.insert(applied).position.index,
                 });
             }
-            Work::OpenSnapshot { snapshot } => {
+            DiskOp::OpenSnapshot { snapshot } => {
                 self.views.insert(snapshot, self.engine.rows.clone());
-                return Some(Done::SnapshotOpened {
+                return Some(DiskCompletion::SnapshotOpened {
                     snapshot,
                     applied: self.engine.applied.clone(),
                 });
             }
-            Work::ReadSnapshot { snapshot, after, .. } => {
+            DiskOp::ReadSnapshot { snapshot, after, .. } => {
                 let from = after.map_or(Bound::Unbounded, Bound::Excluded);
                 let mut rest = self.views[&snapshot].range((from, Bound::Unbounded));
                 let row = |(name, value): (&Blob, &Blob)| Row {
@@ -100,29 +108,33 @@ impl Disk {
                     value: value.clone(),
                 };
                 let rows = rest.by_ref().take(8).map(row).collect();
-                return Some(Done::SnapshotRead { snapshot, rows, last: rest.next().is_none() });
+                return Some(DiskCompletion::SnapshotRead {
+                    snapshot,
+                    rows,
+                    last: rest.next().is_none(),
+                });
             }
-            Work::CloseSnapshot { snapshot } => drop(self.views.remove(&snapshot)),
-            Work::Wipe { applied } => {
+            DiskOp::CloseSnapshot { snapshot } => drop(self.views.remove(&snapshot)),
+            DiskOp::Wipe { applied } => {
                 self.engine = Engine { rows: Rows::new(), applied: Some(applied) }
             }
-            Work::Ingest { chunk, rows } => {
+            DiskOp::Ingest { chunk, rows } => {
                 self.engine.rows.extend(rows.into_iter().map(|row| (row.name, row.value)));
-                return Some(Done::Ingested { chunk });
+                return Some(DiskCompletion::Ingested { chunk });
             }
-            Work::Install { applied } => {
+            DiskOp::Install { applied } => {
                 let index = self.engine.applied.insert(applied).position.index;
                 self.flushed = self.engine.clone();
-                return Some(Done::Installed { index });
+                return Some(DiskCompletion::Installed { index });
             }
-            Work::Load { .. } | Work::LoadSnapshot { .. } | Work::Drop => {
+            DiskOp::Load { .. } | DiskOp::LoadSnapshot { .. } | DiskOp::Drop => {
                 unreachable!("a running group asks for none of these")
             }
         }
         None
     }
 
-    fn append(&mut self, Append { write, discard, record, entries }: Append) -> Done {
+    fn append(&mut self, Append { write, discard, record, entries }: Append) -> DiskCompletion {
         match discard {
             Discard::Nothing => {}
             Discard::Through(through) => self.entries.retain(|&index, _| index > through),
@@ -136,6 +148,6 @@ impl Disk {
             self.entries.insert(index, entry);
         }
         self.log_writes += 1;
-        Done::Appended { write, mark: self.log_writes }
+        DiskCompletion::Appended { write, sync_seq: self.log_writes }
     }
 }

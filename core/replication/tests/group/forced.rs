@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     GroupId, Instant,
-    disk::{Applied, DiskRequest, Position, RecoveredReplica, ReplicaRecord, Work},
+    disk::{Applied, DiskOp, DiskRequest, Position, RecoveredReplica, ReplicaRecord},
 };
 use tallyport_replication::{Effect, Group, Tuning};
 
@@ -114,20 +114,20 @@ fn the_old_majority_cannot_disturb_the_rebuilt_group() {
 fn a_founder_does_not_inherit_the_rows_of_an_earlier_replica() {
     let (origin, founder) = (Position { term: 1, index: 1 }, replica(0));
     let record = ReplicaRecord {
-        standing: Default::default(),
+        verification: Default::default(),
         replica: founder,
         term: 1,
         vote: None,
         commit: 1,
         terms: vec![origin],
-        founders: vec![founder],
+        initial_voters: vec![founder],
     };
     let position = Position { term: 3, index: 40 };
     let applied = Some(Applied { replica: replica(1), position, membership: Default::default() });
     let found = RecoveredReplica { group: GroupId(0), record, last_index: None, applied };
     let mut group = Group::recover(found, Default::default(), 1, Tuning::default(), Instant(0));
     let wipes = |effect| {
-        matches!(effect, Effect::Disk(DiskRequest::Replica { work: Work::Wipe { applied }, .. })
+        matches!(effect, Effect::Disk(DiskRequest::Replica { work: DiskOp::Wipe { applied }, .. })
             if applied.replica == founder && applied.position == origin)
     };
     assert!(group.effects().any(wipes));

@@ -1,4 +1,4 @@
-//! One group on five nodes in memory, the first three of them its founders.
+//! One group on five nodes in memory, the first three of them its initial voters.
 //!
 //! Whatever the scenario, the rig checks that a term has one leader, that a new leader has every
 //! committed row, and that no leader is confirmed after another has been elected.

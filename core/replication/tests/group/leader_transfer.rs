@@ -1,6 +1,6 @@
 //! A planned leader transfer waits for its transferee, but never for long, and the transferee waits for no engine.
 
-use tallyport_model::probe;
+use tallyport_model::coverage;
 
 use crate::harness::Harness;
 
@@ -49,9 +49,9 @@ fn an_transferee_that_dies_is_not_given_the_lead() {
     harness.set_target(&[0, 1, 2], Some(1));
     harness.within(2000, |harness| harness.group(0).transferee().is_some());
     harness.kill(1);
-    probe::take();
+    coverage::take();
     harness.run(6000);
-    assert!(!probe::take().contains_key("replication: lead handed over"));
+    assert!(!coverage::take().contains_key("replication: lead handed over"));
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! One story each. Node 0 leads when a story begins, and nodes 3 and 4 are blank.
 
 use tallyport_model::{
+    coverage,
     disk::LogPressure,
     disk::Position,
-    probe,
     replication::{Body, Health, Message, RecoveryState},
 };
 use tallyport_replication::Effect;
@@ -14,7 +14,7 @@ use crate::{
 };
 
 fn reached(path: &str) -> bool {
-    probe::take().contains_key(format!("replication: {path}").as_str())
+    coverage::take().contains_key(format!("replication: {path}").as_str())
 }
 
 #[test]
@@ -168,7 +168,7 @@ fn harness_in_mid_snapshot() -> Harness {
 #[test]
 fn one_snapshot_is_enough_while_the_log_is_written_and_trimmed() {
     let mut harness = harness_in_mid_snapshot();
-    probe::take();
+    coverage::take();
     for _ in 0..100 {
         harness.write(1);
         harness.trim(0);
@@ -195,7 +195,7 @@ fn a_log_that_takes_the_last_room_is_kept_for_no_follower() {
 #[test]
 fn a_large_log_is_kept_for_a_slow_snapshot_and_for_the_catching_up_after_it() {
     let mut harness = harness_in_mid_snapshot();
-    probe::take();
+    coverage::take();
     harness.nodes[0].disk.log_pressure = LogPressure::High;
     for round in 0..200 {
         harness.nodes[2].disk.engine_stalled = round < 50;
@@ -228,7 +228,7 @@ fn a_large_log_is_not_kept_for_a_follower_that_is_losing_ground() {
 #[test]
 fn the_log_is_kept_for_a_slow_snapshot() {
     let mut harness = harness_in_mid_snapshot();
-    probe::take();
+    coverage::take();
     harness.nodes[2].disk.engine_stalled = true;
     for _ in 0..200 {
         harness.write(1);

@@ -5,7 +5,7 @@
 //! 2. **Fix.** The clock rises to the pin's timestamp, so whatever prepares later commits above it.
 //!    The intents that are already here may commit below it, so each must end first.
 //! 3. One more batch is stored. The engine now has every commit up to the timestamp, and the log
-//!    has a ceiling that keeps every successor above it.
+//!    has a read-timestamp bound that keeps every successor above it.
 //! 4. The engine's view is frozen. It may also hold later commits, but all of those are still in
 //!    memory, and undoing them gives the patch. Versions can be forgotten again.
 
@@ -13,8 +13,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     Blob, Clock, HashSet, Instant, Timestamp, codec,
-    order::{Pin, Report},
-    probe,
+    control::{ControlResponse, Pin},
+    coverage,
     protocol::Attempt,
     step::UnixMillis,
 };
@@ -70,7 +70,7 @@ pub struct PinnedSnapshot {
     /// Rows that the view may have wrong, with `None` for those that did not exist.
     pub patch: BTreeMap<Blob, Option<Blob>>,
     pub key_count: u64,
-    pub horizon: UnixMillis,
+    pub retention_cutoff: UnixMillis,
 }
 
 impl Pins {
@@ -97,8 +97,8 @@ impl Pins {
     /// Begins to keep versions for a pin, and tells the caller this leader's clock.
     pub fn open(&mut self, caller: Caller, name: Attempt, clock: &Clock, ctx: &mut Context) {
         if self.len() >= MAX_PINS && !self.held.contains_key(&name) {
-            probe::reached("a shard holds too many pins");
-            return ctx.outbox.send(caller.reply(Report::Full));
+            coverage::reached("a shard holds too many pins");
+            return ctx.outbox.send(caller.reply(ControlResponse::Full));
         }
         self.held.entry(name).or_insert(PinEntry {
             opened_at: clock.now(),
@@ -110,11 +110,12 @@ impl Pins {
         });
         self.hold_versions(ctx.cache);
         // A deposed leader's clock may be below its successor's commits.
-        ctx.outbox.send_confirmed(BatchId::NONE, caller.reply(Report::Clock(clock.reading())));
+        ctx.outbox
+            .send_confirmed(BatchId::NONE, caller.reply(ControlResponse::Clock(clock.reading())));
     }
 
     /// Gives an open pin its timestamp, and makes it wait for these intents. Returns whether it did,
-    /// in which case the leader must raise its clock and its ceiling to that timestamp.
+    /// in which case the leader must raise its clock and its read-timestamp bound to that timestamp.
     #[must_use]
     pub fn fix(
         &mut self,
@@ -124,12 +125,12 @@ impl Pins {
         ctx: &mut Context,
     ) -> bool {
         if self.frozen(pin).is_some() {
-            ctx.outbox.send(caller.reply(Report::Done));
+            ctx.outbox.send(caller.reply(ControlResponse::Done));
             return false;
         }
         // If it was another leader's clock that the coordinator heard, ours may have been higher.
         let Some(held) = self.held.get_mut(&pin.name).filter(|it| it.opened_clock <= pin.at) else {
-            ctx.outbox.send(caller.reply(Report::Lost));
+            ctx.outbox.send(caller.reply(ControlResponse::Lost));
             return false;
         };
         let is_open = matches!(held.state, PinState::Open);
@@ -157,7 +158,7 @@ impl Pins {
     ) {
         let lapsed = self.held.iter().filter(|(_, held)| held.expires_at <= now);
         for name in lapsed.map(|(name, _)| *name).collect::<Vec<_>>() {
-            probe::reached("a pin lapses");
+            coverage::reached("a pin lapses");
             self.release(name, ctx);
         }
         for held in self.held.values_mut() {
@@ -181,21 +182,21 @@ impl Pins {
         }
     }
 
-    /// Finishes the pin that asked for this view. `horizon` is that of the shard's receipts.
-    pub fn view_opened(&mut self, opened: u64, horizon: UnixMillis, ctx: &mut Context) {
+    /// Finishes the pin that asked for this view. `retention_cutoff` is that of the shard's receipts.
+    pub fn view_opened(&mut self, opened: u64, retention_cutoff: UnixMillis, ctx: &mut Context) {
         let awaits =
             |held: &PinEntry| matches!(held.state, PinState::Freezing { view } if view == opened);
         let Some((&name, held)) = self.held.iter_mut().find(|(_, held)| awaits(held)) else {
             return;
         };
         let (at, caller) = held.fixed.expect("only a fixed pin is frozen");
-        let Some(frozen) = PinnedSnapshot::new(at, opened, horizon, ctx.cache) else {
+        let Some(frozen) = PinnedSnapshot::new(at, opened, retention_cutoff, ctx.cache) else {
             self.release(name, ctx);
-            return ctx.outbox.send(caller.reply(Report::Lost));
+            return ctx.outbox.send(caller.reply(ControlResponse::Lost));
         };
         held.state = PinState::Ready(frozen);
         self.hold_versions(ctx.cache);
-        ctx.outbox.send(caller.reply(Report::Done));
+        ctx.outbox.send(caller.reply(ControlResponse::Done));
     }
 
     /// Forgets a pin, and closes its view.
@@ -217,11 +218,16 @@ impl Pins {
 
 impl PinnedSnapshot {
     /// Makes the patch by undoing every commit above `at`, unless the patch would be too large.
-    fn new(at: Timestamp, view: u64, horizon: UnixMillis, cache: &Cache) -> Option<PinnedSnapshot> {
+    fn new(
+        at: Timestamp,
+        view: u64,
+        retention_cutoff: UnixMillis,
+        cache: &Cache,
+    ) -> Option<PinnedSnapshot> {
         let (mut patch, mut bytes, mut key_count) = (BTreeMap::new(), 0, cache.key_count);
         let later = cache.recently_written().filter(|&id| cache[id].version > at);
         for id in later.collect::<HashSet<_>>() {
-            probe::reached("a pin undoes a later commit");
+            coverage::reached("a pin undoes a later commit");
             let key = &cache[id];
             let (then, head) = (cache.rewind(id, at)?, key.row());
             bytes += then.logged_bytes(key);
@@ -237,7 +243,7 @@ impl PinnedSnapshot {
             let row = existed.then(|| Blob::new(&codec::encode(&(at, &*in_head, then.meta))));
             patch.insert(Blob::new(&head), row);
             // A long string that is not in memory has not changed. Any other may have come or gone.
-            if key.space == Space::Data && !matches!(then.value, Value::LongText { .. }) {
+            if key.space == Space::Data && !matches!(then.value, Value::LongString { .. }) {
                 let text = then.value.text().filter(|_| then.value.is_long_text(key.space));
                 patch.insert(Blob::new(&row_keys::contents(&head)), text.cloned());
             }
@@ -245,6 +251,6 @@ impl PinnedSnapshot {
                 patch.insert(Blob::new(&row_keys::field(&head, &field)), value);
             }
         }
-        Some(PinnedSnapshot { view, patch, key_count, horizon })
+        Some(PinnedSnapshot { view, patch, key_count, retention_cutoff })
     }
 }

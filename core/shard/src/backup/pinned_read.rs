@@ -9,7 +9,7 @@ use slab::Slab;
 use tallyport_model::{
     Blob, Threshold, Timestamp,
     codec::{self, Malformed},
-    order::{Content, Entry, Page, Pin, Report},
+    control::{Content, ControlResponse, Entry, Page, Pin},
     rows::{Query, Range, Row},
     step::Step,
 };
@@ -96,7 +96,7 @@ impl PinnedReads {
             return;
         }
         let Some(&PinnedSnapshot { view, .. }) = pins.frozen(pin) else {
-            return outbox.send(caller.reply(Report::Lost));
+            return outbox.send(caller.reply(ControlResponse::Lost));
         };
         if let Some(index) = self.index_for(caller) {
             let range = Range { from, prefix, limit: PAGE_ROWS.get(), heads: false };
@@ -116,7 +116,7 @@ impl PinnedReads {
         ctx: &mut Context,
     ) {
         let Some(&PinnedSnapshot { view, .. }) = pins.frozen(pin).filter(|_| !read.is_lost) else {
-            return ctx.outbox.send(caller.reply(Report::Lost));
+            return ctx.outbox.send(caller.reply(ControlResponse::Lost));
         };
         let StepsRead { plan, cache, room, loads, .. } = &mut *read;
         let was_admitted = plan.reserved() > 0;
@@ -200,21 +200,22 @@ impl PinnedReads {
             unreachable!("only an export asks for a page")
         };
         let page = pins.frozen(pin).map(|frozen| frozen.page(&range, rows)).transpose()?;
-        outbox.send(caller.reply(page.map_or(Report::Lost, Report::Page)));
+        outbox.send(caller.reply(page.map_or(ControlResponse::Lost, ControlResponse::Page)));
         Ok(())
     }
 }
 
 /// The answer to a read that has nothing more to load.
-fn report_of(plan: &Plan, cache: &Cache, room: usize) -> Report {
-    let large = |bytes: usize| Report::Large { bytes: bytes.try_into().unwrap_or(u32::MAX) };
+fn report_of(plan: &Plan, cache: &Cache, room: usize) -> ControlResponse {
+    let large =
+        |bytes: usize| ControlResponse::Large { bytes: bytes.try_into().unwrap_or(u32::MAX) };
     if let Some(bytes) = plan.excess().filter(|&bytes| bytes > room) {
         return large(bytes);
     }
-    let Some(outputs) = plan.read(Timestamp(u64::MAX), cache) else { return Report::Lost };
+    let Some(outputs) = plan.read(Timestamp(u64::MAX), cache) else { return ControlResponse::Lost };
     match outputs.size() {
         bytes if bytes > room => large(bytes),
-        _ => Report::Outputs(outputs.into_reply()),
+        _ => ControlResponse::Outputs(outputs.into_reply()),
     }
 }
 
@@ -269,7 +270,7 @@ impl PinnedSnapshot {
             bytes += codec::encoded_size(&entry);
             entries.push(entry);
         }
-        Ok(Page { entries, next, horizon: self.horizon })
+        Ok(Page { entries, next, retention_cutoff: self.retention_cutoff })
     }
 }
 
@@ -278,17 +279,17 @@ fn entry(row: &Row, rest: &mut impl Iterator<Item = Row>) -> Result<Option<Entry
     let (name, which) = row_keys::parse_row(&row.name)?;
     let content = match which {
         KeyRow::Field(field) => Content::Field { field: field.into(), value: row.value.clone() },
-        KeyRow::LongText => return Err(Malformed),
+        KeyRow::LongString => return Err(Malformed),
         KeyRow::Head => {
             let (_, value, meta) = header::decode(&row.value)?;
             let (is_set, expires) = (meta.is_set, meta.expires.map(Into::into));
             match value {
-                Value::Text(receipt) if row.name.starts_with(&Space::Receipts.prefix()) => {
+                Value::String(receipt) if row.name.starts_with(&Space::Receipts.prefix()) => {
                     Content::Receipt(codec::decode(&receipt)?)
                 }
-                Value::Text(value) => Content::Text { value, expires },
-                Value::LongText { .. } => match rest.next() {
-                    Some(text) => Content::Text { value: text.value, expires },
+                Value::String(value) => Content::String { value, expires },
+                Value::LongString { .. } => match rest.next() {
+                    Some(text) => Content::String { value: text.value, expires },
                     None => return Ok(None),
                 },
                 Value::Hash { fields, bytes } => {

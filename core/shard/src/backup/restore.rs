@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, Clock, Timestamp,
     codec::{self, Malformed},
-    order::{Content, Entry, Report, Stage},
+    control::{Content, ControlResponse, Entry, RestorePhase},
     rows::{Change, Query, Range, Row},
     step::UnixMillis,
 };
@@ -79,34 +79,36 @@ impl Restoration {
         &mut self,
         caller: Caller,
         backup: u64,
-        stage: Stage,
+        phase: RestorePhase,
         target: RestoreTarget,
         ctx: &mut Context,
     ) {
         let state = self.mark.filter(|(id, _)| *id == backup).map(|(_, state)| state);
-        let report = match (stage, state) {
-            (_, Some(State::Finished)) => Report::Restored,
-            (Stage::Inspect | Stage::Claim, Some(_)) => Report::Done,
-            (Stage::Inspect, None) => return self.inspect(caller, None, ctx),
-            (Stage::Claim, None) => return self.inspect(caller, Some(backup), ctx),
-            (Stage::Cancel, Some(State::Claimed)) => self.log_mark(None, ctx.outbox),
-            (Stage::Cancel, _) | (_, None) => Report::Occupied,
-            (Stage::Fill(_), _) if target.disk_is_full => Report::Full,
-            (Stage::Fill(entries), _) if logged_bytes(&entries) > MAX_CHANGE_BYTES => Report::Full,
-            (Stage::Fill(_), _) if target.batch_is_full => return,
-            (Stage::Fill(entries), _) => {
+        let report = match (phase, state) {
+            (_, Some(State::Finished)) => ControlResponse::Restored,
+            (RestorePhase::Inspect | RestorePhase::Claim, Some(_)) => ControlResponse::Done,
+            (RestorePhase::Inspect, None) => return self.inspect(caller, None, ctx),
+            (RestorePhase::Claim, None) => return self.inspect(caller, Some(backup), ctx),
+            (RestorePhase::Cancel, Some(State::Claimed)) => self.log_mark(None, ctx.outbox),
+            (RestorePhase::Cancel, _) | (_, None) => ControlResponse::Occupied,
+            (RestorePhase::Fill(_), _) if target.disk_is_full => ControlResponse::Full,
+            (RestorePhase::Fill(entries), _) if logged_bytes(&entries) > MAX_CHANGE_BYTES => {
+                ControlResponse::Full
+            }
+            (RestorePhase::Fill(_), _) if target.batch_is_full => return,
+            (RestorePhase::Fill(entries), _) => {
                 let at = target.clock.issue();
                 target.txn_records.note_commit(at);
                 entries.into_iter().for_each(|entry| write_entry(entry, at, ctx.outbox));
                 self.filled_in = ctx.outbox.open_batch();
                 self.log_mark(Some((backup, State::Filling)), ctx.outbox)
             }
-            (Stage::Finish { keys, horizon }, _) => {
+            (RestorePhase::Finish { keys, retention_cutoff }, _) => {
                 // The entries went past the cache, so it starts afresh once the engine has them.
                 if self.filled_in > ctx.cache.stored() || !ctx.cache.restart(keys) {
                     return;
                 }
-                target.receipt_gc.raise(horizon, ctx.outbox);
+                target.receipt_gc.raise(retention_cutoff, ctx.outbox);
                 self.log_mark(Some((backup, State::Finished)), ctx.outbox)
             }
         };
@@ -115,7 +117,7 @@ impl Restoration {
 
     fn inspect(&mut self, caller: Caller, claim: Option<u64>, ctx: &mut Context) {
         if self.is_plainly_occupied(ctx.cache) {
-            ctx.outbox.send(caller.reply(Report::Occupied));
+            ctx.outbox.send(caller.reply(ControlResponse::Occupied));
         } else if self.inspection.is_none() {
             let (batch, prefix) = (ctx.outbox.open_batch(), Space::Receipts.prefix());
             self.inspection = Some(Inspection { caller, claim, batch });
@@ -131,14 +133,14 @@ impl Restoration {
         let Inspection { caller, claim, batch } =
             self.inspection.take().expect("an inspection asked for them");
         if !receipts.is_empty() || self.is_plainly_occupied(ctx.cache) {
-            return ctx.outbox.send(caller.reply(Report::Occupied));
+            return ctx.outbox.send(caller.reply(ControlResponse::Occupied));
         }
         // A later batch may hold a receipt that the engine's answer missed.
         if is_idle && batch == ctx.outbox.open_batch() {
             if let Some(backup) = claim {
                 self.log_mark(Some((backup, State::Claimed)), ctx.outbox);
             }
-            ctx.outbox.send_after(batch, caller.reply(Report::Done));
+            ctx.outbox.send_after(batch, caller.reply(ControlResponse::Done));
         }
     }
 
@@ -146,10 +148,10 @@ impl Restoration {
         self.is_under_way() || cache.key_count > 0 || cache.has_receipts()
     }
 
-    fn log_mark(&mut self, mark: Option<(u64, State)>, outbox: &mut Outbox) -> Report {
+    fn log_mark(&mut self, mark: Option<(u64, State)>, outbox: &mut Outbox) -> ControlResponse {
         self.mark = mark;
         outbox.put(row_keys::RESTORATION, &mark);
-        Report::Done
+        ControlResponse::Done
     }
 }
 
@@ -166,7 +168,7 @@ fn write_entry(entry: Entry, at: Timestamp, outbox: &mut Outbox) {
             let row = &row_keys::field(&head, &FieldKey::of(field));
             return outbox.log(Change::Put { row, value: &value });
         }
-        Content::Text { value, expires } => (Value::Text(value), meta(false, expires)),
+        Content::String { value, expires } => (Value::String(value), meta(false, expires)),
         Content::Collection { size, is_set, expires, bytes } => {
             (Value::Hash { fields: size, bytes }, meta(is_set, expires))
         }
@@ -174,7 +176,7 @@ fn write_entry(entry: Entry, at: Timestamp, outbox: &mut Outbox) {
             (Value::Hash { fields: size, bytes: 0 }, meta(is_set, expires))
         }
         Content::Receipt(receipt) => {
-            (Value::Text(Blob::new(&codec::encode(&receipt))), KeyMeta::default())
+            (Value::String(Blob::new(&codec::encode(&receipt))), KeyMeta::default())
         }
     };
     match &*value.in_head(space) {

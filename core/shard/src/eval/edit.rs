@@ -50,11 +50,11 @@ impl Overlay {
                 Output::Integer((key.name.len() + self.bytes() + 2 * self.value.fields()) as i64)
             }
             ReadOp::Length => {
-                self.expect(Kind::Text)?;
+                self.expect(Kind::String)?;
                 Output::Integer(self.bytes() as i64)
             }
             ReadOp::Substring { first, last } => {
-                Output::Text(step::substring(self.text(key)?, first, last).into())
+                Output::String(step::substring(self.text(key)?, first, last).into())
             }
             ReadOp::IsMember(ref member) => flag(self.has_member(key, member)?),
             ReadOp::Cardinality => {
@@ -123,7 +123,7 @@ impl Overlay {
                 let value = self.get(key, field)?.map_or(Some(0.0), step::float);
                 let sum = add(value.ok_or(Reason::NotFloat)?, f64::from_bits(amount))?;
                 self.set(key, field, Some(sum.clone()));
-                Output::Text(sum)
+                Output::String(sum)
             }
             WriteOp::Insert(ref member) => {
                 let is_new = !self.has_member(key, member)?;
@@ -157,7 +157,7 @@ impl Overlay {
     fn kind(&self) -> Kind {
         match self.value {
             Value::Missing => Kind::Missing,
-            Value::Text(_) | Value::LongText { .. } => Kind::Text,
+            Value::String(_) | Value::LongString { .. } => Kind::String,
             Value::Hash { .. } if self.meta.is_set => Kind::Set,
             Value::Hash { .. } => Kind::Hash,
         }
@@ -181,7 +181,7 @@ impl Overlay {
                 Ok(Output::Fields(self.pairs(key)))
             }
             Value::Hash { .. } => Err(Reason::TooLarge),
-            _ => Ok(self.string().map_or(Output::Nil, Output::Text)),
+            _ => Ok(self.string().map_or(Output::Nil, Output::String)),
         }
     }
 

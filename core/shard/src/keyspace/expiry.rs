@@ -11,8 +11,8 @@
 use tallyport_model::{
     Blob, Clock, Slot, Threshold, Timestamp,
     codec::Malformed,
-    probe,
-    protocol::{Attempt, Done},
+    coverage,
+    protocol::{Attempt, WriteResult},
     rows::Row,
     step::{Op, Output, Step, UnixMillis},
 };
@@ -64,10 +64,10 @@ impl Leader {
             if !self.cache[id].meta.is_overdue(clock) {
                 continue;
             }
-            probe::reached("a request meets an overdue key");
+            coverage::reached("a request meets an overdue key");
             // The deletion would be refused, and the request must not see the key meanwhile.
             if self.batch_is_full() {
-                probe::reached("a request waits for room to log an expiry");
+                coverage::reached("a request waits for room to log an expiry");
                 self.awaiting_log_room.push_back(blocked_request);
                 self.outbox.expedite(self.outbox.open_batch());
                 return loads + 1;
@@ -110,13 +110,14 @@ impl Leader {
         clock: &mut Clock,
     ) {
         if plan.keys().all(|id| self.cache[id].meta.is_overdue(clock)) {
-            probe::reached("a key expires");
+            coverage::reached("a key expires");
             let stamp = self.stamp(clock);
             self.txn_records.note_commit(stamp.at);
             plan.commit(evaluation, requests, stamp, &mut self.cache, &mut self.outbox);
             // Like every commit it leaves a record, so the log says what was deleted, and when.
-            let outputs = vec![Output::Text(plan.steps[0].key.clone())];
-            let (result, unresolved) = (Ok(Done { at: stamp.at, outputs }), Default::default());
+            let outputs = vec![Output::String(plan.steps[0].key.clone())];
+            let (result, unresolved) =
+                (Ok(WriteResult { at: stamp.at, outputs }), Default::default());
             let record = Record { result, anchor: Slot(0), unresolved, receipt: None };
             self.txn_records.decide(attempt, record, &mut self.outbox);
         }
@@ -145,8 +146,8 @@ impl Leader {
 
 /// The keys whose expiry a logged row records, for tools that follow a shard's log.
 pub fn expiries_in(row: &[u8], value: &[u8]) -> Vec<(Blob, Timestamp)> {
-    let expiry = |(attempt, mut done): (Attempt, Done)| match done.outputs.pop() {
-        Some(Output::Text(key)) if attempt.incarnation == EXPIRY_INCARNATION => {
+    let expiry = |(attempt, mut done): (Attempt, WriteResult)| match done.outputs.pop() {
+        Some(Output::String(key)) if attempt.incarnation == EXPIRY_INCARNATION => {
             Some((key, done.at))
         }
         _ => None,

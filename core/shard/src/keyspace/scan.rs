@@ -8,9 +8,9 @@ use slab::Slab;
 use tallyport_model::{
     Blob, HashSet, Threshold,
     codec::Malformed,
+    control::{ControlResponse, Pin},
+    coverage,
     key_scan::{Cursor, KeyScan, Scope},
-    order::{Pin, Report},
-    probe,
     protocol::ToCoordinator,
     rows::{Query, Range, Row},
 };
@@ -64,7 +64,7 @@ impl Scans {
             return count_keys(caller, in_doubt.collect(), ctx);
         };
         let unstored = in_doubt.chain(cache.unstored_keys()).map(|id| {
-            probe::reached("a scan meets a key that the engine may lack");
+            coverage::reached("a scan meets a key that the engine may lack");
             (Cursor::of(cache[id].slot, &cache[id].name), cache[id].name.clone())
         });
         let found = unstored.filter(|(cursor, _)| *cursor >= from).collect();
@@ -80,7 +80,9 @@ impl Scans {
         pins: &Pins,
         outbox: &mut Outbox,
     ) {
-        let Some(frozen) = pins.frozen(pin) else { return outbox.send(caller.reply(Report::Lost)) };
+        let Some(frozen) = pins.frozen(pin) else {
+            return outbox.send(caller.reply(ControlResponse::Lost));
+        };
         let Scope::Names { from, count } = scope else {
             return outbox
                 .send(reply(caller, KeyScan { others: frozen.key_count, ..KeyScan::default() }));
@@ -130,7 +132,7 @@ impl Scans {
         if let Some(last) = rows.last().filter(|_| Range::is_full(scan.limit(), &rows)) {
             next = Some(row_keys::parse_head(&last.name)?.0);
             if next == Some(scan.start) {
-                probe::reached("a scan's keys all share a cursor");
+                coverage::reached("a scan's keys all share a cursor");
                 let view = scan.pin.and_then(|pin| pins.frozen(pin)).map(|frozen| frozen.view);
                 // A scan whose pin has gone is dropped, and its coordinator asks again.
                 if view.is_some() || scan.pin.is_none() {

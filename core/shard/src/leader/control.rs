@@ -3,8 +3,8 @@
 use tallyport_model::{
     Clock, Instant, Slot,
     codec::Malformed,
+    control::{ControlRequest, ControlResponse, Pin},
     key_scan::Scope,
-    order::{Order, Pin, Report},
     rows::Row,
 };
 
@@ -28,39 +28,44 @@ macro_rules! context {
 
 impl Leader {
     /// Serves a request about a pin, a restore or the retention of outcomes.
-    pub(super) fn handle_control(&mut self, caller: Caller, order: Order, clock: &mut Clock) {
+    pub(super) fn handle_control(
+        &mut self,
+        caller: Caller,
+        control: ControlRequest,
+        clock: &mut Clock,
+    ) {
         let batch_is_full = self.batch_is_full();
         let ctx = context!(self);
-        match order {
-            Order::Open(_) if self.restoration.is_under_way() => {
-                ctx.outbox.send(caller.reply(Report::Occupied));
+        match control {
+            ControlRequest::OpenPin(_) if self.restoration.is_under_way() => {
+                ctx.outbox.send(caller.reply(ControlResponse::Occupied));
             }
-            Order::Open(name) => self.pins.open(caller, name, clock, ctx),
-            Order::Fix(pin) => self.fix_pin(caller, pin, |_| true, clock),
-            Order::FixPartial { pin, shards, without } => {
+            ControlRequest::OpenPin(name) => self.pins.open(caller, name, clock, ctx),
+            ControlRequest::FixPin(pin) => self.fix_pin(caller, pin, |_| true, clock),
+            ControlRequest::FixPartialPin { pin, shards, without } => {
                 self.fix_pin(caller, pin, |anchor| !without.contains(&anchor.shard(shards)), clock);
             }
-            Order::Renew(name) => {
+            ControlRequest::RenewPin(name) => {
                 self.pins.renew(name, clock.now());
-                ctx.outbox.send(caller.reply(Report::Done));
+                ctx.outbox.send(caller.reply(ControlResponse::Done));
             }
-            Order::Release(name) => {
+            ControlRequest::ReleasePin(name) => {
                 self.pins.release(name, ctx);
-                ctx.outbox.send(caller.reply(Report::Done));
+                ctx.outbox.send(caller.reply(ControlResponse::Done));
             }
-            Order::Read(pin, steps) => {
+            ControlRequest::Read(pin, steps) => {
                 self.pinned_reads.read(caller, pin, steps, usize::MAX, &self.pins, ctx);
             }
-            Order::ReadIfSmall(pin, steps) => {
+            ControlRequest::ReadIfSmall(pin, steps) => {
                 self.pinned_reads.read(caller, pin, steps, self.tuning.large, &self.pins, ctx);
             }
-            Order::KeyScan(pin, scope) => {
+            ControlRequest::KeyScan(pin, scope) => {
                 self.scans.scan_pinned(caller, pin, scope, &self.pins, ctx.outbox)
             }
-            Order::Export(pin, bookmark) => {
+            ControlRequest::Export(pin, bookmark) => {
                 self.pinned_reads.export(caller, pin, bookmark, &self.pins, ctx.outbox);
             }
-            Order::Restore(backup, stage) => {
+            ControlRequest::Restore(backup, phase) => {
                 let target = RestoreTarget {
                     txn_records: &mut self.txn_records,
                     receipt_gc: &mut self.receipt_gc,
@@ -68,9 +73,9 @@ impl Leader {
                     disk_is_full: self.disk_is_full,
                     batch_is_full,
                 };
-                self.restoration.handle(caller, backup, stage, target, ctx);
+                self.restoration.handle(caller, backup, phase, target, ctx);
             }
-            Order::Retain(retention) => {
+            ControlRequest::Retain(retention) => {
                 self.receipt_gc.configure(caller, retention, clock, ctx.outbox)
             }
         }
@@ -98,7 +103,7 @@ impl Leader {
 
     /// The answer to an [`Effect::OpenView`](crate::Effect::OpenView).
     pub fn view_opened(&mut self, view: u64) {
-        self.pins.view_opened(view, self.receipt_gc.horizon(), context!(self));
+        self.pins.view_opened(view, self.receipt_gc.retention_cutoff(), context!(self));
     }
 
     /// Lists or counts keys. During a restore there is no answer.

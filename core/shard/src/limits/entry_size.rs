@@ -11,8 +11,8 @@
 //!   [limit](Leader::batch_is_at_limit), messages are dropped as the network might drop them.
 
 use tallyport_model::{
-    probe,
-    protocol::{Done, Refusal},
+    coverage,
+    protocol::{Refusal, WriteResult},
     request::MAX_RECEIPT_BYTES,
     rows::MAX_ENTRY_BYTES,
 };
@@ -67,7 +67,7 @@ impl Leader {
         let bytes = self.cache[plan.receipt?].value.text()?.len();
         if bytes > SMALL_REPLY_BYTES {
             if self.batch_is_half_full() {
-                probe::reached("a resent request wakes to a full batch");
+                coverage::reached("a resent request wakes to a full batch");
                 return Some(Refusal::Busy);
             }
             self.count_reply(bytes);
@@ -86,12 +86,16 @@ impl Leader {
     /// What a transaction record keeps of a commit's answer, in case the `Decide` is sent again. Only a
     /// transaction without an ID can have more outputs than that.
     #[inline]
-    pub(crate) fn keep_for_record(&mut self, done: &Done, reply_bytes: usize) -> Done {
+    pub(crate) fn keep_for_record(
+        &mut self,
+        done: &WriteResult,
+        reply_bytes: usize,
+    ) -> WriteResult {
         if reply_bytes <= MAX_RECEIPT_BYTES {
             return done.clone();
         }
         self.count_reply(reply_bytes);
-        Done { at: done.at, outputs: Vec::new() }
+        WriteResult { at: done.at, outputs: Vec::new() }
     }
 
     /// Counts a reply against the open batch, which must then be taken even if it holds nothing.

@@ -10,7 +10,7 @@
 
 use std::{cell::Cell, collections::VecDeque, time::Duration};
 
-use tallyport_model::{Clock, Instant, Threshold, probe};
+use tallyport_model::{Clock, Instant, Threshold, coverage};
 
 use crate::{Leader, mvcc::cache::BlockedRequest};
 
@@ -65,7 +65,7 @@ impl Leader {
         }
         let is_over_budget = self.cache.cost.is_over_budget();
         if is_over_budget {
-            probe::reached("a request is deferred to a later turn");
+            coverage::reached("a request is deferred to a later turn");
             self.turn_budget.deferred.push_back(blocked_request);
         }
         is_over_budget

@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use tallyport_model::{
     Clock, HashMap, Instant, Slot, Timestamp,
     consistency::Consistency,
-    integer, probe,
+    coverage, integer,
     step::{DelegatedValue, DelegationId, Output},
     verify,
 };
@@ -55,10 +55,10 @@ impl DelegatedSums {
         let mut amounts = Vec::new();
         for output in outputs {
             let Output::Delegated(delegated) = output else { continue };
-            let DelegatedValue { delegation, value, is_text, amount } = **delegated;
+            let DelegatedValue { delegation, value, is_string, amount } = **delegated;
             let is_first = || (delegation.began >= self.known_from).then_some(0);
             let value = value.wrapping_add(self.sums.get(&delegation).copied().or_else(is_first)?);
-            *output = if is_text { Output::Text(value.into()) } else { Output::Integer(value) };
+            *output = if is_string { Output::String(value.into()) } else { Output::Integer(value) };
             amounts.push((delegation, amount));
         }
         Some(amounts)
@@ -76,7 +76,7 @@ impl DelegatedSums {
 
     /// Forgets the delegations whose members' coordinators have long since given up.
     pub fn sweep(&mut self, now: Instant, tuning: &Tuning) {
-        let is_old = |(begun, _): &mut (Instant, _)| *begun + tuning.floor_lag <= now;
+        let is_old = |(begun, _): &mut (Instant, _)| *begun + tuning.gc_delay <= now;
         while let Some((_, delegation)) = self.begun.pop_front_if(is_old) {
             self.sums.remove(&delegation);
             self.known_from = self.known_from.max(Timestamp(delegation.began.0.saturating_add(1)));
@@ -126,14 +126,14 @@ impl Leader {
             // Some members may have been resolved already, and the anchor counts those too.
             let resolved = delegation.resolved;
             for index in indexes {
-                let (value, is_text) = match &outputs[index] {
+                let (value, is_string) = match &outputs[index] {
                     Output::Integer(value) => (*value, false),
-                    Output::Text(text) => (integer(text).expect("it is a counter"), true),
+                    Output::String(text) => (integer(text).expect("it is a counter"), true),
                     other => unreachable!("a counter gave {other:?}"),
                 };
                 let (value, amount) = (value.wrapping_sub(resolved), std::mem::take(&mut amount));
                 let delegated =
-                    DelegatedValue { delegation: delegation.id, value, is_text, amount };
+                    DelegatedValue { delegation: delegation.id, value, is_string, amount };
                 outputs[index] = Output::Delegated(Box::new(delegated));
             }
         }
@@ -170,7 +170,7 @@ impl Leader {
         clock: &mut Clock,
     ) -> Delegation {
         if let Some(delegation) = self.locks.get(id).and_then(|lock| lock.delegation()) {
-            probe::reached("an attempt joins a delegation");
+            coverage::reached("an attempt joins a delegation");
             return *delegation;
         }
         self.serial += 1;

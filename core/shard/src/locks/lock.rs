@@ -10,8 +10,8 @@ use std::{
 };
 
 use tallyport_model::{
-    Instant, Slot, Threshold, Timestamp, consistency::Consistency, protocol::Attempt,
-    step::DelegationId, verify, work::Work,
+    Instant, Slot, Threshold, Timestamp, consistency::Consistency, cpu_cost::CpuCost,
+    protocol::Attempt, step::DelegationId, verify,
 };
 
 use super::{
@@ -107,7 +107,7 @@ impl Lock {
     pub fn holders(&self) -> impl Iterator<Item = Attempt> {
         self.holders
             .iter()
-            .inspect(|_| Work::EntryVisited.count())
+            .inspect(|_| CpuCost::EntryVisited.count())
             .map(|(_, _, owner)| owner.attempt)
     }
 
@@ -411,7 +411,7 @@ fn first_after(
     queue: &BTreeSet<(WaiterClass, Owner)>,
     class: Option<WaiterClass>,
 ) -> Option<(WaiterClass, Owner)> {
-    Work::EntryVisited.count();
+    CpuCost::EntryVisited.count();
     match class {
         None => queue.first().copied(),
         Some(class) => queue.range((Excluded((class, LAST_OWNER)), Unbounded)).next().copied(),

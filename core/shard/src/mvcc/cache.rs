@@ -14,7 +14,7 @@ use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
     Blob, HashMap, Instant, Timestamp,
     codec::{self, Malformed},
-    probe,
+    coverage,
     protocol::Attempt,
     request::Receipt,
     rows::{Query, Range, Row},
@@ -177,7 +177,7 @@ impl Cache {
     pub fn part_to_delete(&self, id: KeyId) -> Part {
         match self[id].value {
             Value::Hash { .. } if !self.is_huge(id) => Part::AllFields,
-            Value::LongText { .. } if self.held_since.is_some() => Part::LongText,
+            Value::LongString { .. } if self.held_since.is_some() => Part::LongString,
             _ => Part::Head,
         }
     }
@@ -212,7 +212,7 @@ impl Cache {
         let head = self[id].row();
         let query = match &part {
             Part::Head => Query::Row(Blob::new(&head)),
-            Part::LongText => Query::Row(Blob::new(&row_keys::contents(&head))),
+            Part::LongString => Query::Row(Blob::new(&row_keys::contents(&head))),
             Part::Field(name) => {
                 Query::Row(Blob::new(&row_keys::field(&head, &FieldKey::of(name.clone()))))
             }
@@ -256,7 +256,7 @@ impl Cache {
             key.loads -= 1;
             match &part {
                 Part::Head if key.has(&Part::Head) => {
-                    probe::reached("the log overtakes a standby's load");
+                    coverage::reached("the log overtakes a standby's load");
                 }
                 Part::Head => {
                     let head = rows.pop().map(|row| header::decode(&row.value)).transpose()?;
@@ -268,8 +268,8 @@ impl Cache {
                     key.set_head(version, value, meta);
                 }
                 Part::Field(name) => key.load_field(name.clone(), rows.pop().map(|row| row.value)),
-                Part::LongText if key.has(&Part::LongText) => {}
-                Part::LongText => key.value = Value::Text(rows.pop().ok_or(Malformed)?.value),
+                Part::LongString if key.has(&Part::LongString) => {}
+                Part::LongString => key.value = Value::String(rows.pop().ok_or(Malformed)?.value),
                 Part::AllFields => {
                     load_fields(key, rows)?;
                     key.fields.mark_complete();

@@ -19,15 +19,15 @@ pub const MAX_HEAD_BYTES: usize = 44;
 pub enum Value {
     #[default]
     Missing,
-    Text(Blob),
+    String(Blob),
     Hash {
         fields: u64,
         /// In the names and values of all its fields, so that a request's cost is known before
         /// any of them is loaded.
         bytes: u64,
     },
-    /// A string that is in a row of its own. It becomes `Text` when that row is loaded.
-    LongText {
+    /// A string that is in a row of its own. It becomes `String` when that row is loaded.
+    LongString {
         length: u32,
     },
 }
@@ -35,7 +35,7 @@ pub enum Value {
 impl Value {
     /// The string, if it is one and is in memory.
     pub fn text(&self) -> Option<&Blob> {
-        if let Value::Text(text) = self { Some(text) } else { None }
+        if let Value::String(text) = self { Some(text) } else { None }
     }
 
     /// The length of a string, or the size of a hash's names and values.
@@ -43,9 +43,9 @@ impl Value {
     pub fn bytes(&self) -> usize {
         match *self {
             Value::Missing => 0,
-            Value::Text(ref text) => text.len(),
+            Value::String(ref text) => text.len(),
             Value::Hash { bytes, .. } => bytes as usize,
-            Value::LongText { length } => length as usize,
+            Value::LongString { length } => length as usize,
         }
     }
 
@@ -66,7 +66,7 @@ impl Value {
     #[inline]
     pub fn in_head(&self, space: Space) -> Cow<'_, Value> {
         match self.is_long_text(space) {
-            true => Cow::Owned(Value::LongText { length: self.bytes() as u32 }),
+            true => Cow::Owned(Value::LongString { length: self.bytes() as u32 }),
             false => Cow::Borrowed(self),
         }
     }

@@ -1,6 +1,6 @@
 //! One key in memory: its newest value, and how a commit changes it.
 
-use tallyport_model::{Blob, Slot, Timestamp, integer, probe, rows::Change};
+use tallyport_model::{Blob, Slot, Timestamp, coverage, integer, rows::Change};
 
 use crate::{
     ids::BatchId,
@@ -21,7 +21,7 @@ use crate::{
 pub enum Part {
     Head,
     /// A string that is too long for its head.
-    LongText,
+    LongString,
     Field(Blob),
     /// Only of a hash that is not large.
     AllFields,
@@ -95,7 +95,7 @@ impl Key {
     pub fn has(&self, part: &Part) -> bool {
         match part {
             Part::Head => self.loaded,
-            Part::LongText => !matches!(self.value, Value::LongText { .. }),
+            Part::LongString => !matches!(self.value, Value::LongString { .. }),
             Part::Field(name) => self.fields.knows(name),
             Part::AllFields | Part::Page { .. } => self.fields.is_complete(),
         }
@@ -169,11 +169,11 @@ impl Key {
         self.version = self.version.max(at);
 
         if overlay.deletes_all_fields {
-            probe::reached("a vast hash is deleted whole");
+            coverage::reached("a vast hash is deleted whole");
             outbox.log(Change::DeleteAll { prefix: &row_keys::contents(&row) });
             self.delete_all_fields();
         }
-        if matches!(self.value, Value::LongText { .. }) && overlay.value != self.value {
+        if matches!(self.value, Value::LongString { .. }) && overlay.value != self.value {
             // The old string was never loaded, so older snapshots start again.
             self.known_from = self.version;
         }
@@ -184,7 +184,7 @@ impl Key {
         // A key is never a string and a hash at once, in either direction of the undo log.
         let text = overlay.value.text();
         if let (Some(was), None) = (self.value.text(), text) {
-            self.remember(at, Undo::Text { was: Some(was.clone()) }, undo_log);
+            self.remember(at, Undo::String { was: Some(was.clone()) }, undo_log);
         }
         for (field, value) in overlay.fields {
             let (name, row) = (&field.name, &row_keys::field(&row, &field));
@@ -206,7 +206,7 @@ impl Key {
         if text.is_some() {
             let undo = match difference(self.value.text(), text, shared(None)) {
                 Some(amount) => Undo::Added { field: None, amount },
-                None => Undo::Text { was: self.value.text().cloned() },
+                None => Undo::String { was: self.value.text().cloned() },
             };
             self.remember(at, undo, undo_log);
         }

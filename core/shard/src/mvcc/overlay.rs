@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use tallyport_model::{
-    Blob, integer,
+    Blob,
+    cpu_cost::CpuCost,
+    integer,
     step::{Op, Output, Pairs, Reason, Test},
-    work::Work,
 };
 
 use crate::{
@@ -59,13 +60,13 @@ impl Overlay {
     }
 
     pub fn run(&mut self, key: &Key, op: &Op) -> Result<Output, Reason> {
-        Work::Step.count();
+        CpuCost::Step.count();
         let field = op.field();
         if self.meta.is_set && (field.is_some() || matches!(op, Op::Count | Op::Fields)) {
             return Err(Reason::WrongType);
         }
         let flag = |set: bool| Output::Integer(set.into());
-        let text = |value: Option<Blob>| value.map_or(Output::Nil, Output::Text);
+        let text = |value: Option<Blob>| value.map_or(Output::Nil, Output::String);
         Ok(match op {
             Op::Guard { test, .. } if self.passes(key, field, test)? => Output::Nil,
             Op::Guard { .. } => return Err(Reason::Guard),
@@ -74,7 +75,7 @@ impl Overlay {
             Op::Watch { .. } => return Err(Reason::Watch),
             Op::Get { field: Some(_) } => text(self.get(key, field)?.map(Blob::new)),
             Op::Get { .. } => text(self.get(key, None)?.and_then(|_| self.string())),
-            Op::GetIfText => text(self.string()),
+            Op::GetIfString => text(self.string()),
             Op::Exists { .. } => flag(self.exists(key, field)?),
             Op::Count => Output::Integer(self.count()? as i64),
             Op::Fields => {
@@ -125,7 +126,7 @@ impl Overlay {
     #[inline]
     pub fn finish(&mut self) {
         if let Some(text) = self.edited.take() {
-            self.value = Value::Text(Blob::new(&text.0));
+            self.value = Value::String(Blob::new(&text.0));
         }
     }
 
@@ -137,7 +138,7 @@ impl Overlay {
     /// The key's string, if that is what it holds.
     #[inline]
     pub fn string(&self) -> Option<Blob> {
-        assert!(!matches!(self.value, Value::LongText { .. }), "{UNLOADED_STRING}");
+        assert!(!matches!(self.value, Value::LongString { .. }), "{UNLOADED_STRING}");
         self.edited().map(Blob::new).or_else(|| self.value.text().cloned())
     }
 
@@ -161,7 +162,7 @@ impl Overlay {
 
     pub fn undo(&mut self, key: &Key, undo: &Undo) {
         match undo {
-            Undo::Text { was } => self.value = was.clone().map_or(Value::Missing, Value::Text),
+            Undo::String { was } => self.value = was.clone().map_or(Value::Missing, Value::String),
             Undo::Field { name, was, growth } => {
                 self.value = self.value.grown(growth.reversed());
                 self.fields.insert(FieldKey::of(name.clone()), was.clone());
@@ -197,8 +198,8 @@ impl Overlay {
     ) -> Result<Option<&'a [u8]>, Reason> {
         match (&self.value, field) {
             (Value::Missing, _) => Ok(None),
-            (Value::Text(text), None) => Ok(Some(self.edited().unwrap_or(text))),
-            (Value::LongText { .. }, None) => panic!("{UNLOADED_STRING}"),
+            (Value::String(text), None) => Ok(Some(self.edited().unwrap_or(text))),
+            (Value::LongString { .. }, None) => panic!("{UNLOADED_STRING}"),
             (Value::Hash { .. }, Some(name)) => {
                 let beneath = || key.get(field).filter(|_| !self.deletes_all_fields);
                 if self.fields.is_empty() {
@@ -226,7 +227,7 @@ impl Overlay {
         match self.value {
             Value::Missing => Ok(0),
             Value::Hash { fields, .. } => Ok(fields),
-            Value::Text(_) | Value::LongText { .. } => Err(Reason::WrongType),
+            Value::String(_) | Value::LongString { .. } => Err(Reason::WrongType),
         }
     }
 
@@ -290,7 +291,7 @@ impl Overlay {
                 self.fields = key.fields.entries_from(0).map(deletion).collect();
             }
             self.edited = None;
-            self.value = value.map_or(Value::Missing, Value::Text);
+            self.value = value.map_or(Value::Missing, Value::String);
         }
         if let Value::Missing = self.value {
             self.meta = KeyMeta::default();

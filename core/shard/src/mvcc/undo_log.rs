@@ -18,7 +18,7 @@ pub struct UndoRecord {
 }
 
 pub enum Undo {
-    Text {
+    String {
         was: Option<Blob>,
     },
     Field {
@@ -96,7 +96,7 @@ impl UndoLog {
 impl UndoRecord {
     pub fn bytes(&self) -> usize {
         let held = match &self.undo {
-            Undo::Text { was } | Undo::Field { was, .. } => {
+            Undo::String { was } | Undo::Field { was, .. } => {
                 was.as_ref().map_or(0, Blob::heap_bytes)
             }
             Undo::Added { .. } | Undo::KeyMeta { .. } => 0,

@@ -9,11 +9,11 @@ mod wound_wait;
 use tallyport_model::{
     Address, Blob, Clock, Endpoint, Instant, NodeId, Slot,
     activity::{Action, Scope},
-    probe,
-    protocol::{Attempt, Decide, Done, Refusal, ToCoordinator, TxnMeta},
+    coverage,
+    cpu_cost::CpuCost,
+    protocol::{Attempt, Decide, Refusal, ToCoordinator, TxnMeta, WriteResult},
     request::{Outcome, Receipt, max_reply_bytes},
     step::{Output, Reason, Step, StepError},
-    work::Work,
 };
 
 use crate::{
@@ -145,7 +145,7 @@ impl Leader {
         let attempt = txn_meta.attempt;
         // A coordinator sends a Prepare once, so a second copy needs no answer.
         if self.intents.contains_key(&attempt) || self.txn_records.has_resolved(attempt) {
-            return probe::reached("a Prepare comes again, or after its Resolve");
+            return coverage::reached("a Prepare comes again, or after its Resolve");
         }
         let plan = self.plan_unless_busy(steps, id.as_ref());
         self.begin(
@@ -166,7 +166,7 @@ impl Leader {
     ) {
         let (attempt, priority) = (decide.txn_meta.attempt, decide.txn_meta.priority());
         if let Some((record, batch)) = self.txn_records.record(attempt) {
-            probe::reached("a Decide finds a record");
+            coverage::reached("a Decide finds a record");
             let message = ToCoordinator::Decided { attempt, result: record.result.clone() };
             return self.outbox.send_after(batch, Effect::Reply { to: requester.from, message });
         }
@@ -196,7 +196,7 @@ impl Leader {
 
     /// Nobody asked for this job, and nobody is told how it ends.
     pub(crate) fn expire(&mut self, attempt: Attempt, plan: Plan, clock: &mut Clock) {
-        let from = Address { node: NodeId(0), place: Endpoint::Agent };
+        let from = Address { node: NodeId(0), endpoint: Endpoint::Agent };
         let nobody = Requester { from, deadline: clock.now() + self.tuning.coordinator_timeout };
         let job = Job::new(nobody, attempt, EXPIRY_PRIORITY, Task::Expire, plan, clock.now());
         self.advance(job, clock);
@@ -217,7 +217,7 @@ impl Leader {
         clock.observe(attempt.start_ts);
         let job = Job::new(requester, attempt, priority, task, plan, clock.now());
         if self.is_busy() {
-            probe::reached("a shard is too busy to write");
+            coverage::reached("a shard is too busy to write");
             return self.refuse(job, Refusal::Busy, clock);
         }
         self.advance(job, clock);
@@ -279,7 +279,7 @@ impl Leader {
     /// Takes a job as far as it can go: to its end, or back among the parked.
     fn advance(&mut self, mut job: Job, clock: &mut Clock) {
         let _activity = job.enter(&self.cache);
-        Work::ShardAttempt.count();
+        CpuCost::ShardAttempt.count();
         self.stop_sleeping(&mut job);
 
         // Refuse what cannot run, before anything is loaded for it.
@@ -329,7 +329,7 @@ impl Leader {
 
         // Evaluate it, and log the result if there is room. Any number of jobs may wake at once.
         if self.batch_is_full() {
-            probe::reached("a job wakes to a full batch");
+            coverage::reached("a job wakes to a full batch");
             return self.refuse(job, Refusal::Busy, clock);
         }
         let evaluation = job.plan.evaluate(&self.cache);
@@ -345,7 +345,7 @@ impl Leader {
         }
     }
 
-    /// Asked again on every waking, since the floor may have risen meanwhile.
+    /// Asked again on every waking, since the GC threshold may have risen meanwhile.
     fn is_too_old(&self, job: &Job) -> bool {
         !matches!(job.task, Task::FinalizeOutcome(_) | Task::Expire)
             && self.txn_records.is_forgotten(job.attempt)
@@ -366,7 +366,8 @@ impl Leader {
                 }
                 self.join_delegations(txn_meta.anchor, delegated, &mut evaluation.outputs, clock);
                 self.count_reply(evaluation.outputs.size());
-                let done = Done { at: clock.reading(), outputs: evaluation.outputs.into_reply() };
+                let done =
+                    WriteResult { at: clock.reading(), outputs: evaluation.outputs.into_reply() };
                 ToCoordinator::Prepared {
                     attempt,
                     result: Ok(done),
@@ -404,12 +405,12 @@ impl Leader {
         plan: &Plan,
         requests: &[LockRequest],
         clock: &mut Clock,
-    ) -> Result<Done, Refusal> {
+    ) -> Result<WriteResult, Refusal> {
         let mut own = std::mem::take(&mut evaluation.outputs).into_reply().into_iter();
         let gaps = std::mem::take(&mut decide.outputs).into_iter();
         let mut outputs: Vec<_> = gaps.filter_map(|known| known.or_else(|| own.next())).collect();
         let Some(delegated) = self.delegated_sums.evaluate(&mut outputs) else {
-            probe::reached("an anchor does not know a delegation's sum");
+            coverage::reached("an anchor does not know a delegation's sum");
             return Err(self.record_refusal(&decide, plan, Refusal::Wounded, clock));
         };
         let reply_bytes: usize = outputs.iter().map(Output::size).sum();
@@ -443,7 +444,7 @@ impl Leader {
             }
             (None, _) => None,
         };
-        let done = Done { at: stamp.at, outputs };
+        let done = WriteResult { at: stamp.at, outputs };
         let unresolved = decide.participants.into_iter().collect();
         let record = Record {
             result: Ok(self.keep_for_record(&done, reply_bytes)),
@@ -502,7 +503,7 @@ impl Leader {
         clock: &mut Clock,
     ) -> Refusal {
         if refusal == Refusal::TooOld {
-            probe::reached("a Decide is born below the floor");
+            coverage::reached("a Decide is born below the GC threshold");
             // The coordinator cannot release its intents, and a retry that waited until they were
             // pushed would be too old in its turn.
             for &participant in &decide.participants {

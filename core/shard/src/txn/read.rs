@@ -6,15 +6,15 @@
 //! clock is behind reads again and misses nothing that was acknowledged.
 //!
 //! Only that needs a leader that still leads, and news of every intent. The second pass wants just
-//! the values at its timestamp, which the logged ceiling lets even a deposed leader vouch for.
+//! the values at its timestamp, which the logged read-timestamp bound lets even a deposed leader vouch for.
 
 use tallyport_model::{
     Address, Clock, Instant, Timestamp,
     activity::Action,
-    probe,
-    protocol::{Attempt, LeaderAck, Pass, Reading, Refusal, ToCoordinator},
+    coverage,
+    cpu_cost::CpuCost,
+    protocol::{Attempt, LeaderAck, ReadPass, ReadResult, Refusal, ToCoordinator},
     step::{Output, Step},
-    work::Work,
 };
 
 use crate::{
@@ -29,7 +29,7 @@ pub struct ReadRequest {
     pub from: Address,
     pub call: Attempt,
     pub at: Timestamp,
-    pub pass: Pass,
+    pub pass: ReadPass,
     pub large: bool,
     pub leader_ack: Option<LeaderAck>,
     pub deadline: Instant,
@@ -66,7 +66,7 @@ impl Leader {
             blocked_by: 0,
         };
         if self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked {
-            probe::reached("a shard is too busy to read");
+            coverage::reached("a shard is too busy to read");
             return self.refuse_read(reader, Refusal::Busy);
         }
         if self.restoration.is_under_way() {
@@ -74,7 +74,7 @@ impl Leader {
         }
         self.counters.reads += 1;
         // Asked for now, so that it is over by the time that any intents have been explained.
-        if reader.request.leader_ack.is_none() && reader.request.pass != Pass::Second {
+        if reader.request.leader_ack.is_none() && reader.request.pass != ReadPass::Second {
             reader.round = self.outbox.ask_for_round();
         }
         self.serve(reader, clock);
@@ -83,7 +83,7 @@ impl Leader {
     /// Takes a read as far as it can go: to its reply, or back among the parked.
     fn serve(&mut self, mut reader: Reader, clock: &mut Clock) {
         let _activity = reader.plan.enter(Action::Read, reader.request.call, None);
-        Work::ShardAttempt.count();
+        CpuCost::ShardAttempt.count();
 
         // Load its keys. If it must wait for them or for a later turn, it starts again from the top.
         let room = if reader.request.large { usize::MAX } else { self.tuning.large };
@@ -97,18 +97,18 @@ impl Leader {
         // Once in each pass, raise the clock and find the intents that could commit below the read.
         if reader.loads == 0 && reader.position.is_none() {
             clock.observe(reader.request.at);
-            if matches!(reader.request.pass, Pass::Alone | Pass::GuardCheck) {
+            if matches!(reader.request.pass, ReadPass::Alone | ReadPass::GuardCheck) {
                 reader.request.at = clock.reading();
             }
             let position = match reader.request.pass {
-                Pass::Second => reader.request.at,
-                Pass::GuardCheck => Timestamp(0),
-                Pass::Alone | Pass::First => clock.issue(),
+                ReadPass::Second => reader.request.at,
+                ReadPass::GuardCheck => Timestamp(0),
+                ReadPass::Alone | ReadPass::First => clock.issue(),
             };
             self.outbox.note_read(position);
             let blocking = self.locks_blocking(&reader.plan, position);
             if self.has_stuck_writer(&blocking) {
-                probe::reached("a read meets a stuck intent");
+                coverage::reached("a read meets a stuck intent");
                 return self.refuse_read(reader, Refusal::Blocked);
             }
             self.wait_for_writers(&mut reader, position, blocking, clock.now());
@@ -122,14 +122,14 @@ impl Leader {
         let versions = reader.plan.keys().map(|id| self.cache[id].version);
         let mut newest = versions.max().unwrap_or_default();
         match reader.request.pass {
-            Pass::Alone if newest > reader.request.at => {
-                probe::reached("a lone shard makes a read's second pass itself");
+            ReadPass::Alone if newest > reader.request.at => {
+                coverage::reached("a lone shard makes a read's second pass itself");
                 (reader.request.pass, reader.request.at, reader.position) =
-                    (Pass::Second, newest, None);
+                    (ReadPass::Second, newest, None);
                 return self.serve(reader, clock);
             }
-            Pass::Second => newest = newest.min(reader.request.at),
-            Pass::Alone | Pass::First | Pass::GuardCheck => {}
+            ReadPass::Second => newest = newest.min(reader.request.at),
+            ReadPass::Alone | ReadPass::First | ReadPass::GuardCheck => {}
         }
 
         // Evaluate the snapshot. The reply waits for its round, and for the log to commit what it saw.
@@ -137,7 +137,7 @@ impl Leader {
             return self.ask_for_room(reader, expected);
         }
         let mut outputs = reader.plan.read(reader.request.at, &self.cache);
-        if let (Pass::GuardCheck, Some(outputs)) = (reader.request.pass, &mut outputs) {
+        if let (ReadPass::GuardCheck, Some(outputs)) = (reader.request.pass, &mut outputs) {
             self.hide_unsettled(&reader.plan, outputs);
         }
         let bytes = outputs.as_ref().map_or(0, RequestOutputs::size);
@@ -145,16 +145,16 @@ impl Leader {
             return self.ask_for_room(reader, bytes);
         }
         let Reader { request: ReadRequest { from, call, at, .. }, plan, round, .. } = reader;
-        let reading = Reading { at, newest, outputs: outputs.map(RequestOutputs::into_reply) };
-        let ceiling = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
-        let batch = ceiling.max(plan.certain_after(&self.cache));
+        let reading = ReadResult { at, newest, outputs: outputs.map(RequestOutputs::into_reply) };
+        let max_read_ts = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
+        let batch = max_read_ts.max(plan.certain_after(&self.cache));
         let message = ToCoordinator::Read { call, result: Ok(reading) };
         self.outbox.send_after_round(round, batch, Effect::Reply { to: from, message });
         plan.finish(&mut self.cache);
     }
 
     fn ask_for_room(&mut self, reader: Reader, bytes: usize) {
-        probe::reached("a reply needs room");
+        coverage::reached("a reply needs room");
         self.refuse_read(reader, Refusal::Large { bytes: bytes.try_into().unwrap_or(u32::MAX) });
     }
 

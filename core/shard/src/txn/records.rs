@@ -3,10 +3,10 @@
 //! Three logged timestamps, the *marks*, make it safe to forget.
 //!
 //! - An attempt takes effect at most once: the shard remembers every attempt that it decided or
-//!   resolved at or above its **floor**, and refuses any born below.
+//!   resolved at or above its **GC threshold**, and refuses any born below.
 //! - A commit record stays until every participant has durably resolved, so a participant that
 //!   holds an intent and finds no record knows that the attempt did not commit.
-//! - A successor starts its clock above the **ceiling**, which is logged ahead of every read, and
+//! - A successor starts its clock above the **read-timestamp bound**, which is logged ahead of every read, and
 //!   above the **highest commit**.
 //!
 //! All that one batch adds is one row, a *page*, and is collected as one.
@@ -19,8 +19,8 @@ use tallyport_model::{
     Blob, HashMap, HashSet, Instant, Slot, Timestamp,
     codec::{self, Malformed},
     consistency::Consistency,
-    probe,
-    protocol::{Attempt, Commit, Done, Refusal, ToShard},
+    coverage,
+    protocol::{Attempt, Commit, Refusal, ToShard, WriteResult},
     request::{Outcome, Receipt},
     rows::Change,
     step::Output,
@@ -45,7 +45,7 @@ const GC_DIVISOR: usize = 64;
 /// The one place that says how an attempt ended.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
-    pub result: Result<Done, Refusal>,
+    pub result: Result<WriteResult, Refusal>,
     /// This shard, as the attempt names it.
     pub anchor: Slot,
     /// The participants of a commit that are not known to have resolved it.
@@ -100,8 +100,8 @@ impl Record {
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
-    pub floor: Timestamp,
-    ceiling: Timestamp,
+    pub gc_threshold: Timestamp,
+    max_read_ts: Timestamp,
     pub highest_commit: Timestamp,
     /// How many keys the shard has.
     pub key_count: u64,
@@ -116,7 +116,7 @@ pub fn commits_in(row: &[u8], value: &[u8]) -> Vec<(Attempt, Timestamp)> {
     requested.map(|(attempt, done)| (attempt, done.at)).collect()
 }
 
-pub fn decisions_in(row: &[u8], mut value: &[u8]) -> impl Iterator<Item = (Attempt, Done)> {
+pub fn decisions_in(row: &[u8], mut value: &[u8]) -> impl Iterator<Item = (Attempt, WriteResult)> {
     let is_page = matches!(RecordRow::parse(row), Ok(RecordRow::Page(_)));
     let lines = std::iter::from_fn(move || is_page.then(|| codec::take(&mut value).ok())?);
     let commit = |(attempt, record): (_, Option<Record>)| Some((attempt, record?.result.ok()?));
@@ -150,9 +150,9 @@ struct Page {
 pub struct TxnRecords {
     marks: Marks,
     logged_marks: Marks,
-    /// The ceiling before the last raise, the batch that holds it, and the batch with the raise.
-    old_ceiling: (Timestamp, BatchId),
-    ceiling_batch: BatchId,
+    /// The read-timestamp bound before the last raise, the batch that holds it, and the batch with the raise.
+    old_max_read_ts: (Timestamp, BatchId),
+    max_read_ts_batch: BatchId,
     /// The records themselves are in their pages, where those of one batch share cache lines.
     records: HashMap<Attempt, Position>,
     /// The size of the outputs in all the records.
@@ -217,13 +217,13 @@ impl TxnRecords {
         self.open_page = self.open_page.max(first_unresolved);
     }
 
-    /// Where a new leader's clock starts. It is above the floor too, and above all that the floor
+    /// Where a new leader's clock starts. It is above the GC threshold too, and above all that the GC threshold
     /// will be raised to, or the leader would find attempts too old that were born by its own clock.
     pub fn start(&self) -> Timestamp {
-        let Marks { floor, ceiling, highest_commit, .. } = self.marks;
+        let Marks { gc_threshold, max_read_ts, highest_commit, .. } = self.marks;
         let start_timestamps =
             self.records.keys().chain(&self.resolved).map(|attempt| attempt.start_ts);
-        start_timestamps.fold(floor, Timestamp::max).max(ceiling.max(highest_commit))
+        start_timestamps.fold(gc_threshold, Timestamp::max).max(max_read_ts.max(highest_commit))
     }
 
     pub fn marks(&self) -> Marks {
@@ -235,7 +235,7 @@ impl TxnRecords {
     }
 
     pub fn is_forgotten(&self, attempt: Attempt) -> bool {
-        attempt.start_ts < self.marks.floor
+        attempt.start_ts < self.marks.gc_threshold
     }
 
     pub fn has_resolved(&self, attempt: Attempt) -> bool {
@@ -302,23 +302,23 @@ impl TxnRecords {
         self.marks.key_count = keys;
     }
 
-    /// Keeps the ceiling above a read at `at`. Returns the batch that the read must wait for.
+    /// Keeps the read-timestamp bound above a read at `at`. Returns the batch that the read must wait for.
     pub fn cover(&mut self, at: Timestamp, tuning: &Tuning, outbox: &mut Outbox) -> BatchId {
         // Raising it early keeps a steady stream of reads from ever waiting for the log.
-        if at + tuning.ceiling_lead / 2 > self.marks.ceiling {
-            self.old_ceiling = (self.marks.ceiling, self.ceiling_batch);
-            self.marks.ceiling = at + tuning.ceiling_lead;
-            self.ceiling_batch = outbox.open_batch();
+        if at + tuning.max_read_ts_lead / 2 > self.marks.max_read_ts {
+            self.old_max_read_ts = (self.marks.max_read_ts, self.max_read_ts_batch);
+            self.marks.max_read_ts = at + tuning.max_read_ts_lead;
+            self.max_read_ts_batch = outbox.open_batch();
         }
-        let (old_ceiling, old_batch) = self.old_ceiling;
-        if at <= old_ceiling { old_batch } else { self.ceiling_batch }
+        let (old_max_read_ts, old_batch) = self.old_max_read_ts;
+        if at <= old_max_read_ts { old_batch } else { self.max_read_ts_batch }
     }
 
-    /// Gives up the part of the ceiling that lies above `clock`, which no read has yet passed.
-    pub fn lower_ceiling(&mut self, clock: Timestamp, outbox: &mut Outbox) {
-        if clock < self.marks.ceiling {
-            self.marks.ceiling = clock;
-            self.old_ceiling.0 = self.old_ceiling.0.min(clock);
+    /// Gives up the part of the read-timestamp bound that lies above `clock`, which no read has yet passed.
+    pub fn lower_max_read_ts(&mut self, clock: Timestamp, outbox: &mut Outbox) {
+        if clock < self.marks.max_read_ts {
+            self.marks.max_read_ts = clock;
+            self.old_max_read_ts.0 = self.old_max_read_ts.0.min(clock);
             outbox.expedite(outbox.open_batch());
         }
     }
@@ -365,14 +365,14 @@ impl TxnRecords {
             };
             for stored in &page.decided {
                 for resolve in stored.record.resolves(stored.attempt, false) {
-                    probe::reached("a Resolve is sent again");
+                    coverage::reached("a Resolve is sent again");
                     outbox.send_after(stored.batch, resolve);
                     sent += 1;
                 }
             }
             self.reminders.push_back((now + tuning.resend, number));
         }
-        let is_collectable = |(closed, _): &mut (Instant, u64)| *closed + tuning.floor_lag <= now;
+        let is_collectable = |(closed, _): &mut (Instant, u64)| *closed + tuning.gc_delay <= now;
         for _ in 0..MIN_GC_PAGES + self.awaiting_gc.len() / GC_DIVISOR {
             let Some((_, number)) = self.awaiting_gc.pop_front_if(is_collectable) else { break };
             self.pages
@@ -383,7 +383,7 @@ impl TxnRecords {
         }
     }
 
-    /// Drops a page if it is finished, and in the same batch raises the floor above all of it.
+    /// Drops a page if it is finished, and in the same batch raises the GC threshold above all of it.
     fn collect(&mut self, number: u64, outbox: &mut Outbox) {
         if !self
             .pages
@@ -394,8 +394,8 @@ impl TxnRecords {
         }
         let page = self.remove_page(number);
         for attempt in page.decided.iter().map(|stored| &stored.attempt).chain(&page.resolved) {
-            self.marks.floor =
-                self.marks.floor.max(Timestamp(attempt.start_ts.0.saturating_add(1)));
+            self.marks.gc_threshold =
+                self.marks.gc_threshold.max(Timestamp(attempt.start_ts.0.saturating_add(1)));
         }
         outbox.log(Change::Delete { row: &row_keys::page(number) });
     }
@@ -429,7 +429,10 @@ impl TxnRecords {
         verify!(uncollectable == self.awaiting_gc.len(), "a page will never be collected");
         let is_logged = self.lines.is_empty();
         verify!(is_logged != self.pages.contains_key(&self.open_page), "the open page has no row");
-        verify!(self.marks.floor >= self.logged_marks.floor, "the floor has fallen");
+        verify!(
+            self.marks.gc_threshold >= self.logged_marks.gc_threshold,
+            "the GC threshold has fallen"
+        );
         Ok(())
     }
 

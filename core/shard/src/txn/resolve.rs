@@ -11,7 +11,7 @@ use tallyport_model::{
     Address, Blob, Clock, Instant, Slot, Timestamp,
     activity::Action,
     codec::{self, Malformed},
-    probe,
+    coverage,
     protocol::{Attempt, CheckStatus, Commit, Refusal, Status, ToShard, TxnMeta},
     rows::Change,
     step::{Op, Step, Test},
@@ -125,7 +125,7 @@ impl Leader {
         row: &[u8],
         now: Instant,
     ) -> Result<(), Malformed> {
-        probe::reached("a new leader inherits an intent");
+        coverage::reached("a new leader inherits an intent");
         let (first_start_ts, anchor, participant, steps, id): (_, _, _, Vec<Step>, Option<Blob>) =
             codec::decode(row)?;
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
@@ -193,7 +193,7 @@ impl Leader {
         }
         // A deposed leader may never have seen the intent, so only a committed batch proves that
         // it is gone.
-        probe::reached("a Resolve finds no intent");
+        coverage::reached("a Resolve finds no intent");
         self.acknowledge(attempt, anchor, participant, false);
     }
 
@@ -221,7 +221,7 @@ impl Leader {
         );
         let postponed = intent.loads == 0 && self.batch_is_full();
         if postponed {
-            probe::reached("a commit waits for room in the log");
+            coverage::reached("a commit waits for room in the log");
             self.postponed.push_back(attempt);
             self.outbox.expedite(self.outbox.open_batch());
         }
@@ -272,7 +272,7 @@ impl Leader {
                 if let Some(intent) = self.intents.get_mut(&attempt)
                     && intent.emptied < Some(key.version)
                 {
-                    probe::reached("a hash is emptied under an intent");
+                    coverage::reached("a hash is emptied under an intent");
                     intent.emptied = Some(key.version);
                     self.outbox.put(&row_keys::emptied(attempt), &key.version);
                 }
@@ -349,7 +349,7 @@ impl Leader {
             Status::TooOld => {
                 // If this leader is deposed, its successor may have resolved a commit instead.
                 // Only the log can show that the intent still stood.
-                probe::reached("an intent outlives its anchor's memory");
+                coverage::reached("an intent outlives its anchor's memory");
                 for id in intent.plan.keys() {
                     self.cache[id].certain_after = self.outbox.open_batch();
                 }
@@ -359,7 +359,7 @@ impl Leader {
                 // This is no answer for a reader that came after the lookup was sent, which may have
                 // started after the commit was acknowledged. Its position is above the lookup's.
                 if let Some(lookup) = intent.lookup.take_if(|lookup| lookup.serial == serial) {
-                    probe::reached("a reader passes an undecided intent");
+                    coverage::reached("a reader passes an undecided intent");
                     let raise = |holder: &mut LockHolder| holder.commits_above = Some(lookup.at);
                     self.locks.update(&mut intent.holder, &intent.requests, raise);
                     self.look_up(attempt, clock);
@@ -430,7 +430,7 @@ impl Leader {
         // Those never pushed go first, and among them those that are in somebody's way.
         overdue.sort_unstable();
         for (.., attempt) in overdue.into_iter().take(self.tuning.cleanup_budget) {
-            probe::reached("an overdue intent is pushed");
+            coverage::reached("an overdue intent is pushed");
             self.push(attempt, now);
         }
         for attempt in awaited {
@@ -445,13 +445,13 @@ impl Leader {
         clock.observe(attempt.start_ts);
         self.cancel(attempt, clock);
         if self.txn_records.record(attempt).is_none() && !self.txn_records.is_forgotten(attempt) {
-            probe::reached("a push aborts an attempt");
+            coverage::reached("a push aborts an attempt");
             self.txn_records.decide(attempt, Record::refused(&Refusal::Wounded), &mut self.outbox);
         }
         self.send_final_status(attempt, asker);
     }
 
-    /// For an attempt that has a record, or is below the floor.
+    /// For an attempt that has a record, or is below the GC threshold.
     pub(crate) fn send_final_status(&mut self, attempt: Attempt, to: Slot) {
         let (status, batch) = self.final_status(attempt, to).expect("the attempt has ended");
         let message = ToShard::Status { attempt, status };
@@ -474,7 +474,7 @@ impl Leader {
         self.outbox.send_with_leader_ack(leader_ack, batch, tell(Status::Undecided { serial }));
     }
 
-    /// How the attempt ended, if it has, and the batch that makes that so. A record beats the floor.
+    /// How the attempt ended, if it has, and the batch that makes that so. A record beats the GC threshold.
     fn final_status(&self, attempt: Attempt, asker: Slot) -> Option<(Status, BatchId)> {
         match self.txn_records.record(attempt) {
             Some((record, batch)) => {

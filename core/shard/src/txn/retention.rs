@@ -1,8 +1,8 @@
 //! Garbage collection of receipts, which are the stored outcomes of transactions with IDs.
 //!
-//! Safety rests on one logged number, the **horizon**, which only rises. An ID whose UUIDv7 was
+//! Safety rests on one logged number, the **retention cutoff**, which only rises. An ID whose UUIDv7 was
 //! made before it is refused, whether or not its receipt is still there, and only such an ID's
-//! receipt is ever deleted. Clocks decide only when the horizon rises.
+//! receipt is ever deleted. Clocks decide only when the retention cutoff rises.
 
 use std::time::Duration;
 
@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, Clock, Instant, Threshold,
     codec::{self, Malformed},
-    order::{Report, Retention},
-    probe,
+    control::{ControlResponse, Retention},
+    coverage,
     protocol::Attempt,
     rows::{Change, Query, Range, Row},
     step::UnixMillis,
@@ -30,7 +30,7 @@ use crate::{
 
 /// How many receipts are looked at in one sweep, which is what paces their deletion.
 const PAGE: Threshold = Threshold::new(512, 5);
-/// The horizon moves at most this many times as fast as the monotonic clock. A wall clock that
+/// The retention cutoff moves at most this many times as fast as the monotonic clock. A wall clock that
 /// jumps ahead would otherwise retire IDs that have yet to be made, and for good.
 const MAX_SPEEDUP: u32 = 2;
 
@@ -39,16 +39,16 @@ struct Logged {
     seconds: u32,
     /// The command that set `seconds`, so that a late copy of an earlier one changes nothing.
     set_by: Attempt,
-    horizon: UnixMillis,
+    retention_cutoff: UnixMillis,
     /// Where the pass under way goes on, so that changes of leader starve no part of the shard.
     resume: Option<Blob>,
 }
 
-/// Raises the horizon, and deletes the receipts that are behind it.
+/// Raises the retention cutoff, and deletes the receipts that are behind it.
 #[derive(Default)]
 pub struct ReceiptGc {
     logged: Logged,
-    /// The batch that last raised the horizon.
+    /// The batch that last raised the retention cutoff.
     raised_in: BatchId,
     /// When it was last time to raise it.
     raised: Instant,
@@ -65,8 +65,8 @@ impl ReceiptGc {
         codec::decode(row).map(|logged| self.logged = logged)
     }
 
-    pub fn horizon(&self) -> UnixMillis {
-        self.logged.horizon
+    pub fn retention_cutoff(&self) -> UnixMillis {
+        self.logged.retention_cutoff
     }
 
     #[inline]
@@ -76,7 +76,7 @@ impl ReceiptGc {
     }
 
     pub fn raise(&mut self, to: UnixMillis, outbox: &mut Outbox) {
-        self.logged.horizon = self.logged.horizon.max(to);
+        self.logged.retention_cutoff = self.logged.retention_cutoff.max(to);
         self.raised_in = outbox.open_batch();
         outbox.put(row_keys::RETENTION, &self.logged);
     }
@@ -85,30 +85,30 @@ impl ReceiptGc {
         Duration::from_secs(self.logged.seconds.into())
     }
 
-    /// How often the horizon rises.
+    /// How often the retention cutoff rises.
     fn raise_interval(&self) -> Duration {
         (self.period() / 16).min(Duration::from_secs(60))
     }
 
-    /// Where the horizon belongs at this wall time.
+    /// Where the retention cutoff belongs at this wall time.
     fn goal(&self, wall: UnixMillis) -> UnixMillis {
         wall.saturating_sub(self.period().as_millis() as UnixMillis)
     }
 
     fn has_retired(&self, id: &[u8]) -> bool {
-        made_at(id).is_some_and(|made| made < self.logged.horizon)
+        made_at(id).is_some_and(|made| made < self.logged.retention_cutoff)
     }
 
-    /// Whether the plan's ID is behind the horizon. If an attempt prepared under it just in time,
+    /// Whether the plan's ID is behind the retention cutoff. If an attempt prepared under it just in time,
     /// that ends first, so nothing ever happens under an ID after it was called expired.
     #[inline]
     pub fn has_expired(&self, plan: &Plan, cache: &mut Cache, locks: &LockTable) -> bool {
-        let Some(id) = plan.receipt.filter(|_| self.horizon() > 0) else { return false };
+        let Some(id) = plan.receipt.filter(|_| self.retention_cutoff() > 0) else { return false };
         let key = &mut cache[id];
         let is_expired = self.has_retired(&key.name) && !locks.is_held(id);
         if is_expired {
-            probe::reached("an ID has expired");
-            // A successor that lacked this horizon would run the ID after all.
+            coverage::reached("an ID has expired");
+            // A successor that lacked this retention cutoff would run the ID after all.
             key.certain_after = key.certain_after.max(self.raised_in);
         }
         is_expired
@@ -126,18 +126,18 @@ impl ReceiptGc {
             (self.logged.seconds, self.logged.set_by) = (new.seconds, caller.call);
             self.raised = clock.now();
             self.next_page = self.next_page.map(|_| clock.now());
-            // This is the horizon's one leap, so it heeds the slower of two clocks.
+            // This is the retention cutoff's one leap, so it heeds the slower of two clocks.
             let goal = if new.seconds > 0 { self.goal(new.wall.min(clock.wall())) } else { 0 };
             self.raise(goal, outbox);
         }
         // The clock that made the setting may be gone. The reply carries this one, so that a command
         // which seemed earlier is later when it is sent again.
         clock.observe(self.logged.set_by.start_ts);
-        let report = Report::Retains { seconds: self.logged.seconds };
+        let report = ControlResponse::Retains { seconds: self.logged.seconds };
         outbox.send_after(outbox.open_batch(), caller.reply(report));
     }
 
-    /// Raises the horizon, and asks for the next page of receipts, each if it is due.
+    /// Raises the retention cutoff, and asks for the next page of receipts, each if it is due.
     pub fn tick(&mut self, clock: &Clock, outbox: &mut Outbox) {
         let now = clock.now();
         if self.logged.seconds == 0 {
@@ -146,7 +146,7 @@ impl ReceiptGc {
         if self.raised + self.raise_interval() <= now {
             let elapsed = now - std::mem::replace(&mut self.raised, now);
             let reach = (elapsed * MAX_SPEEDUP).as_millis() as UnixMillis;
-            let goal = self.goal(clock.wall()).min(self.horizon().saturating_add(reach));
+            let goal = self.goal(clock.wall()).min(self.retention_cutoff().saturating_add(reach));
             self.raise(goal, outbox);
         }
         if self.next_page.take_if(|due| *due <= now).is_some() {
@@ -179,7 +179,7 @@ impl ReceiptGc {
                 last = None;
                 break;
             }
-            probe::reached("a receipt is deleted");
+            coverage::reached("a receipt is deleted");
             outbox.log(Change::Delete { row: &row.name });
         }
         self.logged.resume = last.map(|row| Blob::new(&row_keys::successor(&row.name)));

@@ -13,7 +13,7 @@ use std::{
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
     Address, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure, ReplicaId, Timestamp,
-    order::{Order, Pin},
+    control::{ControlRequest, Pin},
     protocol::{LeaderAck, ToCoordinator, ToShard},
     request::{Answer, Outcome, Request, Ticket},
 };
@@ -68,8 +68,11 @@ impl Letter {
             Message::Shard(ToShard::CheckStatus(_)) => Kind::CheckStatus,
             Message::Shard(ToShard::Status { .. }) => Kind::Status,
             Message::Shard(ToShard::Read { .. }) => Kind::Read,
-            Message::Shard(ToShard::Order { order, .. })
-                if matches!(**order, Order::Read(..) | Order::ReadIfSmall(..)) =>
+            Message::Shard(ToShard::Control { control, .. })
+                if matches!(
+                    **control,
+                    ControlRequest::Read(..) | ControlRequest::ReadIfSmall(..)
+                ) =>
             {
                 Kind::ReadPinned
             }
@@ -387,7 +390,7 @@ impl Harness {
             busy |= shard.turn(&mut effects);
             letters.extend(effects.drain(..).map(|effect| match effect {
                 Effect::Reply { to, message } => {
-                    Letter { from, to: to.place, message: Message::Coordinator(message) }
+                    Letter { from, to: to.endpoint, message: Message::Coordinator(message) }
                 }
                 Effect::Tell { to, message, .. } => {
                     let to = Endpoint::Group(to.shard(SHARDS));
@@ -406,7 +409,7 @@ impl Harness {
                 match effect {
                     coordinator::Effect::Send { to, message } => letters.push(Letter {
                         from,
-                        to: to.place,
+                        to: to.endpoint,
                         message: Message::Shard(message),
                     }),
                     coordinator::Effect::Event(_) | coordinator::Effect::Slow { .. } => {}
@@ -447,6 +450,6 @@ impl Drop for Harness {
     }
 }
 
-fn address(place: Endpoint) -> Address {
-    Address { node: NODE, place }
+fn address(endpoint: Endpoint) -> Address {
+    Address { node: NODE, endpoint }
 }

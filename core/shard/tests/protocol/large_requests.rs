@@ -2,9 +2,9 @@
 
 use tallyport_model::{
     Blob,
+    cpu_cost::CpuCost,
     request::{Answer, IdempotencyKey, Request, Ticket},
     step::{Kind, Op, Output, ReadOp, Reason, Step, WriteOp},
-    work::Work,
 };
 
 use crate::{
@@ -156,9 +156,9 @@ fn a_large_write_is_not_tried_again_for_each_holder_that_it_waits_for() {
         (0..20).map(|key| harness.prepare(&format!("ADD a 1, ADD b{key} 1"))).collect();
     let sets: Vec<_> = (0..20).map(|key| format!("SET b{key} 7")).collect();
     let large = harness.send(&sets.join(", "));
-    Work::ShardAttempt.take();
+    CpuCost::ShardAttempt.take();
     holders.iter().for_each(|holder| assert_eq!(harness.decide(holder), "ok"));
-    assert_eq!((&*harness.answer(large), Work::ShardAttempt.take()), ("ok", 20 + 1));
+    assert_eq!((&*harness.answer(large), CpuCost::ShardAttempt.take()), ("ok", 20 + 1));
 }
 
 #[test]

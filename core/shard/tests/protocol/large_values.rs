@@ -219,9 +219,9 @@ fn a_snapshot_from_before_an_unloaded_string_was_replaced_starts_again() {
 fn a_reply_that_is_too_large_is_refused_before_it_is_loaded() {
     let mut harness = Harness::tuned(|tuning| tuning.coordinator.max_reply_bytes = 5 * LONG);
     let keys = set_long(&mut harness, "d", 30);
-    assert_eq!(run(&mut harness, each(&keys[..10], Op::GetIfText)), vec![TOO_LARGE; 10]);
+    assert_eq!(run(&mut harness, each(&keys[..10], Op::GetIfString)), vec![TOO_LARGE; 10]);
     let write = [("d", Op::Add { field: None, amount: 1 })];
-    assert_eq!(run(&mut harness, each(&keys, Op::GetIfText).chain(write)), [TOO_LARGE]);
+    assert_eq!(run(&mut harness, each(&keys, Op::GetIfString).chain(write)), [TOO_LARGE]);
     assert_eq!(harness.run("PIN"), "pinned");
     let pinned = format!("PINNED GET {}", keys[..6].join(", GET "));
     assert_eq!(harness.run(&pinned), ["failed(toolarge)"; 6].join(" "));
@@ -350,7 +350,7 @@ fn a_crowd_of_appends_to_long_strings_leaves_room_for_a_small_write() {
     let mut harness = Harness::new();
     let keys = set_long(&mut harness, "d", 30);
     harness.shard('d').leader.set_memory(usize::MAX);
-    run(&mut harness, each(&keys, Op::GetIfText));
+    run(&mut harness, each(&keys, Op::GetIfString));
     assert_eq!(harness.run("GET d"), "nil");
     harness.delay(harness::Kind::Decide);
     let append = edit(WriteOp::Splice { offset: None, text: "x".into() });
@@ -369,7 +369,7 @@ fn huge_reads_that_wait_for_each_other_leave_pauses_between_them() {
     run(&mut harness, each(&keys, Op::ReadOp(ReadOp::Kind)));
     harness.shard('d').stalls.loads = true;
     let [first, second] =
-        [(); 2].map(|()| harness.submit(Request::Read(steps(each(&keys, Op::GetIfText)))));
+        [(); 2].map(|()| harness.submit(Request::Read(steps(each(&keys, Op::GetIfString)))));
     harness.pass(50);
     harness.shard('d').stalls.loads = false;
     harness.wait_for_answer(first);

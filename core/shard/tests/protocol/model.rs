@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use tallyport_model::{
     Blob, GroupId,
-    order::{Content, Order, Report},
+    control::{Content, ControlRequest, ControlResponse},
     request::{Answer, Request},
     step::{self, Conditions, Kind, Lifetime, Op, Output, ReadOp, Step, WriteOp},
 };
@@ -38,9 +38,9 @@ impl Model {
             Op::Delete { .. } if step.key == script::key(SET) => self.set.clear(),
             Op::Delete { .. } => assert_eq!(*output, flag(self.string.take().is_some())),
             Op::Set { value, .. } => self.string = Some(value.to_vec()),
-            Op::GetIfText => {
+            Op::GetIfString => {
                 let text = self.string.as_deref().map(Blob::new);
-                assert!(*output == text.map_or(Output::Nil, Output::Text));
+                assert!(*output == text.map_or(Output::Nil, Output::String));
             }
             Op::WriteOp { edit, .. } => match &**edit {
                 WriteOp::Insert(member) => {
@@ -96,7 +96,7 @@ fn reads(random: &mut Rng) -> Vec<(&'static str, Op)> {
         0 => vec![ReadOp::Members],
         1..4 => vec![ReadOp::Sample { kind, count: random.i64(-90..90), seed: random.u64(..) }],
         4..8 => vec![ReadOp::SliceEnd { kind, from, count }, ReadOp::Slice { kind, from, count }],
-        8 => return vec![(STRING, Op::GetIfText)],
+        8 => return vec![(STRING, Op::GetIfString)],
         _ => return vec![(STRING, Op::ReadOp(ReadOp::Length))],
     };
     looks.into_iter().map(|look| (SET, Op::ReadOp(look))).collect()
@@ -178,15 +178,17 @@ fn check_pin(harness: &mut Harness, random: &mut Rng, model: &mut Model) {
     }
     let (mut bookmark, mut found) = (Some(Blob::default()), Model::default());
     while let Some(from) = bookmark {
-        let export = harness
-            .submit(Request::Order { shard: Some(GroupId(3)), order: Order::Export(pin, from) });
-        let Answer::Reports(mut reports) = harness.wait_for_answer(export) else {
+        let export = harness.submit(Request::Control {
+            shard: Some(GroupId(3)),
+            control: ControlRequest::Export(pin, from),
+        });
+        let Answer::Control(mut reports) = harness.wait_for_answer(export) else {
             panic!("no page")
         };
-        let Some(Report::Page(page)) = reports.pop() else { panic!("no page") };
+        let Some(ControlResponse::Page(page)) = reports.pop() else { panic!("no page") };
         for entry in page.entries {
             match entry.content {
-                Content::Text { value, .. } => found.string = Some(value.to_vec()),
+                Content::String { value, .. } => found.string = Some(value.to_vec()),
                 Content::Field { field, .. } => assert!(found.set.insert(field)),
                 Content::Collection { bytes, .. } => {
                     assert_eq!(bytes as usize, then.set.iter().map(|it| it.len()).sum());

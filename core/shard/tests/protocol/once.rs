@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::harness::{Harness, Kind::*, TRANSFER, WAITING};
 
 fn forgetful_harness() -> Harness {
-    Harness::tuned(|tuning| tuning.shard.floor_lag = Duration::from_millis(10))
+    Harness::tuned(|tuning| tuning.shard.gc_delay = Duration::from_millis(10))
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn a_participant_refuses_a_prepare_that_it_has_forgotten() {
 }
 
 #[test]
-fn a_successor_keeps_the_floor() {
+fn a_successor_keeps_the_gc_threshold() {
     let mut harness = Harness::new();
     assert_eq!(harness.run(TRANSFER), "ok");
     harness.pass(5000);
@@ -105,7 +105,7 @@ fn a_successor_keeps_the_floor() {
 }
 
 #[test]
-fn a_record_outlives_the_floor_until_every_participant_has_resolved() {
+fn a_record_outlives_the_gc_threshold_until_every_participant_has_resolved() {
     let mut harness = forgetful_harness();
     harness.delay(Resolve);
     assert_eq!(harness.run(TRANSFER), "ok");

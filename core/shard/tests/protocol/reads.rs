@@ -49,10 +49,10 @@ fn a_successor_commits_above_what_its_predecessor_read() {
 }
 
 #[test]
-fn a_lowered_ceiling_stays_above_every_read() {
+fn a_lowered_max_read_ts_stays_above_every_read() {
     let seen = read_around(&mut Harness::new(), |harness| {
         let shard = harness.shard('b');
-        shard.leader.lower_ceiling(&shard.clock);
+        shard.leader.lower_max_read_ts(&shard.clock);
         harness.pass(10);
         harness.fail_over('b');
         assert_eq!(harness.run(BOTH), "ok");
@@ -182,7 +182,7 @@ fn a_deposed_leader_answers_no_read() {
     let deposed = harness.fail_over('b');
     assert_eq!(harness.run("SET b 11"), "ok");
     let successor = harness.route_to('b', deposed);
-    // A clock that has not seen the commit stays under the old ceiling, so nothing need be logged.
+    // A clock that has not seen the commit stays under the old read-timestamp bound, so nothing need be logged.
     harness.use_coordinator_ahead_by(0);
     let read = harness.send("GET b");
     harness.pass(50);

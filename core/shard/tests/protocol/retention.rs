@@ -74,7 +74,7 @@ fn a_wall_clock_that_leaps_ahead_and_back_revives_no_id_and_retires_no_new_one()
 }
 
 #[test]
-fn expired_is_not_said_before_the_horizon_is_logged() {
+fn expired_is_not_said_before_the_retention_cutoff_is_logged() {
     let mut harness = Harness::new();
     assert_eq!(harness.run("RETAIN 1"), "retains");
     harness.shard('b').stalls.log = true;

@@ -5,7 +5,7 @@
 
 use tallyport_model::{
     Blob, GroupId, Slot, Timestamp,
-    order::{Content, Entry, Order, Pin, Report, Retention, Stage},
+    control::{Content, ControlRequest, ControlResponse, Entry, Pin, RestorePhase, Retention},
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Conditions, Kind, Lifetime, Op, Output, ReadOp, Step, Test, WriteOp},
 };
@@ -38,18 +38,21 @@ pub fn operation(line: &str, pin: Option<Pin>) -> Option<Request> {
         },
         ["RETAIN", seconds] => {
             let retention = Retention { seconds: integer(seconds) as u32, wall: i64::MAX };
-            Request::Order { shard: None, order: Order::Retain(Some(retention)) }
+            Request::Control { shard: None, control: ControlRequest::Retain(Some(retention)) }
         }
         ["RESTORE", name, backup, stage] => {
-            let content = Content::Text { value: "7".into(), expires: None };
+            let content = Content::String { value: "7".into(), expires: None };
             let stage = match stage {
-                "CLAIM" => Stage::Claim,
-                "CANCEL" => Stage::Cancel,
-                "FILL" => Stage::Fill(vec![Entry { name: key(name), content }]),
-                _ => Stage::Finish { keys: 1, horizon: 0 },
+                "CLAIM" => RestorePhase::Claim,
+                "CANCEL" => RestorePhase::Cancel,
+                "FILL" => RestorePhase::Fill(vec![Entry { name: key(name), content }]),
+                _ => RestorePhase::Finish { keys: 1, retention_cutoff: 0 },
             };
             let shard = Some(GroupId(shard_number(name.chars().next()?) as u16));
-            Request::Order { shard, order: Order::Restore(integer(backup) as u64, stage) }
+            Request::Control {
+                shard,
+                control: ControlRequest::Restore(integer(backup) as u64, stage),
+            }
         }
         _ => return None,
     })
@@ -105,7 +108,7 @@ fn integer(word: &str) -> i64 {
 
 pub fn describe(answer: &Answer) -> String {
     let word = |output: &Output| match output {
-        Output::Text(text) => text.escape_ascii().to_string(),
+        Output::String(text) => text.escape_ascii().to_string(),
         Output::Fields(pairs) => format!("{}-fields", pairs.len()),
         other => format!("{other:?}").to_lowercase(),
     };
@@ -114,10 +117,10 @@ pub fn describe(answer: &Answer) -> String {
         Answer::Final(Outcome::Committed { .. }) => "ok".into(),
         Answer::Final(Outcome::Aborted(fault)) => format!("aborted: {:?}", fault.reason),
         Answer::Pinned(_) => "pinned".into(),
-        Answer::Reports(reports) if let [Report::Retains { .. }, ..] = reports[..] => {
+        Answer::Control(reports) if let [ControlResponse::Retains { .. }, ..] = reports[..] => {
             "retains".into()
         }
-        Answer::Reports(reports) => format!("{reports:?}"),
+        Answer::Control(reports) => format!("{reports:?}"),
         other => format!("{other:?}"),
     }
 }

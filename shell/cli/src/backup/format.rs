@@ -20,7 +20,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tallyport_model::{codec, order::Entry, step::UnixMillis};
+use tallyport_model::{codec, control::Entry, step::UnixMillis};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::shards;
@@ -37,7 +37,8 @@ pub struct Manifest {
     pub id: u64,
     pub taken: String,
     /// The outcomes of IDs made before this may be missing, so those must stay expired.
-    pub horizon: UnixMillis,
+    #[serde(rename = "horizon")]
+    pub retention_cutoff: UnixMillis,
     pub files: Vec<Tally>,
     /// The shards that were down, whose files are empty. A complete backup does not have this field,
     /// so a release that does not know it finds the checksum of a partial one wrong.

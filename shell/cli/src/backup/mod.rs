@@ -17,7 +17,7 @@ use clap::value_parser;
 use tallyport_client::{Client, redis};
 use tallyport_model::{
     GroupId, codec,
-    order::{Order, Report},
+    control::{ControlRequest, ControlResponse},
     step::MAX_VALUE_BYTES,
 };
 
@@ -77,8 +77,12 @@ impl Cluster {
 }
 
 /// Gives an order to one shard or to all, until each has reported. Any order may be repeated.
-fn give(client: &mut Client, shard: Option<usize>, order: Order) -> Result<Vec<Report>> {
-    let encoded = codec::encode(&(shard.map(|shard| GroupId(shard as u16)), order));
+fn give(
+    client: &mut Client,
+    shard: Option<usize>,
+    control: ControlRequest,
+) -> Result<Vec<ControlResponse>> {
+    let encoded = codec::encode(&(shard.map(|shard| GroupId(shard as u16)), control));
     let parts: Vec<_> = encoded.chunks(MAX_VALUE_BYTES).collect();
     let reply: Vec<u8> = client.insist(redis::cmd("ARCHIVE").arg(parts)).map_err(advise)?;
     codec::decode(&reply).context("use the release that the node runs")

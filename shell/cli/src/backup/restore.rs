@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tallyport_client::Client;
 use tallyport_model::{
     Slot,
-    order::{Content, Entry, Order, Report, Stage},
+    control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
 };
 
 use super::{Cluster, describe, format::Manifest, give};
@@ -51,20 +51,20 @@ pub fn restore(RestoreArgs { from, check, allow_partial, cluster }: RestoreArgs)
         return Ok(());
     }
     let client = &mut cluster.host.client()?;
-    let mut tell_all = |stage| give(client, None, Order::Restore(manifest.id, stage));
-    let mut reports = tell_all(Stage::Inspect)?;
-    let is_restored = |report: &Report| *report == Report::Restored;
+    let mut tell_all = |phase| give(client, None, ControlRequest::Restore(manifest.id, phase));
+    let mut reports = tell_all(RestorePhase::Inspect)?;
+    let is_restored = |report: &ControlResponse| *report == ControlResponse::Restored;
     ensure!(
         !reports.iter().all(is_restored),
         "the cluster is not empty: it has this backup already"
     );
     // No shard is finished until all are filled.
     let is_filled = reports.iter().any(is_restored);
-    if !is_filled && !reports.contains(&Report::Occupied) {
-        reports = tell_all(Stage::Claim)?;
+    if !is_filled && !reports.contains(&ControlResponse::Occupied) {
+        reports = tell_all(RestorePhase::Claim)?;
     }
-    if reports.contains(&Report::Occupied) {
-        tell_all(Stage::Cancel)?;
+    if reports.contains(&ControlResponse::Occupied) {
+        tell_all(RestorePhase::Cancel)?;
         bail!(NOT_EMPTY);
     }
 
@@ -79,8 +79,9 @@ pub fn restore(RestoreArgs { from, check, allow_partial, cluster }: RestoreArgs)
         keys[usize::from(slot.shard(shards).0)] += count.into_inner();
     }
     let finish = |client: &mut Client, shard: usize, _: &AtomicU64| {
-        let stage = Stage::Finish { keys: keys[shard], horizon: manifest.horizon };
-        tell(client, shard, manifest.id, stage)
+        let phase =
+            RestorePhase::Finish { keys: keys[shard], retention_cutoff: manifest.retention_cutoff };
+        tell(client, shard, manifest.id, phase)
     };
     cluster.in_parallel(("opened", None), shards.into(), finish).context(unfinished)?;
     println!("restored {} into {shards} shards", describe(&manifest));
@@ -113,7 +114,7 @@ fn fill(cluster: &Cluster, manifest: &Manifest, dir: &Path, shards: u16) -> Resu
             let entries: Vec<_> = entries.into_iter().flat_map(|it| weigher.pass(it)).collect();
             // Entries come in the order of their slots, so each shard's are together.
             for run in entries.chunk_by(|a, b| home(a) == home(b)) {
-                tell(client, home(&run[0]), manifest.id, Stage::Fill(run.to_vec()))?;
+                tell(client, home(&run[0]), manifest.id, RestorePhase::Fill(run.to_vec()))?;
             }
             bytes.fetch_add(size as u64, Relaxed);
             Ok(())
@@ -148,10 +149,10 @@ impl Weigher {
     }
 }
 
-fn tell(client: &mut Client, shard: usize, backup: u64, stage: Stage) -> Result<()> {
-    match give(client, Some(shard), Order::Restore(backup, stage))?[..] {
-        [Report::Done | Report::Restored] => Ok(()),
-        [Report::Full] => bail!("shard {shard}'s disks are full; free some space"),
+fn tell(client: &mut Client, shard: usize, backup: u64, phase: RestorePhase) -> Result<()> {
+    match give(client, Some(shard), ControlRequest::Restore(backup, phase))?[..] {
+        [ControlResponse::Done | ControlResponse::Restored] => Ok(()),
+        [ControlResponse::Full] => bail!("shard {shard}'s disks are full; free some space"),
         ref other => bail!("shard {shard} answered {other:?}"),
     }
 }

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tallyport_client::{Client, redis};
 use tallyport_model::{
     Blob, codec,
-    order::{Order, Pin, Report},
+    control::{ControlRequest, ControlResponse, Pin},
     placement::{Condition, Overview},
     step::UnixMillis,
 };
@@ -108,9 +108,10 @@ fn copy_snapshot(cluster: &Cluster, dir: &Path) -> Result<Manifest> {
             false => copy_shard(client, pin, shard, file, bytes),
         }
     })?;
-    let horizon = copied.iter().map(|(_, horizon)| *horizon).max().unwrap_or_default();
+    let retention_cutoff =
+        copied.iter().map(|(_, retention_cutoff)| *retention_cutoff).max().unwrap_or_default();
     let files = copied.into_iter().map(|(tally, _)| tally).collect();
-    Ok(Manifest { id, taken, horizon, files, partial_without_shards: down })
+    Ok(Manifest { id, taken, retention_cutoff, files, partial_without_shards: down })
 }
 
 fn copy_shard(
@@ -122,13 +123,13 @@ fn copy_shard(
 ) -> Result<(Tally, UnixMillis)> {
     let mut bookmark = Blob::default();
     loop {
-        let page = match give(client, Some(shard), Order::Export(pin, bookmark))?.pop() {
-            Some(Report::Page(page)) => page,
-            Some(Report::Lost) => bail!(Lost),
+        let page = match give(client, Some(shard), ControlRequest::Export(pin, bookmark))?.pop() {
+            Some(ControlResponse::Page(page)) => page,
+            Some(ControlResponse::Lost) => bail!(Lost),
             other => bail!("shard {shard} answered {other:?}; use the release that the node runs"),
         };
         bytes.fetch_add(file.append(&page.entries)? as u64, Relaxed);
-        let Some(next) = page.next else { return Ok((file.finish()?, page.horizon)) };
+        let Some(next) = page.next else { return Ok((file.finish()?, page.retention_cutoff)) };
         bookmark = next;
     }
 }

@@ -5,7 +5,7 @@ use std::{fs, path::Path, process::Command};
 use tallyport_client::{Client, Transaction};
 use tallyport_model::{
     GroupId, codec,
-    order::{Order, Stage},
+    control::{ControlRequest, RestorePhase},
 };
 
 use crate::{
@@ -123,10 +123,10 @@ fn a_damaged_backup_is_refused_and_an_interrupted_restore_is_finished_by_the_nex
     // As far as a restore that was killed might have come.
     let manifest = fs::read(dir.join("manifest.json")).unwrap();
     let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
-    for stage in [Stage::Claim, Stage::Fill(Vec::new())] {
-        let order = Order::Restore(manifest["backup"]["id"].as_u64().unwrap(), stage);
-        let order = codec::encode(&(None::<GroupId>, order));
-        Client::new(target.hosts()).insist::<()>(redis::cmd("ARCHIVE").arg(order)).unwrap();
+    for phase in [RestorePhase::Claim, RestorePhase::Fill(Vec::new())] {
+        let control = ControlRequest::Restore(manifest["backup"]["id"].as_u64().unwrap(), phase);
+        let control = codec::encode(&(None::<GroupId>, control));
+        Client::new(target.hosts()).insist::<()>(redis::cmd("ARCHIVE").arg(control)).unwrap();
     }
     target.restart_dev();
     assert!(Session::open(target.host(0)).send("GET a").starts_with("-UNAVAILABLE"));

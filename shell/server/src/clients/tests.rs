@@ -67,7 +67,7 @@ impl Node {
                 let Call::Request(Request::Read(steps) | Request::MergedRead(steps)) = call else {
                     panic!("{call:?}")
                 };
-                let outputs = vec![Output::Text("v".into()); steps.len()];
+                let outputs = vec![Output::String("v".into()); steps.len()];
                 let answer = Answer::Snapshot { at: Timestamp(1), outputs };
                 self.clients.respond(ticket, Response::Answer(answer));
             }

@@ -8,7 +8,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tallyport_model::{
     HashMap, Instant,
     request::{Answer, Outcome, Request, Ticket},
-    stages::{Stage, StageTimes},
+    request_stage::{RequestStage, StageTimes},
 };
 use tallyport_redis::{RequestSummary, Session, SlowRequest};
 
@@ -59,7 +59,7 @@ impl RequestTimes {
         if self.log.threshold().is_some_and(|threshold| duration >= threshold) {
             let stages = self.stages.take().filter(|(of, _)| *of == ticket);
             let mut stages = stages.map(|(_, stages)| stages).unwrap_or_default();
-            stages.add(Stage::Pipeline, pipeline);
+            stages.add(RequestStage::Pipeline, pipeline);
             let (id, unix_seconds) = (self.log.next_id(), system::wall_time().0 / 1_000_000_000);
             let result = result_of(answer);
             let entry = SlowRequest { id, unix_seconds, duration, summary, result, stages };
@@ -105,7 +105,7 @@ mod tests {
         }
         let SlowLogResponse::Entries(entries) = log.serve(SlowLogCall::Get(9)) else { panic!() };
         let millis = |entry: &SlowRequest| {
-            (entry.duration.as_millis(), entry.stages.get(Stage::Pipeline).as_millis())
+            (entry.duration.as_millis(), entry.stages.get(RequestStage::Pipeline).as_millis())
         };
         assert_eq!(
             entries.iter().map(millis).collect::<Vec<_>>(),

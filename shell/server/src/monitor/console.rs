@@ -17,7 +17,7 @@ use tallyport_model::{
 use tallyport_node::{Input, Latency};
 use tallyport_redis::limits::MAX_ID_BYTES;
 
-use super::{events::RecordedEvent, node_handle::NodeHandle, vitals::Vitals};
+use super::{console_metrics::ConsoleMetrics, events::RecordedEvent, node_handle::NodeHandle};
 use crate::{console_requests::Heard, metrics::Rates, web::Reply};
 
 const JSON: &str = "application/json";
@@ -49,20 +49,20 @@ pub fn overview(node_handle: &NodeHandle, overviews: &Overviews) -> Result<Reply
     Ok(Reply::found(JSON, page))
 }
 
-fn describe(Overview { status, vitals, shards }: &Overview, lasts: Duration) -> Value {
+fn describe(Overview { status, console_metrics, shards }: &Overview, lasts: Duration) -> Value {
     let mut total = Rates::default();
     let mut events = Vec::new();
-    let vitals: Vec<_> = (vitals.iter().zip(&status.nodes))
-        .map(|(vitals, node)| {
+    let console_metrics: Vec<_> = (console_metrics.iter().zip(&status.nodes))
+        .map(|(console_metrics, node)| {
             // A node of another release may say it differently. It is then shown without.
-            let vitals: Vitals = codec::decode(vitals).ok()?;
-            total.add(&vitals.rates);
-            events.extend(vitals.events.into_iter().map(|event| (node, event)));
+            let console_metrics: ConsoleMetrics = codec::decode(console_metrics).ok()?;
+            total.add(&console_metrics.rates);
+            events.extend(console_metrics.events.into_iter().map(|event| (node, event)));
             Some(json!({
-                "rates": rates(&vitals.rates),
-                "clients": vitals.clients,
-                "uptime_seconds": vitals.uptime_seconds,
-                "disk": {"used": vitals.disk_used, "free": vitals.disk_free, "full": vitals.disk_full},
+                "rates": rates(&console_metrics.rates),
+                "clients": console_metrics.clients,
+                "uptime_seconds": console_metrics.uptime_seconds,
+                "disk": {"used": console_metrics.disk_used, "free": console_metrics.disk_free, "full": console_metrics.disk_full},
             }))
         })
         .collect();
@@ -77,7 +77,7 @@ fn describe(Overview { status, vitals, shards }: &Overview, lasts: Duration) -> 
         "rates": rates(&total),
         "hot_keys": total.hot_keys.iter().map(hot_key).collect::<Vec<_>>(),
         "events": list_events(events, &status.nodes),
-        "vitals": vitals,
+        "metrics": console_metrics,
         "shards": shards,
     })
 }
@@ -153,7 +153,7 @@ pub fn transaction(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply
 
 fn value(output: &Output) -> Value {
     match output {
-        Output::Text(bytes) => text(bytes).into(),
+        Output::String(bytes) => text(bytes).into(),
         Output::Integer(number) => number.to_string().into(),
         Output::Nil => Value::Null,
         other => format!("({} bytes; PEEK shows them)", other.size()).into(),

@@ -6,23 +6,23 @@
 //! | `node_handle` | how a page sees the node, and puts a question to it |
 //! | `figures` | the node's numbers, for `INFO` and Prometheus |
 //! | `events` | the log of elections, moves and other events, and the latest of them |
-//! | `vitals` | what it tells the other nodes' consoles |
+//! | `console_metrics` | what it tells the other nodes' consoles |
 //! | `console` | the cluster's overview, and the look-up of an ID |
 
 mod console;
+mod console_metrics;
 mod events;
 mod figures;
 mod node_handle;
-mod vitals;
 
 use std::{io, net::TcpListener, sync::Arc, time::Duration};
 
 use console::Overviews;
+pub use console_metrics::{CONSOLE_METRICS_INTERVAL, take_console_metrics};
 pub use events::EventLog;
 pub use figures::info_fields;
 pub use node_handle::NodeHandle;
 use tallyport_tls::NodeTls;
-pub use vitals::{VITALS_EVERY, take_vitals};
 
 use crate::{
     shared::Shared,

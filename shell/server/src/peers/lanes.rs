@@ -54,7 +54,7 @@ impl Lane {
             message if message.is_control() => Class::Control,
             _ => Class::Data,
         };
-        let place = match (envelope.from.place, envelope.to.place) {
+        let place = match (envelope.from.endpoint, envelope.to.endpoint) {
             (shard @ Endpoint::Group(_), Endpoint::Coordinator(_)) => shard,
             (_, place) => place,
         };
@@ -109,8 +109,10 @@ mod tests {
     use super::*;
 
     fn lane(from: Endpoint, to: Endpoint, peers: usize) -> Lane {
-        let (from, to) =
-            (Address { node: NodeId(1), place: from }, Address { node: NodeId(13), place: to });
+        let (from, to) = (
+            Address { node: NodeId(1), endpoint: from },
+            Address { node: NodeId(13), endpoint: to },
+        );
         let message = Message::Shard(ToShard::LeaderPing);
         Lane::of(&Envelope::new(from, to, Timestamp(0), message), 8, peers)
     }

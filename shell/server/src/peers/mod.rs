@@ -7,9 +7,9 @@
 mod copies;
 mod frame;
 mod handshake;
+mod identify;
 mod lanes;
 mod link;
-mod probe;
 mod receive_budget;
 mod send_queue;
 #[cfg(test)]
@@ -24,10 +24,10 @@ use std::{
 
 pub use copies::{Copies, CopyBudget};
 pub use handshake::{AcceptedPeer, AddressBook, PendingPeer};
+pub use identify::node_at;
 pub use lanes::Lane;
 use link::Link;
 use mio::{Registry, Token, event::Event, net::TcpStream};
-pub use probe::node_at;
 use slab::Slab;
 use tallyport_model::{Envelope, HashMap, Instant, NodeId, health::PacketCount};
 use tallyport_tls::NodeTls;

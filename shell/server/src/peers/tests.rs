@@ -56,7 +56,7 @@ impl End {
 
     fn envelope(&self, to: u64, number: u64) -> Envelope {
         let [from, to] = [self.address_book.node, NodeId(to)]
-            .map(|node| Address { node, place: Endpoint::Agent });
+            .map(|node| Address { node, endpoint: Endpoint::Agent });
         let message = Message::Shard(ToShard::LeaderPing);
         Envelope::new(from, to, Timestamp(number), message)
     }
@@ -79,8 +79,8 @@ impl End {
     fn raft(&self, group: u16, number: u64, body: Body) -> Envelope {
         let [from, to] = [self.address_book.node, NodeId(2)].map(|node| ReplicaId::new(node, 0));
         let message = replication::Message::new(from, to, 1, Health::Fit, body);
-        let place = Endpoint::Group(GroupId(group));
-        let [from, to] = [from, to].map(|replica| Address { node: replica.node(), place });
+        let endpoint = Endpoint::Group(GroupId(group));
+        let [from, to] = [from, to].map(|replica| Address { node: replica.node(), endpoint });
         Envelope::new(from, to, Timestamp(number), Message::Replication(message))
     }
 

@@ -90,7 +90,7 @@ impl PolicyStore {
         if !users.has_admin() {
             users.by_name.extend(match &self.founder {
                 Some(hash) => {
-                    let admin = User { passwords: vec![hash.clone()], ..User::almighty() };
+                    let admin = User { passwords: vec![hash.clone()], ..User::superuser() };
                     [(FIRST_ADMIN.to_owned(), Arc::new(admin))].into()
                 }
                 None => Policy::default().users.by_name,

@@ -38,7 +38,7 @@ use crate::{
     Config, OpenError,
     directory::{self, Directory, ENGINE},
     error::DiskError,
-    recovery::Access,
+    open::Access,
     space::Space,
 };
 

@@ -7,7 +7,7 @@ use crossbeam_channel::{Receiver, Sender, unbounded};
 use rocksdb::Snapshot;
 use tallyport_model::{
     Blob, GroupId, HashMap, HashSet, activity,
-    disk::{Applied, DiskEvent, Done},
+    disk::{Applied, DiskCompletion, DiskEvent},
     rows::{Query, Row},
 };
 
@@ -17,7 +17,7 @@ use crate::{Asker, Shared, error::DiskError, maintenance::MaintenanceTask, send}
 /// Answers are held back for at most this many jobs, to share a worker's wake-up.
 const JOBS_PER_BATCH: usize = 16;
 
-/// The engine's share of [`Work`](tallyport_model::disk::Work).
+/// The engine's share of [`DiskOp`](tallyport_model::disk::DiskOp).
 pub(crate) enum Job {
     Checkpoint { bodies: Vec<Bytes>, applied: Applied },
     OpenSnapshot { snapshot: u64 },
@@ -80,11 +80,11 @@ fn copy(shared: &Shared, chunks: &Receiver<Chunk>) {
         let done = match wanted {
             Wanted::Rows { snapshot, after, max_bytes } => {
                 let read = engine.read_view(&view, group, after.as_deref(), max_bytes);
-                read.map(|(rows, last)| Done::SnapshotRead { snapshot, rows, last })
+                read.map(|(rows, last)| DiskCompletion::SnapshotRead { snapshot, rows, last })
             }
-            Wanted::Load { load, query } => {
-                engine.load_view(&view, group, &query).map(|rows| Done::Loaded { load, rows })
-            }
+            Wanted::Load { load, query } => engine
+                .load_view(&view, group, &query)
+                .map(|rows| DiskCompletion::Loaded { load, rows }),
         };
         shared.answer_read(asker, done);
     }
@@ -105,7 +105,7 @@ impl Writer<'_> {
                 Ok(net) => {
                     let index = applied.position.index;
                     engine.checkpoint(group, net, applied)?;
-                    self.events.push(asker.answer(Done::Stored { index }));
+                    self.events.push(asker.answer(DiskCompletion::Stored { index }));
                 }
                 Err(malformed) => {
                     self.broken.insert(group);
@@ -115,7 +115,8 @@ impl Writer<'_> {
             Job::OpenSnapshot { snapshot } => {
                 self.views.insert((group, snapshot), Arc::new(engine.view(group)?));
                 let applied = engine.applied(group)?;
-                self.events.push(asker.answer(Done::SnapshotOpened { snapshot, applied }));
+                self.events
+                    .push(asker.answer(DiskCompletion::SnapshotOpened { snapshot, applied }));
             }
             Job::ReadSnapshot { snapshot, after, max_bytes } => {
                 self.read_view(asker, snapshot, Wanted::Rows { snapshot, after, max_bytes });
@@ -127,7 +128,7 @@ impl Writer<'_> {
             Job::Wipe { applied } => self.clear(group, Some(&applied))?,
             Job::Ingest { chunk, rows } => {
                 engine.put(group, &rows, None)?;
-                self.events.push(asker.answer(Done::Ingested { chunk }));
+                self.events.push(asker.answer(DiskCompletion::Ingested { chunk }));
             }
             Job::Install { applied } => {
                 engine.put(group, &[], Some(&applied))?;

@@ -17,7 +17,7 @@ use std::{
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use crate::{error::DiskError, notifier::Notifier, recovery::Access, space::Space};
+use crate::{error::DiskError, notifier::Notifier, open::Access, space::Space};
 
 /// A sync that must also record a file's growth costs about twice as much, so a file grows ahead
 /// of its contents, by its own length up to this much. An idle node's files thus stay small.

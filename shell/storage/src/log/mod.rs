@@ -4,7 +4,7 @@
 //! counts it and sums up all the headers. Recovery uses them to prove that nothing is missing.
 
 mod files;
-mod recovery;
+mod replay;
 mod scan;
 mod writer;
 
@@ -19,7 +19,7 @@ use tallyport_model::{
 
 pub(crate) use self::{
     files::Files,
-    recovery::{create, recover},
+    replay::{create, recover},
     scan::{SurvivingState, scan},
     writer::{Job, Writer},
 };
@@ -47,7 +47,7 @@ pub(crate) struct Header {
 /// Stored under the disk's secret, by which it can be found in a file that does not parse.
 #[derive(Debug, Clone, Copy, Default)]
 struct Stamp {
-    mark: u64,
+    sync_seq: u64,
     /// The sum of [`digest`] over every header and the node's record.
     digest: u64,
 }
@@ -56,13 +56,14 @@ impl Stamp {
     const SIZE: usize = 24;
 
     fn encode(self) -> Vec<u8> {
-        let check = xxhash_rust::xxh3::xxh3_64(&self.mark.to_le_bytes());
-        [self.mark, self.digest, check].map(u64::to_le_bytes).concat()
+        let check = xxhash_rust::xxh3::xxh3_64(&self.sync_seq.to_le_bytes());
+        [self.sync_seq, self.digest, check].map(u64::to_le_bytes).concat()
     }
 
     fn decode(bytes: &[u8]) -> Option<Stamp> {
-        let [mark, digest, _] = bytes.as_chunks().0 else { return None };
-        let stamp = Stamp { mark: u64::from_le_bytes(*mark), digest: u64::from_le_bytes(*digest) };
+        let [sync_seq, digest, _] = bytes.as_chunks().0 else { return None };
+        let stamp =
+            Stamp { sync_seq: u64::from_le_bytes(*sync_seq), digest: u64::from_le_bytes(*digest) };
         (stamp.encode() == bytes).then_some(stamp)
     }
 }

@@ -29,7 +29,7 @@ pub(crate) struct SurvivingState {
     pub headers: BTreeMap<GroupId, Header>,
     pub entries: BTreeMap<(GroupId, Position), Entry>,
     pub node: Option<Bytes>,
-    pub mark: u64,
+    pub sync_seq: u64,
 }
 
 /// One write, as far as it passes its checksums.
@@ -111,7 +111,7 @@ impl SurvivingState {
 
     fn add_record(&mut self, owner: u64, key: &[u8], value: &[u8], secret: &[u8]) {
         if owner == NODE && key == secret {
-            self.mark = self.mark.max(Stamp::decode(value).unwrap_or_default().mark);
+            self.sync_seq = self.sync_seq.max(Stamp::decode(value).unwrap_or_default().sync_seq);
         } else if owner == NODE && key == RECORD {
             self.node = Some(Bytes::copy_from_slice(value));
         } else if let (RECORD, Ok(group), Ok(header)) =

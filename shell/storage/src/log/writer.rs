@@ -9,7 +9,7 @@ use crossbeam_channel::Sender;
 use raft_engine::{Command, LogBatch};
 use tallyport_model::{
     GroupId, HashMap, codec,
-    disk::{Append, Discard, DiskEvent, Done},
+    disk::{Append, Discard, DiskCompletion, DiskEvent},
 };
 
 use super::{Header, Log, NODE, RECORD, Stamp, Stored, digest};
@@ -48,11 +48,11 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub(super) fn new(secret: [u8; 16], mark: u64, budget: u64) -> Writer {
+    pub(super) fn new(secret: [u8; 16], sync_seq: u64, budget: u64) -> Writer {
         Writer {
             batch: LogBatch::default(),
             secret,
-            stamp: Stamp { mark, digest: 0 },
+            stamp: Stamp { sync_seq, digest: 0 },
             headers: BTreeMap::new(),
             digests: HashMap::default(),
             budget,
@@ -66,8 +66,8 @@ impl Writer {
         &self.headers
     }
 
-    pub fn mark(&self) -> u64 {
-        self.stamp.mark
+    pub fn sync_seq(&self) -> u64 {
+        self.stamp.sync_seq
     }
 
     pub(super) fn digest(&self) -> u64 {
@@ -79,7 +79,7 @@ impl Writer {
         if let Some(through) = stale {
             self.batch.add_command(group.0.into(), Command::Compact { index: through + 1 });
         }
-        self.must_mark_diverged |= header.record.standing.is_diverged;
+        self.must_mark_diverged |= header.record.verification.is_diverged;
         self.headers.insert(group, header);
     }
 
@@ -108,7 +108,7 @@ impl Writer {
             }
             shared.notifier.notify(events.drain(..));
             // Only after the answers, which need not wait for it. Failing costs only evidence.
-            let _ = shared.directory.witness(|witness| witness.mark = self.stamp.mark);
+            let _ = shared.directory.witness(|witness| witness.sync_seq = self.stamp.sync_seq);
             shared.space.note_written(self.written_this_stride - written_before);
             if self.written_this_stride >= self.budget / STRIDES {
                 send(maintenance_tasks, MaintenanceTask::Trim(self.end_stride(shared.log.size())));
@@ -123,11 +123,11 @@ impl Writer {
         more: &Queue<Vec<Job>>,
         events: &mut Vec<DiskEvent>,
     ) -> Result<(), DiskError> {
-        if self.stamp.mark == 0 {
+        if self.stamp.sync_seq == 0 {
             crate::unused::remove_marker(&shared.config.dir)
                 .map_err(|error| DiskError::Failed(error.to_string()))?;
         }
-        self.stamp.mark += 1;
+        self.stamp.sync_seq += 1;
         for turn in std::iter::once(first).chain(std::iter::from_fn(|| more.try_pop())) {
             for job in turn {
                 events.extend(self.stage(job)?);
@@ -144,7 +144,7 @@ impl Writer {
         // Before the answers, so that the evidence never vouches for a copy that lacks this write.
         let Ok(evidence) = &shared.evidence else { return Ok(()) };
         let failed = |error| DiskError::Failed(format!("cannot write to --run-dir: {error}"));
-        evidence.advance(self.stamp.mark).map_err(failed)
+        evidence.advance(self.stamp.sync_seq).map_err(failed)
     }
 
     /// Stamps what is staged, writes it and syncs it.
@@ -156,16 +156,16 @@ impl Writer {
 
     /// Adds a job to the batch, and returns the answer to give once that is synced.
     pub(super) fn stage(&mut self, job: Job) -> Result<Option<DiskEvent>, DiskError> {
-        let mark = self.stamp.mark;
+        let sync_seq = self.stamp.sync_seq;
         Ok(match job {
             Job::Append(asker, append) => {
-                let done = Done::Appended { write: append.write, mark };
+                let done = DiskCompletion::Appended { write: append.write, sync_seq };
                 self.stage_append(asker.group, append)?;
                 Some(asker.answer(done))
             }
             Job::SaveNode { save, record } => {
                 self.stage_record(NODE, record.into())?;
-                Some(DiskEvent::NodeSaved { save, mark })
+                Some(DiskEvent::NodeSaved { save, sync_seq })
             }
             Job::Drop(group) => {
                 self.batch.add_command(group.0.into(), Command::Clean);
@@ -186,7 +186,7 @@ impl Writer {
             if record.replica != header.record.replica {
                 header.trimmed = 0;
             }
-            self.must_mark_diverged |= record.standing.is_diverged;
+            self.must_mark_diverged |= record.verification.is_diverged;
             header.record = record;
         }
         match append.discard {

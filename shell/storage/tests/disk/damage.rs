@@ -115,9 +115,9 @@ fn no_flipped_bit_in_the_log_goes_unnoticed() {
         let dir = scratch();
         copy(original.path(), dir.path()).unwrap();
         edit_log(dir.path(), 1, |bytes, _| bytes[at] ^= 1 << (at % 8));
-        let fetch = Work::Fetch { fetch: 0, first: 1, last: 2, max_bytes: usize::MAX };
+        let fetch = DiskOp::Fetch { fetch: 0, first: 1, last: 2, max_bytes: usize::MAX };
         match Harness::try_open(&config(dir.path())).map(|mut harness| harness.try_ask(1, fetch)) {
-            Ok(Ok(Done::Fetched { entries, .. })) => {
+            Ok(Ok(DiskCompletion::Fetched { entries, .. })) => {
                 assert_eq!(entries, [entry(1, 1, 40), entry(1, 2, 40)], "byte {at}");
             }
             Ok(Err(_)) | Err(OpenError::Damaged(_)) => {}
@@ -169,7 +169,7 @@ fn a_flipped_bit_in_a_row_is_reported_when_it_is_read() {
             memchr::memmem::find(&bytes, value).inspect(|&at| bytes[at] ^= 1);
             fs::write(path, bytes).unwrap();
         }
-        let load = Work::Load { load: 0, query: Query::Row("coins".into()) };
+        let load = DiskOp::Load { load: 0, query: Query::Row("coins".into()) };
         Harness::open(dir.path()).try_ask(1, load).unwrap_err();
     }
 }
@@ -181,7 +181,7 @@ fn a_half_that_is_missing_foreign_or_old_is_damage() {
         copy(now.path(), before.path()).unwrap();
         let mut harness = Harness::open(now.path());
         harness.append(1, Discard::Nothing, vec![entry(1, index, 40)]);
-        harness.ask(1, Work::Install { applied: applied(index) });
+        harness.ask(1, DiskOp::Install { applied: applied(index) });
         harness.append(1, Discard::Through(index), vec![]);
     }
     for half in ["log", "engine"] {
@@ -204,7 +204,7 @@ fn with_a_flushed_row() -> TempDir {
     let mut harness = Harness::open(dir.path());
     harness.append(1, Discard::Nothing, vec![entry(1, 1, 40)]);
     harness.checkpoint(1, 1, vec![body([Change::Put { row: b"coins", value: b"70" }])]);
-    harness.ask(1, Work::Install { applied: applied(1) });
+    harness.ask(1, DiskOp::Install { applied: applied(1) });
     harness.append(1, Discard::Through(1), vec![entry(1, 2, 40)]);
     drop(harness);
     dir

@@ -119,18 +119,18 @@ fn reads_and_crashes_meet_only_whole_checkpoints_while_stages_spill() {
     harness.append(1, Discard::Nothing, vec![]);
     harness.checkpoint(1, 1, numbered(1).0);
     for index in 2..=CHECKPOINTS {
-        harness.tell(1, Work::Checkpoint { bodies: numbered(index).0, applied: applied(index) });
+        harness.tell(1, DiskOp::Checkpoint { bodies: numbered(index).0, applied: applied(index) });
     }
     let (mut stored, mut seen) = (1, 1);
     while seen < CHECKPOINTS {
         let query = Query::Prefix(b"\x01hash"[..].into());
         let least = stored.max(seen);
         let inline = harness.disk.try_load(GroupId(1), &query);
-        harness.tell(1, Work::Load { load: 0, query });
+        harness.tell(1, DiskOp::Load { load: 0, query });
         let loaded = loop {
             match harness.next_event() {
-                DiskEvent::Replica { done: Done::Stored { index }, .. } => stored = index,
-                DiskEvent::Replica { done: Done::Loaded { rows, .. }, .. } => break rows,
+                DiskEvent::Replica { done: DiskCompletion::Stored { index }, .. } => stored = index,
+                DiskEvent::Replica { done: DiskCompletion::Loaded { rows, .. }, .. } => break rows,
                 _ => {}
             }
         };
@@ -197,14 +197,16 @@ fn a_head_and_its_fields_are_read_at_one_moment() {
         // Deleting a range sends the checkpoint straight to RocksDB.
         let changes =
             [Change::DeleteAll { prefix: &head }, put(&head, &number), put(&field, &number)];
-        harness.tell(1, Work::Checkpoint { bodies: vec![body(changes)], applied: applied(index) });
+        harness
+            .tell(1, DiskOp::Checkpoint { bodies: vec![body(changes)], applied: applied(index) });
     }
     let query = Query::Prefix(Blob::new(&head));
     let mut seen = 0;
     while seen < CHECKPOINTS {
-        harness.tell(1, Work::Load { load: 0, query: query.clone() });
+        harness.tell(1, DiskOp::Load { load: 0, query: query.clone() });
         let rows = loop {
-            if let DiskEvent::Replica { done: Done::Loaded { rows, .. }, .. } = harness.next_event()
+            if let DiskEvent::Replica { done: DiskCompletion::Loaded { rows, .. }, .. } =
+                harness.next_event()
             {
                 break rows;
             }
@@ -221,14 +223,14 @@ fn a_crash_goes_back_to_a_whole_checkpoint_and_only_that_is_called_flushed() {
     let mut harness = Harness::open(dir.path());
     harness.append(1, Discard::Nothing, vec![]);
     harness.checkpoint(1, 1, vec![body([put(b"\0intent", b"1"), put(b"coins", b"5")])]);
-    harness.ask(1, Work::Install { applied: applied(1) });
+    harness.ask(1, DiskOp::Install { applied: applied(1) });
     harness.checkpoint(
         1,
         2,
         vec![body([Change::Delete { row: b"\0intent" }, put(b"coins", b"6")])],
     );
     let event = harness.unasked.pop().unwrap_or_else(|| harness.next_event());
-    assert!(matches!(event, DiskEvent::Replica { done: Done::Flushed { index: 1 }, .. }));
+    assert!(matches!(event, DiskEvent::Replica { done: DiskCompletion::Flushed { index: 1 }, .. }));
 
     let image = harness.crash_image();
     let mut after = Harness::open(image.path());
@@ -244,8 +246,8 @@ fn a_snapshot_is_frozen_and_replaces_everything_where_it_is_installed() {
     let rows: Vec<Row> =
         (0..200u8).map(|n| row(&[n / 50, n], &vec![n; n.into()].repeat(9))).collect();
     source.checkpoint(MAP, 9, vec![body(rows.iter().map(|row| put(&row.name, &row.value)))]);
-    source.tell(MAP, Work::OpenSnapshot { snapshot: 1 });
-    let DiskEvent::Replica { done: Done::SnapshotOpened { applied: frozen, .. }, .. } =
+    source.tell(MAP, DiskOp::OpenSnapshot { snapshot: 1 });
+    let DiskEvent::Replica { done: DiskCompletion::SnapshotOpened { applied: frozen, .. }, .. } =
         source.next_event()
     else {
         panic!()
@@ -256,19 +258,21 @@ fn a_snapshot_is_frozen_and_replaces_everything_where_it_is_installed() {
         target.append(group, Discard::Nothing, vec![]);
         target.checkpoint(group, 1, vec![body([put(b"\0old", b""), put(b"\xffold", b"")])]);
     }
-    target.tell(MAP, Work::Wipe { applied: applied(0) });
+    target.tell(MAP, DiskOp::Wipe { applied: applied(0) });
     let mut after = None;
     loop {
-        let read = Work::ReadSnapshot { snapshot: 1, after, max_bytes: 4000 };
-        let Done::SnapshotRead { rows, last, .. } = source.ask(MAP, read) else { panic!() };
+        let read = DiskOp::ReadSnapshot { snapshot: 1, after, max_bytes: 4000 };
+        let DiskCompletion::SnapshotRead { rows, last, .. } = source.ask(MAP, read) else {
+            panic!()
+        };
         assert!(rows.iter().map(|row| row.value.len()).sum::<usize>() < 6000);
         after = rows.last().map(|row| row.name.clone());
-        target.ask(MAP, Work::Ingest { chunk: 0, rows });
+        target.ask(MAP, DiskOp::Ingest { chunk: 0, rows });
         if last {
             break;
         }
     }
-    target.ask(MAP, Work::Install { applied: frozen.unwrap() });
+    target.ask(MAP, DiskOp::Install { applied: frozen.unwrap() });
 
     let image = target.crash_image();
     let mut restarted = Harness::open(image.path());
@@ -285,7 +289,7 @@ fn rows_are_forgotten_when_their_replica_is_dropped_or_has_no_record() {
     for group in [1, 2] {
         harness.checkpoint(group, 1, vec![body([put(b"coins", b"5")])]);
     }
-    harness.tell(1, Work::Drop);
+    harness.tell(1, DiskOp::Drop);
     drop(harness);
     let mut harness = Harness::open(dir.path());
     assert!(harness.recovered.replicas.is_empty());
@@ -297,8 +301,9 @@ fn nothing_is_applied_after_a_malformed_entry() {
     let dir = scratch();
     let mut harness = Harness::open(dir.path());
     let bodies = vec![body([put(b"a", b"")]), b"\x00\xff\xff"[..].into()];
-    harness.try_ask(1, Work::Checkpoint { bodies, applied: applied(2) }).unwrap_err();
-    harness.tell(1, Work::Checkpoint { bodies: vec![body([put(b"b", b"")])], applied: applied(3) });
+    harness.try_ask(1, DiskOp::Checkpoint { bodies, applied: applied(2) }).unwrap_err();
+    harness
+        .tell(1, DiskOp::Checkpoint { bodies: vec![body([put(b"b", b"")])], applied: applied(3) });
     harness.checkpoint(2, 1, vec![]);
     assert_eq!(harness.all_rows(1), []);
 }

@@ -43,15 +43,15 @@ pub fn replica() -> ReplicaId {
 }
 
 pub fn record(term: u64) -> ReplicaRecord {
-    let (terms, founders) = Default::default();
+    let (terms, initial_voters) = Default::default();
     ReplicaRecord {
         replica: replica(),
         term,
         vote: None,
         commit: 0,
         terms,
-        founders,
-        standing: Default::default(),
+        initial_voters,
+        verification: Default::default(),
     }
 }
 
@@ -99,7 +99,7 @@ impl Harness {
         }
     }
 
-    pub fn tell(&self, group: u16, work: Work) {
+    pub fn tell(&self, group: u16, work: DiskOp) {
         self.disk.submit([DiskRequest::Replica {
             group: GroupId(group),
             replica: replica(),
@@ -116,12 +116,15 @@ impl Harness {
     }
 
     /// Returns the answer, or the damage that was met instead.
-    pub fn try_ask(&mut self, group: u16, work: Work) -> Result<Done, String> {
+    pub fn try_ask(&mut self, group: u16, work: DiskOp) -> Result<DiskCompletion, String> {
         self.tell(group, work);
         loop {
             match self.next_event() {
                 DiskEvent::Replica { done, .. }
-                    if !matches!(done, Done::Flushed { .. } | Done::Trim { .. }) =>
+                    if !matches!(
+                        done,
+                        DiskCompletion::Flushed { .. } | DiskCompletion::Trim { .. }
+                    ) =>
                 {
                     return Ok(done);
                 }
@@ -131,33 +134,36 @@ impl Harness {
         }
     }
 
-    pub fn ask(&mut self, group: u16, work: Work) -> Done {
+    pub fn ask(&mut self, group: u16, work: DiskOp) -> DiskCompletion {
         self.try_ask(group, work).unwrap()
     }
 
     /// Returns the write's mark.
     pub fn append(&mut self, group: u16, discard: Discard, entries: Vec<Entry>) -> u64 {
         let append = Append { write: 1, discard, record: Some(record(1)), entries };
-        let Done::Appended { mark, .. } = self.ask(group, Work::Append(append)) else { panic!() };
-        mark
+        let DiskCompletion::Appended { sync_seq, .. } = self.ask(group, DiskOp::Append(append))
+        else {
+            panic!()
+        };
+        sync_seq
     }
 
     pub fn fetch(&mut self, group: u16, first: u64, last: u64) -> Vec<Entry> {
-        let work = Work::Fetch { fetch: 0, first, last, max_bytes: usize::MAX };
-        let Done::Fetched { entries, .. } = self.ask(group, work) else { panic!() };
+        let work = DiskOp::Fetch { fetch: 0, first, last, max_bytes: usize::MAX };
+        let DiskCompletion::Fetched { entries, .. } = self.ask(group, work) else { panic!() };
         entries
     }
 
     pub fn checkpoint(&mut self, group: u16, index: u64, bodies: Vec<Bytes>) {
-        let done = self.ask(group, Work::Checkpoint { bodies, applied: applied(index) });
-        assert!(matches!(done, Done::Stored { index: stored } if stored == index));
+        let done = self.ask(group, DiskOp::Checkpoint { bodies, applied: applied(index) });
+        assert!(matches!(done, DiskCompletion::Stored { index: stored } if stored == index));
     }
 
     /// Also checks that an inline answer, whether the cache is cold or warm, is the same.
     pub fn load(&mut self, group: u16, query: Query) -> Vec<Row> {
         let cold = self.disk.try_load(GroupId(group), &query);
-        let work = Work::Load { load: 0, query: query.clone() };
-        let Done::Loaded { rows, .. } = self.ask(group, work) else { panic!() };
+        let work = DiskOp::Load { load: 0, query: query.clone() };
+        let DiskCompletion::Loaded { rows, .. } = self.ask(group, work) else { panic!() };
         for inline in cold.into_iter().chain(self.disk.try_load(GroupId(group), &query)) {
             assert_eq!(inline, rows, "{query:?}");
         }

@@ -17,14 +17,14 @@ fn entries_and_records_survive_a_crash() {
     harness.append(2, Discard::Nothing, vec![entry(1, 1, 50)]);
     harness.append(2, Discard::Everything, vec![entry(3, 90, 50)]);
     harness.append(3, Discard::Nothing, vec![entry(1, 1, 50)]);
-    harness.tell(3, Work::Drop);
+    harness.tell(3, DiskOp::Drop);
     harness.disk.submit([DiskRequest::SaveNode { save: 4, record: "node".into() }]);
-    let DiskEvent::NodeSaved { save: 4, mark } = harness.next_event() else { panic!() };
+    let DiskEvent::NodeSaved { save: 4, sync_seq } = harness.next_event() else { panic!() };
 
     let image = harness.crash_image();
     let mut after = Harness::open(image.path());
     assert_eq!(after.disk.node(), harness.disk.node());
-    assert_eq!((after.recovered.mark, &after.recovered.node), (mark, &Some("node".into())));
+    assert_eq!((after.recovered.sync_seq, &after.recovered.node), (sync_seq, &Some("node".into())));
     let ends: Vec<_> = after.recovered.replicas.iter().map(|r| (r.group.0, r.last_index)).collect();
     assert_eq!(ends, [(1, Some(4)), (2, Some(90))]);
     assert_eq!(after.recovered.replicas[0].record, record(1));
@@ -35,9 +35,9 @@ fn entries_and_records_survive_a_crash() {
 #[test]
 fn restarting_does_not_raise_the_mark() {
     let dir = scratch();
-    let mark = Harness::open(dir.path()).append(1, Discard::Nothing, vec![]);
+    let sync_seq = Harness::open(dir.path()).append(1, Discard::Nothing, vec![]);
     for _ in 0..2 {
-        assert_eq!(Harness::open(dir.path()).recovered.mark, mark);
+        assert_eq!(Harness::open(dir.path()).recovered.sync_seq, sync_seq);
     }
 }
 
@@ -55,13 +55,13 @@ fn the_log_stays_within_its_budget_and_every_crash_finds_what_was_promised() {
         harness.checkpoint(group as u16, last[group], vec![]);
         // As a real replica's are, our writes are paced by the disk's flushes.
         if round % 8 == 7 {
-            harness.ask(0, Work::Install { applied: applied(last[0]) });
+            harness.ask(0, DiskOp::Install { applied: applied(last[0]) });
         }
         for event in std::mem::take(&mut harness.unasked) {
             let DiskEvent::Replica { group: GroupId(group), done, .. } = event else { continue };
             match done {
-                Done::Flushed { index } => drop(flushed.insert(group, index)),
-                Done::Trim { through, .. } if group != 3 => {
+                DiskCompletion::Flushed { index } => drop(flushed.insert(group, index)),
+                DiskCompletion::Trim { through, .. } if group != 3 => {
                     trimmed[usize::from(group)] = through.min(flushed[&group]);
                     harness.append(group, Discard::Through(trimmed[usize::from(group)]), vec![]);
                 }
@@ -94,9 +94,9 @@ fn a_replica_that_holds_its_entries_back_is_told_when_it_no_longer_may() {
         harness.append(0, Discard::Nothing, vec![entry(1, index, 32 << 10)]);
         harness.checkpoint(0, index, vec![]);
         // This waits for the thread that decides, which so sees the log as it grows.
-        harness.ask(0, Work::Install { applied: applied(index) });
+        harness.ask(0, DiskOp::Install { applied: applied(index) });
         for event in std::mem::take(&mut harness.unasked) {
-            if let DiskEvent::Replica { done: Done::Trim { pressure, .. }, .. } = event {
+            if let DiskEvent::Replica { done: DiskCompletion::Trim { pressure, .. }, .. } = event {
                 pressures.push(pressure);
             }
         }
@@ -129,7 +129,7 @@ fn any_history_of_writes_and_restarts_recovers_exactly() {
             // The higher groups are quiet for long enough to be copied aside.
             let group = random.u16(1..1 << 10).trailing_zeros() as u16;
             if random.u8(..8) == 0 {
-                harness.tell(group, Work::Drop);
+                harness.tell(group, DiskOp::Drop);
                 logs.remove(&group);
                 continue;
             }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tallyport_model::{
     GroupId,
-    disk::{Discard, Done, Work},
+    disk::{Discard, DiskCompletion, DiskOp},
     rows::{Change, Query},
 };
 use tallyport_storage::Config;
@@ -26,9 +26,9 @@ fn fill(harness: &mut Harness, value_bytes: u64) -> u64 {
     let names: Vec<_> = (0..rows).map(name).collect();
     for (index, names) in (1..).zip(names.chunks(names.len() / 32)) {
         let puts = names.iter().map(|row| Change::Put { row, value: &value });
-        harness.ask(0, Work::Checkpoint { bodies: vec![body(puts)], applied: applied(index) });
+        harness.ask(0, DiskOp::Checkpoint { bodies: vec![body(puts)], applied: applied(index) });
     }
-    harness.ask(0, Work::Install { applied: applied(50) });
+    harness.ask(0, DiskOp::Install { applied: applied(50) });
     assert!(harness.disk.usage().engine_bytes >= STORED);
     rows
 }
@@ -36,7 +36,7 @@ fn fill(harness: &mut Harness, value_bytes: u64) -> u64 {
 fn delete(harness: &mut Harness, numbers: impl Iterator<Item = u64>) {
     let names: Vec<_> = numbers.map(name).collect();
     let deletes = names.iter().map(|row| Change::Delete { row });
-    harness.ask(0, Work::Checkpoint { bodies: vec![body(deletes)], applied: applied(100) });
+    harness.ask(0, DiskOp::Checkpoint { bodies: vec![body(deletes)], applied: applied(100) });
 }
 
 #[track_caller]
@@ -59,8 +59,8 @@ fn a_mass_deletion_frees_the_space_of_small_values_and_of_large_ones() {
         let rows = fill(&mut harness, value_bytes);
         delete(&mut harness, (0..rows).filter(|number| number % 4 != 0));
         await_size(&harness, STORED / 2);
-        let kept = harness.ask(0, Work::Load { load: 1, query: Query::Row(name(4)[..].into()) });
-        assert!(matches!(kept, Done::Loaded { rows, .. } if rows.len() == 1));
+        let kept = harness.ask(0, DiskOp::Load { load: 1, query: Query::Row(name(4)[..].into()) });
+        assert!(matches!(kept, DiskCompletion::Loaded { rows, .. } if rows.len() == 1));
     }
 }
 
@@ -70,10 +70,10 @@ fn on_a_full_disk_a_small_deletion_frees_its_space_once_no_view_needs_it() {
     let full = Config { reserve: Some(u64::MAX), ..config(dir.path()) };
     let mut harness = Harness::try_open(&full).unwrap();
     let rows = fill(&mut harness, 64 << 10);
-    harness.ask(0, Work::OpenSnapshot { snapshot: 1 });
+    harness.ask(0, DiskOp::OpenSnapshot { snapshot: 1 });
     delete(&mut harness, (0..rows).step_by(16));
     std::thread::sleep(Duration::from_secs(3));
-    harness.tell(0, Work::CloseSnapshot { snapshot: 1 });
+    harness.tell(0, DiskOp::CloseSnapshot { snapshot: 1 });
     await_size(&harness, STORED - MIB);
 }
 
@@ -82,6 +82,6 @@ fn a_dropped_replica_frees_its_space() {
     let dir = scratch();
     let mut harness = Harness::open(dir.path());
     fill(&mut harness, 64 << 10);
-    harness.tell(0, Work::Drop);
+    harness.tell(0, DiskOp::Drop);
     await_size(&harness, MIB);
 }

@@ -13,10 +13,13 @@ const ENTRIES: u64 = 4;
 
 fn append(harness: &mut Harness, group: u16, entries: Vec<Entry>) {
     let terms = vec![Position { term: 1, index: 0 }];
-    let standing = tallyport_model::disk::Standing { evidence: Some(1), ..Default::default() };
-    let record = Some(ReplicaRecord { terms, standing, commit: ENTRIES, ..record(1) });
-    harness
-        .ask(group, Work::Append(Append { write: 1, discard: Discard::Nothing, record, entries }));
+    let verification =
+        tallyport_model::disk::DiskVerification { evidence: Some(1), ..Default::default() };
+    let record = Some(ReplicaRecord { terms, verification, commit: ENTRIES, ..record(1) });
+    harness.ask(
+        group,
+        DiskOp::Append(Append { write: 1, discard: Discard::Nothing, record, entries }),
+    );
 }
 
 /// Each entry has a write of its own. Group 0's rows hold the effects of its first three.
@@ -39,7 +42,7 @@ fn closed_disk(entry_bytes: usize) -> TempDir {
 fn salvaged(dir: &TempDir, entry_bytes: usize) -> Vec<u64> {
     let report = salvage(&config(dir.path())).unwrap();
     let mut harness = Harness::open(dir.path());
-    assert!(harness.recovered.replicas.iter().all(|it| it.record.standing.evidence.is_none()));
+    assert!(harness.recovered.replicas.iter().all(|it| it.record.verification.evidence.is_none()));
     assert!(harness.recovered.node == Some("the map".into()));
     assert_eq!(harness.all_rows(0), [row(b"coins", b"70")]);
     let replicas = harness.recovered.replicas.clone();

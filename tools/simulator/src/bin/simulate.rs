@@ -223,7 +223,7 @@ fn find_probes(path: &Path, found: &mut BTreeSet<String>) -> io::Result<()> {
     if path.extension().is_some_and(|extension| extension == "rs") {
         let source = fs::read_to_string(path)?;
         let names =
-            source.split("probe::reached(\"").skip(1).filter_map(|rest| rest.split_once('"'));
+            source.split("coverage::reached(\"").skip(1).filter_map(|rest| rest.split_once('"'));
         found.extend(names.map(|(name, _)| name.to_string()));
     }
     Ok(())

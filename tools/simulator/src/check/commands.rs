@@ -44,7 +44,7 @@ impl Model {
         match (*name, &arguments[..]) {
             ("GET", [key]) => self.step(key, Op::Get { field: None }),
             ("HGET", [key, name]) => self.step(key, Op::Get { field: field(name) }),
-            ("MGET", keys) => self.each(keys.iter().map(|key| (key, Op::GetIfText))),
+            ("MGET", keys) => self.each(keys.iter().map(|key| (key, Op::GetIfString))),
             ("HMGET", [key, names @ ..]) => {
                 self.each(names.iter().map(|name| (key, Op::Get { field: field(name) })))
             }
@@ -53,12 +53,12 @@ impl Model {
             ("SCARD", [key]) => Ok(Reply::Integer(members(&self.values[key])?.len() as i64)),
             ("EXISTS", keys) => self.sum(keys.iter().map(|key| (key, Op::Exists { field: None }))),
             ("SET", [key, value, _px, lifetime]) => {
-                let text = Box::new(Value::Text(value.clone()));
+                let text = Box::new(Value::String(value.clone()));
                 self.put(key, Value::Expiring(text, self.wall + number(lifetime)));
                 Ok(Reply::ok())
             }
             ("SET" | "MSET", pairs) => {
-                pairs.chunks(2).for_each(|it| self.put(&it[0], Value::Text(it[1].clone())));
+                pairs.chunks(2).for_each(|it| self.put(&it[0], Value::String(it[1].clone())));
                 Ok(Reply::ok())
             }
             ("HSET", [key, pairs @ ..]) => {
@@ -120,7 +120,7 @@ impl Model {
             }
             ("MSETNX", pairs) if pairs.iter().step_by(2).any(exists) => 0,
             ("MSETNX", pairs) => {
-                pairs.chunks(2).for_each(|it| self.put(&it[0], Value::Text(it[1].clone())));
+                pairs.chunks(2).for_each(|it| self.put(&it[0], Value::String(it[1].clone())));
                 1
             }
             ("SUNIONSTORE" | "SINTERSTORE" | "SDIFFSTORE", [destination, one, other]) => {
@@ -159,7 +159,7 @@ impl Model {
         let value = self.values.get_mut(key).expect("the model has every key of its commands");
         Ok(match value.apply(&op)? {
             Output::Integer(number) => Reply::Integer(number),
-            Output::Text(text) => Reply::Bulk(text),
+            Output::String(text) => Reply::Bulk(text),
             Output::Fields(pairs) => {
                 let words = pairs.iter().flat_map(|(name, value)| [name, value]);
                 Reply::Array(words.map(|word| Reply::Bulk(word.into())).collect())
@@ -201,7 +201,7 @@ fn members(value: &Value) -> Result<BTreeSet<Blob>, Reason> {
         Value::Missing => Ok(BTreeSet::new()),
         Value::Set(members) => Ok(members.clone()),
         Value::Expiring(value, _) => members(value),
-        Value::Text(_) | Value::Hash(_) => Err(Reason::WrongType),
+        Value::String(_) | Value::Hash(_) => Err(Reason::WrongType),
     }
 }
 

@@ -35,13 +35,13 @@ impl Value {
     fn look(&mut self, look: &ReadOp, expires: Option<UnixMillis>) -> Result<Output, Reason> {
         Ok(match (look, &*self) {
             (ReadOp::Kind, Value::Missing) => Output::Integer(Kind::Missing as i64),
-            (ReadOp::Kind, Value::Text(_)) => Output::Integer(Kind::Text as i64),
+            (ReadOp::Kind, Value::String(_)) => Output::Integer(Kind::String as i64),
             (ReadOp::Kind, Value::Hash(_)) => Output::Integer(Kind::Hash as i64),
             (ReadOp::Kind, _) => Output::Integer(Kind::Set as i64),
             (ReadOp::Expiry, Value::Missing) => Output::Integer(-2),
             (ReadOp::Expiry, _) => Output::Integer(expires.unwrap_or(-1)),
-            (ReadOp::Contents, Value::Missing | Value::Text(_)) => {
-                self.apply_plain(&Op::GetIfText)?
+            (ReadOp::Contents, Value::Missing | Value::String(_)) => {
+                self.apply_plain(&Op::GetIfString)?
             }
             (ReadOp::Contents, Value::Hash(_)) => self.apply_plain(&Op::Fields)?,
             (ReadOp::Contents | ReadOp::Members, _) => {
@@ -54,7 +54,7 @@ impl Value {
             (ReadOp::Length, _) => Output::Integer(self.bytes()?.len() as i64),
             (&ReadOp::Substring { first, last }, _) => {
                 let within = self.bytes()?.into_iter().take(last as usize + 1).skip(first as usize);
-                Output::Text(Blob::new(&Vec::from_iter(within)))
+                Output::String(Blob::new(&Vec::from_iter(within)))
             }
             _ => panic!("the workload never asks for {look:?}"),
         })
@@ -84,7 +84,7 @@ impl Value {
                 if bytes.len() > MAX_VALUE_BYTES {
                     return Err(Reason::TooLong);
                 }
-                *self = Value::Text(Blob::new(&bytes));
+                *self = Value::String(Blob::new(&bytes));
                 return Ok(Output::Integer(bytes.len() as i64));
             }
             WriteOp::SetBit { offset, bit } => {
@@ -93,19 +93,19 @@ impl Value {
                 let shift = 7 - offset % 8;
                 let was = bytes[place] >> shift & 1;
                 bytes[place] ^= (was ^ u8::from(*bit)) << shift;
-                *self = Value::Text(Blob::new(&bytes));
+                *self = Value::String(Blob::new(&bytes));
                 return Ok(Output::Integer(was.into()));
             }
             // The workload adds only quarters, so every sum is exact.
             WriteOp::AddFloat { amount } => {
                 let old = match self.apply_plain(&Op::Get { field: field.clone() })? {
-                    Output::Text(text) => String::from_utf8_lossy(&text).parse(),
+                    Output::String(text) => String::from_utf8_lossy(&text).parse(),
                     _ => Ok(0.0),
                 };
                 let sum: f64 = old.map_err(|_| Reason::NotFloat)? + f64::from_bits(*amount);
                 let value = Blob::from(sum.to_string().as_str());
                 self.apply_plain(&Op::Set { field, value: value.clone() })?;
-                return Ok(Output::Text(value));
+                return Ok(Output::String(value));
             }
             WriteOp::Insert(member) | WriteOp::Remove(member) => {
                 let mut members = match self {
@@ -147,7 +147,7 @@ impl Value {
     fn bytes(&self) -> Result<Vec<u8>, Reason> {
         match self {
             Value::Missing => Ok(Vec::new()),
-            Value::Text(text) => Ok(text.to_vec()),
+            Value::String(text) => Ok(text.to_vec()),
             _ => Err(Reason::WrongType),
         }
     }

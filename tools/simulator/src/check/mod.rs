@@ -216,7 +216,7 @@ impl<'a> Replay<'a> {
             }
             (Answer::Snapshot { .. } | Answer::KeyScan(_) | Answer::NoOutcome, _)
             | (
-                Answer::Pinned(_) | Answer::SnapshotLost | Answer::Reports(_) | Answer::Expired,
+                Answer::Pinned(_) | Answer::SnapshotLost | Answer::Control(_) | Answer::Expired,
                 _,
             )
             | (_, Request::Read(_) | Request::KeyScan(_)) => {

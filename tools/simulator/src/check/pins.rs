@@ -3,8 +3,8 @@
 
 use tallyport_model::{
     Blob, GroupId, HashMap, Slot,
+    control::{Content, ControlRequest, ControlResponse, Entry, Page, Pin},
     key_scan::{Cursor, KeyScan, Scope},
-    order::{Content, Entry, Order, Page, Pin, Report},
     request::{Answer, Outcome, Request},
     step::UnixMillis,
 };
@@ -33,17 +33,22 @@ impl Replay<'_> {
             }
             (Request::ReadPinned(..) | Request::KeyScanPinned(..), Answer::SnapshotLost) => Ok(()),
             (
-                Request::Order { shard: Some(shard), order: Order::Export(pin, bookmark) },
-                Answer::Reports(reports),
-            ) => match &reports[..] {
-                [Report::Page(page)] if is_among_keys(bookmark) => {
+                Request::Control {
+                    shard: Some(shard),
+                    control: ControlRequest::Export(pin, bookmark),
+                },
+                Answer::Control(responses),
+            ) => match &responses[..] {
+                [ControlResponse::Page(page)] if is_among_keys(bookmark) => {
                     self.check_keys(number, *pin, *shard, bookmark, page)
                 }
-                [Report::Page(page)] => self.check_receipts(number, *pin, *shard, bookmark, page),
-                [Report::Lost] => Ok(()),
-                _ => Err(Promise::Answered.broken(format!("call {number} got {reports:?}"))),
+                [ControlResponse::Page(page)] => {
+                    self.check_receipts(number, *pin, *shard, bookmark, page)
+                }
+                [ControlResponse::Lost] => Ok(()),
+                _ => Err(Promise::Answered.broken(format!("call {number} got {responses:?}"))),
             },
-            (Request::Order { .. } | Request::Unpin(_), Answer::Reports(_)) => Ok(()),
+            (Request::Control { .. } | Request::Unpin(_), Answer::Control(_)) => Ok(()),
             (_, Answer::Expired) => self.check_expiry(number, call, *heard),
             _ => return None,
         })
@@ -124,11 +129,11 @@ impl Replay<'_> {
 
     /// The page that some call got from this bookmark.
     fn page_at(&self, pin: Pin, shard: GroupId, bookmark: &Blob) -> Option<&Page> {
-        let order = Order::Export(pin, bookmark.clone());
-        let request = Request::Order { shard: Some(shard), order };
+        let control = ControlRequest::Export(pin, bookmark.clone());
+        let request = Request::Control { shard: Some(shard), control };
         self.calls.iter().filter(|call| call.request == request).find_map(|call| {
-            let Answer::Reports(reports) = call.answer()? else { return None };
-            if let [Report::Page(page)] = &reports[..] { Some(page) } else { None }
+            let Answer::Control(responses) = call.answer()? else { return None };
+            if let [ControlResponse::Page(page)] = &responses[..] { Some(page) } else { None }
         })
     }
 
@@ -154,7 +159,7 @@ impl Replay<'_> {
                     let same = matches!(&receipt.outcome, Outcome::Committed { outputs, .. } if outputs == expected);
                     same && *at <= pin.at
                 }
-                _ => *at > pin.at || made_at(id).is_some_and(|made| made < page.horizon),
+                _ => *at > pin.at || made_at(id).is_some_and(|made| made < page.retention_cutoff),
             };
             ensure!(
                 is_right,
@@ -171,7 +176,7 @@ impl Replay<'_> {
         let made = id.and_then(made_at).expect("it was just found");
         let wall = millis_of(wall_time(heard) + self.history.skew);
         let is_old = self.calls.iter().filter(|other| other.sent <= heard).any(|other| {
-            matches!(&other.request, Request::Order { order: Order::Retain(Some(period)), .. }
+            matches!(&other.request, Request::Control { control: ControlRequest::Retain(Some(period)), .. }
                 if period.seconds > 0 && made + i64::from(period.seconds) * 1000 <= wall)
         });
         ensure!(is_old, OneOutcome, "call {number} expired within every period that was set");
@@ -237,7 +242,7 @@ fn entries(key: &Blob, value: &Value, expires: Option<UnixMillis>) -> Vec<Entry>
     let (head, fields) = match value {
         Value::Missing => return Vec::new(),
         Value::Expiring(value, at) => return entries(key, value, Some(*at)),
-        Value::Text(value) => (Content::Text { value: value.clone(), expires }, Vec::new()),
+        Value::String(value) => (Content::String { value: value.clone(), expires }, Vec::new()),
         Value::Hash(fields) => {
             let bytes = fields.iter().map(|(name, value)| name.len() + value.len()).sum();
             (collection(false, fields.len(), bytes), fields.iter().map(field).collect())

@@ -45,7 +45,7 @@ impl Value {
             }
             _ => false,
         };
-        Ok(if is_right { output.clone() } else { Output::Text("another answer".into()) })
+        Ok(if is_right { output.clone() } else { Output::String("another answer".into()) })
     }
 }
 

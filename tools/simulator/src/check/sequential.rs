@@ -11,7 +11,7 @@ use tallyport_model::{
 pub enum Value {
     #[default]
     Missing,
-    Text(Blob),
+    String(Blob),
     Hash(BTreeMap<Blob, Blob>),
     Set(BTreeSet<Blob>),
     Expiring(Box<Value>, UnixMillis),
@@ -22,14 +22,14 @@ impl Value {
     pub fn apply_plain(&mut self, op: &Op) -> Result<Output, Reason> {
         let field = op.field();
         let truth = |holds| Output::Integer(i64::from(holds));
-        let text = |text: Option<&Blob>| text.cloned().map_or(Output::Nil, Output::Text);
+        let text = |text: Option<&Blob>| text.cloned().map_or(Output::Nil, Output::String);
         Ok(match op {
             Op::ReadOp(_) | Op::WriteOp { .. } => unreachable!("these are not plain"),
             Op::Watch { .. } | Op::Unchanged { .. } => Output::Nil,
             Op::Guard { test, .. } if self.passes(field, test)? => Output::Nil,
             Op::Guard { .. } => return Err(Reason::Guard),
             Op::Get { .. } => text(self.get(field)?),
-            Op::GetIfText => text(self.get(None).unwrap_or(None)),
+            Op::GetIfString => text(self.get(None).unwrap_or(None)),
             Op::Exists { .. } => truth(self.exists(field)?),
             Op::Count => Output::Integer(self.fields()?.count() as i64),
             Op::Fields => {
@@ -69,7 +69,7 @@ impl Value {
     fn get(&self, field: Option<&Blob>) -> Result<Option<&Blob>, Reason> {
         match (self, field) {
             (Value::Missing, _) => Ok(None),
-            (Value::Text(text), None) => Ok(Some(text)),
+            (Value::String(text), None) => Ok(Some(text)),
             (Value::Hash(fields), Some(field)) => Ok(fields.get(field)),
             _ => Err(Reason::WrongType),
         }
@@ -98,7 +98,7 @@ impl Value {
 
     fn put(&mut self, field: Option<&Blob>, text: Option<Blob>) {
         let Some(field) = field else {
-            *self = text.map_or(Value::Missing, Value::Text);
+            *self = text.map_or(Value::Missing, Value::String);
             return;
         };
         let mut fields = match std::mem::take(self) {

@@ -116,7 +116,7 @@ fn aborted(reason: Reason, position: u32) -> Answer {
 }
 
 fn saw(at: u64, stock: i64) -> Answer {
-    Answer::Snapshot { at: Timestamp(at), outputs: vec![Output::Text(stock.into())] }
+    Answer::Snapshot { at: Timestamp(at), outputs: vec![Output::String(stock.into())] }
 }
 
 #[test]
@@ -205,7 +205,7 @@ fn a_read_below_a_slow_commit_is_out_of_order_unless_clocks_disagree() {
         let quick = Request::Write { steps: vec![step(&other, add(1))], idempotency_key: None };
         story.tell(quick, Some(30), committed(None)).tell(look(), None, saw(19, 1));
         let both = ["stock".into(), other].map(|key| answered(&key, Op::Get { field: None }));
-        let outputs = vec![Output::Text(0.into()), Output::Nil];
+        let outputs = vec![Output::String(0.into()), Output::Nil];
         story.tell(buy(None), Some(20), committed(None));
         story.tell(
             Request::Read(both.into()),

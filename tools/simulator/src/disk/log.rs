@@ -24,7 +24,7 @@ impl ReplicaLog {
 pub struct Log {
     pub replicas: BTreeMap<GroupId, ReplicaLog>,
     pub node: Option<Bytes>,
-    pub mark: u64,
+    pub sync_seq: u64,
 }
 
 impl Log {

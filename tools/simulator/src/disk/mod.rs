@@ -10,7 +10,10 @@ use std::{
 
 use tallyport_model::{
     ClusterId, GroupId, NodeId, ReplicaId,
-    disk::{DiskEvent, DiskRequest, Done, Evidence, LastMark, Recovered, RecoveredReplica, Work},
+    disk::{
+        DiskCompletion, DiskEvent, DiskOp, DiskRequest, Evidence, LastSyncSeq, Recovered,
+        RecoveredReplica,
+    },
     rows::{Query, Row},
 };
 
@@ -93,7 +96,7 @@ pub enum Lane {
 
 /// A read takes its answer at one moment and delivers it at a later one.
 enum Read {
-    Asked(GroupId, ReplicaId, Work),
+    Asked(GroupId, ReplicaId, DiskOp),
     Answered(DiskEvent),
 }
 
@@ -102,11 +105,11 @@ pub struct Disk {
     habits: Habits,
     pub contents: Contents,
     /// What the machine remembers of each node's disk, until it loses power.
-    pub last_marks: BTreeMap<NodeId, LastMark>,
+    pub last_marks: BTreeMap<NodeId, LastSyncSeq>,
     /// The node for which the disk is open.
     owner: Option<NodeId>,
     log_queue: VecDeque<(Time, DiskRequest)>,
-    engine_queue: VecDeque<(Time, (GroupId, ReplicaId, Work))>,
+    engine_queue: VecDeque<(Time, (GroupId, ReplicaId, DiskOp))>,
     /// In order of time.
     reads: VecDeque<(Time, Read)>,
     views: BTreeMap<(GroupId, u64), Rows>,
@@ -143,16 +146,16 @@ impl Disk {
             return self.queue_for_log(request, now);
         };
         match work {
-            Work::Append(_) => {
+            DiskOp::Append(_) => {
                 self.queue_for_log(DiskRequest::Replica { group, replica, work }, now)
             }
-            Work::Fetch { .. } | Work::Load { .. } | Work::ReadSnapshot { .. } => {
+            DiskOp::Fetch { .. } | DiskOp::Load { .. } | DiskOp::ReadSnapshot { .. } => {
                 self.queue_read(Read::Asked(group, replica, work), now);
             }
             _ => {
-                if let Work::Drop = work {
+                if let DiskOp::Drop = work {
                     self.queue_for_log(
-                        DiskRequest::Replica { group, replica, work: Work::Drop },
+                        DiskRequest::Replica { group, replica, work: DiskOp::Drop },
                         now,
                     );
                 }
@@ -199,9 +202,9 @@ impl Disk {
             DiskRequest::Replica { work, .. } => Some(work),
             _ => None,
         });
-        let bytes = |work: &Work| match work {
-            Work::Append(append) => append.entries.iter().map(|entry| entry.body.len()).sum(),
-            Work::Checkpoint { bodies, .. } => bodies.iter().map(|body| body.len()).sum(),
+        let bytes = |work: &DiskOp| match work {
+            DiskOp::Append(append) => append.entries.iter().map(|entry| entry.body.len()).sum(),
+            DiskOp::Checkpoint { bodies, .. } => bodies.iter().map(|body| body.len()).sum(),
             _ => 0,
         };
         appends.chain(self.engine_queue.iter().map(|(_, (.., work))| work)).map(bytes).sum()
@@ -271,9 +274,9 @@ impl Disk {
 
     pub fn recover(&mut self, owner: NodeId) -> Recovered {
         self.crash();
-        let (last, mark) = (self.last_marks.get(&owner).copied(), self.contents.log.mark);
-        let evidence = Evidence::weigh(last, mark, self.rng.bits());
-        self.last_marks.insert(owner, LastMark { evidence, mark });
+        let (last, sync_seq) = (self.last_marks.get(&owner).copied(), self.contents.log.sync_seq);
+        let evidence = Evidence::weigh(last, sync_seq, self.rng.bits());
+        self.last_marks.insert(owner, LastSyncSeq { evidence, sync_seq });
         self.owner = Some(owner);
         let Contents { log, engines, quarantined, .. } = &mut self.contents;
         engines.retain(|group, _| log.replicas.contains_key(group));
@@ -285,7 +288,7 @@ impl Disk {
         });
         let replicas = replicas.collect();
         let (node, quarantined) = (log.node.clone(), quarantined.clone());
-        Recovered { node, replicas, mark, evidence, quarantined, ..Recovered::default() }
+        Recovered { node, replicas, sync_seq, evidence, quarantined, ..Recovered::default() }
     }
 
     fn due(&mut self, lane: Lane, typical: Duration, now: Time) -> Time {
@@ -305,18 +308,18 @@ impl Disk {
 
     fn write_log(&mut self, request: DiskRequest) -> Option<DiskEvent> {
         let log = &mut self.contents.log;
-        log.mark += 1;
-        let mark = log.mark;
+        log.sync_seq += 1;
+        let sync_seq = log.sync_seq;
         if let Some(last) = self.owner.and_then(|owner| self.last_marks.get_mut(&owner)) {
-            last.mark = mark;
+            last.sync_seq = sync_seq;
         }
         match request {
             DiskRequest::SaveNode { save, record } => {
                 log.node = Some(record);
-                Some(DiskEvent::NodeSaved { save, mark })
+                Some(DiskEvent::NodeSaved { save, sync_seq })
             }
-            DiskRequest::Replica { group, replica, work: Work::Append(append) } => {
-                let done = Done::Appended { write: append.write, mark };
+            DiskRequest::Replica { group, replica, work: DiskOp::Append(append) } => {
+                let done = DiskCompletion::Appended { write: append.write, sync_seq };
                 log.append(group, append);
                 Some(DiskEvent::Replica { group, replica, done })
             }
@@ -327,36 +330,36 @@ impl Disk {
         }
     }
 
-    fn write_engine(&mut self, group: GroupId, work: Work) -> Option<Done> {
+    fn write_engine(&mut self, group: GroupId, work: DiskOp) -> Option<DiskCompletion> {
         let engine = self.contents.engines.entry(group).or_default();
         match work {
-            Work::Checkpoint { bodies, applied } => {
+            DiskOp::Checkpoint { bodies, applied } => {
                 let index = applied.position.index;
                 engine.write(Write::Checkpoint(bodies, applied));
-                return Some(Done::Stored { index });
+                return Some(DiskCompletion::Stored { index });
             }
-            Work::OpenSnapshot { snapshot } => {
+            DiskOp::OpenSnapshot { snapshot } => {
                 self.views.insert((group, snapshot), engine.readable.clone());
                 let applied = engine.readable.applied.clone();
-                return Some(Done::SnapshotOpened { snapshot, applied });
+                return Some(DiskCompletion::SnapshotOpened { snapshot, applied });
             }
-            Work::Ingest { chunk, rows } => {
+            DiskOp::Ingest { chunk, rows } => {
                 engine.write(Write::Ingest(rows));
-                return Some(Done::Ingested { chunk });
+                return Some(DiskCompletion::Ingested { chunk });
             }
-            Work::Install { applied } => {
+            DiskOp::Install { applied } => {
                 let index = applied.position.index;
                 engine.write(Write::Install(applied));
                 engine.flush();
-                return Some(Done::Installed { index });
+                return Some(DiskCompletion::Installed { index });
             }
-            Work::LoadSnapshot { snapshot, load, query } => {
+            DiskOp::LoadSnapshot { snapshot, load, query } => {
                 let rows = self.views.get(&(group, snapshot))?.load(&query);
-                return Some(Done::Loaded { load, rows });
+                return Some(DiskCompletion::Loaded { load, rows });
             }
-            Work::CloseSnapshot { snapshot } => drop(self.views.remove(&(group, snapshot))),
-            Work::Wipe { applied } => engine.write(Write::Wipe(Some(applied))),
-            Work::Drop => {
+            DiskOp::CloseSnapshot { snapshot } => drop(self.views.remove(&(group, snapshot))),
+            DiskOp::Wipe { applied } => engine.write(Write::Wipe(Some(applied))),
+            DiskOp::Drop => {
                 engine.write(Write::Wipe(None));
                 self.views.retain(|(owner, _), _| *owner != group);
             }
@@ -365,16 +368,18 @@ impl Disk {
         None
     }
 
-    fn read(&self, group: GroupId, work: Work) -> Option<Done> {
+    fn read(&self, group: GroupId, work: DiskOp) -> Option<DiskCompletion> {
         Some(match work {
-            Work::Fetch { fetch, first, last, max_bytes } => Done::Fetched {
+            DiskOp::Fetch { fetch, first, last, max_bytes } => DiskCompletion::Fetched {
                 fetch,
                 entries: self.contents.log.fetch(group, first, last, max_bytes),
             },
-            Work::Load { load, query } => Done::Loaded { load, rows: self.load(group, &query) },
-            Work::ReadSnapshot { snapshot, after, max_bytes } => {
+            DiskOp::Load { load, query } => {
+                DiskCompletion::Loaded { load, rows: self.load(group, &query) }
+            }
+            DiskOp::ReadSnapshot { snapshot, after, max_bytes } => {
                 let (rows, last) = self.views.get(&(group, snapshot))?.chunk(after, max_bytes);
-                Done::SnapshotRead { snapshot, rows, last }
+                DiskCompletion::SnapshotRead { snapshot, rows, last }
             }
             other => unreachable!("{other:?} is not a read"),
         })
@@ -390,7 +395,11 @@ impl Disk {
             let Some(replica) = engine.readable.applied.as_ref().map(|a| a.replica) else {
                 continue;
             };
-            events.push(DiskEvent::Replica { group, replica, done: Done::Flushed { index } });
+            events.push(DiskEvent::Replica {
+                group,
+                replica,
+                done: DiskCompletion::Flushed { index },
+            });
             if let Some(log) = self.contents.log.replicas.get(&group)
                 && log.entries.len() > self.habits.log_budget
                 && let Some(through) = log.last_index()
@@ -399,7 +408,7 @@ impl Disk {
                     true => tallyport_model::disk::LogPressure::High,
                     false => tallyport_model::disk::LogPressure::Low,
                 };
-                let done = Done::Trim { through, pressure };
+                let done = DiskCompletion::Trim { through, pressure };
                 events.push(DiskEvent::Replica { group, replica, done });
             }
         }

@@ -102,9 +102,9 @@ fn deliver(
     to: Endpoint,
     it: Option<Message>,
 ) {
-    let from = Address { node: choices.pick(&[HERE, NodeId(2)]), place: from };
+    let from = Address { node: choices.pick(&[HERE, NodeId(2)]), endpoint: from };
     if let (Some(clock), Some(message)) = (node.specimens.forge(choices), it) {
-        node.deliver(Envelope::new(from, Address { node: HERE, place: to }, clock, message));
+        node.deliver(Envelope::new(from, Address { node: HERE, endpoint: to }, clock, message));
     }
 }
 

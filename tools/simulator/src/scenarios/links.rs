@@ -269,7 +269,7 @@ fn a_node_that_comes_back_is_not_relayed_to() {
         run.cluster.network.cuts.clear();
         run.pass(seconds(2)).unwrap();
     }
-    assert!(!tallyport_model::probe::take().contains_key("links: a relay is adopted"));
+    assert!(!tallyport_model::coverage::take().contains_key("links: a relay is adopted"));
 }
 
 /// An idle coordinator still takes the departed node for a leader, and finds it silent.

@@ -130,7 +130,7 @@ impl Workload {
         let mut steps = vec![step(source, Op::Unchanged { since })];
         steps.extend([source, &destination].map(|key| step(key, Op::Delete { field: None })));
         match found {
-            [Output::Text(text), ..] => steps.push(set(&destination, None, text.clone())),
+            [Output::String(text), ..] => steps.push(set(&destination, None, text.clone())),
             [Output::Fields(pairs), ..] => steps.extend(pairs.iter().map(|pair| match pair {
                 (member, []) => step(&destination, whole(WriteOp::Insert(member.into()))),
                 (name, value) => set(&destination, Some(name.into()), value.into()),

@@ -61,7 +61,7 @@ impl Workload {
             b'b' => [Op::Fields, Op::Fields, Op::Count, Op::Get { field: Some(field) }],
             b'r' => [ReadOp::Members, ReadOp::Cardinality, ReadOp::Expiry, ReadOp::IsMember(field)]
                 .map(Op::ReadOp),
-            _ => [Op::GetIfText, Op::Get { field: None }, Op::Count, Op::ReadOp(ReadOp::Kind)],
+            _ => [Op::GetIfString, Op::Get { field: None }, Op::Count, Op::ReadOp(ReadOp::Kind)],
         };
         answered(&key, self.rng.pick(&ops))
     }

@@ -2,8 +2,8 @@
 
 use tallyport_model::{
     Blob, GroupId,
+    control::{ControlRequest, ControlResponse, Pin, Retention},
     key_scan::{Cursor, Scope},
-    order::{Order, Pin, Report, Retention},
     request::{Answer, Request},
 };
 
@@ -20,8 +20,8 @@ impl Workload {
     }
 
     pub fn retain(&self, seconds: u32) -> Request {
-        let order = Order::Retain(Some(Retention { seconds, wall: self.wall }));
-        Request::Order { shard: None, order }
+        let control = ControlRequest::Retain(Some(Retention { seconds, wall: self.wall }));
+        Request::Control { shard: None, control }
     }
 
     /// Most IDs end in a UUIDv7. With retention some of those are about to be too old, and a few
@@ -49,13 +49,16 @@ impl Workload {
             {
                 return Some(self.pinned_listing(*pin, from));
             }
-            (Request::Order { shard, order: Order::Export(pin, _) }, Answer::Reports(reports)) => {
-                let [Report::Page(page)] = &reports[..] else { return None };
+            (
+                Request::Control { shard, control: ControlRequest::Export(pin, _) },
+                Answer::Control(responses),
+            ) => {
+                let [ControlResponse::Page(page)] = &responses[..] else { return None };
                 match page.next.clone() {
                     Some(next) => {
-                        return Some(Request::Order {
+                        return Some(Request::Control {
                             shard: *shard,
-                            order: Order::Export(*pin, next),
+                            control: ControlRequest::Export(*pin, next),
                         });
                     }
                     None => *pin,
@@ -71,7 +74,7 @@ impl Workload {
             (2 | 3, Request::Read(steps)) => Request::ReadPinned(pin, steps),
             _ => {
                 let shard = Some(GroupId(self.rng.below(self.shards.into()) as u16));
-                Request::Order { shard, order: Order::Export(pin, Blob::default()) }
+                Request::Control { shard, control: ControlRequest::Export(pin, Blob::default()) }
             }
         })
     }

@@ -12,7 +12,7 @@
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 use tallyport_model::{
-    probe,
+    coverage,
     request::{Answer, Outcome, Request},
     step::{Op, Output, Reason, Step},
 };
@@ -197,7 +197,7 @@ impl Pipeline {
         if refused.is_empty() {
             return self.split_batch(count, self.batching.is_write);
         }
-        probe::reached("a batch leaves out the commands for a lost shard");
+        coverage::reached("a batch leaves out the commands for a lost shard");
         self.batching.retry =
             (!survivors.is_empty()).then_some(Retry::Survivors { count: survivors.len() });
         self.batching.refused.extend(refused.into_iter().map(Reverse));
@@ -218,9 +218,9 @@ impl Pipeline {
     fn split_batch(&mut self, count: usize, is_write: bool) {
         if is_write {
             self.batching.write_width = 1;
-            return probe::reached("a batch of writes is split");
+            return coverage::reached("a batch of writes is split");
         }
-        probe::reached("merged reads are retried singly");
+        coverage::reached("merged reads are retried singly");
         for place in 0..count {
             self.entry(self.plain[place]).must_go_alone = true;
         }

@@ -175,7 +175,7 @@ impl Plan {
                     Need::Field(name) => key.fields.knows(name),
                     Need::String | Need::StringInside | Need::AllFields | Need::Deletion => {
                         bytes += need::memory_for_all(&key.value);
-                        key.has(&Part::LongText) && key.fields.is_complete()
+                        key.has(&Part::LongString) && key.fields.is_complete()
                     }
                     _ => false,
                 }
@@ -424,7 +424,7 @@ pub fn pool_size(id: KeyId, draws: &Draws, cache: &Cache) -> Option<usize> {
 #[inline]
 fn part_to_delete(id: KeyId, in_bulk: bool, cache: &Cache) -> Part {
     match cache.part_to_delete(id) {
-        Part::LongText if in_bulk => Part::Head,
+        Part::LongString if in_bulk => Part::Head,
         _ if is_deleted_whole(id, in_bulk, cache) => Part::Head,
         part => part,
     }
@@ -457,9 +457,9 @@ fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> Option<P
     let key = &cache[id];
     let part = match need {
         Need::Nothing | Need::Draw(_) => return None,
-        Need::String | Need::StringInside | Need::StringToEdit(_) => Part::LongText,
+        Need::String | Need::StringInside | Need::StringToEdit(_) => Part::LongString,
         Need::Field(name) => return (!key.fields.knows(name)).then(|| Part::Field(name.clone())),
-        Need::Contents if key.value.fields() == 0 => Part::LongText,
+        Need::Contents if key.value.fields() == 0 => Part::LongString,
         Need::Contents if !edit::can_copy(&key.value) => return None,
         Need::Slice { from, count, .. } if cache.is_huge(id) => {
             return missing_from_slice(key, from.into(), count);
@@ -515,6 +515,8 @@ fn most_bytes(part: &Part, key: &Key) -> usize {
         Part::Head => 0,
         Part::Field(name) if key.meta.is_set => name.len(),
         Part::Field(_) | Part::Page { .. } => key.value.bytes().min(MAX_VALUE_BYTES),
-        Part::LongText | Part::AllFields => key.value.bytes() + key.value.fields() * key.name.len(),
+        Part::LongString | Part::AllFields => {
+            key.value.bytes() + key.value.fields() * key.name.len()
+        }
     }
 }

@@ -46,7 +46,7 @@ impl Need<'_> {
             return Need::Field(field);
         }
         match op {
-            Op::Get { .. } | Op::GetIfText => Need::String,
+            Op::Get { .. } | Op::GetIfString => Need::String,
             Op::Guard { test: Test::Exists | Test::Absent, .. } => Need::Nothing,
             Op::Guard { .. } | Op::Add { .. } => Need::StringInside,
             Op::Watch { .. } | Op::Unchanged { .. } | Op::Exists { .. } | Op::Count => {
@@ -109,7 +109,7 @@ impl Need<'_> {
     pub fn reply_bytes(self, value: &Value) -> usize {
         let packed = |fields: usize| share(value, fields) + 2 * fields.min(value.fields());
         match (self, value) {
-            (Need::String | Need::Contents, Value::Text(_) | Value::LongText { .. }) => {
+            (Need::String | Need::Contents, Value::String(_) | Value::LongString { .. }) => {
                 value.bytes()
             }
             (Need::AllFields, Value::Hash { .. }) => value.bytes() + 2 * value.fields(),

@@ -10,7 +10,7 @@
 use std::{mem::discriminant, ops};
 
 use tallyport_model::{
-    Threshold, probe,
+    Threshold, coverage,
     step::{self, Op, Output, Step},
 };
 
@@ -76,7 +76,7 @@ impl Order {
         let mut numbered: Vec<_> = std::mem::take(steps).into_iter().map(number).collect();
         for command in numbered.chunk_by_mut(|(_, a), (_, b)| are_alike(a, b)) {
             if command.len() >= MANY_FIELDS.get() {
-                probe::reached("a command's fields are sorted");
+                coverage::reached("a command's fields are sorted");
                 // The sort is stable, so steps on one field keep their order.
                 command.sort_by_cached_key(|(_, step)| place(step));
             }

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use tallyport_model::probe;
+use tallyport_model::coverage;
 
 use super::{BlockedRequest, Cache, KeyId};
 
@@ -37,7 +37,7 @@ impl Cache {
         let is_first = self.reservations.waiting.is_empty() || bytes <= SMALL_BYTES;
         let is_admitted = is_first && self.may_start(&waiter);
         if !is_admitted {
-            probe::reached("a request waits for memory");
+            coverage::reached("a request waits for memory");
             self.reservations.waiting.push_back(waiter);
         }
         is_admitted

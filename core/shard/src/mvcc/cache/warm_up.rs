@@ -80,7 +80,7 @@ impl Cache {
                 (KeyRow::Field(name), _, value) => {
                     key.fields.set(FieldKey::of(name.into()), value.map(Blob::new), batch);
                 }
-                (_, _, Some(text)) => key.value = Value::Text(text.into()),
+                (_, _, Some(text)) => key.value = Value::String(text.into()),
                 (_, _, None) => {}
             });
             return Ok(None);
@@ -91,7 +91,7 @@ impl Cache {
         let missing = (self.latest_deletion, Value::Missing, KeyMeta::default());
         let (version, mut head, meta) = value.map_or(Ok(missing), header::decode)?;
         // A long string follows its head if it has changed. If not, the engine may still lack it.
-        if matches!((&head, &self[id].value), (Value::LongText { .. }, Value::Text(_))) {
+        if matches!((&head, &self[id].value), (Value::LongString { .. }, Value::String(_))) {
             head = self[id].value.clone();
         }
         self.change(id, |key| key.set_head(version, head, meta));

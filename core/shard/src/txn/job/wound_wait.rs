@@ -7,9 +7,9 @@
 //! left to finish. That matters when one write waits for thousands of adds.
 
 use tallyport_model::{
-    Clock, Instant, Pressure, Slot, Threshold, probe,
+    Clock, Instant, Pressure, Slot, Threshold, coverage,
+    cpu_cost::CpuCost,
     protocol::{Attempt, Contention, Refusal, ToCoordinator},
-    work::Work,
 };
 
 use super::{Job, Task};
@@ -50,7 +50,7 @@ impl Leader {
         let is_same = |a: &LockRequest, b: &LockRequest| a.lock == b.lock && a.mode == b.mode;
         let mut pairs = requests.iter().zip(&job.requests);
         if requests.len() != job.requests.len() || !pairs.all(|(a, b)| is_same(a, b)) {
-            probe::reached("a waiting job comes to need other locks");
+            coverage::reached("a waiting job comes to need other locks");
             self.locks.dequeue(job.waiter(), &job.requests);
             self.locks.enqueue(job.waiter(), &requests, now);
             job.requests = requests;
@@ -74,7 +74,7 @@ impl Leader {
         for (place, request) in job.requests.iter().enumerate() {
             match self.check_lock(job, request) {
                 LockResult::Crowded if job.holds() => {
-                    probe::reached("a counter has too many sharers");
+                    coverage::reached("a counter has too many sharers");
                     return Err(Refusal::Busy);
                 }
                 LockResult::Granted | LockResult::Crowded => continue,
@@ -86,14 +86,14 @@ impl Leader {
         }
         let Some(first) = first else { return Ok(None) };
         if let Some(fault) = job.plan.certain_failure(&self.cache, &self.locks) {
-            probe::reached("a guard fails while other keys are locked");
+            coverage::reached("a guard fails while other keys are locked");
             return Err(Refusal::Failed(fault));
         }
         Ok(Some(Conflict { first, uncertain }))
     }
 
     fn check_lock(&self, job: &Job, request: &LockRequest) -> LockResult {
-        Work::EntryVisited.count();
+        CpuCost::EntryVisited.count();
         let counter = || self.counter(&request.lock);
         let check = |lock: &Lock| lock.check(job.waiter(), request, counter, &self.tuning);
         match self.locks.get(&request.lock).map_or(LockResult::Granted, check) {
@@ -121,7 +121,7 @@ impl Leader {
             self.wait_notices_due.push_back((now + self.tuning.wound_grace, job.attempt));
         }
         for place in conflict.uncertain {
-            probe::reached("an add waits for others to end");
+            coverage::reached("an add waits for others to end");
             if !job.requests[place].needs_exact_value {
                 self.locks.dequeue(waiter, &job.requests[place..=place]);
                 job.requests[place].needs_exact_value = true;
@@ -145,11 +145,11 @@ impl Leader {
     fn reason_not_to_wait(&self, job: &Job) -> Option<Refusal> {
         let mut locks = job.requests.iter().filter_map(|it| Some((self.locks.get(&it.lock)?, it)));
         if !locks.all(|(lock, request)| lock.has_room(job.waiter(), request, &self.tuning)) {
-            probe::reached("a key's queue is full");
+            coverage::reached("a key's queue is full");
             return Some(Refusal::Busy);
         }
         if self.locks_held_against(job).any(|(lock, it)| lock.has_stuck_holder(it.mode)) {
-            probe::reached("a write meets a stuck intent");
+            coverage::reached("a write meets a stuck intent");
             return Some(Refusal::Blocked);
         }
         None
@@ -213,12 +213,12 @@ impl Leader {
     }
 
     fn wound(&mut self, attempt: Attempt, now: Instant) {
-        Work::EntryVisited.count();
+        CpuCost::EntryVisited.count();
         let intent = self.intents.get_mut(&attempt).expect("a lock goes with its intent");
         if intent.holder.status != HolderStatus::Running {
             return;
         }
-        probe::reached("an older waiter wounds a holder");
+        coverage::reached("an older waiter wounds a holder");
         let wound = |holder: &mut LockHolder| holder.status = HolderStatus::Wounded;
         self.locks.update(&mut intent.holder, &intent.requests, wound);
         match intent.coordinator {
@@ -233,7 +233,7 @@ impl Leader {
     /// Ends a parked job because its attempt was pushed or released.
     pub(crate) fn cancel(&mut self, attempt: Attempt, clock: &mut Clock) {
         if let Some(job) = self.jobs.remove(&attempt) {
-            probe::reached("a parked job is cancelled");
+            coverage::reached("a parked job is cancelled");
             self.refuse(job, Refusal::Wounded, clock);
         }
     }
@@ -331,7 +331,7 @@ impl Leader {
         if job.requests.len() > FEW_LOCKS.get() {
             let mut later = job.sleeps_on.expect("it is a blocked request") + 1..job.requests.len();
             if let Some(next) = later.find(|&it| self.must_sleep_on(&job, &job.requests[it])) {
-                probe::reached("a large job goes on to sleep on a later lock");
+                coverage::reached("a large job goes on to sleep on a later lock");
                 self.stop_sleeping(&mut job);
                 return self.sleep(job, next);
             }
@@ -341,12 +341,12 @@ impl Leader {
 
     /// Refuses the jobs whose deadlines have passed, whatever they are waiting for.
     pub(crate) fn sweep_jobs(&mut self, clock: &mut Clock) {
-        Work::EntryVisited.count_many(self.jobs.len());
+        CpuCost::EntryVisited.count_many(self.jobs.len());
         // Nobody is waiting to hear of an expiry, so its loads may take as long as they need.
         let may_end = |job: &&Job| job.is_queued || !matches!(job.task, Task::Expire);
         let expired = self.jobs.values().filter(|job| job.deadline <= clock.now()).filter(may_end);
         for attempt in expired.map(|job| job.attempt).collect::<Vec<_>>() {
-            probe::reached("a parked job runs out of time");
+            coverage::reached("a parked job runs out of time");
             let job = self.jobs.remove(&attempt).expect("it was just found");
             let is_blocked =
                 self.locks_held_against(&job).any(|(lock, it)| lock.has_stuck_holder(it.mode));

@@ -1,4 +1,4 @@
-//! A floor outlives the clock that set it.
+//! A GC threshold outlives the clock that set it.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -9,7 +9,7 @@ use tallyport_model::{
 };
 use tallyport_shard::{Leader, Tuning};
 
-const COORDINATOR: Address = Address { node: NodeId(1), place: Endpoint::Coordinator(0) };
+const COORDINATOR: Address = Address { node: NodeId(1), endpoint: Endpoint::Coordinator(0) };
 
 /// An attempt from a fast clock is released, and this many seconds later a slow clock takes over.
 /// Returns how many rows the successor found.
@@ -36,7 +36,7 @@ fn fail_over_after(seconds: usize) -> usize {
 }
 
 #[test]
-fn a_successors_clock_starts_above_the_floor() {
+fn a_successors_clock_starts_above_the_gc_threshold() {
     assert_eq!(fail_over_after(10), 1, "only the marks are left");
 }
 

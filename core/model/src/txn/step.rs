@@ -60,7 +60,7 @@ pub enum Op {
         field: Option<Blob>,
     },
     /// The key's string, or nil if it holds anything else.
-    GetIfText,
+    GetIfString,
     /// 1 or 0.
     Exists {
         field: Option<Blob>,
@@ -107,7 +107,7 @@ impl Op {
             | Op::WriteOp { field, .. } => field.as_ref(),
             Op::Watch { .. }
             | Op::Unchanged { .. }
-            | Op::GetIfText
+            | Op::GetIfString
             | Op::Count
             | Op::Fields
             | Op::ReadOp(_) => None,
@@ -155,7 +155,7 @@ pub enum Test {
 pub enum Output {
     Nil,
     Integer(i64),
-    Text(Blob),
+    String(Blob),
     Fields(Pairs),
     /// Only in a read, whose steps fail one by one. A transaction fails as a whole.
     Failed(Reason),
@@ -170,7 +170,7 @@ pub struct DelegatedValue {
     pub delegation: DelegationId,
     pub value: i64,
     /// Whether the step returns a string, as a read does, and not an integer.
-    pub is_text: bool,
+    pub is_string: bool,
     /// All that the attempt adds to the counter. Only its first output on that counter has this.
     pub amount: i64,
 }
@@ -190,7 +190,7 @@ impl Output {
         match self {
             Output::Nil | Output::Integer(_) | Output::Failed(_) => 0,
             Output::Delegated(_) => 0,
-            Output::Text(text) => text.len(),
+            Output::String(text) => text.len(),
             Output::Fields(pairs) => pairs.size(),
         }
     }

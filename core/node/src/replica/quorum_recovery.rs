@@ -6,10 +6,10 @@
 use tallyport_model::{
     Address, Endpoint, GroupId, Message, NodeId,
     codec::Malformed,
-    disk::{DiskRequest, Done, Entry, EntryKind, Position, Work},
+    disk::{DiskCompletion, DiskOp, DiskRequest, Entry, EntryKind, Position},
     placement,
     protocol::{Status, ToShard},
-    recovery::{Inspection, InspectionResult, Survivor, TxnSummary},
+    quorum_recovery::{Inspection, InspectionResult, Survivor, TxnSummary},
 };
 use tallyport_replication::LogState;
 use tallyport_shard::{Leader, LogScan};
@@ -51,7 +51,7 @@ impl Replica {
     pub(super) fn replay_recovered_commits(&mut self, ctx: &mut WorkerContext) {
         let Some(rebuild) = &self.assignment.rebuild else { return };
         let Some(leader) = self.leader_state.leader_mut() else { return };
-        let from = Address { node: ctx.router.node, place: Endpoint::Agent };
+        let from = Address { node: ctx.router.node, endpoint: Endpoint::Agent };
         for (attempt, commit) in rebuild.commits.iter().cloned() {
             let message = ToShard::Status { attempt, status: Status::Committed(commit) };
             leader.receive(from, message, &mut ctx.router.clock);
@@ -88,34 +88,34 @@ impl Replica {
             is_whole_log: false,
         }));
         let query = Leader::ledger_query();
-        self.ask_disk(Work::OpenSnapshot { snapshot: tag }, ctx);
-        self.ask_disk(Work::LoadSnapshot { snapshot: tag, load: tag, query }, ctx);
-        self.ask_disk(Work::CloseSnapshot { snapshot: tag }, ctx);
+        self.ask_disk(DiskOp::OpenSnapshot { snapshot: tag }, ctx);
+        self.ask_disk(DiskOp::LoadSnapshot { snapshot: tag, load: tag, query }, ctx);
+        self.ask_disk(DiskOp::CloseSnapshot { snapshot: tag }, ctx);
     }
 
-    pub(super) fn is_for_inspector(&self, done: &Done) -> bool {
+    pub(super) fn is_for_inspector(&self, done: &DiskCompletion) -> bool {
         let Some(inspector) = &self.inspector else { return false };
         matches!(
             done,
-            Done::SnapshotOpened { snapshot: tag, .. }
-            | Done::Loaded { load: tag, .. }
-            | Done::Fetched { fetch: tag, .. } if *tag == inspector.tag
+            DiskCompletion::SnapshotOpened { snapshot: tag, .. }
+            | DiskCompletion::Loaded { load: tag, .. }
+            | DiskCompletion::Fetched { fetch: tag, .. } if *tag == inspector.tag
         )
     }
 
     /// Takes an inspection one step on. One that cannot go on is dropped, and will be asked again.
-    pub(super) fn continue_inspection(&mut self, done: Done, ctx: &mut WorkerContext) {
+    pub(super) fn continue_inspection(&mut self, done: DiskCompletion, ctx: &mut WorkerContext) {
         let Some(mut inspector) = self.inspector.take() else { return };
         let Some(log) = self.raft.log_state().filter(|log| log.has_rows) else { return };
         match done {
-            Done::SnapshotOpened { applied, .. } => {
+            DiskCompletion::SnapshotOpened { applied, .. } => {
                 // A new group's log starts after index 1, and its engine has never been written.
                 inspector.stored = Some(applied.map_or(1, |applied| applied.position.index));
             }
-            Done::Loaded { rows, .. } => {
+            DiskCompletion::Loaded { rows, .. } => {
                 inspector.scan = Some(LogScan::new(self.group, inspector.shards, rows));
             }
-            Done::Fetched { entries, .. }
+            DiskCompletion::Fetched { entries, .. }
                 if inspector.read(&entries, log.presumed_committed).is_ok() => {}
             _ => return,
         }
@@ -138,7 +138,7 @@ impl Replica {
             return self.finish_inspection(*inspector, log, ctx);
         }
         let (fetch, last) = (inspector.tag, last.min(first + PAGE_ENTRIES));
-        self.ask_disk(Work::Fetch { fetch, first, last, max_bytes: PAGE_BYTES }, ctx);
+        self.ask_disk(DiskOp::Fetch { fetch, first, last, max_bytes: PAGE_BYTES }, ctx);
         self.inspector = Some(inspector);
     }
 
@@ -166,11 +166,11 @@ impl Replica {
 
     fn answer(&self, asker: NodeId, run: u64, result: InspectionResult, ctx: &mut WorkerContext) {
         let message = placement::Message::Inspected { run, group: self.group, result };
-        let to = Address { node: asker, place: Endpoint::Agent };
+        let to = Address { node: asker, endpoint: Endpoint::Agent };
         ctx.router.send(Endpoint::Group(self.group), to, Message::Placement(Box::new(message)));
     }
 
-    fn ask_disk(&self, work: Work, ctx: &mut WorkerContext) {
+    fn ask_disk(&self, work: DiskOp, ctx: &mut WorkerContext) {
         let request = DiskRequest::Replica { group: self.group, replica: self.id(), work };
         ctx.router.emit(Effect::Disk(request));
     }

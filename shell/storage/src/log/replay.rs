@@ -36,7 +36,7 @@ use crate::{
     Asker, Config, OpenError,
     directory::{self, Directory, LOG},
     error::DiskError,
-    recovery::Access,
+    open::Access,
 };
 
 /// The extensions of raft-engine's two sequences of files.
@@ -52,7 +52,8 @@ pub(crate) fn recover(
     files: Files,
 ) -> Result<(Log, Writer, Option<Bytes>), OpenError> {
     let (path, secret) = (config.dir.join(LOG), directory.secret());
-    let synced = directory.witnessed().mark.max(highest_mark(&path, &secret)?.saturating_sub(1));
+    let synced =
+        directory.witnessed().sync_seq.max(highest_mark(&path, &secret)?.saturating_sub(1));
     let (notifier, access) = (files.notifier.clone(), files.access);
     if access == Access::ReadWrite {
         rewrite_ends(&path)?;
@@ -69,12 +70,12 @@ pub(crate) fn recover(
         None if directory.is_new() => Stamp::default(),
         None => return Err(OpenError::Damaged("the log is empty or another node's".into())),
     };
-    if stamp.mark < synced {
-        let detail = format!("the log ends at write {}, but {synced} was synced", stamp.mark);
+    if stamp.sync_seq < synced {
+        let detail = format!("the log ends at write {}, but {synced} was synced", stamp.sync_seq);
         return Err(OpenError::Damaged(detail));
     }
 
-    let mut writer = Writer::new(secret, stamp.mark, config.log_budget);
+    let mut writer = Writer::new(secret, stamp.sync_seq, config.log_budget);
     let node = log.store.get(NODE, RECORD);
     writer.account(NODE, node.as_deref());
     for group in log.store.raft_groups().into_iter().filter_map(|owner| owner.try_into().ok()) {
@@ -87,7 +88,7 @@ pub(crate) fn recover(
         // The mark stays as it is, so that an old disk cannot restart its way up to the mark that
         // its peers remember.
         writer.commit(&log, &notifier)?;
-        directory.witness(|witness| witness.mark = stamp.mark)?;
+        directory.witness(|witness| witness.sync_seq = stamp.sync_seq)?;
     }
     Ok((log, writer, node.map(Bytes::from)))
 }
@@ -97,7 +98,7 @@ pub(crate) fn create(
     config: &Config,
     path: &Path,
     files: Files,
-    (secret, mark): ([u8; 16], u64),
+    (secret, sync_seq): ([u8; 16], u64),
     node: Bytes,
     replicas: impl Iterator<Item = (GroupId, ReplicaRecord, Vec<Entry>)>,
 ) -> Result<(), OpenError> {
@@ -105,7 +106,7 @@ pub(crate) fn create(
     let store =
         raft_engine::Engine::open_with_file_system(settings(config, path)?, Arc::new(files));
     let log = Log { store: store.map_err(OpenError::from_library)?, purging: Default::default() };
-    let mut writer = Writer::new(secret, mark, config.log_budget);
+    let mut writer = Writer::new(secret, sync_seq, config.log_budget);
     let mut write = |job| writer.stage(job).and_then(|_| writer.commit(&log, &notifier));
     write(Job::SaveNode { save: 0, record: node })?;
     for (group, record, entries) in replicas {
@@ -186,7 +187,7 @@ fn highest_mark(path: &Path, secret: &[u8]) -> io::Result<u64> {
         // A value follows its key and one byte of length.
         Stamp::decode(bytes.get(key + secret.len() + 1..)?.get(..Stamp::SIZE)?)
     });
-    Ok(stamps.map(|stamp| stamp.mark).max().unwrap_or(0))
+    Ok(stamps.map(|stamp| stamp.sync_seq).max().unwrap_or(0))
 }
 
 fn settings(config: &Config, path: &Path) -> io::Result<raft_engine::Config> {

@@ -9,11 +9,11 @@ use tallyport_node::Input;
 use super::events::RecordedEvent;
 use crate::{mail::Mail, metrics::Rates, shared::Shared};
 
-pub const VITALS_EVERY: Duration = Duration::from_millis(500);
+pub const CONSOLE_METRICS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What a node adds to its answer to a roll call.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Vitals {
+pub struct ConsoleMetrics {
     pub rates: Rates,
     pub clients: usize,
     pub uptime_seconds: u64,
@@ -24,10 +24,10 @@ pub struct Vitals {
 }
 
 /// Not for a worker to call, since asking the disk for its size may take a lock.
-pub fn take_vitals(node: &Shared) {
+pub fn take_console_metrics(node: &Shared) {
     let (tallies, disk, mut rates) = (node.tallies(), node.disk.usage(), Rates::default());
     tallies.iter().for_each(|tally| rates.add(&tally.rates));
-    let vitals = Vitals {
+    let console_metrics = ConsoleMetrics {
         rates,
         clients: node.clients.total_connections(),
         uptime_seconds: node.born.elapsed().as_secs(),
@@ -36,5 +36,6 @@ pub fn take_vitals(node: &Shared) {
         disk_full: tallies.iter().any(|tally| tally.disk_full),
         events: node.events.recent(),
     };
-    node.mailbox(0).dispatcher(Mail::Input(Input::Vitals(codec::encode(&vitals).into())));
+    node.mailbox(0)
+        .dispatcher(Mail::Input(Input::ConsoleMetrics(codec::encode(&console_metrics).into())));
 }

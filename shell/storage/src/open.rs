@@ -56,14 +56,16 @@ pub(crate) fn recover(
         directory.finish_creating()?;
     }
     let evidence = match &config.run_dir {
-        Some(run_dir) => EvidenceFile::open(run_dir, &config.dir, directory.node(), writer.mark()),
+        Some(run_dir) => {
+            EvidenceFile::open(run_dir, &config.dir, directory.node(), writer.sync_seq())
+        }
         None => Err(std::io::Error::other("no place was given for it")),
     };
     let unrecorded = Evidence { id: random(), is_rolled_back: false };
     let recovered = Recovered {
         node,
         replicas,
-        mark: writer.mark(),
+        sync_seq: writer.sync_seq(),
         evidence: evidence.as_ref().map_or(unrecorded, |file| file.evidence),
         quarantined: quarantine::list(&config.dir)?.into_iter().map(|set| set.0).collect(),
         ..Recovered::default()

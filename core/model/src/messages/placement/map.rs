@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, GroupId, NodeId, ReplicaId, disk::Membership, recovery::Rebuild, users::Users,
+    ClusterId, GroupId, NodeId, ReplicaId, disk::Membership, quorum_recovery::Rebuild, users::Users,
 };
 
 /// What a node says about itself.
@@ -65,7 +65,7 @@ pub struct Assignment {
     pub leaving: Vec<ReplicaId>,
     /// The voters that start the group from nothing, and no other may. They are of generation
     /// zero, unless a recovery has founded the group again.
-    pub founders: Vec<ReplicaId>,
+    pub initial_voters: Vec<ReplicaId>,
     /// The highest generation given out.
     pub generation: u16,
     /// Set by a recovery, and cleared once the rebuilt group has settled.

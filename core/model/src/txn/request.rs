@@ -1,10 +1,12 @@
 //! What a client may ask of a coordinator, and what it may hear back.
 
-pub use crate::receipt::{IdempotencyKey, MAX_RECEIPT_BYTES, Outcome, Receipt, max_reply_bytes};
+pub use crate::txn::receipt::{
+    IdempotencyKey, MAX_RECEIPT_BYTES, Outcome, Receipt, max_reply_bytes,
+};
 use crate::{
     Blob, GroupId, Instant, Slot, Timestamp,
+    control::{ControlRequest, ControlResponse, Pin},
     key_scan::{KeyScan, Scope},
-    order::{Order, Pin, Report},
     step::{Output, Step, StepError},
 };
 
@@ -47,9 +49,9 @@ pub enum Request {
     ReadPinned(Pin, Vec<Step>),
     KeyScanPinned(Pin, Scope),
     /// An operator's order, for one shard or else for all.
-    Order {
+    Control {
         shard: Option<GroupId>,
-        order: Order,
+        control: ControlRequest,
     },
     /// A read that fails if it is large, because it can then be made in another way. Several merged
     /// commands can go one by one, and an intersection can look members up.
@@ -96,7 +98,7 @@ pub enum Answer {
     /// A shard no longer holds the pin.
     SnapshotLost,
     /// One from each shard that was given the order, by number. An `Unpin` waits for none.
-    Reports(Vec<Report>),
+    Control(Vec<ControlResponse>),
     /// Only to a [`Request::Outages`].
     Outages(Outages),
 }

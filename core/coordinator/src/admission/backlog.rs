@@ -13,7 +13,7 @@ use crate::Tuning;
 const RECOVERY_FACTOR: u32 = 5;
 
 #[derive(Default)]
-pub struct Recovery {
+pub struct FaultBacklog {
     /// When the first sign of the latest fault was seen, and when the last was.
     first_sign: Instant,
     last_sign: Instant,
@@ -23,7 +23,7 @@ pub struct Recovery {
     pub last_outage: Instant,
 }
 
-impl Recovery {
+impl FaultBacklog {
     pub fn note_fault(&mut self, tuning: &Tuning, now: Instant) {
         if now >= self.ends && now - self.last_sign >= tuning.resend {
             self.first_sign = now;

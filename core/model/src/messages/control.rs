@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, GroupId, Slot, Timestamp,
-    attempt::Attempt,
     key_scan::Scope,
-    receipt::Receipt,
     step::{Output, Step, UnixMillis},
+    txn::attempt::Attempt,
+    txn::receipt::Receipt,
 };
 
 /// A cluster-wide snapshot that stays readable until it is released.
@@ -22,28 +22,28 @@ pub struct Pin {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Order {
-    /// Keep every version from now on, and report your [clock](Report::Clock).
-    Open(Attempt),
+pub enum ControlRequest {
+    /// Keep every version from now on, and report your [clock](ControlResponse::Clock).
+    OpenPin(Attempt),
     /// Hold the snapshot at this timestamp, which is no lower than that clock.
-    Fix(Pin),
+    FixPin(Pin),
     /// A pin that is not renewed lapses.
-    Renew(Attempt),
-    Release(Attempt),
+    RenewPin(Attempt),
+    ReleasePin(Attempt),
     Read(Pin, Vec<Step>),
     /// Answered as any other key scan, unless the pin is lost.
     KeyScan(Pin, Scope),
     /// The [`Page`] that starts at this bookmark. The first has an empty one.
     Export(Pin, Blob),
     /// A stage in restoring the backup with this ID.
-    Restore(u64, Stage),
+    Restore(u64, RestorePhase),
     /// Report the retention, having changed it if a new one is given.
     Retain(Option<Retention>),
-    /// As `Read`, but if the reply would be large, report that it is [bulky](Report::Large).
+    /// As `Read`, but if the reply would be large, report that it is [bulky](ControlResponse::Large).
     ReadIfSmall(Pin, Vec<Step>),
     /// As `Fix`, for a snapshot that leaves out some of the cluster's `shards`. It does not wait for
     /// the intents whose transaction records are on those.
-    FixPartial {
+    FixPartialPin {
         pin: Pin,
         shards: u16,
         without: Vec<GroupId>,
@@ -52,7 +52,7 @@ pub enum Order {
 
 /// In the order that they happen.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stage {
+pub enum RestorePhase {
     /// Say whether a claim would succeed.
     Inspect,
     /// If you are empty, serve nobody until this restore has finished.
@@ -63,7 +63,7 @@ pub enum Stage {
     /// Every shard has been filled, this one with so many keys. Serve again.
     Finish {
         keys: u64,
-        horizon: UnixMillis,
+        retention_cutoff: UnixMillis,
     },
 }
 
@@ -76,7 +76,7 @@ pub struct Retention {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Report {
+pub enum ControlResponse {
     Done,
     Clock(Timestamp),
     Outputs(Vec<Output>),
@@ -104,7 +104,7 @@ pub struct Page {
     /// The bookmark of the next page, unless this is the last.
     pub next: Option<Blob>,
     /// The outcomes of IDs made before this may be missing.
-    pub horizon: UnixMillis,
+    pub retention_cutoff: UnixMillis,
 }
 
 /// A piece of a shard's contents. Backups are made of these, so a change here, or in a
@@ -118,7 +118,7 @@ pub struct Entry {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
-    Text {
+    String {
         value: Blob,
         expires: Option<UnixMillis>,
     },

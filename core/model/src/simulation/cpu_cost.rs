@@ -7,7 +7,7 @@
 use std::cell::Cell;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Work {
+pub enum CpuCost {
     /// A step is evaluated against a key.
     Step,
     /// A shard tries a read or a write, for the first time or after a wait.
@@ -18,9 +18,9 @@ pub enum Work {
     EntryVisited,
 }
 
-impl Work {
-    pub const ALL: [Work; 4] =
-        [Work::Step, Work::ShardAttempt, Work::CoordinatorPoll, Work::EntryVisited];
+impl CpuCost {
+    pub const ALL: [CpuCost; 4] =
+        [CpuCost::Step, CpuCost::ShardAttempt, CpuCost::CoordinatorPoll, CpuCost::EntryVisited];
 
     /// Notes that this work was done once.
     #[inline]
@@ -40,5 +40,5 @@ impl Work {
 }
 
 thread_local! {
-    static DONE: [Cell<u64>; Work::ALL.len()] = const { [const { Cell::new(0) }; Work::ALL.len()] };
+    static DONE: [Cell<u64>; CpuCost::ALL.len()] = const { [const { Cell::new(0) }; CpuCost::ALL.len()] };
 }

@@ -24,7 +24,7 @@ pub type UnixMillis = i64;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     Missing,
-    Text,
+    String,
     Hash,
     /// Kept as a hash whose values are all empty.
     Set,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Role, StallCause};
-use crate::{recovery::RecoveryReport, users::Users};
+use crate::{quorum_recovery::RecoveryReport, users::Users};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -178,7 +178,7 @@ pub struct MapStatus {
 pub struct Overview {
     pub status: Status,
     /// For each of `status.nodes`, what it said of itself. Empty if it said nothing.
-    pub vitals: Vec<Bytes>,
+    pub console_metrics: Vec<Bytes>,
     /// In order of shard.
     pub shards: Vec<ShardDetail>,
 }

@@ -11,13 +11,13 @@
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::attempt::{Attempt, TxnMeta};
+pub use crate::txn::attempt::{Attempt, TxnMeta};
 use crate::{
     Blob, NodeId, Pressure, ReplicaId, Slot, TimeLeft, Timestamp,
+    control::{ControlRequest, ControlResponse},
     key_scan::{KeyScan, Scope},
-    order::{Order, Report},
-    receipt::{IdempotencyKey, Receipt},
     step::{Output, Step, StepError},
+    txn::receipt::{IdempotencyKey, Receipt},
 };
 
 /// A message for a shard's leader. One that has `time_left` is refused if it has waited that long.
@@ -72,7 +72,7 @@ pub enum ToShard {
     Read {
         call: Attempt,
         at: Timestamp,
-        pass: Pass,
+        pass: ReadPass,
         /// Whether there is room for a large reply.
         large: bool,
         leader_ack: Option<LeaderAck>,
@@ -86,9 +86,9 @@ pub enum ToShard {
         call: Attempt,
         scope: Scope,
     },
-    Order {
+    Control {
         call: Attempt,
-        order: Box<Order>,
+        control: Box<ControlRequest>,
     },
     /// To the anchor: refuse the attempt's `Decide` if it is still waiting for a lock.
     CancelWait {
@@ -118,7 +118,7 @@ pub struct CheckStatus {
 
 /// Which of a snapshot's passes over its shards a read belongs to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Pass {
+pub enum ReadPass {
     /// No other shard takes part, so this one may choose a later snapshot.
     Alone,
     /// It must find out about every commit that may have been acknowledged.
@@ -172,7 +172,7 @@ pub enum Status {
     Undecided {
         serial: u64,
     },
-    /// Born below the anchor's floor, with no record: it aborted, or everyone has resolved it.
+    /// Born below the anchor's GC threshold, with no record: it aborted, or everyone has resolved it.
     TooOld,
 }
 
@@ -181,13 +181,13 @@ pub enum Status {
 pub enum ToCoordinator {
     Prepared {
         attempt: Attempt,
-        result: Result<Done, Refusal>,
+        result: Result<WriteResult, Refusal>,
         /// The size of the strings that the steps edit in place. The steps themselves may be tiny.
         edited_bytes: u32,
     },
     Decided {
         attempt: Attempt,
-        result: Result<Done, Refusal>,
+        result: Result<WriteResult, Refusal>,
     },
     OutcomeFinalized {
         call: Attempt,
@@ -195,7 +195,7 @@ pub enum ToCoordinator {
     },
     Read {
         call: Attempt,
-        result: Result<Reading, Refusal>,
+        result: Result<ReadResult, Refusal>,
     },
     /// This key is wanted exclusively about `heat` times a second, so anchor on it. With no heat,
     /// it is only shared by very many.
@@ -217,9 +217,9 @@ pub enum ToCoordinator {
         call: Attempt,
         key_scan: KeyScan,
     },
-    Report {
+    Control {
         call: Attempt,
-        report: Box<Report>,
+        response: Box<ControlResponse>,
     },
     /// The request has arrived, and is waiting for another transaction. If several requests are
     /// waiting for the same key, it says which.
@@ -254,7 +254,7 @@ pub struct Contention {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Done {
+pub struct WriteResult {
     /// A participant's clock, or the anchor's commit timestamp.
     pub at: Timestamp,
     /// A participant's own outputs, or from the anchor all of them. A transaction record keeps no more
@@ -263,7 +263,7 @@ pub struct Done {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reading {
+pub struct ReadResult {
     pub at: Timestamp,
     /// The newest commit on the keys that were read.
     pub newest: Timestamp,
@@ -283,7 +283,7 @@ pub enum Refusal {
     Busy,
     /// The keys are held by an attempt whose anchor does not answer.
     Blocked,
-    /// Born below the shard's floor. From an anchor this says nothing about the outcome.
+    /// Born below the shard's GC threshold. From an anchor this says nothing about the outcome.
     TooOld,
     /// Too few of the shard's replicas have room for a write.
     DiskFull,

@@ -13,7 +13,7 @@ use crate::{
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Address {
     pub node: NodeId,
-    pub place: Endpoint,
+    pub endpoint: Endpoint,
 }
 
 /// Something inside a node that takes messages.

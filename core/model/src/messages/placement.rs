@@ -17,7 +17,7 @@ use crate::{
     ClusterId, GroupId, NodeId, ReplicaId,
     disk::{DiskUsage, Membership},
     health::Slowness,
-    recovery::{Inspection, InspectionResult, RecoveryPlan},
+    quorum_recovery::{Inspection, InspectionResult, RecoveryPlan},
     users::Users,
 };
 
@@ -64,7 +64,7 @@ pub enum Message {
     Founded(Arc<ShardMap>),
 
     /// To the planner, regularly.
-    Report(Report),
+    NodeReport(NodeReport),
     /// The planner's answer: what has changed since the reported version, usually nothing. The
     /// node need not repeat that report for as long as the `rest`.
     Changes {
@@ -95,9 +95,9 @@ pub enum Message {
     },
     StatusResponse {
         call: u64,
-        report: Report,
+        report: NodeReport,
         /// How the node is doing, in its shell's own words.
-        vitals: Bytes,
+        console_metrics: Bytes,
     },
 
     /// Asks how well the groups are held without some damaged or old files. They are those of the
@@ -178,11 +178,11 @@ pub enum Redundancy {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidate {
     pub profile: Profile,
-    pub standing: Standing,
+    pub bootstrap_state: BootstrapState,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum BootstrapState {
     /// In no cluster, though an `init` may have claimed it.
     Unformed {
         claimed_by: Option<ClusterId>,
@@ -197,12 +197,12 @@ pub enum Standing {
 pub struct Claim {
     pub cluster: ClusterId,
     /// The peer address of the node that runs the `init`.
-    pub founder: String,
+    pub initiator: String,
 }
 
 /// All that a node has to say. Its size depends on the node's own replicas alone.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Report {
+pub struct NodeReport {
     pub cluster: ClusterId,
     pub profile: Profile,
     /// Of the map that the node holds.
@@ -211,9 +211,9 @@ pub struct Report {
     pub incarnation: u64,
     /// Rises with each report of this incarnation.
     pub sequence: u64,
-    /// The disk's sync mark as this process found it, and as it is now.
-    pub boot_mark: u64,
-    pub mark: u64,
+    /// The disk's sync sequence number as this process found it, and as it is now.
+    pub boot_sync_seq: u64,
+    pub sync_seq: u64,
     /// A planner has answered this process. Until then its disk may yet be found old.
     pub accepted: bool,
     /// About to exit, so it should lead nothing.
@@ -238,7 +238,7 @@ pub struct ReplicaReport {
     pub group: GroupId,
     pub replica: ReplicaId,
     /// Only while it leads and serves.
-    pub leading: Option<Leading>,
+    pub leading: Option<LeaderStatus>,
     pub participation: Participation,
 }
 
@@ -257,7 +257,7 @@ pub enum Participation {
 
 /// A group, as its leader sees it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leading {
+pub struct LeaderStatus {
     pub term: u64,
     /// Must be committed: replicas are dropped on its word.
     pub membership: Membership,

@@ -27,7 +27,7 @@ pub struct Ping {
 pub struct Pong {
     /// Copied from the ping.
     pub sent: u64,
-    pub load: Load,
+    pub metrics: NodeMetrics,
     pub padding: Bytes,
 }
 
@@ -39,7 +39,7 @@ pub struct SuspicionReport {
     pub suspicion: Option<Slowness>,
     /// Set while the sender has accepted that it is slow itself.
     pub own_slowness: Option<Slowness>,
-    pub own_load: Load,
+    pub own_metrics: NodeMetrics,
     /// The sender has had an opinion from the receiver since it sent its last but one.
     pub hears_you: bool,
     /// The sender asks the receiver to watch it in return.
@@ -48,7 +48,7 @@ pub struct SuspicionReport {
 
 /// What a worker, or a whole node, has measured of itself in the last half second or so.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Load {
+pub struct NodeMetrics {
     /// The longest that a timer was late while the thread was not running.
     pub paused: Micros,
     /// The longest that a timer was late because the thread had other work.

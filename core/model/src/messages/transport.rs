@@ -84,7 +84,7 @@ impl Envelope {
     /// each other: the follower would reject the later one, and the leader would send both again.
     pub fn append_stream(&self) -> Option<GroupId> {
         let Message::Replication(message) = &self.message else { return None };
-        let Endpoint::Group(group) = self.to.place else { return None };
+        let Endpoint::Group(group) = self.to.endpoint else { return None };
         matches!(message.body, Body::Append { .. }).then_some(group)
     }
 

@@ -6,7 +6,7 @@ use crate::Instant;
 
 /// What a request can be waiting for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Stage {
+pub enum RequestStage {
     /// Earlier commands on its connection.
     Pipeline,
     /// Its turn in an admission queue.
@@ -27,30 +27,30 @@ pub enum Stage {
     Backoff,
 }
 
-impl Stage {
-    pub const ALL: [Stage; 9] = [
-        Stage::Pipeline,
-        Stage::Admission,
-        Stage::Leader,
-        Stage::Prepare,
-        Stage::Lock,
-        Stage::Decide,
-        Stage::Read,
-        Stage::Outcome,
-        Stage::Backoff,
+impl RequestStage {
+    pub const ALL: [RequestStage; 9] = [
+        RequestStage::Pipeline,
+        RequestStage::Admission,
+        RequestStage::Leader,
+        RequestStage::Prepare,
+        RequestStage::Lock,
+        RequestStage::Decide,
+        RequestStage::Read,
+        RequestStage::Outcome,
+        RequestStage::Backoff,
     ];
 
     pub fn name(self) -> &'static str {
         match self {
-            Stage::Pipeline => "pipeline",
-            Stage::Admission => "admission",
-            Stage::Leader => "leader",
-            Stage::Prepare => "prepare",
-            Stage::Lock => "lock",
-            Stage::Decide => "decide",
-            Stage::Read => "read",
-            Stage::Outcome => "outcome",
-            Stage::Backoff => "backoff",
+            RequestStage::Pipeline => "pipeline",
+            RequestStage::Admission => "admission",
+            RequestStage::Leader => "leader",
+            RequestStage::Prepare => "prepare",
+            RequestStage::Lock => "lock",
+            RequestStage::Decide => "decide",
+            RequestStage::Read => "read",
+            RequestStage::Outcome => "outcome",
+            RequestStage::Backoff => "backoff",
         }
     }
 }
@@ -58,17 +58,17 @@ impl Stage {
 /// A request's time in each stage, summed over its attempts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct StageTimes {
-    micros: [u32; Stage::ALL.len()],
+    micros: [u32; RequestStage::ALL.len()],
     /// Attempts after the first.
     pub retries: u16,
 }
 
 impl StageTimes {
-    pub fn get(&self, stage: Stage) -> Duration {
+    pub fn get(&self, stage: RequestStage) -> Duration {
         Duration::from_micros(self.micros[stage as usize].into())
     }
 
-    pub fn add(&mut self, stage: Stage, time: Duration) {
+    pub fn add(&mut self, stage: RequestStage, time: Duration) {
         let micros = u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
         self.micros[stage as usize] = self.micros[stage as usize].saturating_add(micros);
     }
@@ -78,16 +78,16 @@ impl StageTimes {
 #[derive(Debug, Clone, Copy)]
 pub struct StageTimer {
     times: StageTimes,
-    stage: Stage,
+    stage: RequestStage,
     since: Instant,
 }
 
 impl StageTimer {
-    pub fn start(stage: Stage, now: Instant) -> StageTimer {
+    pub fn start(stage: RequestStage, now: Instant) -> StageTimer {
         StageTimer { times: StageTimes::default(), stage, since: now }
     }
 
-    pub fn enter(&mut self, stage: Stage, now: Instant) {
+    pub fn enter(&mut self, stage: RequestStage, now: Instant) {
         if stage != self.stage {
             *self = StageTimer { times: self.times_until(now), stage, since: now };
         }

@@ -1,0 +1,12 @@
+//! All that one node sends to another, with one module for each protocol.
+
+pub mod control;
+pub mod envelope;
+pub mod health;
+pub mod leader_transfer;
+pub mod link;
+pub mod placement;
+pub mod protocol;
+pub mod quorum_recovery;
+pub mod replication;
+pub mod transport;
