@@ -11,6 +11,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [fast-reads](fast-reads.md) | Rounds, leases and leader acks, and a shortcut that went too far. |
 | [cpu-per-trade](cpu-per-trade.md) | Where the CPU went, and each try at getting it back. |
 | [cache-misses](cache-misses.md) | Winning back some of the CPU that admission control and the lock table cost. |
+| [first-measurements](first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
 | [read-tail](read-tail.md) | Why the budget ended with half the cores idle, and what moved it. |
 | [dead-coordinator](dead-coordinator.md) | How intents are settled, and readers served, when their coordinator dies. |

@@ -39,6 +39,6 @@ The figures in this section are single runs on three cores of a busy machine, or
 
 ## Results
 
-[Performance](../docs/performance.md#overload) has the measurements, and the aims that are still missed.
+[Performance](first-measurements.md#overload) has the measurements, and the aims that are still missed.
 
 At five times capacity, `peak`'s median trade takes about 100 ms, against 20 ms at its best rate, so the windows are then larger than they need be. The likely cause, which has not been tested, is that a coordinator's own long turns raise even the minimum latency that it measures.

@@ -4,7 +4,7 @@
 Two results here are superseded: the default is now [three workers for four cores](read-tail.md#how-many-workers), and [huge pages are now used](twice-the-trades.md).
 
 **The problem.** The first version took 730 µs for a `swap` and its reads, where one PostgreSQL on the
-same kind of host took 834. The aim was 0.6 of PostgreSQL's. [docs/performance.md](../docs/performance.md)
+same kind of host took 834. The aim was 0.6 of PostgreSQL's. [first-measurements](first-measurements.md)
 has the final figures; these are the steps.
 
 All runs: 3 nodes on 12 cores, 5 to 10 seconds, once each, in virtual machines whose hosts differed by

@@ -62,7 +62,7 @@ Every purchase got a final answer, none was resent, and each check of IDs, coins
 
 The generator called two runs void. The reason was not kept; it had only four cores, and probably fell behind.
 They were repeated at `e1a06c6` on 18 cores of another machine, with 14 for the generator, and neither was void: p99 was 54 ms for bundles and **123 ms with the fee, which is over budget**
-(11.5 for the plain drop). At `88d49ff`, with 12 threads for the generator, [the fee had 9.1](../docs/performance.md#drop). The figures below are from builds slightly before `e810eaa`.
+(11.5 for the plain drop). At `88d49ff`, with 12 threads for the generator, [the fee had 9.1](first-measurements.md#drop). The figures below are from builds slightly before `e810eaa`.
 
 **At more than twice capacity.** To make that possible to offer, the nodes had 2 workers each on 6 cores, and there were 4,096 connections.
 

@@ -7,7 +7,7 @@ The decision below against pinning threads is superseded: a node now [pins its w
 [fast-reads](fast-reads.md) had blamed the log's syncs. That guess was mostly wrong: with the files on tmpfs, the tail was as bad (36 ms against 29, at 27,000/s).
 
 Every figure here is from one run of 7 or 15 s, with 3 nodes on 12 cores. The Intel machine had unrelated work on its other cores, and the AMD ones had none.
-**Compare only within a table.** [docs/performance.md](../docs/performance.md) has the long runs.
+**Compare only within a table.** [first-measurements](first-measurements.md) has the long runs.
 
 ## Threads were waiting for cores
 
