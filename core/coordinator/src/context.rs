@@ -1,4 +1,4 @@
-//! What every task shares: routes, heat and names, and the way out for messages and answers.
+//! The state that the coordinator lends to each task, and the way out for messages and answers.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -11,7 +11,7 @@ use tallyport_model::{
 use crate::{
     Counters, Effect, Tuning,
     guard_check::CheckBudget,
-    heat::HotKeys,
+    hot_keys::HotKeys,
     routes::{Routes, Sent},
     shard_batches::ShardBatch,
 };
@@ -19,7 +19,7 @@ use crate::{
 pub struct TaskContext {
     pub tuning: Tuning,
     pub routes: Routes,
-    pub heat: HotKeys,
+    pub hot_keys: HotKeys,
     pub check_budget: CheckBudget,
     pub random: fastrand::Rng,
     pub counters: Counters,
@@ -34,7 +34,7 @@ impl TaskContext {
         TaskContext {
             tuning,
             routes: Routes::default(),
-            heat: HotKeys::default(),
+            hot_keys: HotKeys::default(),
             check_budget: CheckBudget::default(),
             random: fastrand::Rng::with_seed(incarnation),
             counters: Counters::default(),
@@ -44,8 +44,8 @@ impl TaskContext {
         }
     }
 
-    /// A name that no other attempt or call has.
-    pub fn name(&self, clock: &mut Clock) -> Attempt {
+    /// An ID that no other attempt or round has.
+    pub fn new_attempt_id(&self, clock: &mut Clock) -> Attempt {
         Attempt { start_ts: clock.issue(), incarnation: self.incarnation }
     }
 
@@ -55,8 +55,8 @@ impl TaskContext {
     }
 
     /// Whether the shard's leader was heard from a moment ago. If not, it is pinged.
-    pub fn reach_fresh(&mut self, shard: GroupId, now: Instant) -> bool {
-        self.routes.reach(shard, self.tuning.fresh, now, &mut self.effects)
+    pub fn reach_recently_heard(&mut self, shard: GroupId, now: Instant) -> bool {
+        self.routes.reach(shard, self.tuning.leader_ttl, now, &mut self.effects)
     }
 
     /// Whether the shard has shown, at `since` or later, that it has a majority. If not, it is pinged.
@@ -74,17 +74,17 @@ impl TaskContext {
     pub fn is_due(&self, shard: GroupId, sent: Option<Sent>, now: Instant) -> bool {
         sent.is_none_or(|sent| {
             self.routes.is_overdue(shard, sent, self.tuning.resend, now)
-                || self.routes.went_astray(shard, sent)
+                || self.routes.leader_changed_since(shard, sent)
         })
     }
 
     /// Whether a Prepare will probably never be answered. One that is known to be waiting for a lock
     /// is given longer, since its shard will answer when it has waited long enough.
-    pub fn is_lost(&self, part: &ShardBatch, now: Instant) -> bool {
-        let timeout = self.tuning.resend * if part.is_waiting { 2 } else { 1 };
-        part.sent.is_some_and(|sent| {
-            self.routes.is_overdue(part.shard, sent, timeout, now)
-                || self.routes.went_astray(part.shard, sent)
+    pub fn is_lost(&self, batch: &ShardBatch, now: Instant) -> bool {
+        let timeout = self.tuning.resend * if batch.is_waiting { 2 } else { 1 };
+        batch.sent.is_some_and(|sent| {
+            self.routes.is_overdue(batch.shard, sent, timeout, now)
+                || self.routes.leader_changed_since(batch.shard, sent)
         })
     }
 
@@ -95,6 +95,7 @@ impl TaskContext {
         self.effects.push(Effect::Answer { ticket, answer });
     }
 
+    /// Answers a request, and counts the answer.
     pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
         let counters = &mut self.counters;
         if let Answer::Snapshot { outputs, .. } = &answer {

@@ -1,4 +1,8 @@
-//! The requests in flight: how each is admitted, driven by replies and by time, and answered.
+//! The requests in flight. Each is a *call*, which is admitted, driven by replies and by time, and
+//! answered.
+//!
+//! Every ticket gets exactly one answer, by its request's deadline. The coordinator routes replies
+//! and runs the timers, and the call's [`Task`] knows the protocol.
 
 mod admit;
 mod races;
@@ -21,8 +25,13 @@ use tallyport_model::{
 
 use self::admit::{CallAdmission, SheddingLog};
 use crate::{
-    Counters, Directory, Effect, Tuning, admission::Admission, context::TaskContext,
-    deadline::Deadline, guard_check::Racers, progress::Progress, task::Task, write,
+    Counters, Directory, Effect, Tuning,
+    admission::Admission,
+    context::TaskContext,
+    deadline::Deadline,
+    guard_check::Racers,
+    progress::Progress,
+    tasks::{Task, write},
 };
 
 /// Smaller requests are bounded well enough by their number, and are never refused for their size.
@@ -55,9 +64,10 @@ pub struct Coordinator {
     next_sweep: Instant,
 }
 
-/// A call's place, and its serial number, which tells it from a later call in the same place.
+/// A call's index, and its serial number, which tells it from a later call at the same index.
 type CallId = (usize, u64);
 
+/// One request in flight.
 struct Call {
     serial: u64,
     ticket: Ticket,
@@ -117,6 +127,8 @@ impl Coordinator {
             admission.is_pipelined |= is_pipelined;
             (submitted, request) = (submitted.min(begun), *inner);
         }
+
+        // Some requests are answered at once, without a task.
         if let Request::Unpin(pin) = request {
             self.context.unpin(pin.name, clock.now());
             return self.context.answer(ticket, Answer::Control(Vec::new()));
@@ -132,6 +144,8 @@ impl Coordinator {
         if is_late || !self.has_memory_for(bulk) {
             return self.context.answer(ticket, Answer::Overloaded);
         }
+
+        // A request that was sent again shares the call of its first copy.
         let id = match &request {
             Request::Write { idempotency_key: Some(idempotency_key), .. } => {
                 Some((idempotency_key.id.clone(), idempotency_key.fingerprint))
@@ -139,9 +153,9 @@ impl Coordinator {
             _ => None,
         };
         if let Some(id) = &id {
-            let place = *self.by_id.entry(id.clone()).or_insert(self.calls.vacant_key());
+            let index = *self.by_id.entry(id.clone()).or_insert(self.calls.vacant_key());
             // A copy that arrived earlier must be answered earlier, so it goes by itself.
-            if let Some(first) = self.calls.get_mut(place).filter(|it| it.submitted <= submitted) {
+            if let Some(first) = self.calls.get_mut(index).filter(|it| it.submitted <= submitted) {
                 if self.joined >= self.context.tuning.max_requests {
                     return self.context.answer(ticket, Answer::Overloaded);
                 }
@@ -150,9 +164,11 @@ impl Coordinator {
                 return first.copies.push(ticket);
             }
         }
+
+        // Any other request becomes a call, which starts, queues or is refused.
         self.bulk += bulk;
         self.last_serial += 1;
-        let place = self.calls.insert(Call {
+        let index = self.calls.insert(Call {
             serial: self.last_serial,
             ticket,
             copies: Vec::new(),
@@ -167,8 +183,8 @@ impl Coordinator {
             timer: StageTimer::start(RequestStage::Admission, clock.now()),
             bulk,
         });
-        let progress = self.admit(place, clock);
-        self.proceed(place, progress, clock);
+        let progress = self.admit(index, clock);
+        self.proceed(index, progress, clock);
         self.start_admitted(clock);
     }
 
@@ -198,7 +214,7 @@ impl Coordinator {
         pressure: Pressure,
         clock: &mut Clock,
     ) {
-        let (TaskContext { routes, heat, tuning, effects, .. }, now) =
+        let (TaskContext { routes, hot_keys, tuning, effects, .. }, now) =
             (&mut self.context, clock.now());
         let Endpoint::Group(shard) = from.endpoint else { return };
         if shard.0 >= routes.shards() {
@@ -208,12 +224,12 @@ impl Coordinator {
             ToCoordinator::Hot { key, heat: rate, rank } => {
                 self.admission.note_key(&key, false, tuning, now);
                 if rate > 0 {
-                    heat.note(key, rate, now, tuning.heat);
-                    heat.note_rank(shard, rank, now);
+                    hot_keys.note(key, rate, now, tuning.heat);
+                    hot_keys.note_rank(shard, rank, now);
                 }
                 return;
             }
-            ToCoordinator::DiskFull => return routes.set_full(shard, now + tuning.fresh),
+            ToCoordinator::DiskFull => return routes.set_full(shard, now + tuning.leader_ttl),
             ToCoordinator::NotLeading { leader } => {
                 if routes.not_leading(shard, from.node, leader, now, effects) {
                     self.next_sweep = now;
@@ -228,15 +244,15 @@ impl Coordinator {
                 routes.note_majority(shard, now);
             }
             ToCoordinator::Waiting { call, ref contended } => {
-                if let Some(place) = self.note_reply(call, shard, pressure, now) {
-                    self.calls[place].locked_on = Some(shard);
-                    self.note_waiting(place, contended.as_ref(), now);
-                    self.drive(place, Some((shard, message)), clock);
+                if let Some(index) = self.note_reply(call, shard, pressure, now) {
+                    self.calls[index].locked_on = Some(shard);
+                    self.note_waiting(index, contended.as_ref(), now);
+                    self.drive(index, Some((shard, message)), clock);
                 }
             }
             ToCoordinator::Wound { attempt } | ToCoordinator::NextInLine { attempt } => {
-                if let Some(&place) = self.current.get(&attempt) {
-                    self.drive(place, Some((shard, message)), clock);
+                if let Some(&index) = self.current.get(&attempt) {
+                    self.drive(index, Some((shard, message)), clock);
                 }
             }
             ToCoordinator::Prepared { attempt, .. }
@@ -249,8 +265,8 @@ impl Coordinator {
                 if let ToCoordinator::Prepared { .. } | ToCoordinator::Decided { .. } = message {
                     routes.note_majority(shard, now);
                 }
-                if let Some(place) = self.note_reply(attempt, shard, pressure, now) {
-                    self.drive(place, Some((shard, message)), clock);
+                if let Some(index) = self.note_reply(attempt, shard, pressure, now) {
+                    self.drive(index, Some((shard, message)), clock);
                 }
             }
         }
@@ -263,10 +279,10 @@ impl Coordinator {
         if waiting.is_empty() || self.context.routes.silence(shard, clock.now()) > Duration::ZERO {
             return;
         }
-        for (place, serial) in std::mem::take(waiting) {
-            let call = self.calls.get_mut(place).filter(|call| call.serial == serial);
+        for (index, serial) in std::mem::take(waiting) {
+            let call = self.calls.get_mut(index).filter(|call| call.serial == serial);
             if call.is_some_and(|call| call.awaits_leader.take_if(|it| *it == shard).is_some()) {
-                self.drive(place, None, clock);
+                self.drive(index, None, clock);
             }
         }
     }
@@ -282,13 +298,13 @@ impl Coordinator {
         self.next_sweep = now + tuning.sweep;
         routes.sweep(now, tuning, effects);
 
-        for (place, serial) in std::mem::take(&mut self.to_poll) {
-            let Some(call) = self.calls.get_mut(place).filter(|it| it.serial == serial) else {
+        for (index, serial) in std::mem::take(&mut self.to_poll) {
+            let Some(call) = self.calls.get_mut(index).filter(|it| it.serial == serial) else {
                 continue;
             };
             call.is_to_poll = false;
-            self.release_idle_permits(place, now);
-            self.drive(place, None, clock);
+            self.release_idle_permits(index, now);
+            self.drive(index, None, clock);
         }
         self.start_admitted(clock);
         self.sweep_queues(clock);
@@ -322,73 +338,87 @@ impl Coordinator {
 
     /// The shard's leader, if it has been heard from lately. If not, it is pinged.
     pub fn leader(&mut self, shard: GroupId, now: Instant) -> Option<NodeId> {
-        self.context.reach_fresh(shard, now).then(|| self.context.routes.leader(shard))?
+        self.context.reach_recently_heard(shard, now).then(|| self.context.routes.leader(shard))?
     }
 
+    /// Takes the messages, answers and events that have been produced since the last call.
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
         self.context.effects.drain(..)
     }
 
+    /// The totals since the start.
     pub fn counters(&self) -> Counters {
         self.context.counters
     }
 
+    /// How many requests have yet to be answered.
     pub fn in_flight(&self) -> usize {
         self.calls.len() + self.joined
     }
 
     /// The keys that shards have lately called hot, hottest first, with their requests a second.
     pub fn hot_keys(&self, now: Instant) -> Vec<(Blob, u32)> {
-        self.context.heat.hottest(now, self.context.tuning.heat)
+        self.context.hot_keys.hottest(now, self.context.tuning.heat)
     }
 
-    /// Hands a call its reply, if there is one, and lets it do all that it can.
-    fn drive(&mut self, place: usize, reply: Option<(GroupId, ToCoordinator)>, clock: &mut Clock) {
-        let (task, context) = (&mut self.calls[place].task, &mut self.context);
+    /// Hands a call its reply, if there is one, and runs its task until it must wait or has an
+    /// answer.
+    fn drive(&mut self, index: usize, reply: Option<(GroupId, ToCoordinator)>, clock: &mut Clock) {
+        let (task, context) = (&mut self.calls[index].task, &mut self.context);
+
+        // 1. The task takes the reply, which may already end it.
         let progress = reply.and_then(|(shard, reply)| {
             let _activity = task.enter();
             task.receive(shard, reply, context, clock)
         });
-        self.check_racers(place, progress.as_ref(), clock);
-        self.proceed(place, progress, clock);
+
+        // 2. A false guard or a commit may decide the fate of calls that are queued for the same
+        //    key.
+        self.check_racers(index, progress.as_ref(), clock);
+
+        // 3. The task is polled for what follows.
+        self.proceed(index, progress, clock);
     }
 
     /// Acts on a task's progress, and polls it for more, until it must wait or has an answer.
-    fn proceed(&mut self, place: usize, mut progress: Option<Progress>, clock: &mut Clock) {
+    fn proceed(&mut self, index: usize, mut progress: Option<Progress>, clock: &mut Clock) {
         loop {
-            let next = progress.take().unwrap_or_else(|| self.poll(place, clock));
-            if !matches!(next, Progress::Waiting | Progress::Confirming(_)) {
-                self.suspend_admission(place, clock.now());
+            let next = progress.take().unwrap_or_else(|| self.poll(index, clock));
+            // A task that is not going on with its attempt gives up its place in any queue.
+            if !matches!(next, Progress::Waiting | Progress::AwaitingMajority(_)) {
+                self.suspend_admission(index, clock.now());
             }
             match next {
-                Progress::Done(answer) => return self.finish(place, answer, clock.now()),
-                Progress::Finalizing(finalize_outcome) => {
-                    self.calls[place].task = Task::FinalizeOutcome(*finalize_outcome)
-                }
+                Progress::Done(answer) => return self.finish(index, answer, clock.now()),
+                Progress::Finalizing(request) => self.calls[index].task = Task::finalize(*request),
                 Progress::Waiting => break,
-                Progress::Confirming(shard) => break self.await_leader(place, shard),
+                Progress::AwaitingMajority(shard) => break self.await_leader(index, shard),
                 Progress::NeedsPermit(resource, weight) => {
-                    progress = self.admit_large(place, (resource, weight), clock);
+                    progress = self.admit_large(index, (resource, weight), clock);
                 }
-                Progress::Held(shard) if self.may_wait_for_leader(place, shard, clock.now()) => {
-                    break self.await_leader(place, shard);
+                Progress::AwaitingLeader(shard)
+                    if self.may_wait_for_leader(index, shard, clock.now()) =>
+                {
+                    break self.await_leader(index, shard);
                 }
-                Progress::Held(shard) => {
+                Progress::AwaitingLeader(shard) => {
                     let error = self.error_for_giving_up_on(shard, clock.now());
-                    progress = Some(self.calls[place].task.refuse(error, &self.context));
+                    progress = Some(self.calls[index].task.refuse(error, &self.context));
                 }
             }
         }
-        self.keep_track_of(place);
-        self.calls[place].note_stage(clock.now());
+
+        // The call is waiting, for a reply, a leader, a permit or a timer.
+        self.keep_track_of(index);
+        self.calls[index].note_stage(clock.now());
     }
 
-    fn poll(&mut self, place: usize, clock: &mut Clock) -> Progress {
+    fn poll(&mut self, index: usize, clock: &mut Clock) -> Progress {
         CpuCost::CoordinatorPoll.count();
-        if self.calls[place].admission.is_queued() {
+        if self.calls[index].admission.is_queued() {
             return Progress::Waiting;
         }
-        let (call, context) = (&mut self.calls[place], &mut self.context);
+        let (call, context) = (&mut self.calls[index], &mut self.context);
         let _activity = call.task.enter();
         let deadline = Deadline::after(call.submitted, &context.tuning);
         let has_permit = call.admission.has_large_permit();
@@ -399,20 +429,21 @@ impl Coordinator {
         progress
     }
 
-    fn may_wait_for_leader(&self, place: usize, shard: GroupId, now: Instant) -> bool {
-        let (tuning, age) = (&self.context.tuning, now - self.calls[place].submitted);
+    fn may_wait_for_leader(&self, index: usize, shard: GroupId, now: Instant) -> bool {
+        let (tuning, age) = (&self.context.tuning, now - self.calls[index].submitted);
         // Even a shard that has long been silent gets one ping's chance to be back.
-        let is_hopeless = self.is_lost(shard, now) && age >= tuning.ping_timeout();
-        age < tuning.deadline && !is_hopeless
+        let is_out = self.is_in_outage(shard, now) && age >= tuning.ping_timeout();
+        age < tuning.deadline && !is_out
     }
 
-    fn is_lost(&self, shard: GroupId, now: Instant) -> bool {
+    fn is_in_outage(&self, shard: GroupId, now: Instant) -> bool {
         self.context.routes.silence(shard, now) >= self.context.tuning.outage_timeout()
     }
 
     fn outages(&self, now: Instant) -> Outages {
         let shards = self.context.routes.shards();
-        let lost = (0..shards).map(GroupId).filter(|&shard| self.is_lost(shard, now)).collect();
+        let lost =
+            (0..shards).map(GroupId).filter(|&shard| self.is_in_outage(shard, now)).collect();
         Outages { shards, lost }
     }
 
@@ -425,40 +456,41 @@ impl Coordinator {
         }
     }
 
-    fn await_leader(&mut self, place: usize, shard: GroupId) {
-        let call = &mut self.calls[place];
+    fn await_leader(&mut self, index: usize, shard: GroupId) {
+        let call = &mut self.calls[index];
         if call.awaits_leader.replace(shard) != Some(shard) {
-            self.awaiting_leader[usize::from(shard.0)].push((place, call.serial));
+            self.awaiting_leader[usize::from(shard.0)].push((index, call.serial));
         }
     }
 
-    /// Sees that replies and sweeps will find a call that is waiting.
-    fn keep_track_of(&mut self, place: usize) {
-        let needs_polling = !self.calls[place].admission.is_queued();
-        let call = &mut self.calls[place];
+    /// Makes sure that replies and sweeps will find a call that is waiting.
+    fn keep_track_of(&mut self, index: usize) {
+        let needs_polling = !self.calls[index].admission.is_queued();
+        let call = &mut self.calls[index];
         let current = call.task.current();
         if current != call.current {
             call.locked_on = None;
             if let Some(old) = std::mem::replace(&mut call.current, current) {
                 self.current.remove(&old);
             }
-            self.current.extend(current.map(|attempt| (attempt, place)));
+            self.current.extend(current.map(|attempt| (attempt, index)));
         }
         if needs_polling && !std::mem::replace(&mut call.is_to_poll, true) {
-            self.to_poll.push((place, call.serial));
+            self.to_poll.push((index, call.serial));
         }
     }
 
-    fn finish(&mut self, place: usize, answer: Answer, now: Instant) {
-        self.report_if_slow(place, now);
-        let call = self.calls.remove(place);
+    /// Answers a call and its copies, and removes every trace of it.
+    fn finish(&mut self, index: usize, answer: Answer, now: Instant) {
+        self.report_if_slow(index, now);
+        let call = self.calls.remove(index);
         self.end_admission(call.admission, &answer, now);
         if let Some(attempt) = call.current {
             self.current.remove(&attempt);
         }
         if let Some(id) = call.id
             && let Entry::Occupied(first) = self.by_id.entry(id)
-            && *first.get() == place
+            && *first.get() == index
         {
             first.remove();
         }
@@ -484,6 +516,7 @@ impl Coordinator {
     }
 }
 
+/// What a request counts for against `max_request_bytes`.
 fn bulk_of(request: &Request) -> usize {
     let bytes = match request {
         Request::Read(steps)

@@ -18,7 +18,7 @@ pub struct Deadline {
 impl Deadline {
     pub fn after(arrived: Instant, tuning: &Tuning) -> Deadline {
         let waits_end = arrived + tuning.deadline;
-        Deadline { waits_end, replies_due: waits_end + tuning.reply_grace }
+        Deadline { waits_end, replies_due: waits_end + tuning.reply_timeout }
     }
 
     /// Whether it is too late to start anything, or to go on waiting for a turn.

@@ -109,7 +109,7 @@ pub fn conditions(steps: &[Step]) -> Vec<Step> {
 pub fn first_failure(steps: &[Step], outputs: &[Output]) -> Option<StepError> {
     let is_false =
         |output: &Output| matches!(output, Output::Failed(Reason::Guard | Reason::Watch));
-    let place = outputs.iter().position(is_false)?;
-    let Output::Failed(reason) = outputs[place] else { return None };
-    Some(StepError { reason, position: conditions(steps).get(place)?.position })
+    let index = outputs.iter().position(is_false)?;
+    let Output::Failed(reason) = outputs[index] else { return None };
+    Some(StepError { reason, position: conditions(steps).get(index)?.position })
 }

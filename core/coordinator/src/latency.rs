@@ -9,9 +9,12 @@ use std::time::Duration;
 const FIRST_DOUBLING: u32 = 6;
 const BUCKETS: usize = 64;
 
+/// A histogram of durations.
 #[derive(Debug, Clone, Copy)]
 pub struct Latency {
+    /// How many durations fell in each bucket.
     pub counts: [u64; BUCKETS],
+    /// The sum of all the durations.
     pub total_micros: u64,
 }
 
@@ -22,8 +25,10 @@ impl Default for Latency {
 }
 
 impl Latency {
+    /// How many buckets there are.
     pub const BUCKETS: usize = BUCKETS;
 
+    /// Adds a duration.
     pub fn record(&mut self, latency: Duration) {
         let micros = latency.as_micros() as u64;
         self.total_micros += micros;

@@ -1,19 +1,60 @@
 //! Where a task stands after it has done all that it can.
 
-use tallyport_model::{GroupId, request::Answer};
+use tallyport_model::{
+    Blob, GroupId, Slot,
+    request::{Answer, IdempotencyKey},
+    step::StepError,
+};
 
-use crate::{admission::Resource, finalize_outcome::FinalizeOutcome};
+use crate::admission::Resource;
 
+/// What a task waits for, or how it has ended.
 pub enum Progress {
-    /// It waits for replies or for time.
+    /// The task waits for replies or for time.
     Waiting,
-    /// It waits for this shard to be heard from.
-    Held(GroupId),
-    /// It holds its locks, and waits for a sign that this shard still has a majority.
-    Confirming(GroupId),
-    /// It is to be polled again once it has a permit for this much of this resource.
+    /// The task waits to hear from this shard's leader, and is refused if that takes too long.
+    AwaitingLeader(GroupId),
+    /// The task holds its locks, and waits for a sign that this shard still has a majority.
+    AwaitingMajority(GroupId),
+    /// The task is to be polled again once it has a permit for this much of this resource.
     NeedsPermit(Resource, usize),
-    /// Its outcome is to be settled with the receipt's shard.
-    Finalizing(Box<FinalizeOutcome>),
+    /// The task is to be replaced by one that carries out this request.
+    Finalizing(Box<OutcomeRequest>),
     Done(Answer),
+}
+
+/// A request to store or to look up the outcome of a transaction's ID.
+pub struct OutcomeRequest {
+    pub id: Blob,
+    /// The shard that holds the ID's receipt.
+    pub shard: GroupId,
+    /// The fingerprint of the transaction's body, unless the client gave only the ID.
+    pub fingerprint: Option<u64>,
+    pub purpose: Purpose,
+    /// Whether a message that was sent for this request may yet take effect.
+    pub in_doubt: bool,
+}
+
+/// What an [`OutcomeRequest`] does if the ID has no receipt.
+pub enum Purpose {
+    /// Stores a receipt that makes this failure final.
+    Abort(StepError),
+    /// Looks again a moment later, and then fences the ID so that it can never commit.
+    Outcome,
+    /// Answers that there is no outcome yet.
+    Peek,
+    /// Gives this answer. The receipt was sought in case another copy of the request committed.
+    CheckReceipt(Answer),
+}
+
+impl OutcomeRequest {
+    pub fn for_id(id: Blob, purpose: Purpose, shards: u16) -> OutcomeRequest {
+        let shard = Slot::of(&id).shard(shards);
+        OutcomeRequest { id, shard, fingerprint: None, purpose, in_doubt: false }
+    }
+
+    pub fn for_transaction(key: &IdempotencyKey, purpose: Purpose, shards: u16) -> OutcomeRequest {
+        let request = OutcomeRequest::for_id(key.id.clone(), purpose, shards);
+        OutcomeRequest { fingerprint: Some(key.fingerprint), ..request }
+    }
 }

@@ -1,4 +1,4 @@
-//! Who leads each shard, as far as this coordinator has heard.
+//! The cache of each shard's leader, and the failure detector that keeps it current.
 //!
 //! A shard that stays silent after being asked something is *pinged*. If that goes unanswered too,
 //! its leader is given up and all of its replicas are pinged until one answers. Work for it waits
@@ -13,16 +13,17 @@ use tallyport_model::{Address, Endpoint, GroupId, Instant, NodeId, coverage, pro
 
 use crate::{Directory, Effect, Tuning};
 
-/// Hailing stops when nobody has wanted the shard for this long.
-const INTEREST: Duration = Duration::from_secs(10);
+/// Pings stop when no request has wanted the shard for this long.
+const DEMAND_TTL: Duration = Duration::from_secs(10);
 /// A leader that was given up and then answers is slow, not dead. Giving it up again, and redoing
-/// the work sent to it, would make it slower, so for a while it gets this many times the patience.
-const SLACK: u32 = 3;
-const SLACK_FOR: Duration = Duration::from_secs(5);
+/// the work sent to it, would make it slower, so for a while it gets timeouts this many times as
+/// long.
+const SLOW_LEADER_FACTOR: u32 = 3;
+const SLOW_LEADER_TTL: Duration = Duration::from_secs(5);
 /// Up to this many silent shards, about what one node leads, are pinged at the full pace.
 const FEW_SILENT: usize = 16;
 /// The most by which that pace is divided, since intents must be settled soon after a network heals.
-const MOST_CROWDED: usize = 20;
+const MAX_PING_SLOWDOWN: usize = 20;
 
 #[derive(Default)]
 pub struct Routes {
@@ -40,9 +41,10 @@ struct Route {
     heard: Instant,
     /// When it last said something that it could not have said without a majority.
     had_majority: Option<Instant>,
-    wanted: Instant,
+    /// When a request last needed it.
+    wanted_at: Instant,
     /// Since when it has owed an answer.
-    asked: Option<Instant>,
+    unanswered_since: Option<Instant>,
     /// When it was first and last pinged.
     pinged: Option<(Instant, Instant)>,
     watched: bool,
@@ -92,7 +94,7 @@ impl Routes {
     ) -> bool {
         let ready = self.heard_within(shard, recently, now).is_some();
         let route = &mut self.routes[usize::from(shard.0)];
-        route.wanted = now;
+        route.wanted_at = now;
         if !ready && route.pinged.is_none() {
             self.leader_ping(shard, now, effects);
         }
@@ -102,7 +104,7 @@ impl Routes {
     /// Where to send, noting that an answer is now owed. Without a leader, it is the map's guess.
     pub fn address(&mut self, shard: GroupId, now: Instant) -> Option<(Address, Sent)> {
         self.watch(shard, now);
-        self.routes[usize::from(shard.0)].wanted = now;
+        self.routes[usize::from(shard.0)].wanted_at = now;
         Some((self.guess(shard)?, Sent { at: now, epoch: self.routes[usize::from(shard.0)].epoch }))
     }
 
@@ -113,13 +115,13 @@ impl Routes {
     }
 
     /// Whether the message went to a node that is no longer thought to lead.
-    pub fn went_astray(&self, shard: GroupId, sent: Sent) -> bool {
+    pub fn leader_changed_since(&self, shard: GroupId, sent: Sent) -> bool {
         self.routes[usize::from(shard.0)].epoch != sent.epoch
     }
 
     /// Whether the message has waited longer than this shard's leader should need.
     pub fn is_overdue(&self, shard: GroupId, sent: Sent, timeout: Duration, now: Instant) -> bool {
-        now - sent.at >= self.routes[usize::from(shard.0)].stretch(timeout, now)
+        now - sent.at >= self.routes[usize::from(shard.0)].scaled_timeout(timeout, now)
     }
 
     /// How long the shard has been pinged in vain.
@@ -138,13 +140,13 @@ impl Routes {
         let route = &mut self.routes[usize::from(shard.0)];
         if leader_ping_answered && route.leader != Some(node) {
             if route.suspect.take() == Some(node) {
-                route.slow_until = now + SLACK_FOR;
+                route.slow_until = now + SLOW_LEADER_TTL;
             }
             route.leader = Some(node);
             route.epoch = route.epoch.wrapping_add(1);
         }
         if route.leader == Some(node) {
-            (route.heard, route.asked, route.pinged) = (now, None, None);
+            (route.heard, route.unanswered_since, route.pinged) = (now, None, None);
         }
     }
 
@@ -162,7 +164,7 @@ impl Routes {
     ) -> bool {
         let route = &mut self.routes[usize::from(shard.0)];
         let is_confirmed = route.had_majority >= Some(since);
-        route.wanted = now;
+        route.wanted_at = now;
         if !is_confirmed && route.pinged.is_none() {
             self.leader_ping(shard, now, effects);
         }
@@ -177,7 +179,7 @@ impl Routes {
         now < self.routes[usize::from(shard.0)].full_until
     }
 
-    /// Returns whether that is news.
+    /// Takes a node's word that it does not lead, and its hint. Returns whether it was thought to.
     pub fn not_leading(
         &mut self,
         shard: GroupId,
@@ -186,52 +188,55 @@ impl Routes {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) -> bool {
-        let news = self.leader(shard) == Some(node);
-        if news || self.routes[usize::from(shard.0)].is_untried() {
+        let was_leader = self.leader(shard) == Some(node);
+        if was_leader || self.routes[usize::from(shard.0)].is_untried() {
             self.routes[usize::from(shard.0)].give_up();
             self.leader_ping(shard, now, effects);
         }
         // With the map's group down, the leader may be a node that the cached map does not list.
         let (replicas, lost) = (self.replicas(shard), self.leader(shard).is_none());
-        let asked_by_us = news || replicas.contains(&node);
+        let asked_by_us = was_leader || replicas.contains(&node);
         effects.extend(
             hint.filter(|it| lost && asked_by_us && !replicas.contains(it))
                 .map(|it| leader_ping(shard, it)),
         );
-        news
+        was_leader
     }
 
+    /// Pings the shards that owe an answer, and gives up the leaders that have ignored their pings.
     pub fn sweep(&mut self, now: Instant, tuning: &Tuning, effects: &mut Vec<Effect>) {
         let silent = self.watched.iter().filter(|&&it| self.silence(it, now) >= tuning.sweep);
-        let crowd = silent.count().div_ceil(FEW_SILENT).clamp(1, MOST_CROWDED) as u32;
+        let slowdown = silent.count().div_ceil(FEW_SILENT).clamp(1, MAX_PING_SLOWDOWN) as u32;
         for shard in std::mem::take(&mut self.watched) {
             let route = &mut self.routes[usize::from(shard.0)];
-            let Some(asked) = route.asked.filter(|_| now - route.wanted < INTEREST) else {
-                (route.asked, route.pinged, route.watched) = (None, None, false);
+            let Some(unanswered_since) =
+                route.unanswered_since.filter(|_| now - route.wanted_at < DEMAND_TTL)
+            else {
+                (route.unanswered_since, route.pinged, route.watched) = (None, None, false);
                 continue;
             };
             self.watched.push(shard);
             let due = match route.pinged {
-                None => now - asked >= tuning.quiet,
+                None => now - unanswered_since >= tuning.quiet,
                 Some((first, _))
                     if route.leader.is_some()
-                        && now - first >= route.stretch(tuning.unanswered, now) =>
+                        && now - first >= route.scaled_timeout(tuning.unanswered, now) =>
                 {
                     coverage::reached("a silent leader is given up");
                     route.suspect = route.leader;
                     route.give_up();
                     true
                 }
-                // Briskly while a leader transfer may be ending, or when a request is about to be
-                // refused; at leisure during an election.
+                // Pings are frequent while a leader transfer may be ending or a request is about to
+                // be refused, and rare during an election.
                 Some((first, last)) => {
                     let about_to_refuse =
-                        now - first >= tuning.outage_timeout() && route.wanted > last;
-                    let brisk = route.leader.is_none()
+                        now - first >= tuning.outage_timeout() && route.wanted_at > last;
+                    let is_urgent = route.leader.is_none()
                         && !route.is_untried()
-                        && crowd == 1
+                        && slowdown == 1
                         && (now - first < tuning.quiet || about_to_refuse);
-                    now - last >= if brisk { tuning.sweep } else { tuning.quiet * crowd }
+                    now - last >= if is_urgent { tuning.sweep } else { tuning.quiet * slowdown }
                 }
             };
             if due {
@@ -252,7 +257,7 @@ impl Routes {
 
     fn watch(&mut self, shard: GroupId, now: Instant) {
         let route = &mut self.routes[usize::from(shard.0)];
-        route.asked.get_or_insert(now);
+        route.unanswered_since.get_or_insert(now);
         if !std::mem::replace(&mut route.watched, true) {
             self.watched.push(shard);
         }
@@ -269,8 +274,8 @@ impl Route {
         self.epoch == 0
     }
 
-    fn stretch(&self, timeout: Duration, now: Instant) -> Duration {
-        if now < self.slow_until { timeout * SLACK } else { timeout }
+    fn scaled_timeout(&self, timeout: Duration, now: Instant) -> Duration {
+        if now < self.slow_until { timeout * SLOW_LEADER_FACTOR } else { timeout }
     }
 
     fn give_up(&mut self) {

@@ -28,41 +28,43 @@ pub struct ShardBatch {
 }
 
 impl ShardBatch {
-    /// Ordered parts take their locks from the least of these to the greatest.
+    /// Ordered batches take their locks from the least of these to the greatest.
     pub fn lock_order(&self) -> (LockRank, GroupId) {
         (self.rank, self.shard)
     }
 }
 
 pub struct ShardBatches {
-    pub shard_batches: SmallVec<[ShardBatch; 2]>,
-    /// For each answered step, the part that it went to.
+    pub batches: SmallVec<[ShardBatch; 2]>,
+    /// For each answered step, the batch that it went to.
     order: SmallVec<[u16; 8]>,
 }
 
 impl ShardBatches {
     pub fn divide(steps: Vec<Step>, shards: u16) -> ShardBatches {
-        let mut divided = ShardBatches { shard_batches: SmallVec::new(), order: SmallVec::new() };
-        let places: SmallVec<[u16; 16]> =
-            steps.iter().map(|step| divided.place(Slot::of(&step.key), shards) as u16).collect();
-        let answered = steps.iter().zip(&places).filter(|(step, _)| step.answered);
-        divided.order.extend(answered.map(|(_, &place)| place));
-        if let [only] = &mut *divided.shard_batches {
+        let mut divided = ShardBatches { batches: SmallVec::new(), order: SmallVec::new() };
+        let indexes: SmallVec<[u16; 16]> = steps
+            .iter()
+            .map(|step| divided.find_or_add(Slot::of(&step.key), shards) as u16)
+            .collect();
+        let answered = steps.iter().zip(&indexes).filter(|(step, _)| step.answered);
+        divided.order.extend(answered.map(|(_, &index)| index));
+        if let [only] = &mut *divided.batches {
             only.steps = steps;
         } else {
-            for (step, place) in steps.into_iter().zip(places) {
-                divided.shard_batches[usize::from(place)].steps.push(step);
+            for (step, index) in steps.into_iter().zip(indexes) {
+                divided.batches[usize::from(index)].steps.push(step);
             }
         }
         divided
     }
 
-    /// The part for the shard that owns `slot`, added if there is none.
-    pub fn place(&mut self, slot: Slot, shards: u16) -> usize {
+    /// The batch for the shard that owns `slot`, added if there is none.
+    pub fn find_or_add(&mut self, slot: Slot, shards: u16) -> usize {
         let shard = slot.shard(shards);
         self.find(shard).unwrap_or_else(|| {
             let steps = Vec::new();
-            self.shard_batches.push(ShardBatch {
+            self.batches.push(ShardBatch {
                 shard,
                 slot,
                 steps,
@@ -73,18 +75,18 @@ impl ShardBatches {
                 is_ordered: false,
                 rank: LockRank::default(),
             });
-            self.shard_batches.len() - 1
+            self.batches.len() - 1
         })
     }
 
     pub fn find(&self, shard: GroupId) -> Option<usize> {
-        self.shard_batches.iter().position(|part| part.shard == shard)
+        self.batches.iter().position(|batch| batch.shard == shard)
     }
 
     /// The keys that the steps name. One that several steps in a row name is given once.
     pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
         let runs =
-            self.shard_batches.iter().flat_map(|part| part.steps.chunk_by(|a, b| a.key == b.key));
+            self.batches.iter().flat_map(|batch| batch.steps.chunk_by(|a, b| a.key == b.key));
         runs.map(|run| &*run[0].key)
     }
 
@@ -94,17 +96,16 @@ impl ShardBatches {
     }
 
     pub fn reset(&mut self) {
-        for part in &mut self.shard_batches {
-            (part.sent, part.outputs) = (None, None);
-            (part.is_waiting, part.is_next_in_line) = (false, false);
+        for batch in &mut self.batches {
+            (batch.sent, batch.outputs) = (None, None);
+            (batch.is_waiting, batch.is_next_in_line) = (false, false);
         }
     }
 
-    /// Takes the outputs, in the order of the steps, with gaps for a part that has given none.
+    /// Takes the outputs, in the order of the steps, with gaps for a batch that has given none.
     pub fn merge(&mut self) -> impl Iterator<Item = Option<Output>> {
-        let given =
-            self.shard_batches.iter_mut().map(|part| part.outputs.take().unwrap_or_default());
+        let given = self.batches.iter_mut().map(|batch| batch.outputs.take().unwrap_or_default());
         let mut given: SmallVec<[_; 4]> = given.map(Vec::into_iter).collect();
-        self.order.iter().map(move |&place| given[usize::from(place)].next())
+        self.order.iter().map(move |&index| given[usize::from(index)].next())
     }
 }

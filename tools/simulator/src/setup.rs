@@ -130,7 +130,7 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
 
         coordinator.deadline => [millis(1500)];
         coordinator.resend => [millis(100)];
-        coordinator.outcome_grace => [millis(0), millis(5)];
+        coordinator.fence_delay => [millis(0), millis(5)];
         coordinator.heat => [millis(100)];
         coordinator.majority_ttl => [millis(0)];
         coordinator.max_request_bytes => [200_000];

@@ -7,42 +7,42 @@ use tallyport_model::{
 };
 
 use super::Coordinator;
-use crate::{admission::KeyHash, progress::Progress, task::Task};
+use crate::{admission::KeyHash, progress::Progress, tasks::Task};
 
 impl Coordinator {
-    fn guarded_keys(&self, place: usize) -> SmallVec<[KeyHash; 4]> {
-        match &self.calls[place].task {
+    fn guarded_keys(&self, index: usize) -> SmallVec<[KeyHash; 4]> {
+        match &self.calls[index].task {
             Task::Write(write) => write.guarded_keys().collect(),
             _ => SmallVec::new(),
         }
     }
 
     /// A call has been queued for a hot key. If it comes too late for a race, it is checked at once.
-    pub(super) fn add_racer(&mut self, place: usize, clock: &mut Clock) {
-        for key in self.guarded_keys(place) {
+    pub(super) fn add_racer(&mut self, index: usize, clock: &mut Clock) {
+        for key in self.guarded_keys(index) {
             if self.admission.is_racing(clock.now()) && self.racers.is_lost(key) {
-                self.check_guard(place, key, clock);
+                self.check_guard(index, key, clock);
             } else {
-                self.racers.insert(key, place);
+                self.racers.insert(key, index);
             }
         }
     }
 
-    pub(super) fn remove_racer(&mut self, place: usize) {
-        self.guarded_keys(place).into_iter().for_each(|key| self.racers.remove(key, place));
+    pub(super) fn remove_racer(&mut self, index: usize) {
+        self.guarded_keys(index).into_iter().for_each(|key| self.racers.remove(key, index));
     }
 
     /// A call has had a reply. If that shows a race to be over, the others who are in it are checked.
     pub(super) fn check_racers(
         &mut self,
-        place: usize,
+        index: usize,
         progress: Option<&Progress>,
         clock: &mut Clock,
     ) {
-        let (call, now) = (&mut self.calls[place], clock.now());
+        let (call, now) = (&mut self.calls[index], clock.now());
         let Task::Write(write) = &mut call.task else { return };
         if let Some(key) = write.lost_on.take() {
-            self.racers.remove(key, place);
+            self.racers.remove(key, index);
             if self.admission.note_race(call.admission.workers, &self.context.tuning, now) {
                 self.racers.note_lost(key);
                 while let Some(other) = self.racers.pop(key) {
@@ -52,7 +52,7 @@ impl Coordinator {
         } else if let Some(Progress::Done(Answer::Final(Outcome::Committed { .. }))) = progress
             && !self.racers.is_empty()
         {
-            let keys = self.guarded_keys(place);
+            let keys = self.guarded_keys(index);
             self.racers.may_be_won.extend(keys);
         }
     }
@@ -69,10 +69,10 @@ impl Coordinator {
         }
     }
 
-    fn check_guard(&mut self, place: usize, key: KeyHash, clock: &mut Clock) {
-        if let Task::Write(write) = &mut self.calls[place].task {
+    fn check_guard(&mut self, index: usize, key: KeyHash, clock: &mut Clock) {
+        if let Task::Write(write) = &mut self.calls[index].task {
             write.check_guards(Some(key), &mut self.context, clock);
-            self.keep_track_of(place);
+            self.keep_track_of(index);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallyport_model::{Instant, request_stage::RequestStage};
 
 use super::{Call, Coordinator};
-use crate::{Effect, task::Task};
+use crate::{Effect, tasks::Task};
 
 impl Coordinator {
     /// Asks for an [`Effect::Slow`] about each request that takes at least this long.
@@ -13,8 +13,8 @@ impl Coordinator {
         self.slow_threshold = threshold;
     }
 
-    pub(super) fn report_if_slow(&mut self, place: usize, now: Instant) {
-        let Call { ticket, submitted, timer, .. } = &self.calls[place];
+    pub(super) fn report_if_slow(&mut self, index: usize, now: Instant) {
+        let Call { ticket, submitted, timer, .. } = &self.calls[index];
         if self.slow_threshold.is_some_and(|threshold| now - *submitted >= threshold) {
             let stages = timer.times_until(now);
             self.context.effects.push(Effect::Slow { ticket: *ticket, stages });

@@ -1,4 +1,5 @@
-//! A snapshot across shards, with no timestamp oracle and no trust in clocks.
+//! A linearizable MVCC snapshot read across shards, with no timestamp oracle and no bound on clock
+//! skew.
 //!
 //! The first pass reads at this coordinator's clock. Every shard also reports the newest commit on
 //! the keys asked for, which includes any that was acknowledged before the read began. If one is
@@ -16,24 +17,27 @@ use crate::{
     shard_batches::ShardBatches,
 };
 
+/// One read, over all of its passes.
 pub struct Read {
     pub shard_batches: ShardBatches,
-    /// The name of the pass in flight.
+    /// The ID of the pass in flight.
     pub call: Option<Attempt>,
+    /// The snapshot's timestamp.
     at: Timestamp,
     first_pass: bool,
+    /// The newest commit that any shard has reported on these keys.
     newest: Timestamp,
     /// Whether a shard no longer had the versions at `at`.
     too_old: bool,
     /// The shards that have said that their replies need room, and how much.
     sizes: Vec<(GroupId, usize)>,
-    /// Their sum, once every shard has answered. It may not exceed `max_bulk`.
-    bulk: Option<usize>,
-    max_bulk: usize,
+    /// Their sum, once every shard has answered. It may not exceed `max_large_bytes`.
+    large_bytes: Option<usize>,
+    max_large_bytes: usize,
 }
 
 impl Read {
-    pub fn new(steps: Vec<Step>, shards: u16, max_bulk: usize) -> Read {
+    pub fn new(steps: Vec<Step>, shards: u16, max_large_bytes: usize) -> Read {
         let (shard_batches, zero) = (ShardBatches::divide(steps, shards), Timestamp(0));
         Read {
             shard_batches,
@@ -43,66 +47,69 @@ impl Read {
             newest: zero,
             too_old: false,
             sizes: Vec::new(),
-            bulk: None,
-            max_bulk,
+            large_bytes: None,
+            max_large_bytes,
         }
     }
 
     pub fn poll(
         &mut self,
         deadline: Deadline,
-        admitted: bool,
+        has_permit: bool,
         context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Progress {
         let now = clock.now();
-        if self.bulk.is_none() && self.is_sized() {
-            self.bulk = Some(self.sizes.iter().map(|(_, bytes)| bytes).sum());
-            if self.bulk > Some(self.max_bulk) {
+
+        // Large replies are only measured at first. Once all their sizes are known, the read starts
+        // again, and it does so whenever it has lost its permit.
+        if self.large_bytes.is_none() && self.is_sized() {
+            self.large_bytes = Some(self.sizes.iter().map(|(_, bytes)| bytes).sum());
+            if self.large_bytes > Some(self.max_large_bytes) {
                 let outputs = vec![Output::Failed(Reason::TooLarge); self.shard_batches.answered()];
                 return Progress::Done(Answer::Snapshot { at: self.at, outputs });
             }
         }
-        if self.bulk.is_some() && !admitted {
+        if self.large_bytes.is_some() && !has_permit {
             (self.call, self.first_pass, self.too_old) = (None, true, false);
             self.shard_batches.reset();
         }
-        let mut missing =
-            self.shard_batches.shard_batches.iter().filter(|part| part.outputs.is_none());
-        if let Some(part) = missing.find(|part| !context.reach(part.shard, now)) {
-            return Progress::Held(part.shard);
+
+        // The read needs a leader for each shard, time, and a permit if its replies are large.
+        let mut missing = self.shard_batches.batches.iter().filter(|batch| batch.outputs.is_none());
+        if let Some(batch) = missing.find(|batch| !context.reach(batch.shard, now)) {
+            return Progress::AwaitingLeader(batch.shard);
         }
-        let mut missing =
-            self.shard_batches.shard_batches.iter().filter(|part| part.outputs.is_none());
+        let mut missing = self.shard_batches.batches.iter().filter(|batch| batch.outputs.is_none());
         if deadline.has_passed(now)
             && deadline.ends_task(missing.all(|it| !context.is_due(it.shard, it.sent, now)), now)
         {
             return Progress::Done(Answer::Overloaded);
         }
-        if let Some(bytes) = self.bulk.filter(|_| !admitted) {
+        if let Some(bytes) = self.large_bytes.filter(|_| !has_permit) {
             return Progress::NeedsPermit(Resource::LargeReads, bytes);
         }
+
+        // Send this pass to each shard that has not had it, or has probably lost it.
         let call = *self.call.get_or_insert_with(|| {
-            let call = context.name(clock);
+            let call = context.new_attempt_id(clock);
             if self.first_pass {
                 self.at = call.start_ts;
             }
             call
         });
-        let pass = match (self.first_pass, self.shard_batches.shard_batches.len()) {
+        let pass = match (self.first_pass, self.shard_batches.batches.len()) {
             (false, _) => ReadPass::Second,
             (true, 1) => ReadPass::Alone,
             (true, _) => ReadPass::First,
         };
-        for part in
-            self.shard_batches.shard_batches.iter_mut().filter(|part| part.outputs.is_none())
-        {
-            if context.is_due(part.shard, part.sent, now) {
-                let (large, steps) = (self.bulk.is_some(), part.steps.clone());
+        for batch in self.shard_batches.batches.iter_mut().filter(|batch| batch.outputs.is_none()) {
+            if context.is_due(batch.shard, batch.sent, now) {
+                let (large, steps) = (self.large_bytes.is_some(), batch.steps.clone());
                 let (at, time_left) = (self.at, deadline.time_left(now));
                 let message =
                     ToShard::Read { call, at, pass, large, leader_ack: None, steps, time_left };
-                part.sent = context.send(part.shard, message, now);
+                batch.sent = context.send(batch.shard, message, now);
             }
         }
         self.finish().unwrap_or(Progress::Waiting)
@@ -116,13 +123,13 @@ impl Read {
         clock: &mut Clock,
     ) -> Option<Progress> {
         let ToCoordinator::Read { result, .. } = reply else { return None };
-        let place = self
+        let index = self
             .shard_batches
             .find(shard)
-            .filter(|&place| self.shard_batches.shard_batches[place].outputs.is_none())?;
+            .filter(|&index| self.shard_batches.batches[index].outputs.is_none())?;
         let reading = match result {
             Ok(reading) => reading,
-            Err(Refusal::Large { bytes }) if self.bulk.is_none() => {
+            Err(Refusal::Large { bytes }) if self.large_bytes.is_none() => {
                 coverage::reached("a read needs room for its reply");
                 self.sizes.retain(|(other, _)| *other != shard);
                 self.sizes.push((shard, bytes as usize));
@@ -137,9 +144,11 @@ impl Read {
         self.at = reading.at;
         self.newest = self.newest.max(reading.newest);
         self.too_old |= reading.outputs.is_none();
-        self.shard_batches.shard_batches[place].outputs = Some(reading.outputs.unwrap_or_default());
+        self.shard_batches.batches[index].outputs = Some(reading.outputs.unwrap_or_default());
         clock.observe(self.at.max(self.newest));
 
+        // A newer commit needs a second pass at its timestamp. A snapshot whose versions are gone
+        // starts again from the first.
         let behind = self.first_pass && self.newest > self.at;
         if self.is_complete() && (behind || self.too_old) {
             coverage::reached(if behind {
@@ -157,14 +166,13 @@ impl Read {
 
     /// Whether some replies are still to be fetched, and the size of each is known.
     fn is_sized(&self) -> bool {
-        let mut missing =
-            self.shard_batches.shard_batches.iter().filter(|part| part.outputs.is_none());
+        let mut missing = self.shard_batches.batches.iter().filter(|batch| batch.outputs.is_none());
         !self.sizes.is_empty()
-            && missing.all(|part| self.sizes.iter().any(|(shard, _)| *shard == part.shard))
+            && missing.all(|batch| self.sizes.iter().any(|(shard, _)| *shard == batch.shard))
     }
 
     fn is_complete(&self) -> bool {
-        self.shard_batches.shard_batches.iter().all(|part| part.outputs.is_some())
+        self.shard_batches.batches.iter().all(|batch| batch.outputs.is_some())
     }
 
     fn finish(&mut self) -> Option<Progress> {

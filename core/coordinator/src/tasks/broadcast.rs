@@ -1,4 +1,5 @@
-//! Orders for one shard or for all, and the pinned snapshots that are made and read with them.
+//! Control requests for one shard or for all, and the pinned snapshots that are made and read with
+//! them.
 //!
 //! A pin is taken at the highest clock of every shard's confirmed leader. A commit's timestamp
 //! came from its anchor's clock, so the pin is above every commit that was acknowledged before it
@@ -20,6 +21,7 @@ use crate::{
     routes::Sent, shard_batches::ShardBatches,
 };
 
+/// One or more rounds, each of which sends a control request to some shards and awaits them all.
 pub struct Broadcast {
     purpose: Purpose,
     /// The name of the round in flight, and the shards that have yet to answer it.
@@ -31,15 +33,14 @@ pub struct Broadcast {
 }
 
 enum Purpose {
-    /// The pin takes the name of this round.
+    /// The first round of making a pin, which collects the shards' clocks. The pin takes this
+    /// round's ID.
     Open,
+    /// The second round, which tells every shard the pin's timestamp.
     Fix(Pin),
-    /// Large replies are first only measured, and then asked for once there is room for their `bulk`.
-    Read {
-        pin: Pin,
-        shard_batches: ShardBatches,
-        bulk: Option<usize>,
-    },
+    /// Large replies are first only measured, and then asked for once there is room for their `large_bytes`.
+    Read { pin: Pin, shard_batches: ShardBatches, large_bytes: Option<usize> },
+    /// An operator's request, whose responses are passed back unread.
     Relay(ControlRequest),
 }
 
@@ -56,8 +57,8 @@ impl Broadcast {
 
     pub fn read(pin: Pin, steps: Vec<Step>, shards: u16) -> Broadcast {
         let shard_batches = ShardBatches::divide(steps, shards);
-        let asked: Vec<_> = shard_batches.shard_batches.iter().map(|part| part.shard).collect();
-        Broadcast::new(Purpose::Read { pin, shard_batches, bulk: None }, asked.into_iter())
+        let asked: Vec<_> = shard_batches.batches.iter().map(|batch| batch.shard).collect();
+        Broadcast::new(Purpose::Read { pin, shard_batches, large_bytes: None }, asked.into_iter())
     }
 
     pub fn relay(control: ControlRequest, only: Option<GroupId>, shards: u16) -> Broadcast {
@@ -83,30 +84,31 @@ impl Broadcast {
         *self.awaited.get(&shard)?
     }
 
-    /// `admitted` means that it has the permit that it last asked for.
+    /// `has_permit` means that it has the permit that it last asked for.
     pub fn poll(
         &mut self,
         deadline: Deadline,
-        admitted: bool,
+        has_permit: bool,
         context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Progress {
         let now = clock.now();
         if self.awaited.is_empty() {
-            return self.conclude(deadline, context, clock);
+            return self.finish_round(deadline, context, clock);
         }
         let shards = self.awaited.keys().copied();
         if let Some(shard) = shards.filter(|&shard| !context.reach(shard, now)).min() {
-            return Progress::Held(shard);
+            return Progress::AwaitingLeader(shard);
         }
         if deadline.ends_task(self.call.is_some(), now) {
-            self.let_go(context, now);
+            self.release_unfinished_pin(context, now);
             return self.give_up(Answer::Overloaded);
         }
-        if let (Purpose::Read { bulk: Some(bytes), .. }, false) = (&self.purpose, admitted) {
+        if let (Purpose::Read { large_bytes: Some(bytes), .. }, false) = (&self.purpose, has_permit)
+        {
             return Progress::NeedsPermit(Resource::LargeReads, *bytes);
         }
-        let call = *self.call.get_or_insert_with(|| context.name(clock));
+        let call = *self.call.get_or_insert_with(|| context.new_attempt_id(clock));
         for (&shard, sent) in &mut self.awaited {
             if context.is_due(shard, *sent, now) {
                 let control = Box::new(match self.purpose.control(call, shard) {
@@ -139,7 +141,8 @@ impl Broadcast {
         Progress::Done(if in_doubt { Answer::Unknown } else { error })
     }
 
-    fn conclude(
+    /// Acts on a complete round, by answering or by starting the next.
+    fn finish_round(
         &mut self,
         deadline: Deadline,
         context: &mut TaskContext,
@@ -150,14 +153,14 @@ impl Broadcast {
             Purpose::Relay(_) => {
                 return Progress::Done(Answer::Control(responses.map(|(_, it)| it).collect()));
             }
-            Purpose::Read { pin, shard_batches, bulk } => {
+            Purpose::Read { pin, shard_batches, large_bytes } => {
                 let mut measured = 0;
                 for (shard, response) in responses {
                     match (shard_batches.find(shard), response) {
-                        (Some(place), ControlResponse::Outputs(outputs)) => {
-                            shard_batches.shard_batches[place].outputs = Some(outputs)
+                        (Some(index), ControlResponse::Outputs(outputs)) => {
+                            shard_batches.batches[index].outputs = Some(outputs)
                         }
-                        (_, ControlResponse::Large { bytes }) if bulk.is_none() => {
+                        (_, ControlResponse::Large { bytes }) if large_bytes.is_none() => {
                             measured += bytes as usize;
                             self.awaited.insert(shard, None);
                         }
@@ -169,7 +172,7 @@ impl Broadcast {
                     return Progress::Done(Answer::Snapshot { at: pin.at, outputs });
                 }
                 if !self.awaited.is_empty() {
-                    (*bulk, self.call) = (Some(measured), None);
+                    (*large_bytes, self.call) = (Some(measured), None);
                     return self.poll(deadline, false, context, clock);
                 }
                 let outputs = shard_batches.merge().collect::<Option<_>>();
@@ -188,7 +191,7 @@ impl Broadcast {
                 match highest {
                     Ok(at) => Purpose::Fix(Pin { name, at }),
                     Err(refusal) => {
-                        self.let_go(context, clock.now());
+                        self.release_unfinished_pin(context, clock.now());
                         return Progress::Done(refusal);
                     }
                 }
@@ -201,7 +204,7 @@ impl Broadcast {
             }
             Purpose::Fix(_) => {
                 coverage::reached("a pin is lost before it is made");
-                self.let_go(context, clock.now());
+                self.release_unfinished_pin(context, clock.now());
                 Purpose::Open
             }
         };
@@ -211,7 +214,7 @@ impl Broadcast {
     }
 
     /// Releases a pin that was never finished. It would lapse by itself, but only in seconds.
-    fn let_go(&self, context: &mut TaskContext, now: Instant) {
+    fn release_unfinished_pin(&self, context: &mut TaskContext, now: Instant) {
         match (&self.purpose, self.call) {
             (Purpose::Open, Some(name)) | (&Purpose::Fix(Pin { name, .. }), _) => {
                 context.unpin(name, now);
@@ -226,11 +229,14 @@ impl Purpose {
         match self {
             Purpose::Open => ControlRequest::OpenPin(call),
             Purpose::Fix(pin) => ControlRequest::FixPin(*pin),
-            Purpose::Read { pin, shard_batches, bulk } => {
-                let place = shard_batches.find(shard).expect("only its parts' shards are asked");
-                let control =
-                    if bulk.is_some() { ControlRequest::Read } else { ControlRequest::ReadIfSmall };
-                control(*pin, shard_batches.shard_batches[place].steps.clone())
+            Purpose::Read { pin, shard_batches, large_bytes } => {
+                let index = shard_batches.find(shard).expect("only its batches' shards are asked");
+                let control = if large_bytes.is_some() {
+                    ControlRequest::Read
+                } else {
+                    ControlRequest::ReadIfSmall
+                };
+                control(*pin, shard_batches.batches[index].steps.clone())
             }
             Purpose::Relay(control) => control.clone(),
         }
@@ -240,18 +246,18 @@ impl Purpose {
 impl TaskContext {
     pub fn unpin(&mut self, name: Attempt, now: Instant) {
         self.pins.remove(&name);
-        self.tell_all(name, ControlRequest::ReleasePin(name), now);
+        self.send_to_all(name, ControlRequest::ReleasePin(name), now);
     }
 
     pub fn renew_pins(&mut self, now: Instant) {
         let due = self.pins.iter().filter(|(_, due)| **due <= now).map(|(name, _)| *name);
         for name in due.collect::<Vec<_>>() {
-            self.pins.insert(name, now + self.tuning.renewal);
-            self.tell_all(name, ControlRequest::RenewPin(name), now);
+            self.pins.insert(name, now + self.tuning.pin_renewal_interval);
+            self.send_to_all(name, ControlRequest::RenewPin(name), now);
         }
     }
 
-    fn tell_all(&mut self, call: Attempt, control: ControlRequest, now: Instant) {
+    fn send_to_all(&mut self, call: Attempt, control: ControlRequest, now: Instant) {
         for shard in all(self.routes.shards()) {
             self.send(shard, ToShard::Control { call, control: Box::new(control.clone()) }, now);
         }

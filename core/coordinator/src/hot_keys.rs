@@ -1,4 +1,4 @@
-//! The keys that shards have reported as hot.
+//! The contended keys that shards have reported, and each shard's rank in the order of locks.
 //!
 //! An attempt's anchor holds no intents, so anchoring on a hot key means that this key is
 //! never locked across a round of consensus.
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tallyport_model::{Blob, GroupId, HashMap, Instant, protocol::LockRank, step::Step};
 
-/// When this many are known, a report is ignored until others have cooled.
+/// When this many are known, a report is ignored until others have expired.
 const MAX_KEYS: usize = 4096;
 
 #[derive(Default)]
@@ -20,33 +20,34 @@ pub struct HotKeys {
 }
 
 impl HotKeys {
-    pub fn note(&mut self, key: Blob, heat: u32, now: Instant, lasts: Duration) {
-        if now - self.pruned >= lasts {
-            self.keys.retain(|_, (_, said)| now - *said < lasts);
+    pub fn note(&mut self, key: Blob, rate: u32, now: Instant, ttl: Duration) {
+        if now - self.pruned >= ttl {
+            self.keys.retain(|_, (_, reported_at)| now - *reported_at < ttl);
             self.pruned = now;
         }
         if self.keys.len() < MAX_KEYS || self.keys.contains_key(&key) {
-            self.keys.insert(key, (heat, now));
+            self.keys.insert(key, (rate, now));
         }
     }
 
-    /// The hottest key that these steps need exclusively, and its heat.
-    pub fn of<'a>(
+    /// The hottest key that these steps need exclusively, and its rate.
+    pub fn hottest_exclusive<'a>(
         &self,
         steps: &'a [Step],
         now: Instant,
-        lasts: Duration,
+        ttl: Duration,
     ) -> Option<(&'a Step, u32)> {
         let exclusive = steps.iter().filter(|step| !step.commutes());
         let reports = exclusive.filter_map(|step| Some((step, *self.keys.get(&step.key)?)));
-        let current = reports.filter(|(_, (_, said))| now - *said < lasts);
-        current.map(|(step, (heat, _))| (step, heat)).max_by_key(|(_, heat)| *heat)
+        let current = reports.filter(|(_, (_, reported_at))| now - *reported_at < ttl);
+        current.map(|(step, (rate, _))| (step, rate)).max_by_key(|(_, rate)| *rate)
     }
 
     /// Whether these steps name a hot key at all, even if only to share it.
-    pub fn includes_any(&self, steps: &[Step], now: Instant, lasts: Duration) -> bool {
-        let is_hot =
-            |step: &Step| self.keys.get(&step.key).is_some_and(|(_, said)| now - *said < lasts);
+    pub fn includes_any(&self, steps: &[Step], now: Instant, ttl: Duration) -> bool {
+        let is_hot = |step: &Step| {
+            self.keys.get(&step.key).is_some_and(|(_, reported_at)| now - *reported_at < ttl)
+        };
         !self.keys.is_empty() && steps.iter().any(is_hot)
     }
 
@@ -56,16 +57,16 @@ impl HotKeys {
     }
 
     /// A shard has one rank for all of its keys, since an attempt locks those together.
-    pub fn rank_of(&self, shard: GroupId, now: Instant, lasts: Duration) -> LockRank {
-        let current = self.ranks.get(&shard).filter(|(_, said)| now - *said < lasts);
+    pub fn rank_of(&self, shard: GroupId, now: Instant, ttl: Duration) -> LockRank {
+        let current = self.ranks.get(&shard).filter(|(_, reported_at)| now - *reported_at < ttl);
         current.map(|(rank, _)| *rank).unwrap_or_default()
     }
 
     /// The hottest keys first.
-    pub fn hottest(&self, now: Instant, lasts: Duration) -> Vec<(Blob, u32)> {
-        let current = self.keys.iter().filter(|(_, (_, said))| now - *said < lasts);
-        let mut keys: Vec<_> = current.map(|(key, (heat, _))| (key.clone(), *heat)).collect();
-        keys.sort_by_key(|(_, heat)| std::cmp::Reverse(*heat));
+    pub fn hottest(&self, now: Instant, ttl: Duration) -> Vec<(Blob, u32)> {
+        let current = self.keys.iter().filter(|(_, (_, reported_at))| now - *reported_at < ttl);
+        let mut keys: Vec<_> = current.map(|(key, (rate, _))| (key.clone(), *rate)).collect();
+        keys.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
         keys
     }
 }

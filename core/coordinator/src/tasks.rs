@@ -1,4 +1,21 @@
-//! The kinds of work that a request can be. Each takes replies, is polled, and says where it stands.
+//! The state machines that carry out requests.
+//!
+//! A task takes replies in `receive`, sends what is due in `poll`, and returns a [`Progress`]. It
+//! has no timer of its own, and every message that it sends may be lost or repeated.
+//!
+//! | module | request |
+//! |---|---|
+//! | `write` | a transaction, by two-phase commit |
+//! | `read` | a snapshot read, in one pass or two |
+//! | `finalize_outcome` | making an abort final, and `OUTCOME` |
+//! | `key_scan` | listing and counting keys |
+//! | `broadcast` | pinned snapshots, and control requests for every shard |
+
+mod broadcast;
+mod finalize_outcome;
+mod key_scan;
+mod read;
+pub mod write;
 
 use tallyport_model::{
     Clock, GroupId, Instant,
@@ -7,19 +24,19 @@ use tallyport_model::{
     request::{Answer, Request},
 };
 
-use crate::{
-    admission::{Admission, Limiters},
-    broadcast::Broadcast,
-    context::TaskContext,
-    deadline::Deadline,
-    finalize_outcome::FinalizeOutcome,
-    key_scan::KeyScanTask,
-    progress::Progress,
-    read::Read,
-    shard_batches::ShardBatches,
+use self::{
+    broadcast::Broadcast, finalize_outcome::FinalizeOutcome, key_scan::KeyScanTask, read::Read,
     write::Write,
 };
+use crate::{
+    admission::{Admission, Limiters},
+    context::TaskContext,
+    deadline::Deadline,
+    progress::{OutcomeRequest, Progress, Purpose},
+    shard_batches::ShardBatches,
+};
 
+/// The state of one request.
 pub enum Task {
     Read(Read),
     Write(Write),
@@ -39,11 +56,15 @@ impl Task {
             Request::Write { steps, idempotency_key } => {
                 Task::Write(Write::new(steps, idempotency_key, shards, now))
             }
-            Request::Abort { idempotency_key, fault } => {
-                Task::FinalizeOutcome(FinalizeOutcome::abort(&idempotency_key, fault, shards))
+            Request::Abort { idempotency_key, fault } => Task::finalize(
+                OutcomeRequest::for_transaction(&idempotency_key, Purpose::Abort(fault), shards),
+            ),
+            Request::Outcome { id } => {
+                Task::finalize(OutcomeRequest::for_id(id, Purpose::Outcome, shards))
             }
-            Request::Outcome { id } => Task::FinalizeOutcome(FinalizeOutcome::outcome(id, shards)),
-            Request::Peek { id } => Task::FinalizeOutcome(FinalizeOutcome::peek(id, shards)),
+            Request::Peek { id } => {
+                Task::finalize(OutcomeRequest::for_id(id, Purpose::Peek, shards))
+            }
             Request::KeyScan(scope) => Task::KeyScan(KeyScanTask::new(scope, None, shards)),
             Request::KeyScanPinned(pin, scope) => {
                 Task::KeyScan(KeyScanTask::new(scope, Some(pin), shards))
@@ -59,11 +80,16 @@ impl Task {
                 Task::Broadcast(Broadcast::relay(control, shard, shards).into())
             }
             Request::Unpin(_) | Request::Outages | Request::Continuation { .. } => {
-                unreachable!("the coordinator sees to these")
+                unreachable!("the coordinator answers these without a task")
             }
         }
     }
 
+    pub fn finalize(request: OutcomeRequest) -> Task {
+        Task::FinalizeOutcome(FinalizeOutcome::new(request))
+    }
+
+    /// Takes a shard's reply. `None` asks for the task to be polled.
     pub fn receive(
         &mut self,
         shard: GroupId,
@@ -81,30 +107,27 @@ impl Task {
             Task::Write(write) => write.receive(shard, reply, context, clock),
             _ if is_notice => None,
             Task::Read(read) => read.receive(shard, reply, context, clock),
-            Task::FinalizeOutcome(finalize_outcome) => {
-                finalize_outcome.receive(reply, context, clock)
-            }
+            Task::FinalizeOutcome(task) => task.receive(reply, context, clock),
             Task::KeyScan(key_scan) => key_scan.receive(shard, reply, context),
             Task::Broadcast(broadcast) => broadcast.receive(shard, reply),
         }
     }
 
-    /// Lets it do all that it can. `admitted` means that it has the permit that it last asked for.
+    /// Does all that can be done now. `has_permit` says that the task has the permit that it last
+    /// asked for.
     pub fn poll(
         &mut self,
         deadline: Deadline,
-        admitted: bool,
+        has_permit: bool,
         context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Progress {
         match self {
-            Task::Read(read) => read.poll(deadline, admitted, context, clock),
-            Task::Write(write) => write.poll(deadline, admitted, context, clock),
-            Task::FinalizeOutcome(finalize_outcome) => {
-                finalize_outcome.poll(deadline, context, clock)
-            }
+            Task::Read(read) => read.poll(deadline, has_permit, context, clock),
+            Task::Write(write) => write.poll(deadline, has_permit, context, clock),
+            Task::FinalizeOutcome(task) => task.poll(deadline, context, clock),
             Task::KeyScan(key_scan) => key_scan.poll(deadline, context, clock),
-            Task::Broadcast(broadcast) => broadcast.poll(deadline, admitted, context, clock),
+            Task::Broadcast(broadcast) => broadcast.poll(deadline, has_permit, context, clock),
         }
     }
 
@@ -114,9 +137,7 @@ impl Task {
             Task::Read(_) | Task::KeyScan(_) => Progress::Done(error),
             Task::Broadcast(broadcast) => broadcast.give_up(error),
             Task::Write(write) => write.give_up(error, context),
-            Task::FinalizeOutcome(finalize_outcome) => {
-                Progress::Done(finalize_outcome.give_up(error))
-            }
+            Task::FinalizeOutcome(task) => Progress::Done(task.give_up(error)),
         }
     }
 
@@ -131,8 +152,8 @@ impl Task {
     /// Names this task's request in the log if the thread fails before the scope ends.
     pub fn enter(&self) -> Scope {
         let shard_batches =
-            self.shard_batches().into_iter().flat_map(|shard_batches| &shard_batches.shard_batches);
-        let steps = shard_batches.map(|part| part.steps.len()).sum();
+            self.shard_batches().into_iter().flat_map(|shard_batches| &shard_batches.batches);
+        let steps = shard_batches.map(|batch| batch.steps.len()).sum();
         let id = if let Task::Write(write) = self { write.id() } else { None };
         let name = RequestName { attempt: self.current(), id, steps, keys: None };
         activity::enter_request(Action::Coordinate, name)
@@ -145,9 +166,7 @@ impl Task {
     /// The limiters from which it needs permits before it starts.
     pub fn limiters(&self, admission: &Admission) -> Limiters {
         match self {
-            Task::FinalizeOutcome(finalize_outcome) => {
-                Limiters::from_slice(&[Admission::shard(finalize_outcome.shard)])
-            }
+            Task::FinalizeOutcome(task) => Limiters::from_slice(&[Admission::shard(task.shard())]),
             Task::KeyScan(key_scan) => key_scan.shards().map(Admission::shard).collect(),
             Task::Read(_) | Task::Write(_) | Task::Broadcast(_) => {
                 admission.limiters_for(self.shards(), self.keys(), self.is_read())
@@ -157,7 +176,7 @@ impl Task {
 
     /// The shards that hold its keys.
     pub fn shards(&self) -> impl Iterator<Item = GroupId> {
-        self.shard_batches().into_iter().flat_map(|it| &it.shard_batches).map(|part| part.shard)
+        self.shard_batches().into_iter().flat_map(|it| &it.batches).map(|batch| batch.shard)
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
@@ -168,11 +187,9 @@ impl Task {
     pub fn sent_to(&self, shard: GroupId) -> Option<Instant> {
         let sent = match self {
             Task::Read(Read { shard_batches, .. }) | Task::Write(Write { shard_batches, .. }) => {
-                shard_batches.shard_batches[shard_batches.find(shard)?].sent
+                shard_batches.batches[shard_batches.find(shard)?].sent
             }
-            Task::FinalizeOutcome(finalize_outcome) => {
-                finalize_outcome.sent.filter(|_| finalize_outcome.shard == shard)
-            }
+            Task::FinalizeOutcome(task) => task.sent.filter(|_| task.shard() == shard),
             Task::KeyScan(key_scan) => key_scan.sent_to(shard),
             Task::Broadcast(broadcast) => broadcast.sent_to(shard),
         };
@@ -189,11 +206,12 @@ impl Task {
         }
     }
 
+    /// The ID that the replies to its current messages carry.
     pub fn current(&self) -> Option<Attempt> {
         match self {
             Task::Read(read) => read.call,
             Task::Write(write) => write.current(),
-            Task::FinalizeOutcome(finalize_outcome) => finalize_outcome.call,
+            Task::FinalizeOutcome(task) => task.call,
             Task::KeyScan(key_scan) => key_scan.call,
             Task::Broadcast(broadcast) => broadcast.call,
         }

@@ -46,12 +46,12 @@ impl KeyScanTask {
     ) -> Progress {
         let now = clock.now();
         if let Some(shard) = self.shards().filter(|&shard| !context.reach(shard, now)).min() {
-            return Progress::Held(shard);
+            return Progress::AwaitingLeader(shard);
         }
         if deadline.has_passed(now) {
             return Progress::Done(Answer::Overloaded);
         }
-        let call = *self.call.get_or_insert_with(|| context.name(clock));
+        let call = *self.call.get_or_insert_with(|| context.new_attempt_id(clock));
         for (shard, sent) in &mut self.awaited {
             if context.is_due(*shard, *sent, now) {
                 let message = match self.pin {

@@ -1,0 +1,568 @@
+//! Two-phase commit, as the coordinator runs it.
+//!
+//! A transaction makes *attempts* until one commits, a step fails or the deadline passes. An
+//! attempt sends a Prepare to every shard except the anchor, and those shards lock their keys and
+//! log intents. It then sends the Decide to the anchor, which runs its own steps and logs the
+//! transaction record in one entry. Unlike in the textbook protocol, the anchor is never prepared,
+//! so a transaction on one shard takes a single round.
+//!
+//! Until its Decide is sent, the coordinator may abandon an attempt. From then on only the anchor's
+//! transaction record ends the attempt, and without that the answer is `Unknown`.
+
+mod cost;
+mod failure;
+mod lock_order;
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Clock, GroupId, Instant, Slot, TimeLeft, Timestamp, coverage,
+    protocol::{
+        Attempt, Decide, ReadPass, ReadResult, Refusal, ToCoordinator, ToShard, TxnMeta,
+        WriteResult,
+    },
+    request::{Answer, IdempotencyKey, Outcome, max_reply_bytes},
+    request_stage::RequestStage,
+    step::{Output, Reason, Step, StepError},
+};
+
+use self::cost::Cost;
+pub use self::cost::weigh;
+use super::read::Read;
+use crate::{
+    admission::{KeyHash, Resource, hash_of},
+    context::TaskContext,
+    deadline::Deadline,
+    guard_check,
+    progress::Progress,
+    shard_batches::{ShardBatch, ShardBatches},
+};
+
+/// One transaction, over all of its attempts.
+pub struct Write {
+    pub shard_batches: ShardBatches,
+    idempotency_key: Option<IdempotencyKey>,
+    /// The index of the batch whose shard holds the receipt.
+    receipt: Option<usize>,
+    /// The index of the anchor's batch in the current attempt.
+    anchor: usize,
+    cost: Cost,
+    /// The size of the outputs that this attempt's participants have returned so far.
+    reply_bytes: usize,
+    /// The size of the strings that those participants will edit, which they all do at once.
+    edited_bytes: usize,
+    phase: Phase,
+    submitted: Instant,
+    /// The first attempt's start, which is every attempt's priority in wound-wait.
+    first_start_ts: Option<Timestamp>,
+    /// Attempts after the first.
+    pub retries: u16,
+    /// Whether an attempt may have committed without our hearing of it.
+    in_doubt: bool,
+    /// Whether an older transaction is waiting for this attempt's locks.
+    is_wounded: bool,
+    /// Whether it has committed, and only its outputs are still to come.
+    awaits_first_answer: bool,
+    /// The ID of the last check of its guards between attempts.
+    guard_check: Option<Attempt>,
+    next_guard_check: Instant,
+    /// The key on which one of its guards has just been found to be false.
+    pub lost_on: Option<KeyHash>,
+    /// A failure that stands only if this read finds nothing changed. See
+    /// [`Write::handle_step_error`].
+    unproven_failure: Option<(StepError, Box<Read>)>,
+}
+
+enum Phase {
+    /// No attempt is under way, and no keys are held.
+    Idle { until: Instant },
+    Preparing {
+        txn_meta: TxnMeta,
+        /// The commit timestamp must be above this, the highest that a participant has voted.
+        above: Timestamp,
+        /// When the Prepares were sent, or when the last of them that had to wait was answered or
+        /// was said to be next in line.
+        since: Instant,
+    },
+    /// The Decide has been sent or is about to be, so the attempt may have committed.
+    Deciding(Box<Decide>),
+}
+
+impl Phase {
+    fn attempt(&self) -> Option<Attempt> {
+        match self {
+            Phase::Idle { .. } => None,
+            Phase::Preparing { txn_meta, .. } => Some(txn_meta.attempt),
+            Phase::Deciding(decide) => Some(decide.txn_meta.attempt),
+        }
+    }
+}
+
+impl Write {
+    pub fn new(
+        steps: Vec<Step>,
+        idempotency_key: Option<IdempotencyKey>,
+        shards: u16,
+        now: Instant,
+    ) -> Write {
+        let cost = Cost::of(&steps);
+        let mut shard_batches = ShardBatches::divide(steps, shards);
+        let receipt = idempotency_key
+            .as_ref()
+            .map(|key| shard_batches.find_or_add(Slot::of(&key.id), shards));
+        let phase = Phase::Idle { until: now };
+        Write {
+            shard_batches,
+            idempotency_key,
+            receipt,
+            anchor: 0,
+            cost,
+            reply_bytes: 0,
+            edited_bytes: 0,
+            phase,
+            submitted: now,
+            first_start_ts: None,
+            retries: 0,
+            in_doubt: false,
+            is_wounded: false,
+            awaits_first_answer: false,
+            guard_check: None,
+            next_guard_check: now,
+            lost_on: None,
+            unproven_failure: None,
+        }
+    }
+
+    /// The client's ID for the transaction, if it gave one.
+    pub fn id(&self) -> Option<&[u8]> {
+        self.idempotency_key.as_ref().map(|key| &*key.id)
+    }
+
+    pub fn stage(&self) -> RequestStage {
+        match self.phase {
+            _ if self.unproven_failure.is_some() => RequestStage::Read,
+            Phase::Idle { .. } => RequestStage::Backoff,
+            Phase::Preparing { .. } => RequestStage::Prepare,
+            Phase::Deciding(_) => RequestStage::Decide,
+        }
+    }
+
+    /// The ID that the replies to its current messages carry.
+    pub fn current(&self) -> Option<Attempt> {
+        match &self.unproven_failure {
+            Some((_, read)) => read.call,
+            None => self.phase.attempt().or(self.guard_check),
+        }
+    }
+
+    /// Does all that can be done now. `has_permit` says that the transaction has the permit that it
+    /// last asked for.
+    pub fn poll(
+        &mut self,
+        deadline: Deadline,
+        has_permit: bool,
+        context: &mut TaskContext,
+        clock: &mut Clock,
+    ) -> Progress {
+        let now = clock.now();
+
+        // A step has failed, and a read is finding out whether stale input was the cause.
+        if let Some((_, read)) = &mut self.unproven_failure {
+            let progress = read.poll(deadline, has_permit, context, clock);
+            return self.resolve_unproven_failure(progress, context);
+        }
+        let is_out_of_time = deadline.has_passed(now);
+
+        // Prepare: send the Prepares that are due, or abandon an attempt whose Prepare was lost.
+        // Each phase below can lead to the next within one call.
+        if let Phase::Preparing { .. } = self.phase {
+            // Never wait for a shard that may have no leader while holding keys on the others.
+            let lost = |batch: &ShardBatch| batch.outputs.is_none() && context.is_lost(batch, now);
+            if is_out_of_time || self.participants().any(lost) {
+                coverage::reached("a Prepare goes unanswered");
+                self.abandon(context, now);
+            } else {
+                self.send_prepares(deadline, context, now);
+                if self.participants().any(|batch| batch.is_waiting)
+                    && now >= self.next_guard_check
+                    && self.guarded_keys().next().is_some()
+                    && context.check_budget.try_spend(now)
+                {
+                    self.check_guards(None, context, clock);
+                }
+            }
+        }
+
+        // Between attempts: end a transaction that cannot run, wait for every shard to have a
+        // leader, and then start an attempt.
+        if let Phase::Idle { until } = self.phase {
+            if self.shard_batches.batches.is_empty() {
+                return self.committed(Vec::new());
+            }
+            if self.cost.keys > context.tuning.max_write_keys {
+                return self.abort(StepError { reason: Reason::TooLarge, position: 0 }, context);
+            }
+            if self.adds_to_full_shard(context, now) {
+                return self.give_up(Answer::DiskFull, context);
+            }
+            // Hearing from each shard first also keeps the attempt's start above their GC thresholds.
+            let shards = self.shard_batches.batches.iter().map(|batch| batch.shard);
+            if let Some(shard) =
+                shards.filter(|&shard| !context.reach_recently_heard(shard, now)).min()
+            {
+                return Progress::AwaitingLeader(shard);
+            }
+            // A large write needs more than `reply_timeout` to be logged, so it must start sooner.
+            let is_large = self.cost.bytes > context.tuning.large;
+            if is_out_of_time || is_large && deadline.has_passed(now + context.tuning.reply_timeout)
+            {
+                return self.give_up(Answer::Overloaded, context);
+            }
+            if now >= until {
+                if !has_permit && (is_large || self.cost.has_many_rows) {
+                    return Progress::NeedsPermit(Resource::LargeWrites, self.cost.bytes);
+                }
+                self.choose_lock_order(context, now);
+                let anchor = self.choose_anchor(context, now);
+                self.prepare(anchor, deadline, context, clock);
+            }
+        }
+
+        // Every participant has prepared. This is the last moment at which the attempt can be
+        // abandoned, so it goes on only if the anchor is likely to answer.
+        if let Phase::Preparing { txn_meta, above, since } = self.phase
+            && self.participants().all(|batch| batch.outputs.is_some())
+        {
+            let anchor = self.shard_batches.batches[self.anchor].shard;
+            // After a long wait for a lock, the anchor is silent only because nobody has asked it.
+            let may_yet_answer = now - since < context.tuning.quiet && context.reach(anchor, now);
+            if !may_yet_answer && !context.reach_recently_heard(anchor, now) {
+                coverage::reached("an anchor goes quiet before the Decide");
+                self.abandon(context, now);
+                return Progress::AwaitingLeader(anchor);
+            }
+            // Once the Decide has left, only the anchor can free the participants' keys.
+            let since =
+                earlier(since, context.tuning.majority_ttl).max(earlier(now, context.tuning.quiet));
+            if self.shard_batches.batches.len() > 1 && !context.confirm_majority(anchor, since, now)
+            {
+                coverage::reached("a Decide waits for its anchor to show a majority");
+                return Progress::AwaitingMajority(anchor);
+            }
+            self.phase = Phase::Deciding(self.decide(txn_meta, above));
+        }
+
+        // Decide: send the Decide, and repeat it until the anchor answers or time runs out.
+        if let Phase::Deciding(decide) = &self.phase {
+            let anchor = &mut self.shard_batches.batches[self.anchor];
+            if deadline.is_overdue(now) {
+                return Progress::Done(Answer::Unknown);
+            }
+            let is_due =
+                !self.awaits_first_answer && context.is_due(anchor.shard, anchor.sent, now);
+            if is_due && context.reach(anchor.shard, now) {
+                let (steps, time_left) = (anchor.steps.clone(), deadline.time_left(now));
+                let decide = Box::new(Decide { steps, time_left, ..(**decide).clone() });
+                anchor.sent = context.send(anchor.shard, ToShard::Decide(decide), now);
+            }
+        }
+        Progress::Waiting
+    }
+
+    /// A full shard still takes deletes, since they are how it is cured. It takes a receipt only for
+    /// a transaction that does nothing else, on any shard.
+    fn adds_to_full_shard(&self, context: &TaskContext, now: Instant) -> bool {
+        let mut steps = self.shard_batches.batches.iter().flat_map(|batch| batch.steps.iter());
+        let mut only_deletes = || steps.all(|step| step.is_condition() || step.op.deletes());
+        self.shard_batches.batches.iter().enumerate().any(|(index, batch)| {
+            context.routes.is_full(batch.shard, now)
+                && (self.receipt == Some(index) && !only_deletes()
+                    || batch.steps.iter().any(|it| it.op.may_add_data()))
+        })
+    }
+
+    /// Every batch but the anchor's.
+    fn participants(&self) -> impl Iterator<Item = &ShardBatch> {
+        let batches = self.shard_batches.batches.iter().enumerate();
+        batches.filter(|(index, _)| *index != self.anchor).map(|(_, batch)| batch)
+    }
+
+    /// Starts an attempt.
+    fn prepare(
+        &mut self,
+        anchor: usize,
+        deadline: Deadline,
+        context: &mut TaskContext,
+        clock: &mut Clock,
+    ) {
+        debug_assert!(matches!(self.phase, Phase::Idle { .. }), "attempts overlap");
+        let attempt = context.new_attempt_id(clock);
+        let now = clock.now();
+        context.counters.retries += u64::from(self.first_start_ts.is_some());
+        self.retries = self.retries.saturating_add(self.first_start_ts.is_some().into());
+        (self.anchor, self.reply_bytes, self.edited_bytes) = (anchor, 0, 0);
+        let txn_meta = TxnMeta {
+            attempt,
+            first_start_ts: *self.first_start_ts.get_or_insert(attempt.start_ts),
+            // Attempts that name their anchor alike can share a counter that they read back.
+            anchor: Slot::first_of(
+                self.shard_batches.batches[anchor].shard,
+                context.routes.shards(),
+            ),
+        };
+        if self.shard_batches.batches.len() > 1 {
+            self.ask_anchor_for_majority(context, now);
+        }
+        (self.is_wounded, self.awaits_first_answer, self.guard_check) = (false, false, None);
+        self.phase = Phase::Preparing { txn_meta, above: attempt.start_ts, since: now };
+        self.send_prepares(deadline, context, now);
+    }
+
+    /// Pings the anchor early, so that its answer arrives together with the participants' votes.
+    fn ask_anchor_for_majority(&self, context: &mut TaskContext, now: Instant) {
+        let since = earlier(now, context.tuning.majority_ttl);
+        context.confirm_majority(self.shard_batches.batches[self.anchor].shard, since, now);
+    }
+
+    /// Sends the Prepares that are due. They all leave together, except that each ordered batch waits
+    /// for the one before. See [`Write::choose_lock_order`].
+    fn send_prepares(&mut self, deadline: Deadline, context: &mut TaskContext, now: Instant) {
+        let Phase::Preparing { txn_meta, .. } = self.phase else { return };
+        if self.participants().all(|batch| batch.sent.is_some()) {
+            return;
+        }
+        let ordered =
+            self.participants().filter(|batch| batch.is_ordered && batch.outputs.is_none());
+        let next = ordered.min_by_key(|batch| batch.lock_order()).map(|batch| batch.shard);
+        for (index, batch) in self.shard_batches.batches.iter_mut().enumerate() {
+            let is_due = !batch.is_ordered || next == Some(batch.shard);
+            if index != self.anchor && batch.sent.is_none() && is_due {
+                let idempotency_key =
+                    self.idempotency_key.as_ref().filter(|_| self.receipt == Some(index));
+                let (steps, id) = (batch.steps.clone(), idempotency_key.map(|key| key.id.clone()));
+                let (participant, time_left) = (batch.slot, deadline.time_left(now));
+                let message = ToShard::Prepare { txn_meta, participant, steps, id, time_left };
+                batch.sent = context.send(batch.shard, message, now);
+            }
+        }
+    }
+
+    /// The keys that it guards or watches.
+    pub fn guarded_keys(&self) -> impl Iterator<Item = KeyHash> {
+        self.shard_batches.batches.iter().flat_map(|batch| guarded_keys(&batch.steps))
+    }
+
+    /// Tries the guards on the shards that have not been sent their steps, or only on the one that has
+    /// `key`. See [`guard_check`].
+    pub fn check_guards(
+        &mut self,
+        key: Option<KeyHash>,
+        context: &mut TaskContext,
+        clock: &mut Clock,
+    ) {
+        let now = clock.now();
+        if self.unproven_failure.is_some() {
+            return;
+        }
+        self.next_guard_check = now + (now - self.submitted).max(context.tuning.sweep / 8);
+        for batch in self.shard_batches.batches.iter().filter(|batch| batch.sent.is_none()) {
+            if guarded_keys(&batch.steps).any(|it| key.is_none_or(|key| it == key))
+                && context.reach(batch.shard, now)
+            {
+                let name =
+                    || *self.guard_check.get_or_insert_with(|| context.new_attempt_id(clock));
+                let call = self.phase.attempt().unwrap_or_else(name);
+                let (at, steps) = (clock.reading(), guard_check::conditions(&batch.steps));
+                let (pass, large, leader_ack) = (ReadPass::GuardCheck, false, None);
+                // A check is only worth having at once.
+                let time_left = TimeLeft::default();
+                context.send(
+                    batch.shard,
+                    ToShard::Read { call, at, pass, large, leader_ack, steps, time_left },
+                    now,
+                );
+            }
+        }
+    }
+
+    fn receive_guard_check(
+        &mut self,
+        index: usize,
+        outputs: &[Output],
+        context: &mut TaskContext,
+        now: Instant,
+    ) -> Option<Progress> {
+        let error = guard_check::first_failure(&self.shard_batches.batches[index].steps, outputs)?;
+        match self.phase {
+            Phase::Idle { .. } => {}
+            Phase::Preparing { .. } => self.abandon(context, now),
+            Phase::Deciding(_) => return None,
+        }
+        coverage::reached("a waiting transaction's guard is found to be false");
+        self.handle_refusal(Refusal::Failed(error), context, now)
+    }
+
+    /// An attempt that is waiting for a lock may be batch of a deadlock if it has been wounded, or if
+    /// it has taken its locks in another order than the rest. So it gives way.
+    fn yield_if_deadlock_is_possible(&mut self, context: &mut TaskContext, now: Instant) {
+        if self.shard_batches.batches.iter().all(|batch| !batch.is_waiting) {
+            return;
+        }
+        if self.is_wounded {
+            coverage::reached("a wounded attempt gives way");
+        } else if self.is_out_of_order(context, now) {
+            coverage::reached("an attempt that locks out of order gives way");
+        } else {
+            return;
+        }
+        match &self.phase {
+            Phase::Idle { .. } => {}
+            Phase::Preparing { .. } => self.abandon(context, now),
+            Phase::Deciding(decide) => {
+                let (anchor, attempt) =
+                    (&mut self.shard_batches.batches[self.anchor], decide.txn_meta.attempt);
+                anchor.is_waiting = false;
+                context.send(anchor.shard, ToShard::CancelWait { attempt }, now);
+            }
+        }
+    }
+
+    /// Builds the Decide, except for its steps and its time, which are added to each copy that is
+    /// sent.
+    fn decide(&mut self, txn_meta: TxnMeta, above: Timestamp) -> Box<Decide> {
+        debug_assert!(above >= txn_meta.attempt.start_ts, "a commit precedes its start");
+        let receipt = self.receipt.filter(|&index| index != self.anchor);
+        Box::new(Decide {
+            txn_meta,
+            steps: Vec::new(),
+            idempotency_key: self.idempotency_key.clone(),
+            receipt_at: receipt.map(|index| self.shard_batches.batches[index].slot),
+            participants: self.participants().map(|batch| batch.slot).collect(),
+            outputs: self.shard_batches.merge().collect(),
+            above,
+            time_left: TimeLeft::default(),
+        })
+    }
+
+    /// Takes a shard's reply to the current attempt. `None` asks for the task to be polled.
+    pub fn receive(
+        &mut self,
+        shard: GroupId,
+        reply: ToCoordinator,
+        context: &mut TaskContext,
+        clock: &mut Clock,
+    ) -> Option<Progress> {
+        if let Some((_, read)) = &mut self.unproven_failure {
+            let progress = read.receive(shard, reply, context, clock)?;
+            return Some(self.resolve_unproven_failure(progress, context));
+        }
+        let index = self.shard_batches.find(shard)?;
+        let batch = &mut self.shard_batches.batches[index];
+        let is_unanswered = batch.sent.is_some() && batch.outputs.is_none();
+        let refusal = match (reply, &mut self.phase) {
+            // The answer to a check of its guards.
+            (
+                ToCoordinator::Read {
+                    result: Ok(ReadResult { outputs: Some(outputs), .. }), ..
+                },
+                _,
+            ) => {
+                return self.receive_guard_check(index, &outputs, context, clock.now());
+            }
+            // Notices about locks, which do not answer the Prepare or the Decide.
+            (ToCoordinator::Waiting { .. }, Phase::Preparing { .. }) if is_unanswered => {
+                batch.is_waiting = true;
+                self.yield_if_deadlock_is_possible(context, clock.now());
+                return None;
+            }
+            (ToCoordinator::Waiting { .. }, Phase::Deciding(_)) if index == self.anchor => {
+                batch.is_waiting = true;
+                self.yield_if_deadlock_is_possible(context, clock.now());
+                return None;
+            }
+            (ToCoordinator::NextInLine { .. }, Phase::Preparing { since, .. }) if is_unanswered => {
+                (batch.is_next_in_line, *since) = (true, clock.now());
+                self.ask_anchor_for_majority(context, clock.now());
+                return None;
+            }
+            (ToCoordinator::Wound { .. }, _) => {
+                // A shard wounds only an attempt to which it has granted its locks.
+                (self.is_wounded, batch.is_waiting) = (true, false);
+                self.yield_if_deadlock_is_possible(context, clock.now());
+                return None;
+            }
+            // A participant's vote.
+            (
+                ToCoordinator::Prepared { result, edited_bytes, .. },
+                Phase::Preparing { above, since, .. },
+            ) if index != self.anchor && batch.outputs.is_none() => {
+                if std::mem::take(&mut batch.is_waiting) && !batch.is_next_in_line {
+                    *since = clock.now();
+                }
+                match result {
+                    Ok(WriteResult { at, outputs }) => {
+                        *above = at.max(*above);
+                        self.reply_bytes += outputs.iter().map(Output::size).sum::<usize>();
+                        batch.outputs = Some(outputs);
+                        self.edited_bytes += edited_bytes as usize;
+                        if self.reply_bytes <= max_reply_bytes(self.idempotency_key.as_ref())
+                            && self.edited_bytes <= context.tuning.max_edited_bytes
+                        {
+                            return None;
+                        }
+                        Refusal::Failed(StepError { reason: Reason::TooLarge, position: 0 })
+                    }
+                    Err(refusal) => {
+                        batch.sent = None;
+                        refusal
+                    }
+                }
+            }
+            // The anchor's decision.
+            (ToCoordinator::Decided { result, .. }, Phase::Deciding(_)) if index == self.anchor => {
+                match result {
+                    Ok(WriteResult { outputs, .. })
+                        if outputs.len() != self.shard_batches.answered() =>
+                    {
+                        // The outputs were too large for the record, and so for this answer to a
+                        // repeated Decide. The first answer has them, and may only be slower.
+                        self.awaits_first_answer = true;
+                        return None;
+                    }
+                    Ok(WriteResult { at, outputs }) => {
+                        clock.observe(at);
+                        return Some(self.committed(outputs));
+                    }
+                    Err(Refusal::TooOld) => return self.handle_forgotten_attempt(clock.now()),
+                    Err(refusal) => refusal,
+                }
+            }
+            _ => return None,
+        };
+        self.abandon(context, clock.now());
+        self.handle_refusal(refusal, context, clock.now())
+    }
+
+    fn committed(&mut self, outputs: Vec<Output>) -> Progress {
+        let memo = self.idempotency_key.take().map(|key| key.memo).unwrap_or_default();
+        Progress::Done(Answer::Final(Outcome::Committed { outputs, memo }))
+    }
+
+    /// Releases the locks of an attempt that will never commit.
+    fn abandon(&mut self, context: &mut TaskContext, now: Instant) {
+        let attempt = self.phase.attempt().expect("only an attempt is abandoned");
+        for batch in self.participants().filter(|batch| batch.sent.is_some()) {
+            context.send(batch.shard, ToShard::Release { attempt }, now);
+        }
+        self.shard_batches.reset();
+        self.phase = Phase::Idle { until: now };
+    }
+}
+
+fn guarded_keys(steps: &[Step]) -> impl Iterator<Item = KeyHash> {
+    steps.iter().filter(|step| step.is_condition()).map(|step| hash_of(&step.key))
+}
+
+fn earlier(instant: Instant, by: Duration) -> Instant {
+    Instant(instant.0.saturating_sub(by.as_nanos() as u64))
+}

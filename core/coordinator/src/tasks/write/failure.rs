@@ -1,0 +1,151 @@
+//! How a transaction ends, or tries again, after a shard has refused an attempt.
+//!
+//! An answer that says "no effect" is given only when no attempt can have committed. A transaction
+//! with an ID therefore ends by storing or reading its receipt, since another coordinator may be
+//! running a copy of the same request.
+
+use tallyport_model::{
+    Instant, coverage,
+    protocol::Refusal,
+    request::{Answer, Outcome},
+    step::{Op, Output, Reason, Step, StepError},
+};
+
+use super::{Phase, Write};
+use crate::{
+    admission::hash_of,
+    context::TaskContext,
+    progress::{OutcomeRequest, Progress, Purpose},
+    tasks::{finalize_outcome, read::Read},
+};
+
+impl Write {
+    /// The anchor no longer knows. An earlier copy of the Decide may have committed, so nothing is
+    /// released, and only a receipt can make another attempt safe.
+    pub(super) fn handle_forgotten_attempt(&mut self, now: Instant) -> Option<Progress> {
+        coverage::reached("an anchor has forgotten an attempt");
+        self.in_doubt = true;
+        self.shard_batches.reset();
+        self.phase = Phase::Idle { until: now };
+        self.idempotency_key.is_none().then_some(Progress::Done(Answer::Unknown))
+    }
+
+    /// Acts on the reason why an abandoned attempt was refused. `None` means to try again.
+    pub(super) fn handle_refusal(
+        &mut self,
+        refusal: Refusal,
+        context: &mut TaskContext,
+        now: Instant,
+    ) -> Option<Progress> {
+        let fingerprint = self.idempotency_key.as_ref().map(|key| key.fingerprint);
+        let error = match &refusal {
+            Refusal::Failed(error) => Some(error),
+            Refusal::Settled(it) if let Outcome::Aborted(error) = &it.outcome => Some(error),
+            _ => None,
+        };
+        self.lost_on = error.and_then(|error| {
+            let mut steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
+            let step = steps.find(|step| step.position == error.position && step.is_condition())?;
+            Some(hash_of(&step.key))
+        });
+        Some(match refusal {
+            Refusal::Settled(receipt) => {
+                Progress::Done(finalize_outcome::answer(*receipt, fingerprint))
+            }
+            Refusal::Failed(StepError { reason: Reason::Outdated, .. }) => {
+                self.give_up(Answer::Outdated, context)
+            }
+            Refusal::Failed(error) => return self.handle_step_error(error, context),
+            Refusal::Expired => Progress::Done(Answer::Expired),
+            Refusal::Blocked => self.give_up(Answer::Unavailable, context),
+            Refusal::DiskFull => self.give_up(Answer::DiskFull, context),
+            Refusal::Busy => {
+                // The pause grows with the wait so far, so a full queue is not asked ever harder.
+                let pause = (now - self.submitted).max(context.tuning.sweep);
+                self.phase = Phase::Idle { until: now + pause * context.random.u32(8..24) / 16 };
+                return None;
+            }
+            Refusal::Wounded | Refusal::TooOld | Refusal::Large { .. } => return None,
+        })
+    }
+
+    /// A step has failed. If the steps were worked out from an earlier read, by us or by a client that
+    /// watches it, that may be only because they are out of date. The shard that failed them knows
+    /// only about its own keys. So the failure stands only if none of the keys that were consulted
+    /// has changed since.
+    fn handle_step_error(&mut self, error: StepError, context: &TaskContext) -> Option<Progress> {
+        let version_checks =
+            self.version_checks(error).map(|it| Step { answered: true, ..it.clone() });
+        let version_checks: Vec<_> = version_checks.collect();
+        if version_checks.is_empty() {
+            return Some(self.abort(error, context));
+        }
+        coverage::reached("a failure is checked for being out of date");
+        let read = Read::new(version_checks, context.routes.shards(), usize::MAX);
+        self.unproven_failure = Some((error, Box::new(read)));
+        None
+    }
+
+    /// The steps that would explain this error by a changed key, if they failed too.
+    fn version_checks(&self, error: StepError) -> impl Iterator<Item = &Step> {
+        self.shard_batches.batches.iter().flat_map(|batch| &batch.steps).filter(move |step| {
+            match step.op {
+                Op::Unchanged { .. } => true,
+                Op::Watch { .. } => error.reason != Reason::Watch,
+                _ => false,
+            }
+        })
+    }
+
+    /// Takes the progress of the read that [`Write::handle_step_error`] began.
+    pub(super) fn resolve_unproven_failure(
+        &mut self,
+        progress: Progress,
+        context: &TaskContext,
+    ) -> Progress {
+        let Progress::Done(answer) = progress else { return progress };
+        let (error, _) = self.unproven_failure.take().expect("its read has just ended");
+        match answer {
+            Answer::Snapshot { outputs, .. } if outputs.iter().all(|it| *it == Output::Nil) => {
+                self.abort(error, context)
+            }
+            Answer::Snapshot { outputs, .. } => {
+                let mut results = self.version_checks(error).zip(outputs);
+                match results.find(|(_, output)| *output == Output::Failed(Reason::Watch)) {
+                    Some((&Step { position, .. }, _)) => {
+                        self.abort(StepError { reason: Reason::Watch, position }, context)
+                    }
+                    None => self.give_up(Answer::Outdated, context),
+                }
+            }
+            error => self.give_up(error, context),
+        }
+    }
+
+    /// Ends a transaction that has queued for too long. If it made no attempt, no shard is asked.
+    pub fn shed(&self, error: Answer, context: &TaskContext) -> Progress {
+        match self.first_start_ts {
+            Some(_) => self.give_up(error, context),
+            None => Progress::Done(error),
+        }
+    }
+
+    /// Aborts the transaction. If it has an ID, the abort is final only once a receipt records it.
+    pub(super) fn abort(&self, error: StepError, context: &TaskContext) -> Progress {
+        self.finalize(Purpose::Abort(error), context)
+            .unwrap_or(Progress::Done(Answer::Final(Outcome::Aborted(error))))
+    }
+
+    /// Ends an idle transaction with an error, unless another copy of the request has an outcome.
+    pub fn give_up(&self, error: Answer, context: &TaskContext) -> Progress {
+        self.finalize(Purpose::CheckReceipt(error.clone()), context)
+            .unwrap_or(Progress::Done(error))
+    }
+
+    /// Hands the transaction over to the shard that holds its receipt, if it has an ID.
+    fn finalize(&self, purpose: Purpose, context: &TaskContext) -> Option<Progress> {
+        let key = self.idempotency_key.as_ref()?;
+        let request = OutcomeRequest::for_transaction(key, purpose, context.routes.shards());
+        Some(Progress::Finalizing(Box::new(OutcomeRequest { in_doubt: self.in_doubt, ..request })))
+    }
+}

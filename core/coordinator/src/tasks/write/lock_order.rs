@@ -1,0 +1,90 @@
+//! The order in which an attempt locks its shards, and which shard is its anchor.
+//!
+//! Neither choice bears on safety. Wound-wait breaks any deadlock, and any shard can hold the
+//! transaction record. The choices keep hot keys locked for as short a time as possible.
+
+use smallvec::SmallVec;
+use tallyport_model::{
+    Instant, Threshold,
+    step::{Op, Step},
+};
+
+use super::{Write, weigh};
+use crate::{context::TaskContext, shard_batches::ShardBatch};
+
+/// What keeping the receipt on the anchor saves, as if it were this many bytes of steps.
+const RECEIPT_WEIGHT: usize = 256;
+/// In a cluster of this many shards, a counter that is read back is taken to be hot without a report.
+const MANY_SHARDS: Threshold = Threshold::new(64, 2);
+
+impl Write {
+    /// Marks the batches that others are likely to want too, if there are several. Those take their
+    /// locks one after another, in order of rank and then of shard, so attempts that agree on the
+    /// ranks cannot deadlock. A deadlock is costly on a hot key, because a whole queue stands
+    /// behind it.
+    ///
+    /// Counters that are read back are ordered before they are known to be hot only if that adds no
+    /// round of consensus, which is when one of the two ordered batches is the anchor.
+    pub(super) fn choose_lock_order(&mut self, context: &TaskContext, now: Instant) {
+        let batches = &mut self.shard_batches.batches;
+        let is_hot = |batch: &ShardBatch| {
+            context.hot_keys.includes_any(&batch.steps, now, context.tuning.heat)
+        };
+        let count =
+            |batches: &[ShardBatch]| batches.iter().filter(|batch| batch.is_ordered).count();
+        for batch in batches.iter_mut() {
+            batch.is_ordered = is_hot(batch) || reads_back_counter(&batch.steps);
+        }
+        if count(batches) > 2 {
+            batches.iter_mut().for_each(|batch| batch.is_ordered = is_hot(batch));
+        }
+        if count(batches) == 1 {
+            batches.iter_mut().for_each(|batch| batch.is_ordered = false);
+        }
+        for batch in batches.iter_mut().filter(|batch| batch.is_ordered) {
+            batch.rank = context.hot_keys.rank_of(batch.shard, now, context.tuning.heat);
+        }
+    }
+
+    /// Whether the ranks that shards have reported since the attempt began give another order of
+    /// locks. A shard reports its rank before it lets an attempt hold a hot key or wait for it.
+    pub(super) fn is_out_of_order(&self, context: &TaskContext, now: Instant) -> bool {
+        let mut ordered: SmallVec<[_; 4]> =
+            self.shard_batches.batches.iter().filter(|batch| batch.is_ordered).collect();
+        ordered.sort_unstable_by_key(|batch| batch.lock_order());
+        let rank_now =
+            |batch: &ShardBatch| context.hot_keys.rank_of(batch.shard, now, context.tuning.heat);
+        !ordered.iter().is_sorted_by_key(|batch| (rank_now(batch), batch.shard))
+    }
+
+    /// The anchor takes its locks last and holds none. So it is the last of the ordered batches, or
+    /// else the one with a hot key, or else the one whose intents would cost most to log.
+    pub(super) fn choose_anchor(&self, context: &TaskContext, now: Instant) -> usize {
+        let (batches, indexes) = (&self.shard_batches.batches, 0..self.shard_batches.batches.len());
+        let cost = |&index: &usize| {
+            let receipt = if self.receipt == Some(index) { RECEIPT_WEIGHT } else { 0 };
+            receipt + weigh(&batches[index].steps)
+        };
+        let ordered = indexes.clone().filter(|&index| batches[index].is_ordered);
+        let last = ordered.max_by_key(|&index| batches[index].lock_order());
+        let is_hot = |batch: &ShardBatch| {
+            context.hot_keys.hottest_exclusive(&batch.steps, now, context.tuning.heat).is_some()
+        };
+        let contended = last.or_else(|| batches.iter().position(is_hot));
+        // In a large cluster, no one coordinator meets a key often enough to know that it is hot.
+        let may_be_hot = |batch: &ShardBatch| {
+            reads_back_counter(&batch.steps)
+                && context.routes.shards() as usize >= MANY_SHARDS.get()
+        };
+        let contended = contended.or_else(|| batches.iter().position(may_be_hot));
+        contended.or_else(|| indexes.max_by_key(cost)).expect("a write has a batch")
+    }
+}
+
+/// Whether a step returns the value of a counter to which it, or the step before it, adds.
+fn reads_back_counter(steps: &[Step]) -> bool {
+    let is_add = |step: &Step| matches!(step.op, Op::Add { .. });
+    let reads = |step: &Step| step.answered && step.is_counter_operation();
+    let after_add = |it: &[Step]| is_add(&it[0]) && it[0].key == it[1].key && reads(&it[1]);
+    steps.iter().any(|step| is_add(step) && step.answered) || steps.windows(2).any(after_add)
+}
