@@ -22,6 +22,9 @@ The profile is recorded during `make build`, on every style of client, on hot ke
 Pinning would harm a neighbour and waste a quota, so a node measures who is using its cores. An unprivileged node under load was pinned. It was unpinned within 1.5 s of a busy loop starting on its cores,
 pinned again after that ended, and unpinned within 1.5 s of being given a quota, and when idle.
 
+A review then found that a node of six workers on seven cores stayed pinned beside one busy process, and that its engine starved in the idle class, for a p99 of seconds. The rule had allowed others a fifth of what the node took,
+polling included. They may now take at most 0.6 of a core, and the idle class always needs time to be left for it. That change came after the measurements.
+
 ## What gave nothing
 
 These were settings, tried for 7 s each on a build without the profile, so no commit holds them. The host's noise was as large as most of the differences.

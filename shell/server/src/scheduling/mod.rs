@@ -39,6 +39,9 @@ const UNPIN_AT_UTILIZATION: f64 = 0.3;
 /// The cores are the node's own while all else takes less than this fraction of what the node takes.
 /// That leaves room for the kernel's work on the node's behalf. Two nodes cannot both pass this test.
 const OTHERS_SHARE_MAX: f64 = 0.2;
+/// However large the node, they must also take less than this many cores, or one busy process could
+/// fill the only core that is left for the engine.
+const OTHERS_CORES_MAX: f64 = 0.6;
 /// Pinning changes only after this many looks in a row have called for it.
 const LOOKS_TO_CHANGE: u32 = 3;
 
@@ -58,7 +61,8 @@ struct Usage {
 impl Usage {
     fn calls_for_pinning(&self, is_pinned: bool) -> bool {
         let least = if is_pinned { UNPIN_AT_UTILIZATION } else { PIN_AT_UTILIZATION };
-        self.utilization >= least && self.others < self.own * OTHERS_SHARE_MAX
+        self.utilization >= least
+            && self.others < (self.own * OTHERS_SHARE_MAX).min(OTHERS_CORES_MAX)
     }
 
     /// What the engine's threads take at ordinary priority was not spare: they may have had to
@@ -91,8 +95,7 @@ pub fn monitor(workers: &WorkerActivity, may_pin: bool, stop: &Receiver<()>) {
         let pins = pins && is_possible;
         threads.place(pins.then_some(&cores), workers.count());
         workers.are_pinned.store(pins, Relaxed);
-        // Pinned, the engine's threads compete only with the log's, which mostly waits for the disk.
-        let yields = pins || usage.allows_idle_class(threads.are_in_idle_class());
+        let yields = usage.allows_idle_class(threads.are_in_idle_class());
         threads.set_idle_class(may_use_idle_class && yields);
     }
     // RocksDB's threads outlive a node's restart within the process.
@@ -173,6 +176,7 @@ mod tests {
         for is_pinned in [false, true] {
             // However many cores are idle, a second node like this one would choose the same ones.
             assert!(!Usage { others: 3.0, idle: 26.0, ..alone }.calls_for_pinning(is_pinned));
+            assert!(!Usage { own: 6.2, others: 0.8, ..alone }.calls_for_pinning(is_pinned));
             // Polling keeps the cores busy, but is not work.
             assert!(!Usage { utilization: 0.1, ..alone }.calls_for_pinning(is_pinned));
         }
