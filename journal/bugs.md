@@ -743,3 +743,11 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** The documents said that `--run-dir` must be in memory, but the node checked only that it lay outside `--dir`.
 - **Fix.** The node uses a `--run-dir` only on tmpfs or ramfs. Otherwise it warns, and its replicas ask their peers after every restart.
 - **Test.** `a_file_on_a_disk_that_could_be_rolled_back_is_not_used`.
+
+## A shard needed a snapshot to survive its leader's death
+
+- **Symptom.** In the simulator, a shard still had no serving leader 5 s after its leader died, although two of its three replicas were running.
+- **Cause.** Only a leader kept entries for a lagging follower. One follower had discarded its log through entry 71 while the other had only 63. The first was elected, and could commit nothing until it had sent the second a snapshot. A new leader could do the same to itself, by trimming before it had heard where its followers' logs ended.
+- **Fix.** Appends and heartbeats say which entries a live member may lack, and followers keep those too, unless the log has outgrown its budget by more than the size of the rows or the disk is short of space. A new leader, and a replica that has just restarted, keep everything until they know better. A member that has been silent for three heartbeats is still not waited for.
+- **Not chosen.** Followers could have trimmed only as far as the leader had, with no new field. But the leader's disk may have no wish to trim for a long time, and its followers' logs would then grow until their disks overrode it.
+- **Test.** `a_lagging_follower_needs_no_snapshot_when_the_leader_dies`, and the others in `retention.rs`.

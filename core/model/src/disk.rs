@@ -235,7 +235,7 @@ pub enum DiskCompletion {
     },
 }
 
-/// For which followers a leader may keep entries that its disk would like discarded. Any other that
+/// For which followers a replica may keep entries that its disk would like discarded. Any other that
 /// needs them must take a snapshot.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum LogPressure {

@@ -39,7 +39,7 @@ pub(crate) fn is_contradicted(ctx: &Context, term: u64, body: &Body) -> bool {
         Body::Append { previous, entries, .. } => {
             contradicts(*previous) || entries.iter().any(|entry| contradicts(entry.position))
         }
-        Body::Heartbeat { commit } => contradicts(*commit),
+        Body::Heartbeat { commit, .. } => contradicts(*commit),
         Body::SnapshotOffer { applied, .. } => contradicts(applied.position),
         _ => false,
     }

@@ -17,7 +17,7 @@ use raft::{Progress, StateRole};
 use tallyport_model::{
     Instant, ReplicaId,
     consistency::Consistency,
-    disk::{DiskCompletion, Evidence, LogPressure},
+    disk::{DiskCompletion, Evidence},
     replication::{Body, Health, Message},
     verify,
 };
@@ -36,6 +36,7 @@ use crate::{
     memory::MemoryLimit,
     quorum,
     recovery::DiskStatus,
+    retention::LogRetention,
     slow_nodes::SlowNodes,
     snapshot::receiver::SnapshotReceiver,
     write::{LogWriter, WriteId},
@@ -52,8 +53,7 @@ pub struct Group {
 
     writer: LogWriter,
     applier: Applier,
-    /// The index through which the disk would like the log discarded, and how urgently.
-    trim_request: (u64, LogPressure),
+    retention: LogRetention,
     snapshot_receiver: SnapshotReceiver,
 
     election_timer: ElectionTimer,
@@ -88,7 +88,9 @@ impl Group {
             DiskCompletion::Fetched { fetch, entries } => self.on_fetched(fetch, entries),
             DiskCompletion::Stored { index } => self.on_stored(index),
             DiskCompletion::Flushed { index } => self.applier.on_flushed(index),
-            DiskCompletion::Trim { through, pressure } => self.trim_request = (through, pressure),
+            DiskCompletion::Trim { through, pressure } => {
+                self.retention.request_trim(through, pressure)
+            }
             DiskCompletion::SnapshotOpened { snapshot, applied } => {
                 self.on_snapshot_opened(snapshot, applied)
             }

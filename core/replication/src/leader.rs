@@ -11,11 +11,7 @@ mod read_index;
 
 use raft::Progress;
 use tallyport_model::{
-    ReplicaId,
-    consistency::Consistency,
-    disk::{LogPressure, Membership},
-    event::Event,
-    verify,
+    ReplicaId, consistency::Consistency, disk::Membership, event::Event, verify,
 };
 
 use self::{peer::Peer, proposals::Proposals, read_index::ReadIndex};
@@ -147,14 +143,6 @@ impl Leadership {
         self.committed_at_heartbeat = committed.max(self.first_index);
         self.last_index_at_heartbeat = ctx.last_index();
         idle
-    }
-
-    /// The index after which the log is needed by a follower that is making progress.
-    pub fn needed_for_catch_up(&self, ctx: &Context, pressure: LogPressure) -> Option<u64> {
-        let catching_up =
-            self.followers(ctx).filter(|(peer, _)| peer.is_catching_up(ctx, pressure));
-        let needs = catching_up.map(|(peer, log)| peer.snapshot.index().unwrap_or(log.matched));
-        needs.filter(|&index| index >= ctx.log().start().index).min()
     }
 
     pub fn verify(&self, ctx: &Context) -> Consistency {

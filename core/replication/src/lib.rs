@@ -16,6 +16,7 @@
 //! | `snapshot` | copying rows to a replica that the log cannot help |
 //! | `recovery`, `incarnation`, `divergence` | finding out whether a disk is old, cloned or contradicted |
 //! | `log` | the log as raft-rs sees it: a short tail in memory, and the rest on disk |
+//! | `retention` | which entries to keep for a member that lags |
 //! | `write` | one synced write a turn, and the messages that wait for it |
 //! | `apply` | committed entries on their way to the engine |
 //! | `memory`, `disk_space`, `slow_nodes` | what to do when memory or space is short, or a node is slow |
@@ -38,6 +39,7 @@ mod membership;
 mod memory;
 mod quorum;
 mod recovery;
+mod retention;
 mod slow_nodes;
 mod snapshot;
 mod warm_up;

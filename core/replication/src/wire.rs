@@ -61,13 +61,16 @@ pub(crate) fn addressed(msg_type: Type, from: ReplicaId, term: u64) -> eraftpb::
 }
 
 /// The receiver, term and body of a message that raft-rs wants sent.
-pub(crate) fn from_raft(message: eraftpb::Message) -> Option<(ReplicaId, u64, Body)> {
+pub(crate) fn from_raft(
+    message: eraftpb::Message,
+    needed_after: u64,
+) -> Option<(ReplicaId, u64, Body)> {
     let at = Position { term: message.log_term, index: message.index };
     let commit = Position { term: message.commit_term, index: message.commit };
     let body = match message.msg_type {
         Type::MsgAppend => {
             let entries = message.entries.into_iter().map(log::from_raft).collect();
-            Body::Append { previous: at, entries, commit: commit.index }
+            Body::Append { previous: at, entries, commit: commit.index, needed_after }
         }
         Type::MsgAppendResponse if message.reject => Body::AppendRejected {
             index: at.index,

@@ -59,6 +59,9 @@ pub enum Body {
         previous: Position,
         entries: Vec<Entry>,
         commit: u64,
+        /// Some member may still need the entries after this index, so the receiver should keep them
+        /// in case it becomes the leader.
+        needed_after: u64,
     },
     /// The sender's log durably matches the leader's through `index`.
     AppendAccepted {
@@ -72,6 +75,8 @@ pub enum Body {
     /// `commit` is something that the receiver has accepted.
     Heartbeat {
         commit: Position,
+        /// As in [`Body::Append`].
+        needed_after: u64,
     },
     HeartbeatResponse,
 

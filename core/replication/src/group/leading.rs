@@ -209,8 +209,11 @@ impl Group {
             let previous = self.ctx.position(last_sent);
             // The term is unknown once the log is trimmed that far, and then a snapshot is offered.
             if previous.term > 0 {
-                let commit = self.committed();
-                self.send(from, Body::Append { previous, entries: Vec::new(), commit });
+                let (commit, needed_after) = (self.committed(), self.retention.needed_after());
+                self.send(
+                    from,
+                    Body::Append { previous, entries: Vec::new(), commit, needed_after },
+                );
             }
         } else {
             self.step(wire::addressed(MessageType::MsgHeartbeatResponse, from, term));
@@ -219,13 +222,16 @@ impl Group {
 
     pub(super) fn tick_leadership(&mut self, now: Instant) {
         let Some(leadership) = &mut self.leadership else { return };
+        self.retention.update(&self.ctx, leadership);
         // Going by the clock makes all of a node's groups send heartbeats together, and so share
         // packets.
         let tick = now.0 / self.ctx.tuning.tick.as_nanos() as u64;
         let heartbeat = tick / self.ctx.tuning.heartbeat_ticks as u64;
         if std::mem::replace(&mut self.last_heartbeat, heartbeat) != heartbeat {
             for (follower, commit) in leadership.on_heartbeat_interval(&self.ctx) {
-                self.send(follower, Body::Heartbeat { commit: self.ctx.position(commit) });
+                let (commit, needed_after) =
+                    (self.ctx.position(commit), self.retention.needed_after());
+                self.send(follower, Body::Heartbeat { commit, needed_after });
             }
             self.update_snapshots();
         }

@@ -5,7 +5,7 @@ use std::mem;
 use raft::ProgressState;
 use tallyport_model::{
     ReplicaId, coverage,
-    disk::{Discard, DiskVerification, Entry, LogPressure},
+    disk::{Discard, DiskVerification, Entry},
     replication::{Body, Health},
 };
 
@@ -23,7 +23,9 @@ impl Group {
     pub(super) fn flush(&mut self) {
         self.write(Discard::Nothing);
         let mut messages = mem::take(&mut self.ctx.raft.msgs);
-        for (to, term, mut body) in messages.drain(..).filter_map(wire::from_raft) {
+        let needed_after = self.retention.needed_after();
+        let translate = |message| wire::from_raft(message, needed_after);
+        for (to, term, mut body) in messages.drain(..).filter_map(translate) {
             if let Body::Append { entries, .. } = &mut body
                 && let Some(large) = flow_control::screen_append(&self.ctx, to, entries)
                 && let Some(leadership) = &mut self.leadership
@@ -162,15 +164,9 @@ impl Group {
     /// Discards what the disk wants gone, as far as the engine has flushed and nobody needs it.
     pub(super) fn trim(&mut self) {
         let Some(applied) = self.applier.applied() else { return };
-        let (wanted, pressure) = self.trim_request;
-        let mut through = wanted.min(self.applier.flushed()).min(applied.index);
-        if !self.disk_space.is_full
-            && pressure != LogPressure::Critical
-            && let Some(leadership) = &self.leadership
-            && let Some(needed) = leadership.needed_for_catch_up(&self.ctx, pressure)
-        {
-            through = through.min(needed);
-        }
+        let leadership = self.leadership.as_ref();
+        let unneeded = self.retention.may_discard(&self.ctx, leadership, self.disk_space.is_full);
+        let through = unneeded.min(self.applier.flushed()).min(applied.index);
         if through > self.ctx.log().start().index {
             coverage::reached("replication: log trimmed");
             self.ctx.raft.mut_store().discard_through(through);

@@ -39,6 +39,7 @@ impl Group {
         self.note_response(&message);
         let Message { from, term, health, body, .. } = message;
         self.commit_source.note(term, &body);
+        self.retention.note_message(&self.ctx, term, &body);
         match body {
             // Recovery goes on even while this replica is silent.
             Body::RecoveryRequest { nonce, claim } => self.on_recovery_request(from, nonce, claim),
@@ -55,17 +56,19 @@ impl Group {
                     self.diverge();
                 }
             }
-            Body::Heartbeat { commit } if recovery::has_forgotten(&self.ctx, term, commit) => {
+            Body::Heartbeat { commit, .. } if recovery::has_forgotten(&self.ctx, term, commit) => {
                 self.stop_as_old()
             }
             _ if self.disk_status.is_silent() => self.note_witness(from),
 
             // Log replication.
-            Body::Append { previous, entries, commit } if self.takes_entries(health, &entries) => {
+            Body::Append { previous, entries, commit, .. }
+                if self.takes_entries(health, &entries) =>
+            {
                 self.step_append(from, term, previous, entries, commit);
             }
             Body::Append { .. } => self.decline_entries(from, term),
-            Body::Heartbeat { commit } => {
+            Body::Heartbeat { commit, .. } => {
                 let is_known = commit.term > 0 && self.ctx.position(commit.index) == commit;
                 self.step_heartbeat(from, term, if is_known { commit.index } else { 0 });
             }

@@ -4,7 +4,7 @@ use raft::eraftpb::HardState;
 use tallyport_model::{
     Instant, ReplicaId,
     disk::{
-        Applied, Discard, DiskOp, DiskVerification, Evidence, LogPressure, Membership, Position,
+        Applied, Discard, DiskOp, DiskVerification, Evidence, Membership, Position,
         RecoveredReplica, ReplicaRecord,
     },
 };
@@ -172,7 +172,7 @@ impl Group {
             wants_turn: true,
             writer,
             applier: Applier::new(applied),
-            trim_request: (0, LogPressure::Low),
+            retention: Default::default(),
             snapshot_receiver: Default::default(),
             election_timer,
             leadership: None,

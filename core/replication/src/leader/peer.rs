@@ -21,7 +21,7 @@ pub(crate) struct Peer {
     pub caught_up: bool,
     /// When it was last seen not to be both caught up and fit.
     pub unfit_at: Instant,
-    /// When its log or its snapshot last grew.
+    /// When its log or its snapshot last grew, or it last lacked nothing.
     pub progressed_at: Instant,
     /// How long its log was at the last heartbeat.
     matched: u64,
@@ -64,12 +64,19 @@ impl Peer {
             self.matched = matched;
             self.progressed_at = ctx.age;
         }
-        self.is_responsive &=
-            ctx.age - self.heard_at <= ctx.heartbeat_interval() * MISSED_HEARTBEATS;
+        self.is_responsive &= !self.is_overdue(ctx);
         self.caught_up = self.is_responsive && self.health != Health::Empty && matched >= committed;
+        if self.caught_up && !self.snapshot.is_open() {
+            self.progressed_at = ctx.age;
+        }
         if !self.caught_up || self.health != Health::Fit {
             self.unfit_at = ctx.age;
         }
+    }
+
+    /// Whether it has been silent for too long, counting from the election if it has not yet spoken.
+    fn is_overdue(&self, ctx: &Context) -> bool {
+        ctx.age - self.heard_at > ctx.heartbeat_interval() * MISSED_HEARTBEATS
     }
 
     /// Notes how many entries the follower lacks.
@@ -89,7 +96,7 @@ impl Peer {
     pub fn is_catching_up(&self, ctx: &Context, pressure: LogPressure) -> bool {
         let is_gaining =
             ctx.age - self.least_lag.1 <= ctx.tuning.catch_up_timeout / GAINING_DIVISOR;
-        self.is_responsive
+        !self.is_overdue(ctx)
             && self.has_progressed_lately(ctx)
             && (pressure == LogPressure::Low || is_gaining || self.snapshot.is_open())
     }

@@ -145,11 +145,11 @@ fn nonsense(rng: &mut fastrand::Rng, term: u64, index: u64) -> Body {
             let kind = if yes { EntryKind::Rows } else { EntryKind::Membership };
             let body = (0..rng.usize(..4)).map(|_| rng.u8(..4)).collect();
             let entries = vec![Entry { position, kind, body }];
-            Body::Append { previous: at, entries, commit: other.index }
+            Body::Append { previous: at, entries, commit: other.index, needed_after: at.index }
         }
         2 => Body::AppendAccepted { index: at.index },
         3 => Body::AppendRejected { index: at.index, hint: other },
-        4 => Body::Heartbeat { commit: at },
+        4 => Body::Heartbeat { commit: at, needed_after: other.index },
         5 => Body::RequestVote { pre_vote: yes, invited: also, last: at, commit: other },
         6 => Body::VoteResponse { pre_vote: yes, granted: also, commit: at },
         7 => Body::TimeoutNow,

@@ -325,7 +325,11 @@ fn a_leader_contradicts_no_commit_that_may_have_been_heard_from_a_later_term() {
                 Body::RequestVote { pre_vote: true, invited: false, last, commit: last },
             );
         }
-        deliver(0, term + 1, Body::Heartbeat { commit: Position { term: term + 1, index } });
+        deliver(
+            0,
+            term + 1,
+            Body::Heartbeat { commit: Position { term: term + 1, index }, needed_after: 0 },
+        );
         assert_eq!(harness.group(1).participation() == Participation::Diverged, !has_heard);
     }
 }

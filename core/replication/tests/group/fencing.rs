@@ -20,7 +20,7 @@ fn a_message_for_an_earlier_replica_on_the_same_node_is_ignored() {
     let mut harness = Harness::new();
     harness.write(3);
     let (term, heartbeat) =
-        (harness.report(2).term, Body::Heartbeat { commit: Position::default() });
+        (harness.report(2).term, Body::Heartbeat { commit: Position::default(), needed_after: 0 });
     assert_eq!(term_after(&mut harness, ReplicaId::new(NodeId(3), 0), 9, heartbeat.clone()), term);
     assert_eq!(term_after(&mut harness, replica(2), 9, heartbeat), 9);
 }

@@ -10,5 +10,6 @@ mod forced;
 mod full_disks;
 mod harness;
 mod leader_transfer;
+mod retention;
 mod scenarios;
 mod slow;

@@ -235,7 +235,7 @@ fn all_of_a_nodes_copies_share_one_rate_and_nothing_else_waits() {
 fn append(bytes: usize) -> Body {
     let (previous, body) = (Position::default(), vec![7; bytes].into());
     let entries = vec![Entry { position: previous, kind: EntryKind::Rows, body }];
-    Body::Append { previous, entries, commit: 0 }
+    Body::Append { previous, entries, commit: 0, needed_after: 0 }
 }
 
 #[test]
@@ -289,7 +289,11 @@ fn a_heartbeat_overtakes_data_that_has_already_been_written() {
     let (mut a, mut b) = linked();
     (1..=1000).for_each(|number| a.dispatcher(&a.raft(0, number, append(5000))));
     a.turn();
-    a.dispatcher(&a.raft(0, 9999, Body::Heartbeat { commit: Position::default() }));
+    a.dispatcher(&a.raft(
+        0,
+        9999,
+        Body::Heartbeat { commit: Position::default(), needed_after: 0 },
+    ));
     run_until(&mut a, &mut b, |_, b| b.received.contains(&9999));
     assert!(!b.received.contains(&1000));
 }
