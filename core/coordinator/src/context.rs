@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     Clock, GroupId, Instant,
-    protocol::{Attempt, ToShard},
+    control::PinId,
+    protocol::{RequestId, ToShard},
     request::{Answer, Outcome, Ticket},
 };
 
@@ -24,7 +25,7 @@ pub struct TaskContext {
     pub random: fastrand::Rng,
     pub counters: Counters,
     /// The pins that clients hold, and when each is next renewed. The shards cap their number.
-    pub pins: BTreeMap<Attempt, Instant>,
+    pub pins: BTreeMap<PinId, Instant>,
     incarnation: u64,
     pub effects: Vec<Effect>,
 }
@@ -45,8 +46,8 @@ impl TaskContext {
     }
 
     /// An ID that no other attempt or round has.
-    pub fn new_attempt_id(&self, clock: &mut Clock) -> Attempt {
-        Attempt { start_ts: clock.issue(), incarnation: self.incarnation }
+    pub fn new_request_id(&self, clock: &mut Clock) -> RequestId {
+        RequestId { issued_at: clock.issue(), incarnation: self.incarnation }
     }
 
     /// Whether the shard has a leader. If not, one is sought.

@@ -18,7 +18,7 @@ use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, coverage,
     cpu_cost::CpuCost,
-    protocol::{Attempt, ToCoordinator},
+    protocol::{RequestId, ToCoordinator},
     request::{Answer, Outages, Request, Ticket},
     request_stage::{RequestStage, StageTimer},
 };
@@ -42,7 +42,7 @@ pub struct Coordinator {
     context: TaskContext,
     calls: Slab<Call>,
     /// Which call each current attempt or round belongs to. Replies to any other are stale.
-    current: HashMap<Attempt, usize>,
+    current: HashMap<RequestId, usize>,
     /// The call for each ID and fingerprint, so that a resent request can join it.
     by_id: HashMap<(Blob, u64), usize>,
     /// How many resent requests have joined calls.
@@ -76,7 +76,7 @@ struct Call {
     id: Option<(Blob, u64)>,
     submitted: Instant,
     task: Task,
-    current: Option<Attempt>,
+    current: Option<RequestId>,
     admission: CallAdmission,
     /// The shard in whose `awaiting_leader` it is listed.
     awaits_leader: Option<GroupId>,
@@ -130,7 +130,7 @@ impl Coordinator {
 
         // Some requests are answered at once, without a task.
         if let Request::Unpin(pin) = request {
-            self.context.unpin(pin.name, clock.now());
+            self.context.unpin(pin.id, clock.now());
             return self.context.answer(ticket, Answer::Control(Vec::new()));
         }
         if self.context.routes.shards() == 0 {
@@ -243,29 +243,31 @@ impl Coordinator {
                 routes.heard(shard, from.node, true, now);
                 routes.note_majority(shard, now);
             }
-            ToCoordinator::Waiting { call, ref contended } => {
-                if let Some(index) = self.note_reply(call, shard, pressure, now) {
+            ToCoordinator::Waiting { request_id, ref contended } => {
+                if let Some(index) = self.note_reply(request_id, shard, pressure, now) {
                     self.calls[index].locked_on = Some(shard);
                     self.note_waiting(index, contended.as_ref(), now);
                     self.drive(index, Some((shard, message)), clock);
                 }
             }
             ToCoordinator::Wound { attempt } | ToCoordinator::NextInLine { attempt } => {
-                if let Some(&index) = self.current.get(&attempt) {
+                if let Some(&index) = self.current.get(&attempt.into()) {
                     self.drive(index, Some((shard, message)), clock);
                 }
             }
-            ToCoordinator::Prepared { attempt, .. }
-            | ToCoordinator::Decided { attempt, .. }
-            | ToCoordinator::OutcomeFinalized { call: attempt, .. }
-            | ToCoordinator::Control { call: attempt, .. }
-            | ToCoordinator::KeysScanned { call: attempt, .. }
-            | ToCoordinator::Read { call: attempt, .. } => {
+            ToCoordinator::Prepared { attempt, .. } | ToCoordinator::Decided { attempt, .. } => {
                 routes.heard(shard, from.node, false, now);
-                if let ToCoordinator::Prepared { .. } | ToCoordinator::Decided { .. } = message {
-                    routes.note_majority(shard, now);
+                routes.note_majority(shard, now);
+                if let Some(index) = self.note_reply(attempt.into(), shard, pressure, now) {
+                    self.drive(index, Some((shard, message)), clock);
                 }
-                if let Some(index) = self.note_reply(attempt, shard, pressure, now) {
+            }
+            ToCoordinator::OutcomeFinalized { request_id, .. }
+            | ToCoordinator::Control { request_id, .. }
+            | ToCoordinator::KeysScanned { request_id, .. }
+            | ToCoordinator::Read { request_id, .. } => {
+                routes.heard(shard, from.node, false, now);
+                if let Some(index) = self.note_reply(request_id, shard, pressure, now) {
                     self.drive(index, Some((shard, message)), clock);
                 }
             }
@@ -473,7 +475,7 @@ impl Coordinator {
             if let Some(old) = std::mem::replace(&mut call.current, current) {
                 self.current.remove(&old);
             }
-            self.current.extend(current.map(|attempt| (attempt, index)));
+            self.current.extend(current.map(|id| (id, index)));
         }
         if needs_polling && !std::mem::replace(&mut call.is_to_poll, true) {
             self.to_poll.push((index, call.serial));
@@ -485,8 +487,8 @@ impl Coordinator {
         self.report_if_slow(index, now);
         let call = self.calls.remove(index);
         self.end_admission(call.admission, &answer, now);
-        if let Some(attempt) = call.current {
-            self.current.remove(&attempt);
+        if let Some(id) = call.current {
+            self.current.remove(&id);
         }
         if let Some(id) = call.id
             && let Entry::Occupied(first) = self.by_id.entry(id)

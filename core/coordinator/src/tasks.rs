@@ -20,7 +20,7 @@ pub mod write;
 use tallyport_model::{
     Clock, GroupId, Instant,
     activity::{self, Action, RequestName, Scope},
-    protocol::{Attempt, ToCoordinator},
+    protocol::{RequestId, ToCoordinator},
     request::{Answer, Request},
 };
 
@@ -155,7 +155,12 @@ impl Task {
             self.shard_batches().into_iter().flat_map(|shard_batches| &shard_batches.batches);
         let steps = shard_batches.map(|batch| batch.steps.len()).sum();
         let id = if let Task::Write(write) = self { write.id() } else { None };
-        let name = RequestName { attempt: self.current(), id, steps, keys: None };
+        let name = RequestName {
+            attempt: self.current().map(RequestId::to_attempt),
+            id,
+            steps,
+            keys: None,
+        };
         activity::enter_request(Action::Coordinate, name)
     }
 
@@ -207,13 +212,13 @@ impl Task {
     }
 
     /// The ID that the replies to its current messages carry.
-    pub fn current(&self) -> Option<Attempt> {
+    pub fn current(&self) -> Option<RequestId> {
         match self {
-            Task::Read(read) => read.call,
+            Task::Read(read) => read.request_id,
             Task::Write(write) => write.current(),
-            Task::FinalizeOutcome(task) => task.call,
-            Task::KeyScan(key_scan) => key_scan.call,
-            Task::Broadcast(broadcast) => broadcast.call,
+            Task::FinalizeOutcome(task) => task.request_id,
+            Task::KeyScan(key_scan) => key_scan.request_id,
+            Task::Broadcast(broadcast) => broadcast.request_id,
         }
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     Instant,
-    protocol::{Attempt, ToShard},
+    protocol::{RequestId, ToShard},
 };
 
 /// A message with no more steps than this is always taken.
@@ -33,9 +33,9 @@ const MAX_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct StepLimiter {
-    /// The last attempt that was taken, and when. Its messages to the worker's other shards are taken
+    /// The last request that was taken, and when. Its messages to the worker's other shards are taken
     /// too, since it can commit only with all of them.
-    last: Option<(Attempt, Instant)>,
+    last: Option<(RequestId, Instant)>,
     /// The steps that were taken at that instant, which is to say in that turn.
     steps: usize,
     paused_until: Instant,
@@ -45,27 +45,27 @@ impl StepLimiter {
     /// Whether to take this message.
     #[inline]
     pub fn admits(&mut self, message: &ToShard, now: Instant) -> bool {
-        let (attempt, steps) = match message {
-            ToShard::Prepare { txn_meta, steps, .. } => (txn_meta.attempt, steps.len()),
-            ToShard::Decide(decide) => (decide.txn_meta.attempt, decide.steps.len()),
-            ToShard::Read { call, steps, .. } if steps.len() > STEPS_PER_TURN => {
-                (*call, steps.len())
+        let (id, steps) = match message {
+            ToShard::Prepare { txn_meta, steps, .. } => (txn_meta.attempt.into(), steps.len()),
+            ToShard::Decide(decide) => (decide.txn_meta.attempt.into(), decide.steps.len()),
+            ToShard::Read { request_id, steps, .. } if steps.len() > STEPS_PER_TURN => {
+                (*request_id, steps.len())
             }
             _ => return true,
         };
-        self.admit(attempt, steps, now)
+        self.admit(id, steps, now)
     }
 
     #[inline]
-    fn admit(&mut self, attempt: Attempt, steps: usize, now: Instant) -> bool {
+    fn admit(&mut self, id: RequestId, steps: usize, now: Instant) -> bool {
         if steps <= FEW_STEPS {
             return true;
         }
         let taken = if self.last.is_some_and(|(_, at)| at == now) { self.steps } else { 0 };
-        let is_under_way = self.last.is_some_and(|(last, _)| last == attempt);
+        let is_under_way = self.last.is_some_and(|(last, _)| last == id);
         let is_admitted = is_under_way || now >= self.paused_until && taken < STEPS_PER_TURN;
         if is_admitted {
-            (self.last, self.steps) = (Some((attempt, now)), taken + steps);
+            (self.last, self.steps) = (Some((id, now)), taken + steps);
         }
         is_admitted
     }
@@ -89,8 +89,8 @@ mod tests {
 
     use super::*;
 
-    fn attempt(number: u64) -> Attempt {
-        Attempt { start_ts: Timestamp(number), ..Attempt::default() }
+    fn request(number: u64) -> RequestId {
+        RequestId { issued_at: Timestamp(number), ..RequestId::default() }
     }
 
     fn at(milliseconds: u64) -> Instant {
@@ -101,19 +101,19 @@ mod tests {
     fn a_turn_takes_all_of_one_huge_write_and_no_other_large_one() {
         let mut limiter = StepLimiter::default();
         let messages = [(1, 20_000), (2, 300), (1, 20_000), (3, 8)];
-        let taken = messages.map(|(number, steps)| limiter.admit(attempt(number), steps, at(10)));
+        let taken = messages.map(|(number, steps)| limiter.admit(request(number), steps, at(10)));
         assert_eq!(taken, [true, false, true, true]);
         limiter.end_turn(at(10), at(30));
-        assert!(limiter.admit(attempt(4), 300, at(30)));
+        assert!(limiter.admit(request(4), 300, at(30)));
     }
 
     #[test]
     fn a_read_counts_only_if_it_would_fill_a_turn() {
         let read = |number, keys| {
             let step = Step { key: "k".into(), op: Op::Count, position: 1, answered: true };
-            let (call, at, steps) = (attempt(number), Timestamp(0), vec![step; keys]);
+            let (request_id, at, steps) = (request(number), Timestamp(0), vec![step; keys]);
             let (pass, time_left) = (ReadPass::First, Default::default());
-            ToShard::Read { call, at, pass, large: false, leader_ack: None, steps, time_left }
+            ToShard::Read { request_id, at, pass, large: false, leader_ack: None, steps, time_left }
         };
         let mut limiter = StepLimiter::default();
         let reads = [read(1, 2000), read(2, 20_000), read(3, 20_000), read(4, 2000)];
@@ -123,13 +123,13 @@ mod tests {
     #[test]
     fn a_long_turn_pauses_large_writes_only_if_they_may_have_caused_it() {
         let mut limiter = StepLimiter::default();
-        assert!(limiter.admit(attempt(1), 20_000, at(0)));
+        assert!(limiter.admit(request(1), 20_000, at(0)));
         limiter.end_turn(at(0), at(200));
-        assert!(!limiter.admit(attempt(2), 300, at(599)));
-        assert!(limiter.admit(attempt(3), 8, at(599)) && limiter.admit(attempt(4), 300, at(600)));
+        assert!(!limiter.admit(request(2), 300, at(599)));
+        assert!(limiter.admit(request(3), 8, at(599)) && limiter.admit(request(4), 300, at(600)));
         limiter.end_turn(at(600), at(900));
-        assert!(limiter.admit(attempt(5), 20_000, at(900)));
+        assert!(limiter.admit(request(5), 20_000, at(900)));
         limiter.end_turn(at(2000), at(2300));
-        assert!(limiter.admit(attempt(6), 300, at(2300)));
+        assert!(limiter.admit(request(6), 300, at(2300)));
     }
 }

@@ -165,7 +165,7 @@ impl Node {
                 others: others.parse().unwrap(),
                 next: next.parse().ok().map(Cursor),
             }),
-            ["pinned"] => Answer::Pinned(Pin { name: Default::default(), at: Timestamp(50) }),
+            ["pinned"] => Answer::Pinned(Pin { id: Default::default(), at: Timestamp(50) }),
             ["lost"] => Answer::SnapshotLost,
             ["reports"] => Answer::Control(Vec::new()),
             ["outdated"] => Answer::Outdated,

@@ -3,7 +3,7 @@
 use tallyport_model::{
     Address,
     control::ControlResponse,
-    protocol::{Attempt, ToCoordinator},
+    protocol::{RequestId, ToCoordinator},
 };
 
 use crate::{Effect, Tuning, mvcc::cache::Cache, outbox::Outbox};
@@ -19,13 +19,14 @@ pub struct Context<'a> {
 #[derive(Clone, Copy)]
 pub struct Caller {
     pub from: Address,
-    pub call: Attempt,
+    pub request_id: RequestId,
 }
 
 impl Caller {
     /// The effect that answers the caller with this report.
     pub fn reply(self, response: ControlResponse) -> Effect {
-        let message = ToCoordinator::Control { call: self.call, response: Box::new(response) };
+        let message =
+            ToCoordinator::Control { request_id: self.request_id, response: Box::new(response) };
         Effect::Reply { to: self.from, message }
     }
 }

@@ -14,7 +14,7 @@ use tallyport_model::{
     consistency::Consistency,
     cpu_cost::CpuCost,
     leader_transfer::WarmupKeys,
-    protocol::{Attempt, ToCoordinator, ToShard},
+    protocol::{Attempt, RequestId, ToCoordinator, ToShard},
     rows::{MAX_ENTRY_BYTES, Query, Row},
     verify,
 };
@@ -53,7 +53,7 @@ pub struct Leader {
     /// Writes that wait for a load or for their keys.
     pub(crate) jobs: HashMap<Attempt, Job>,
     /// Reads that wait for a load or for news of an intent.
-    pub(crate) readers: HashMap<Attempt, Reader>,
+    pub(crate) readers: HashMap<RequestId, Reader>,
     scans: Scans,
     pins: Pins,
     pinned_reads: PinnedReads,
@@ -69,7 +69,7 @@ pub struct Leader {
     /// Jobs whose coordinators are to be told then, if they are still waiting for a lock.
     pub(crate) wait_notices_due: VecDeque<(Instant, Attempt)>,
     /// Readers whose intents are to be looked up then, if they are still waiting.
-    pub(crate) lookups_due: VecDeque<(Instant, Attempt)>,
+    pub(crate) lookups_due: VecDeque<(Instant, RequestId)>,
     /// Committed intents whose writes wait for room in a log entry. Each is here at most once.
     pub(crate) postponed: VecDeque<Attempt>,
     /// Requests that have met an overdue key, and wait for room in a log entry to delete it.
@@ -183,12 +183,13 @@ impl Leader {
                 self.prepare(requester(time_left), txn_meta, participant, steps, id, clock)
             }
             ToShard::Decide(decide) => self.decide(requester(decide.time_left), decide, clock),
-            ToShard::FinalizeOutcome { call, id, receipt, time_left } => {
-                self.finalize_outcome(requester(time_left), call, &id, receipt, clock)
+            ToShard::FinalizeOutcome { request_id, id, receipt, time_left } => {
+                self.finalize_outcome(requester(time_left), request_id, &id, receipt, clock)
             }
-            ToShard::Read { call, at, pass, large, leader_ack, steps, time_left } => {
+            ToShard::Read { request_id, at, pass, large, leader_ack, steps, time_left } => {
                 let deadline = time_left.deadline(now);
-                let request = ReadRequest { from, call, at, pass, large, leader_ack, deadline };
+                let request =
+                    ReadRequest { from, request_id, at, pass, large, leader_ack, deadline };
                 self.read(request, steps, clock);
             }
             ToShard::Release { attempt } => self.abort(attempt, clock),
@@ -201,9 +202,9 @@ impl Leader {
             ToShard::Push { attempt, asker } => self.answer_push(attempt, asker, clock),
             ToShard::CheckStatus(lookup) => self.answer_lookup(lookup, clock),
             ToShard::Status { attempt, status } => self.apply_status(attempt, status, clock),
-            ToShard::KeyScan { call, scope } => self.scan(Caller { from, call }, scope),
-            ToShard::Control { call, control } => {
-                self.handle_control(Caller { from, call }, *control, clock)
+            ToShard::KeyScan { request_id, scope } => self.scan(Caller { from, request_id }, scope),
+            ToShard::Control { request_id, control } => {
+                self.handle_control(Caller { from, request_id }, *control, clock)
             }
             ToShard::CancelWait { attempt } => self.cancel(attempt, clock),
             ToShard::LeaderPing => {
@@ -238,7 +239,7 @@ impl Leader {
     pub(crate) fn wake(&mut self, blocked_request: BlockedRequest, clock: &mut Clock) {
         match blocked_request {
             BlockedRequest::Job(attempt) => self.job_loaded(attempt, clock),
-            BlockedRequest::Reader(call) => self.reader_loaded(call, clock),
+            BlockedRequest::Reader(request_id) => self.reader_loaded(request_id, clock),
             BlockedRequest::Intent(attempt) => self.intent_loaded(attempt, clock),
             BlockedRequest::Nobody => {}
         }
@@ -258,8 +259,8 @@ impl Leader {
         while let Some((_, attempt)) = self.wait_notices_due.pop_front_if(|(due, _)| *due <= now) {
             self.send_wait_notice(attempt, now);
         }
-        while let Some((_, call)) = self.lookups_due.pop_front_if(|(due, _)| *due <= now) {
-            self.look_up_for_reader(call, clock);
+        while let Some((_, request_id)) = self.lookups_due.pop_front_if(|(due, _)| *due <= now) {
+            self.look_up_for_reader(request_id, clock);
         }
         self.finish_postponed(clock);
         self.resume_deferred(clock);
@@ -294,7 +295,6 @@ impl Leader {
             && self.txn_records.is_idle()
             && !self.cache.has_history()
             && self.cache.bytes() <= self.cache.budget;
-        let due = |queue: &VecDeque<(Instant, Attempt)>| queue.front().map(|(due, _)| *due);
         let sweep = (!idle).then_some(self.next_sweep);
         let at_once = (self.is_room_awaited() && !self.batch_is_full()).then_some(Instant(0));
         let (expiry_index, never) = (self.cache.expiry_index.deadline(), Instant(u64::MAX));
@@ -306,8 +306,8 @@ impl Leader {
             self.receipt_gc.deadline(),
             self.batch_due,
             self.locks.next_wound_due(),
-            due(&self.wait_notices_due),
-            due(&self.lookups_due),
+            self.wait_notices_due.front().map(|(due, _)| *due),
+            self.lookups_due.front().map(|(due, _)| *due),
         ];
         let first = dues.iter().fold(never, |first, due| first.min(due.unwrap_or(never)));
         (first != never).then_some(first)

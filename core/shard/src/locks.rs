@@ -29,7 +29,9 @@ mod verify;
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Blob, HashMap, Instant, Slot, Timestamp, protocol::Attempt, step::StepError,
+    Blob, HashMap, Instant, Slot, Timestamp,
+    protocol::{Attempt, RequestId},
+    step::StepError,
 };
 
 use self::escrow::Escrow;
@@ -296,9 +298,9 @@ impl LockTable {
     }
 
     /// Forgets a reader that has given up. The lock may have let it go already.
-    pub fn remove_reader(&mut self, id: &LockId, position: Timestamp, call: Attempt) {
+    pub fn remove_reader(&mut self, id: &LockId, position: Timestamp, request_id: RequestId) {
         if self.locks.contains_key(id) {
-            self.change(id, |lock| lock.remove_reader(position, call));
+            self.change(id, |lock| lock.remove_reader(position, request_id));
         }
     }
 
@@ -314,7 +316,7 @@ impl LockTable {
     }
 
     /// The readers of this lock that no pending write holds up any longer, oldest first.
-    pub fn take_unblocked_readers(&mut self, id: &LockId) -> Vec<(Timestamp, Attempt)> {
+    pub fn take_unblocked_readers(&mut self, id: &LockId) -> Vec<(Timestamp, RequestId)> {
         let Some(lock) = self.locks.get_mut(id) else { return Vec::new() };
         let readers = lock.take_unblocked_readers();
         if lock.is_unused() {

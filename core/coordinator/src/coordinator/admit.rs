@@ -10,7 +10,7 @@ use tallyport_model::{
     coverage,
     cpu_cost::CpuCost,
     event::Event,
-    protocol::{Attempt, Contention},
+    protocol::{Contention, RequestId},
     request::{Answer, Outcome},
     verify,
 };
@@ -206,12 +206,12 @@ impl Coordinator {
     /// A shard has done its part of a call, on a worker that is under this pressure.
     pub(super) fn note_reply(
         &mut self,
-        name: Attempt,
+        request_id: RequestId,
         shard: GroupId,
         pressure: Pressure,
         now: Instant,
     ) -> Option<usize> {
-        let (&place, tuning) = (self.current.get(&name)?, &self.context.tuning);
+        let (&place, tuning) = (self.current.get(&request_id)?, &self.context.tuning);
         let Call { admission: call, locked_on, task, .. } = &mut self.calls[place];
         locked_on.take_if(|it| *it == shard);
         let id = Admission::shard(shard);

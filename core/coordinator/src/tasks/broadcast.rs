@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{
     Clock, GroupId, Instant,
-    control::{ControlRequest, ControlResponse, Pin},
+    control::{ControlRequest, ControlResponse, Pin, PinId},
     coverage,
-    protocol::{Attempt, ToCoordinator, ToShard},
+    protocol::{RequestId, ToCoordinator, ToShard},
     request::Answer,
     step::{Output, Reason, Step},
 };
@@ -25,7 +25,7 @@ use crate::{
 pub struct Broadcast {
     purpose: Purpose,
     /// The name of the round in flight, and the shards that have yet to answer it.
-    pub call: Option<Attempt>,
+    pub request_id: Option<RequestId>,
     awaited: BTreeMap<GroupId, Option<Sent>>,
     responses: BTreeMap<GroupId, ControlResponse>,
     /// The shards that a partial pin leaves out.
@@ -68,7 +68,13 @@ impl Broadcast {
 
     fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Broadcast {
         let awaited = shards.map(|shard| (shard, None)).collect();
-        Broadcast { purpose, call: None, awaited, responses: BTreeMap::new(), without: Vec::new() }
+        Broadcast {
+            purpose,
+            request_id: None,
+            awaited,
+            responses: BTreeMap::new(),
+            without: Vec::new(),
+        }
     }
 
     /// The steps of a pinned read. Making a pin and an operator's orders have none, and are never
@@ -100,7 +106,7 @@ impl Broadcast {
         if let Some(shard) = shards.filter(|&shard| !context.reach(shard, now)).min() {
             return Progress::AwaitingLeader(shard);
         }
-        if deadline.ends_task(self.call.is_some(), now) {
+        if deadline.ends_task(self.request_id.is_some(), now) {
             self.release_unfinished_pin(context, now);
             return self.give_up(Answer::Overloaded);
         }
@@ -108,17 +114,17 @@ impl Broadcast {
         {
             return Progress::NeedsPermit(Resource::LargeReads, *bytes);
         }
-        let call = *self.call.get_or_insert_with(|| context.new_attempt_id(clock));
+        let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
         for (&shard, sent) in &mut self.awaited {
             if context.is_due(shard, *sent, now) {
-                let control = Box::new(match self.purpose.control(call, shard) {
+                let control = Box::new(match self.purpose.control(request_id, shard) {
                     ControlRequest::FixPin(pin) if !self.without.is_empty() => {
                         let (shards, without) = (context.routes.shards(), self.without.clone());
                         ControlRequest::FixPartialPin { pin, shards, without }
                     }
                     control => control,
                 });
-                *sent = context.send(shard, ToShard::Control { call, control }, now);
+                *sent = context.send(shard, ToShard::Control { request_id, control }, now);
             }
         }
         Progress::Waiting
@@ -137,7 +143,7 @@ impl Broadcast {
 
     /// `error` says "no effect", which is not known of an order that has been sent.
     pub fn give_up(&self, error: Answer) -> Progress {
-        let in_doubt = matches!(self.purpose, Purpose::Relay(_)) && self.call.is_some();
+        let in_doubt = matches!(self.purpose, Purpose::Relay(_)) && self.request_id.is_some();
         Progress::Done(if in_doubt { Answer::Unknown } else { error })
     }
 
@@ -172,7 +178,7 @@ impl Broadcast {
                     return Progress::Done(Answer::Snapshot { at: pin.at, outputs });
                 }
                 if !self.awaited.is_empty() {
-                    (*large_bytes, self.call) = (Some(measured), None);
+                    (*large_bytes, self.request_id) = (Some(measured), None);
                     return self.poll(deadline, false, context, clock);
                 }
                 let outputs = shard_batches.merge().collect::<Option<_>>();
@@ -181,15 +187,17 @@ impl Broadcast {
             }
             Purpose::Open => {
                 // With every shard left out, none was asked.
-                let Some(name) = self.call else { return Progress::Done(Answer::Unavailable) };
+                let Some(id) = self.request_id.map(PinId) else {
+                    return Progress::Done(Answer::Unavailable);
+                };
                 let highest =
-                    responses.try_fold(name.start_ts, |highest, (_, response)| match response {
+                    responses.try_fold(id.0.issued_at, |highest, (_, response)| match response {
                         ControlResponse::Clock(clock) => Ok(highest.max(clock)),
                         ControlResponse::Full => Err(Answer::Overloaded),
                         _ => Err(Answer::Unavailable),
                     });
                 match highest {
-                    Ok(at) => Purpose::Fix(Pin { name, at }),
+                    Ok(at) => Purpose::Fix(Pin { id, at }),
                     Err(refusal) => {
                         self.release_unfinished_pin(context, clock.now());
                         return Progress::Done(refusal);
@@ -199,7 +207,7 @@ impl Broadcast {
             Purpose::Fix(pin)
                 if responses.all(|(_, response)| response == ControlResponse::Done) =>
             {
-                context.pins.insert(pin.name, clock.now());
+                context.pins.insert(pin.id, clock.now());
                 return Progress::Done(Answer::Pinned(*pin));
             }
             Purpose::Fix(_) => {
@@ -215,9 +223,9 @@ impl Broadcast {
 
     /// Releases a pin that was never finished. It would lapse by itself, but only in seconds.
     fn release_unfinished_pin(&self, context: &mut TaskContext, now: Instant) {
-        match (&self.purpose, self.call) {
-            (Purpose::Open, Some(name)) | (&Purpose::Fix(Pin { name, .. }), _) => {
-                context.unpin(name, now);
+        match (&self.purpose, self.request_id.map(PinId)) {
+            (Purpose::Open, Some(id)) | (&Purpose::Fix(Pin { id, .. }), _) => {
+                context.unpin(id, now);
             }
             _ => {}
         }
@@ -225,9 +233,9 @@ impl Broadcast {
 }
 
 impl Purpose {
-    fn control(&self, call: Attempt, shard: GroupId) -> ControlRequest {
+    fn control(&self, request_id: RequestId, shard: GroupId) -> ControlRequest {
         match self {
-            Purpose::Open => ControlRequest::OpenPin(call),
+            Purpose::Open => ControlRequest::OpenPin(PinId(request_id)),
             Purpose::Fix(pin) => ControlRequest::FixPin(*pin),
             Purpose::Read { pin, shard_batches, large_bytes } => {
                 let index = shard_batches.find(shard).expect("only its batches' shards are asked");
@@ -244,22 +252,26 @@ impl Purpose {
 }
 
 impl TaskContext {
-    pub fn unpin(&mut self, name: Attempt, now: Instant) {
-        self.pins.remove(&name);
-        self.send_to_all(name, ControlRequest::ReleasePin(name), now);
+    pub fn unpin(&mut self, id: PinId, now: Instant) {
+        self.pins.remove(&id);
+        self.send_to_all(id.0, ControlRequest::ReleasePin(id), now);
     }
 
     pub fn renew_pins(&mut self, now: Instant) {
-        let due = self.pins.iter().filter(|(_, due)| **due <= now).map(|(name, _)| *name);
-        for name in due.collect::<Vec<_>>() {
-            self.pins.insert(name, now + self.tuning.pin_renewal_interval);
-            self.send_to_all(name, ControlRequest::RenewPin(name), now);
+        let due = self.pins.iter().filter(|(_, due)| **due <= now).map(|(id, _)| *id);
+        for id in due.collect::<Vec<_>>() {
+            self.pins.insert(id, now + self.tuning.pin_renewal_interval);
+            self.send_to_all(id.0, ControlRequest::RenewPin(id), now);
         }
     }
 
-    fn send_to_all(&mut self, call: Attempt, control: ControlRequest, now: Instant) {
+    fn send_to_all(&mut self, request_id: RequestId, control: ControlRequest, now: Instant) {
         for shard in all(self.routes.shards()) {
-            self.send(shard, ToShard::Control { call, control: Box::new(control.clone()) }, now);
+            self.send(
+                shard,
+                ToShard::Control { request_id, control: Box::new(control.clone()) },
+                now,
+            );
         }
     }
 }

@@ -6,7 +6,7 @@
 
 use tallyport_model::{
     Clock, GroupId, Instant, coverage,
-    protocol::{Attempt, Refusal, ToCoordinator, ToShard},
+    protocol::{Refusal, RequestId, ToCoordinator, ToShard},
     request::{Answer, Outcome, Receipt},
     step::{Reason, StepError},
 };
@@ -24,14 +24,14 @@ const FENCED: StepError = StepError { reason: Reason::Fenced, position: 0 };
 pub struct FinalizeOutcome {
     request: OutcomeRequest,
     /// The ID of the message in flight.
-    pub call: Option<Attempt>,
+    pub request_id: Option<RequestId>,
     pub sent: Option<Sent>,
     not_before: Instant,
 }
 
 impl FinalizeOutcome {
     pub fn new(request: OutcomeRequest) -> FinalizeOutcome {
-        FinalizeOutcome { request, call: None, sent: None, not_before: Instant(0) }
+        FinalizeOutcome { request, request_id: None, sent: None, not_before: Instant(0) }
     }
 
     /// The shard that holds the ID's receipt.
@@ -70,11 +70,11 @@ impl FinalizeOutcome {
                 Purpose::Outcome | Purpose::Peek | Purpose::CheckReceipt(_) => None,
             };
             self.request.in_doubt |= receipt.is_some();
-            let call = *self.call.get_or_insert_with(|| context.new_attempt_id(clock));
+            let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
             let (id, time_left) = (self.request.id.clone(), deadline.time_left(now));
             self.sent = context.send(
                 self.request.shard,
-                ToShard::FinalizeOutcome { call, id, receipt, time_left },
+                ToShard::FinalizeOutcome { request_id, id, receipt, time_left },
                 now,
             );
         }
@@ -107,7 +107,7 @@ impl FinalizeOutcome {
             }
             _ => context.tuning.sweep,
         };
-        (self.call, self.sent, self.not_before) = (None, None, clock.now() + pause);
+        (self.request_id, self.sent, self.not_before) = (None, None, clock.now() + pause);
         None
     }
 

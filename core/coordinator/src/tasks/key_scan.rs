@@ -4,7 +4,7 @@ use tallyport_model::{
     Clock, GroupId,
     control::{ControlRequest, Pin},
     key_scan::{KeyScan, Scope},
-    protocol::{Attempt, ToCoordinator, ToShard},
+    protocol::{RequestId, ToCoordinator, ToShard},
     request::Answer,
 };
 
@@ -15,7 +15,7 @@ pub struct KeyScanTask {
     scope: Scope,
     pin: Option<Pin>,
     /// The name of the round in flight, and the shards that have yet to answer it.
-    pub call: Option<Attempt>,
+    pub request_id: Option<RequestId>,
     awaited: Vec<(GroupId, Option<Sent>)>,
     found: KeyScan,
 }
@@ -26,7 +26,7 @@ impl KeyScanTask {
             Scope::Names { from, .. } => vec![(from.shard(shards), None)],
             Scope::Count => (0..shards).map(|shard| (GroupId(shard), None)).collect(),
         };
-        KeyScanTask { scope, pin, call: None, awaited, found: KeyScan::default() }
+        KeyScanTask { scope, pin, request_id: None, awaited, found: KeyScan::default() }
     }
 
     /// The shards that have yet to answer.
@@ -51,15 +51,15 @@ impl KeyScanTask {
         if deadline.has_passed(now) {
             return Progress::Done(Answer::Overloaded);
         }
-        let call = *self.call.get_or_insert_with(|| context.new_attempt_id(clock));
+        let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
         for (shard, sent) in &mut self.awaited {
             if context.is_due(*shard, *sent, now) {
                 let message = match self.pin {
                     Some(pin) => ToShard::Control {
-                        call,
+                        request_id,
                         control: ControlRequest::KeyScan(pin, self.scope).into(),
                     },
-                    None => ToShard::KeyScan { call, scope: self.scope },
+                    None => ToShard::KeyScan { request_id, scope: self.scope },
                 };
                 *sent = context.send(*shard, message, now);
             }
@@ -82,7 +82,7 @@ impl KeyScanTask {
             self.found.next = key_scan.next.or_else(|| from.next_shard(shards));
             *count = count.saturating_sub(key_scan.names.len() as u32);
             if let Some(next) = self.found.next.filter(|_| *count > 0) {
-                (*from, self.call) = (next, None);
+                (*from, self.request_id) = (next, None);
                 self.awaited.push((next.shard(shards), None));
             }
         }

@@ -7,7 +7,7 @@
 
 use tallyport_model::{
     Clock, GroupId, Timestamp, coverage,
-    protocol::{Attempt, ReadPass, Refusal, ToCoordinator, ToShard},
+    protocol::{ReadPass, Refusal, RequestId, ToCoordinator, ToShard},
     request::Answer,
     step::{Output, Reason, Step},
 };
@@ -21,7 +21,7 @@ use crate::{
 pub struct Read {
     pub shard_batches: ShardBatches,
     /// The ID of the pass in flight.
-    pub call: Option<Attempt>,
+    pub request_id: Option<RequestId>,
     /// The snapshot's timestamp.
     at: Timestamp,
     first_pass: bool,
@@ -41,7 +41,7 @@ impl Read {
         let (shard_batches, zero) = (ShardBatches::divide(steps, shards), Timestamp(0));
         Read {
             shard_batches,
-            call: None,
+            request_id: None,
             at: zero,
             first_pass: true,
             newest: zero,
@@ -71,7 +71,7 @@ impl Read {
             }
         }
         if self.large_bytes.is_some() && !has_permit {
-            (self.call, self.first_pass, self.too_old) = (None, true, false);
+            (self.request_id, self.first_pass, self.too_old) = (None, true, false);
             self.shard_batches.reset();
         }
 
@@ -91,12 +91,12 @@ impl Read {
         }
 
         // Send this pass to each shard that has not had it, or has probably lost it.
-        let call = *self.call.get_or_insert_with(|| {
-            let call = context.new_attempt_id(clock);
+        let request_id = *self.request_id.get_or_insert_with(|| {
+            let request_id = context.new_request_id(clock);
             if self.first_pass {
-                self.at = call.start_ts;
+                self.at = request_id.issued_at;
             }
-            call
+            request_id
         });
         let pass = match (self.first_pass, self.shard_batches.batches.len()) {
             (false, _) => ReadPass::Second,
@@ -107,8 +107,15 @@ impl Read {
             if context.is_due(batch.shard, batch.sent, now) {
                 let (large, steps) = (self.large_bytes.is_some(), batch.steps.clone());
                 let (at, time_left) = (self.at, deadline.time_left(now));
-                let message =
-                    ToShard::Read { call, at, pass, large, leader_ack: None, steps, time_left };
+                let message = ToShard::Read {
+                    request_id,
+                    at,
+                    pass,
+                    large,
+                    leader_ack: None,
+                    steps,
+                    time_left,
+                };
                 batch.sent = context.send(batch.shard, message, now);
             }
         }
@@ -157,7 +164,7 @@ impl Read {
                 "a read starts again"
             });
             context.counters.rereads += 1;
-            (self.call, self.at, self.first_pass, self.too_old) =
+            (self.request_id, self.at, self.first_pass, self.too_old) =
                 (None, self.newest, !behind, false);
             self.shard_batches.reset();
         }

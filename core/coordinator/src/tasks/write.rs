@@ -18,7 +18,7 @@ use std::time::Duration;
 use tallyport_model::{
     Clock, GroupId, Instant, Slot, TimeLeft, Timestamp, coverage,
     protocol::{
-        Attempt, Decide, ReadPass, ReadResult, Refusal, ToCoordinator, ToShard, TxnMeta,
+        Attempt, Decide, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator, ToShard, TxnMeta,
         WriteResult,
     },
     request::{Answer, IdempotencyKey, Outcome, max_reply_bytes},
@@ -64,7 +64,7 @@ pub struct Write {
     /// Whether it has committed, and only its outputs are still to come.
     awaits_first_answer: bool,
     /// The ID of the last check of its guards between attempts.
-    guard_check: Option<Attempt>,
+    guard_check: Option<RequestId>,
     next_guard_check: Instant,
     /// The key on which one of its guards has just been found to be false.
     pub lost_on: Option<KeyHash>,
@@ -148,10 +148,10 @@ impl Write {
     }
 
     /// The ID that the replies to its current messages carry.
-    pub fn current(&self) -> Option<Attempt> {
+    pub fn current(&self) -> Option<RequestId> {
         match &self.unproven_failure {
-            Some((_, read)) => read.call,
-            None => self.phase.attempt().or(self.guard_check),
+            Some((_, read)) => read.request_id,
+            None => self.phase.attempt().map(RequestId::from).or(self.guard_check),
         }
     }
 
@@ -296,7 +296,7 @@ impl Write {
         clock: &mut Clock,
     ) {
         debug_assert!(matches!(self.phase, Phase::Idle { .. }), "attempts overlap");
-        let attempt = context.new_attempt_id(clock);
+        let attempt = context.new_request_id(clock).to_attempt();
         let now = clock.now();
         context.counters.retries += u64::from(self.first_start_ts.is_some());
         self.retries = self.retries.saturating_add(self.first_start_ts.is_some().into());
@@ -370,15 +370,15 @@ impl Write {
                 && context.reach(batch.shard, now)
             {
                 let name =
-                    || *self.guard_check.get_or_insert_with(|| context.new_attempt_id(clock));
-                let call = self.phase.attempt().unwrap_or_else(name);
+                    || *self.guard_check.get_or_insert_with(|| context.new_request_id(clock));
+                let request_id = self.phase.attempt().map_or_else(name, RequestId::from);
                 let (at, steps) = (clock.reading(), guard_check::conditions(&batch.steps));
                 let (pass, large, leader_ack) = (ReadPass::GuardCheck, false, None);
                 // A check is only worth having at once.
                 let time_left = TimeLeft::default();
                 context.send(
                     batch.shard,
-                    ToShard::Read { call, at, pass, large, leader_ack, steps, time_left },
+                    ToShard::Read { request_id, at, pass, large, leader_ack, steps, time_left },
                     now,
                 );
             }

@@ -10,26 +10,30 @@ use crate::{
     Blob, GroupId, Slot, Timestamp,
     key_scan::Scope,
     step::{Output, Step, UnixMillis},
-    txn::attempt::Attempt,
+    txn::attempt::RequestId,
     txn::receipt::Receipt,
 };
+
+/// Names a [`Pin`] by the request that opened it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PinId(pub RequestId);
 
 /// A cluster-wide snapshot that stays readable until it is released.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
-    pub name: Attempt,
+    pub id: PinId,
     pub at: Timestamp,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlRequest {
     /// Keep every version from now on, and report your [clock](ControlResponse::Clock).
-    OpenPin(Attempt),
+    OpenPin(PinId),
     /// Hold the snapshot at this timestamp, which is no lower than that clock.
     FixPin(Pin),
     /// A pin that is not renewed lapses.
-    RenewPin(Attempt),
-    ReleasePin(Attempt),
+    RenewPin(PinId),
+    ReleasePin(PinId),
     Read(Pin, Vec<Step>),
     /// Answered as any other key scan, unless the pin is lost.
     KeyScan(Pin, Scope),

@@ -11,7 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::txn::attempt::{Attempt, TxnMeta};
+pub use crate::txn::attempt::{Attempt, RequestId, TxnMeta};
 use crate::{
     Blob, NodeId, Pressure, ReplicaId, Slot, TimeLeft, Timestamp,
     control::{ControlRequest, ControlResponse},
@@ -63,14 +63,14 @@ pub enum ToShard {
     },
     /// Store `receipt` under `id` unless one is there, and say which is. With none, only look.
     FinalizeOutcome {
-        call: Attempt,
+        request_id: RequestId,
         id: Blob,
         receipt: Option<Receipt>,
         time_left: TimeLeft,
     },
     /// Run steps on the snapshot at `at`.
     Read {
-        call: Attempt,
+        request_id: RequestId,
         at: Timestamp,
         pass: ReadPass,
         /// Whether there is room for a large reply.
@@ -83,11 +83,11 @@ pub enum ToShard {
     LeaderPing,
     /// List or count keys. A shard that cannot just now says nothing.
     KeyScan {
-        call: Attempt,
+        request_id: RequestId,
         scope: Scope,
     },
     Control {
-        call: Attempt,
+        request_id: RequestId,
         control: Box<ControlRequest>,
     },
     /// To the anchor: refuse the attempt's `Decide` if it is still waiting for a lock.
@@ -190,11 +190,11 @@ pub enum ToCoordinator {
         result: Result<WriteResult, Refusal>,
     },
     OutcomeFinalized {
-        call: Attempt,
+        request_id: RequestId,
         result: Result<Option<Receipt>, Refusal>,
     },
     Read {
-        call: Attempt,
+        request_id: RequestId,
         result: Result<ReadResult, Refusal>,
     },
     /// This key is wanted exclusively about `heat` times a second, so anchor on it. With no heat,
@@ -214,17 +214,17 @@ pub enum ToCoordinator {
         leader: Option<NodeId>,
     },
     KeysScanned {
-        call: Attempt,
+        request_id: RequestId,
         key_scan: KeyScan,
     },
     Control {
-        call: Attempt,
+        request_id: RequestId,
         response: Box<ControlResponse>,
     },
     /// The request has arrived, and is waiting for another transaction. If several requests are
     /// waiting for the same key, it says which.
     Waiting {
-        call: Attempt,
+        request_id: RequestId,
         contended: Option<Contention>,
     },
     /// An older transaction is waiting for a lock that this attempt holds. The attempt may finish,

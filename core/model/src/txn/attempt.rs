@@ -15,6 +15,34 @@ pub struct Attempt {
     pub incarnation: u64,
 }
 
+/// Matches a shard's replies to the request that a coordinator sent. Every resend of the request has
+/// the same ID. The messages of an [`Attempt`] use the ID into which that attempt converts.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct RequestId {
+    /// A timestamp that the coordinator's clock issued for this request alone.
+    pub issued_at: Timestamp,
+    /// As [`Attempt::incarnation`].
+    #[serde(with = "postcard::fixint::le")]
+    pub incarnation: u64,
+}
+
+impl RequestId {
+    /// The attempt that a request makes if it takes locks, which is as old as the request.
+    #[inline]
+    pub fn to_attempt(self) -> Attempt {
+        Attempt { start_ts: self.issued_at, incarnation: self.incarnation }
+    }
+}
+
+impl From<Attempt> for RequestId {
+    #[inline]
+    fn from(attempt: Attempt) -> RequestId {
+        RequestId { issued_at: attempt.start_ts, incarnation: attempt.incarnation }
+    }
+}
+
 /// An attempt, with what others need in order to compete with it or settle it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TxnMeta {

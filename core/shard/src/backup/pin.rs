@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     Blob, Clock, HashSet, Instant, Timestamp, codec,
-    control::{ControlResponse, Pin},
+    control::{ControlResponse, Pin, PinId},
     coverage,
     protocol::Attempt,
     step::UnixMillis,
@@ -39,7 +39,7 @@ const LEASE: Duration = Duration::from_secs(10);
 /// The pins that a leader holds or is making, by name.
 #[derive(Default)]
 pub struct Pins {
-    held: BTreeMap<Attempt, PinEntry>,
+    held: BTreeMap<PinId, PinEntry>,
     views_opened: u64,
 }
 
@@ -84,7 +84,7 @@ impl Pins {
 
     /// The pin's snapshot, if it is ready.
     pub fn frozen(&self, pin: Pin) -> Option<&PinnedSnapshot> {
-        match self.held.get(&pin.name)? {
+        match self.held.get(&pin.id)? {
             PinEntry { state: PinState::Ready(frozen), fixed: Some((at, _)), .. }
                 if *at == pin.at =>
             {
@@ -95,12 +95,12 @@ impl Pins {
     }
 
     /// Begins to keep versions for a pin, and tells the caller this leader's clock.
-    pub fn open(&mut self, caller: Caller, name: Attempt, clock: &Clock, ctx: &mut Context) {
-        if self.len() >= MAX_PINS && !self.held.contains_key(&name) {
+    pub fn open(&mut self, caller: Caller, id: PinId, clock: &Clock, ctx: &mut Context) {
+        if self.len() >= MAX_PINS && !self.held.contains_key(&id) {
             coverage::reached("a shard holds too many pins");
             return ctx.outbox.send(caller.reply(ControlResponse::Full));
         }
-        self.held.entry(name).or_insert(PinEntry {
+        self.held.entry(id).or_insert(PinEntry {
             opened_at: clock.now(),
             opened_in: ctx.outbox.open_batch(),
             opened_clock: clock.reading(),
@@ -129,7 +129,7 @@ impl Pins {
             return false;
         }
         // If it was another leader's clock that the coordinator heard, ours may have been higher.
-        let Some(held) = self.held.get_mut(&pin.name).filter(|it| it.opened_clock <= pin.at) else {
+        let Some(held) = self.held.get_mut(&pin.id).filter(|it| it.opened_clock <= pin.at) else {
             ctx.outbox.send(caller.reply(ControlResponse::Lost));
             return false;
         };
@@ -142,9 +142,9 @@ impl Pins {
     }
 
     /// Extends the lease of a pin that is ready.
-    pub fn renew(&mut self, name: Attempt, now: Instant) {
+    pub fn renew(&mut self, id: PinId, now: Instant) {
         let is_ready = |held: &&mut PinEntry| matches!(held.state, PinState::Ready(_));
-        if let Some(held) = self.held.get_mut(&name).filter(is_ready) {
+        if let Some(held) = self.held.get_mut(&id).filter(is_ready) {
             held.expires_at = now + LEASE;
         }
     }
@@ -157,9 +157,9 @@ impl Pins {
         ctx: &mut Context,
     ) {
         let lapsed = self.held.iter().filter(|(_, held)| held.expires_at <= now);
-        for name in lapsed.map(|(name, _)| *name).collect::<Vec<_>>() {
+        for id in lapsed.map(|(id, _)| *id).collect::<Vec<_>>() {
             coverage::reached("a pin lapses");
-            self.release(name, ctx);
+            self.release(id, ctx);
         }
         for held in self.held.values_mut() {
             match &mut held.state {
@@ -186,12 +186,12 @@ impl Pins {
     pub fn view_opened(&mut self, opened: u64, retention_cutoff: UnixMillis, ctx: &mut Context) {
         let awaits =
             |held: &PinEntry| matches!(held.state, PinState::Freezing { view } if view == opened);
-        let Some((&name, held)) = self.held.iter_mut().find(|(_, held)| awaits(held)) else {
+        let Some((&id, held)) = self.held.iter_mut().find(|(_, held)| awaits(held)) else {
             return;
         };
         let (at, caller) = held.fixed.expect("only a fixed pin is frozen");
         let Some(frozen) = PinnedSnapshot::new(at, opened, retention_cutoff, ctx.cache) else {
-            self.release(name, ctx);
+            self.release(id, ctx);
             return ctx.outbox.send(caller.reply(ControlResponse::Lost));
         };
         held.state = PinState::Ready(frozen);
@@ -200,9 +200,9 @@ impl Pins {
     }
 
     /// Forgets a pin, and closes its view.
-    pub fn release(&mut self, name: Attempt, ctx: &mut Context) {
+    pub fn release(&mut self, id: PinId, ctx: &mut Context) {
         if let Some(PinState::Freezing { view } | PinState::Ready(PinnedSnapshot { view, .. })) =
-            self.held.remove(&name).map(|held| held.state)
+            self.held.remove(&id).map(|held| held.state)
         {
             ctx.outbox.send(Effect::CloseView { view });
         }

@@ -122,7 +122,7 @@ impl PinnedReads {
         let was_admitted = plan.reserved() > 0;
         let mut wanted = Outbox::default();
         let limits = Limits::Read { room: *room };
-        if plan.load(BlockedRequest::Reader(caller.call), limits, cache, &mut wanted) == 0 {
+        if plan.load(BlockedRequest::Reader(caller.request_id), limits, cache, &mut wanted) == 0 {
             return ctx.outbox.send(caller.reply(report_of(plan, cache, *room)));
         }
         if !was_admitted && !ctx.cache.has_room_to_load(self.reserved(), plan.reserved()) {
@@ -152,7 +152,7 @@ impl PinnedReads {
 
     /// Where the caller's read may wait. A slow read is sent again, and must not be done twice.
     fn index_for(&self, caller: Caller) -> Option<u32> {
-        let is_new = self.waiting.iter().all(|(_, it)| it.caller.call != caller.call);
+        let is_new = self.waiting.iter().all(|(_, it)| it.caller.request_id != caller.request_id);
         (is_new && self.waiting.len() < MAX_PINNED_READS).then(|| self.waiting.vacant_key() as u32)
     }
 

@@ -161,8 +161,8 @@ fn count_keys(caller: Caller, in_doubt: HashSet<KeyId>, ctx: &mut Context) {
     ctx.outbox.send_confirmed(ctx.outbox.open_batch(), reply(caller, key_scan));
 }
 
-fn reply(Caller { from: to, call }: Caller, key_scan: KeyScan) -> Effect {
-    Effect::Reply { to, message: ToCoordinator::KeysScanned { call, key_scan } }
+fn reply(Caller { from: to, request_id }: Caller, key_scan: KeyScan) -> Effect {
+    Effect::Reply { to, message: ToCoordinator::KeysScanned { request_id, key_scan } }
 }
 
 impl Scan {

@@ -10,8 +10,12 @@ use std::{
 };
 
 use tallyport_model::{
-    Instant, Slot, Threshold, Timestamp, consistency::Consistency, cpu_cost::CpuCost,
-    protocol::Attempt, step::DelegationId, verify,
+    Instant, Slot, Threshold, Timestamp,
+    consistency::Consistency,
+    cpu_cost::CpuCost,
+    protocol::{Attempt, RequestId},
+    step::DelegationId,
+    verify,
 };
 
 use super::{
@@ -76,7 +80,7 @@ pub struct Lock {
     exclusive_waiters: usize,
 
     /// Each reader waits until no writer could commit at or below its position.
-    readers: BTreeSet<(Timestamp, Attempt)>,
+    readers: BTreeSet<(Timestamp, RequestId)>,
     /// Every writer that could commit at or below this is being looked up.
     looked_up_to: Timestamp,
 
@@ -431,16 +435,16 @@ impl Lock {
         self.writers.first().is_some_and(|&(commits_above, _)| commits_above < position)
     }
 
-    pub fn add_reader(&mut self, position: Timestamp, call: Attempt) {
-        self.readers.insert((position, call));
+    pub fn add_reader(&mut self, position: Timestamp, request_id: RequestId) {
+        self.readers.insert((position, request_id));
     }
 
-    pub(super) fn remove_reader(&mut self, position: Timestamp, call: Attempt) {
-        self.readers.remove(&(position, call));
+    pub(super) fn remove_reader(&mut self, position: Timestamp, request_id: RequestId) {
+        self.readers.remove(&(position, request_id));
         self.forget_lookups_unless_read();
     }
 
-    pub(super) fn take_unblocked_readers(&mut self) -> Vec<(Timestamp, Attempt)> {
+    pub(super) fn take_unblocked_readers(&mut self) -> Vec<(Timestamp, RequestId)> {
         let mut unblocked = Vec::new();
         while self.readers.first().is_some_and(|&(position, _)| !self.blocks_reader(position)) {
             unblocked.extend(self.readers.pop_first());
@@ -511,7 +515,7 @@ impl Lock {
         );
         verify!(!self.is_unused(), "it is kept although nobody uses it");
         let first_reader = self.readers.first().filter(|_| !self.is_to_wake);
-        let is_blocked = |&(position, _): &(Timestamp, Attempt)| self.blocks_reader(position);
+        let is_blocked = |&(position, _): &(Timestamp, RequestId)| self.blocks_reader(position);
         verify!(first_reader.is_none_or(is_blocked), "a reader waits for no writer");
         Ok(())
     }

@@ -15,7 +15,7 @@ use tallyport_model::{
     Blob, HashMap, Instant, Timestamp,
     codec::{self, Malformed},
     coverage,
-    protocol::Attempt,
+    protocol::{Attempt, RequestId},
     request::Receipt,
     rows::{Query, Range, Row},
 };
@@ -57,7 +57,7 @@ pub struct KeyId(pub u32);
 #[derive(Debug, Clone, Copy)]
 pub enum BlockedRequest {
     Job(Attempt),
-    Reader(Attempt),
+    Reader(RequestId),
     Intent(Attempt),
     /// The key is loaded in case it will be wanted.
     Nobody,

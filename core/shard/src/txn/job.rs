@@ -11,7 +11,7 @@ use tallyport_model::{
     activity::{Action, Scope},
     coverage,
     cpu_cost::CpuCost,
-    protocol::{Attempt, Decide, Refusal, ToCoordinator, TxnMeta, WriteResult},
+    protocol::{Attempt, Decide, Refusal, RequestId, ToCoordinator, TxnMeta, WriteResult},
     request::{Outcome, Receipt, max_reply_bytes},
     step::{Output, Reason, Step, StepError},
 };
@@ -185,13 +185,14 @@ impl Leader {
     pub(crate) fn finalize_outcome(
         &mut self,
         requester: Requester,
-        call: Attempt,
+        request_id: RequestId,
         id: &Blob,
         receipt: Option<Receipt>,
         clock: &mut Clock,
     ) {
         let plan = Plan::new(Vec::new(), Some(id), &mut self.cache);
-        self.begin(requester, call, call, Task::FinalizeOutcome(receipt), plan, clock);
+        let attempt = request_id.to_attempt();
+        self.begin(requester, attempt, attempt, Task::FinalizeOutcome(receipt), plan, clock);
     }
 
     /// Nobody asked for this job, and nobody is told how it ends.
@@ -384,13 +385,19 @@ impl Leader {
                 let stamp = self.stamp(clock);
                 plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
                 plan.finish(&mut self.cache);
-                ToCoordinator::OutcomeFinalized { call: attempt, result: Ok(Some(receipt)) }
+                ToCoordinator::OutcomeFinalized {
+                    request_id: attempt.into(),
+                    result: Ok(Some(receipt)),
+                }
             }
             Task::FinalizeOutcome(None) => {
                 // "None yet" is a read: a successor may have stored one.
                 let batch = plan.certain_after(&self.cache);
                 plan.finish(&mut self.cache);
-                let message = ToCoordinator::OutcomeFinalized { call: attempt, result: Ok(None) };
+                let message = ToCoordinator::OutcomeFinalized {
+                    request_id: attempt.into(),
+                    result: Ok(None),
+                };
                 return self.outbox.send_confirmed(batch, Effect::Reply { to: from, message });
             }
         };
@@ -481,13 +488,17 @@ impl Leader {
             (Task::Expire, _) => {}
             (Task::FinalizeOutcome(_), Refusal::Settled(receipt)) => {
                 // A receipt never changes, but a successor may have called its ID expired.
-                let outcome =
-                    ToCoordinator::OutcomeFinalized { call: attempt, result: Ok(Some(*receipt)) };
+                let outcome = ToCoordinator::OutcomeFinalized {
+                    request_id: attempt.into(),
+                    result: Ok(Some(*receipt)),
+                };
                 self.outbox.send_confirmed(batch, reply(outcome));
             }
             (Task::FinalizeOutcome(_), refusal) => {
-                let message =
-                    ToCoordinator::OutcomeFinalized { call: attempt, result: Err(refusal) };
+                let message = ToCoordinator::OutcomeFinalized {
+                    request_id: attempt.into(),
+                    result: Err(refusal),
+                };
                 self.outbox.send_after(batch, reply(message));
             }
         }

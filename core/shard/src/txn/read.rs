@@ -13,7 +13,7 @@ use tallyport_model::{
     activity::Action,
     coverage,
     cpu_cost::CpuCost,
-    protocol::{Attempt, LeaderAck, ReadPass, ReadResult, Refusal, ToCoordinator},
+    protocol::{LeaderAck, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator},
     step::{Output, Step},
 };
 
@@ -27,7 +27,7 @@ use crate::{
 
 pub struct ReadRequest {
     pub from: Address,
-    pub call: Attempt,
+    pub request_id: RequestId,
     pub at: Timestamp,
     pub pass: ReadPass,
     pub large: bool,
@@ -51,7 +51,7 @@ pub struct Reader {
 
 impl Leader {
     pub(crate) fn read(&mut self, request: ReadRequest, steps: Vec<Step>, clock: &mut Clock) {
-        if self.readers.contains_key(&request.call) {
+        if self.readers.contains_key(&request.request_id) {
             return;
         }
         let plan = Plan::new(steps, None, &mut self.cache);
@@ -82,12 +82,13 @@ impl Leader {
 
     /// Takes a read as far as it can go: to its reply, or back among the parked.
     fn serve(&mut self, mut reader: Reader, clock: &mut Clock) {
-        let _activity = reader.plan.enter(Action::Read, reader.request.call, None);
+        let _activity =
+            reader.plan.enter(Action::Read, reader.request.request_id.to_attempt(), None);
         CpuCost::ShardAttempt.count();
 
         // Load its keys. If it must wait for them or for a later turn, it starts again from the top.
         let room = if reader.request.large { usize::MAX } else { self.tuning.large };
-        let blocked_request = BlockedRequest::Reader(reader.request.call);
+        let blocked_request = BlockedRequest::Reader(reader.request.request_id);
         reader.loads =
             self.load_and_expire(&mut reader.plan, blocked_request, Limits::Read { room }, clock);
         if reader.loads == 0 {
@@ -114,7 +115,7 @@ impl Leader {
             self.wait_for_writers(&mut reader, position, blocking, clock.now());
         }
         if reader.loads + reader.blocked_by > 0 {
-            self.readers.insert(reader.request.call, reader);
+            self.readers.insert(reader.request.request_id, reader);
             return;
         }
 
@@ -144,11 +145,11 @@ impl Leader {
         if bytes > room {
             return self.ask_for_room(reader, bytes);
         }
-        let Reader { request: ReadRequest { from, call, at, .. }, plan, round, .. } = reader;
+        let Reader { request: ReadRequest { from, request_id, at, .. }, plan, round, .. } = reader;
         let reading = ReadResult { at, newest, outputs: outputs.map(RequestOutputs::into_reply) };
         let max_read_ts = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
         let batch = max_read_ts.max(plan.certain_after(&self.cache));
-        let message = ToCoordinator::Read { call, result: Ok(reading) };
+        let message = ToCoordinator::Read { request_id, result: Ok(reading) };
         self.outbox.send_after_round(round, batch, Effect::Reply { to: from, message });
         plan.finish(&mut self.cache);
     }
@@ -193,12 +194,12 @@ impl Leader {
         locks: Vec<LockId>,
         now: Instant,
     ) {
-        let call = reader.request.call;
+        let request_id = reader.request.request_id;
         for id in &locks {
-            self.locks.get_mut(id).expect("it is held").add_reader(position, call);
+            self.locks.get_mut(id).expect("it is held").add_reader(position, request_id);
         }
         if !locks.is_empty() {
-            self.lookups_due.push_back((now + self.tuning.lookup_delay, call));
+            self.lookups_due.push_back((now + self.tuning.lookup_delay, request_id));
         }
         reader.position = Some(position);
         reader.blocked_by = locks.len();
@@ -206,11 +207,13 @@ impl Leader {
     }
 
     /// No Resolve has come in time for this reader, so the anchors are asked.
-    pub(crate) fn look_up_for_reader(&mut self, call: Attempt, clock: &Clock) {
-        let Some(reader) = self.readers.get(&call).filter(|it| it.blocked_by > 0) else { return };
+    pub(crate) fn look_up_for_reader(&mut self, request_id: RequestId, clock: &Clock) {
+        let Some(reader) = self.readers.get(&request_id).filter(|it| it.blocked_by > 0) else {
+            return;
+        };
         let position = reader.position.expect("a reader that is blocked has a position");
         let contended = reader.locks.iter().find_map(|id| self.contention(id, clock.now()));
-        let message = ToCoordinator::Waiting { call, contended };
+        let message = ToCoordinator::Waiting { request_id, contended };
         self.outbox.send(Effect::Reply { to: reader.request.from, message });
 
         let mut writers = Vec::new();
@@ -224,23 +227,29 @@ impl Leader {
     }
 
     /// One of the locks that a reader met is no longer in its way.
-    pub(crate) fn unblock_reader(&mut self, call: Attempt, position: Timestamp, clock: &mut Clock) {
-        let reader = self.readers.get_mut(&call).expect("a reader leaves its locks' queues");
+    pub(crate) fn unblock_reader(
+        &mut self,
+        request_id: RequestId,
+        position: Timestamp,
+        clock: &mut Clock,
+    ) {
+        let reader = self.readers.get_mut(&request_id).expect("a reader leaves its locks' queues");
         assert_eq!(reader.position, Some(position));
         reader.blocked_by -= 1;
-        self.resume(call, clock);
+        self.resume(request_id, clock);
     }
 
-    pub(crate) fn reader_loaded(&mut self, call: Attempt, clock: &mut Clock) {
-        if let Some(reader) = self.readers.get_mut(&call) {
+    pub(crate) fn reader_loaded(&mut self, request_id: RequestId, clock: &mut Clock) {
+        if let Some(reader) = self.readers.get_mut(&request_id) {
             reader.loads = reader.loads.saturating_sub(1);
-            self.resume(call, clock);
+            self.resume(request_id, clock);
         }
     }
 
-    fn resume(&mut self, call: Attempt, clock: &mut Clock) {
-        if self.readers.get(&call).is_some_and(|reader| reader.loads + reader.blocked_by == 0) {
-            let reader = self.readers.remove(&call).expect("it was just found");
+    fn resume(&mut self, request_id: RequestId, clock: &mut Clock) {
+        if self.readers.get(&request_id).is_some_and(|reader| reader.loads + reader.blocked_by == 0)
+        {
+            let reader = self.readers.remove(&request_id).expect("it was just found");
             self.serve(reader, clock);
         }
     }
@@ -254,20 +263,21 @@ impl Leader {
                 || reader.blocked_by > 0 && self.has_stuck_writer(&reader.locks)
         };
         let hopeless = self.readers.iter().filter(|(_, reader)| is_hopeless(reader));
-        for call in hopeless.map(|(call, _)| *call).collect::<Vec<_>>() {
-            let reader = self.readers.remove(&call).expect("it was just found");
+        for request_id in hopeless.map(|(request_id, _)| *request_id).collect::<Vec<_>>() {
+            let reader = self.readers.remove(&request_id).expect("it was just found");
             // A read that came with little time left may run out behind a writer that is healthy.
             let is_stuck = reader.blocked_by > 0 && self.has_stuck_writer(&reader.locks);
             let refusal = if is_stuck { Refusal::Blocked } else { Refusal::Busy };
             for id in &reader.locks {
-                self.locks.remove_reader(id, reader.position.unwrap_or_default(), call);
+                self.locks.remove_reader(id, reader.position.unwrap_or_default(), request_id);
             }
             self.refuse_read(reader, refusal);
         }
     }
 
     fn refuse_read(&mut self, reader: Reader, refusal: Refusal) {
-        let message = ToCoordinator::Read { call: reader.request.call, result: Err(refusal) };
+        let message =
+            ToCoordinator::Read { request_id: reader.request.request_id, result: Err(refusal) };
         self.outbox.send(Effect::Reply { to: reader.request.from, message });
         reader.plan.finish(&mut self.cache);
     }

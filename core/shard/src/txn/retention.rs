@@ -12,7 +12,7 @@ use tallyport_model::{
     codec::{self, Malformed},
     control::{ControlResponse, Retention},
     coverage,
-    protocol::Attempt,
+    protocol::RequestId,
     rows::{Change, Query, Range, Row},
     step::UnixMillis,
 };
@@ -38,7 +38,7 @@ const MAX_SPEEDUP: u32 = 2;
 struct Logged {
     seconds: u32,
     /// The command that set `seconds`, so that a late copy of an earlier one changes nothing.
-    set_by: Attempt,
+    set_by: RequestId,
     retention_cutoff: UnixMillis,
     /// Where the pass under way goes on, so that changes of leader starve no part of the shard.
     resume: Option<Blob>,
@@ -122,8 +122,8 @@ impl ReceiptGc {
         clock: &mut Clock,
         outbox: &mut Outbox,
     ) {
-        if let Some(new) = new.filter(|_| caller.call > self.logged.set_by) {
-            (self.logged.seconds, self.logged.set_by) = (new.seconds, caller.call);
+        if let Some(new) = new.filter(|_| caller.request_id > self.logged.set_by) {
+            (self.logged.seconds, self.logged.set_by) = (new.seconds, caller.request_id);
             self.raised = clock.now();
             self.next_page = self.next_page.map(|_| clock.now());
             // This is the retention cutoff's one leap, so it heeds the slower of two clocks.
@@ -132,7 +132,7 @@ impl ReceiptGc {
         }
         // The clock that made the setting may be gone. The reply carries this one, so that a command
         // which seemed earlier is later when it is sent again.
-        clock.observe(self.logged.set_by.start_ts);
+        clock.observe(self.logged.set_by.issued_at);
         let report = ControlResponse::Retains { seconds: self.logged.seconds };
         outbox.send_after(outbox.open_batch(), caller.reply(report));
     }

@@ -133,7 +133,10 @@ fn keys_held_for_a_lost_anchor_are_refused_at_once_and_the_rest_are_served() {
     assert_eq!(harness.run(TRANSFER), "Unknown");
     harness.pass(500);
     let calls = ["GET b", "SET b 0", "SET b2 0"].map(|line| harness.send(line));
-    assert_eq!(calls.map(|call| harness.answer(call)), ["Unavailable", "Unavailable", "ok"]);
+    assert_eq!(
+        calls.map(|request_id| harness.answer(request_id)),
+        ["Unavailable", "Unavailable", "ok"]
+    );
 }
 
 /// `creation` commits, a watch on `d` begins, and `meanwhile` commits. Only then does a new leader

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallyport_model::{
     Envelope, GroupId, HashMap, Instant, Message, NodeId, Slot, Timestamp,
     placement::AdminRequest,
-    protocol::{Attempt, ToShard},
+    protocol::{Attempt, RequestId, ToShard},
     request::{Request, Ticket},
 };
 use tallyport_node::{Config, Effect, Input, Tuning, Worker};
@@ -55,6 +55,7 @@ impl Node {
         ] {
             specimens.add(at);
             specimens.add(Attempt { start_ts: at, incarnation: 7 });
+            specimens.add(RequestId { issued_at: at, incarnation: 7 });
         }
         [0, 6000, 12_000, u16::MAX].into_iter().for_each(|slot| specimens.add(Slot(slot)));
         [HERE, NodeId(2), NodeId(3)].into_iter().for_each(|node| specimens.add(node));
@@ -190,14 +191,18 @@ impl Node {
                 specimens.add(map.cluster);
                 map.replicas_on(HERE).for_each(|(_, replica)| specimens.add(replica));
             }
-            Effect::Delivered(Envelope { message: Message::Shard(message), .. }) => match message {
-                ToShard::Prepare { txn_meta, .. } => specimens.add(txn_meta.attempt),
-                ToShard::Decide(decide) => specimens.add(decide.txn_meta.attempt),
-                ToShard::Read { call, .. } | ToShard::FinalizeOutcome { call, .. } => {
-                    specimens.add(call)
-                }
-                _ => {}
-            },
+            Effect::Delivered(Envelope { message: Message::Shard(message), .. }) => {
+                let id = match message {
+                    ToShard::Prepare { txn_meta, .. } => txn_meta.attempt.into(),
+                    ToShard::Decide(decide) => decide.txn_meta.attempt.into(),
+                    ToShard::Read { request_id, .. }
+                    | ToShard::FinalizeOutcome { request_id, .. } => request_id,
+                    _ => return,
+                };
+                // A forged message may use an attempt's name for a request, or the reverse.
+                specimens.add(id);
+                specimens.add(id.to_attempt());
+            }
             _ => {}
         }
     }

@@ -184,7 +184,7 @@ impl Leader {
     fn wait_notice(&self, job: &Job, place: Option<usize>, now: Instant) -> Option<Effect> {
         let request = place.map(|place| &job.requests[place]);
         let contended = request.and_then(|it| self.contention(&it.lock, now));
-        let message = ToCoordinator::Waiting { call: job.attempt, contended };
+        let message = ToCoordinator::Waiting { request_id: job.attempt.into(), contended };
         (!matches!(job.task, Task::Expire)).then_some(Effect::Reply { to: job.from, message })
     }
 
@@ -257,8 +257,8 @@ impl Leader {
         let mut for_holders = Vec::new();
         loop {
             if let Some(id) = self.locks.take_lock_to_wake() {
-                for (position, call) in self.locks.take_unblocked_readers(&id) {
-                    self.unblock_reader(call, position, clock);
+                for (position, request_id) in self.locks.take_unblocked_readers(&id) {
+                    self.unblock_reader(request_id, position, clock);
                 }
                 self.wake_blocked_requests(&id, false, clock);
                 for_holders.push(id);
