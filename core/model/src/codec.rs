@@ -1,14 +1,36 @@
-//! The one encoding used on the wire and on disk. Whoever frames it adds the checksum.
+//! The one encoding used on the wire and on disk, which is [postcard]'s.
+//!
+//! It has no checksum and no version. The code that frames the bytes adds both.
+
+use std::{any::type_name, fmt};
 
 use serde::{Deserialize, Serialize};
 
-/// Bytes that do not decode.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Malformed;
+/// How much of a row's name an error shows.
+const ROW_NAME_BYTES: usize = 64;
 
-impl std::fmt::Display for Malformed {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("malformed bytes")
+/// Bytes that do not decode, or that decode to something impossible. It says what and where.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Malformed(Box<str>);
+
+impl Malformed {
+    /// `problem` is a clause, such as "an intent has no keys".
+    #[cold]
+    pub fn new(problem: impl fmt::Display) -> Malformed {
+        Malformed(problem.to_string().into())
+    }
+
+    /// Adds the name of the row in which the problem was found.
+    #[cold]
+    pub fn in_row(self, name: &[u8]) -> Malformed {
+        let shown = name[..name.len().min(ROW_NAME_BYTES)].escape_ascii();
+        Malformed::new(format_args!("{self}, in row \"{shown}\""))
+    }
+}
+
+impl fmt::Display for Malformed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.0)
     }
 }
 
@@ -46,6 +68,7 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
     }
 }
 
+/// Encodes `value` into a new buffer.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut buffer = Vec::with_capacity(64);
     encode_into(value, &mut buffer);
@@ -60,7 +83,8 @@ pub fn encoded_size<T: Serialize + ?Sized>(value: &T) -> usize {
 
 /// Decodes one value from the front of `bytes`, and advances past it.
 pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed> {
-    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
+    let (value, rest) =
+        postcard::take_from_bytes(bytes).map_err(|error| undecodable::<T>(error))?;
     *bytes = rest;
     Ok(value)
 }
@@ -68,7 +92,12 @@ pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed
 /// Decodes a value that fills `bytes` exactly.
 pub fn decode<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> Result<T, Malformed> {
     let value = take(&mut bytes)?;
-    if bytes.is_empty() { Ok(value) } else { Err(Malformed) }
+    if bytes.is_empty() { Ok(value) } else { Err(undecodable::<T>("more bytes follow it")) }
+}
+
+#[cold]
+fn undecodable<T>(reason: impl fmt::Display) -> Malformed {
+    Malformed::new(format_args!("{} does not decode: {reason}", type_name::<T>()))
 }
 
 /// Appends a length and then the bytes, as a `&[u8]` is encoded.
@@ -78,17 +107,34 @@ pub fn put_bytes(bytes: &[u8], buffer: &mut Vec<u8>) {
     buffer.extend_from_slice(bytes);
 }
 
-/// Reads back what [`put_bytes`] wrote, and advances past it.
+/// Reads back what [`put_bytes`] wrote, and advances past it. At the end of the bytes, or if they
+/// are cut short, it returns `None`.
 #[inline]
-pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let [length @ ..0x80, rest @ ..] = *bytes else { return take_long_bytes(bytes) };
-    let (taken, rest) = rest.split_at_checked(usize::from(*length)).ok_or(Malformed)?;
+    let (taken, rest) = rest.split_at_checked(usize::from(*length))?;
     *bytes = rest;
-    Ok(taken)
+    Some(taken)
 }
 
 /// This is kept out of line so that [`take_bytes`] is small enough to be inlined into loops.
 #[inline(never)]
-fn take_long_bytes<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
-    take(bytes)
+fn take_long_bytes<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (taken, rest) = postcard::take_from_bytes(bytes).ok()?;
+    *bytes = rest;
+    Some(taken)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_names_the_type_and_the_row() {
+        let error = decode::<u8>(&[1, 2]).unwrap_err().in_row(b"\0key");
+        assert_eq!(
+            error.to_string(),
+            r#"u8 does not decode: more bytes follow it, in row "\x00key""#
+        );
+    }
 }

@@ -302,8 +302,9 @@ impl LeaderState {
     }
 
     fn stop_unless_understood(&self, rows: Result<(), Malformed>, ctx: &mut WorkerContext) {
-        if rows.is_err() {
-            ctx.router.emit(Effect::Stop(Stop::Foreign(format!("the rows of {:?}", self.group))));
+        if let Err(error) = rows {
+            let what = format!("the rows of {:?} ({error})", self.group);
+            ctx.router.emit(Effect::Stop(Stop::Foreign(what)));
         }
     }
 

@@ -37,7 +37,7 @@ impl Record {
     pub fn decode(saved: Option<&[u8]>) -> Result<Record, Malformed> {
         let record: Record = saved.map(codec::decode).transpose()?.unwrap_or_default();
         if record.map.as_ref().is_some_and(|map| !map.is_sound()) {
-            return Err(Malformed);
+            return Err(Malformed::new("the saved shard map is incomplete"));
         }
         Ok(record)
     }

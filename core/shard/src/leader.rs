@@ -149,15 +149,16 @@ impl Leader {
             batch_due: None,
         };
         for (name, row) in &rows {
-            match RecordRow::parse(name)? {
-                RecordRow::Retention => leader.receipt_gc.recover(row)?,
-                RecordRow::Intent(attempt) => leader.recover_intent(attempt, row, now)?,
-                RecordRow::Emptied(attempt) => {
-                    let intent = leader.intents.get_mut(&attempt).ok_or(Malformed)?;
-                    intent.emptied = Some(codec::decode(row)?);
-                }
+            let recovered = match RecordRow::parse(name)? {
+                RecordRow::Retention => leader.receipt_gc.recover(row),
+                RecordRow::Intent(attempt) => leader.recover_intent(attempt, row, now),
+                RecordRow::Emptied(attempt) => match leader.intents.get_mut(&attempt) {
+                    Some(intent) => codec::decode(row).map(|keys| intent.emptied = Some(keys)),
+                    None => Err(Malformed::new("the row's intent is missing")),
+                },
                 _ => unreachable!("the standby has read the other rows"),
-            }
+            };
+            recovered.map_err(|error| error.in_row(name))?;
         }
         if followed > BatchId::NONE {
             // Once its first batch is stored, so is all that it inherited. The first reads would

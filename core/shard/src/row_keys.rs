@@ -79,9 +79,11 @@ pub enum RecordRow {
 
 impl RecordRow {
     pub fn parse(name: &[u8]) -> Result<RecordRow, Malformed> {
-        let number = |bytes: &[u8]| bytes.try_into().map(u64::from_be_bytes).map_err(|_| Malformed);
+        let number =
+            |bytes: &[u8]| bytes.try_into().map(u64::from_be_bytes).map_err(|_| bad_name(name));
         let attempt = |bytes: &[u8]| {
-            let (start_ts, incarnation) = bytes.split_at_checked(8).ok_or(Malformed)?;
+            let (start_ts, incarnation) =
+                bytes.split_at_checked(8).ok_or_else(|| bad_name(name))?;
             Ok(Attempt {
                 start_ts: Timestamp(number(start_ts)?),
                 incarnation: number(incarnation)?,
@@ -94,7 +96,7 @@ impl RecordRow {
             [0, PAGE, rest @ ..] => Ok(RecordRow::Page(number(rest)?)),
             [0, INTENT, rest @ .., 0] if rest.len() == 16 => attempt(rest).map(RecordRow::Emptied),
             [0, INTENT, rest @ ..] => attempt(rest).map(RecordRow::Intent),
-            _ => Err(Malformed),
+            _ => Err(bad_name(name)),
         }
     }
 }
@@ -164,8 +166,8 @@ fn split_name(name: &[u8]) -> Option<(Cursor, &[u8], &[u8])> {
 }
 
 pub fn parse_head(name: &[u8]) -> Result<(Cursor, &[u8]), Malformed> {
-    let (cursor, key, rest) = split_name(name).ok_or(Malformed)?;
-    rest.is_empty().then_some((cursor, key)).ok_or(Malformed)
+    let (cursor, key, rest) = split_name(name).ok_or_else(|| bad_name(name))?;
+    rest.is_empty().then_some((cursor, key)).ok_or_else(|| bad_name(name))
 }
 
 /// Which of a key's rows a name stands for.
@@ -177,12 +179,12 @@ pub enum KeyRow<'a> {
 
 /// The key that a row belongs to, and which of its rows that is.
 pub fn parse_row(name: &[u8]) -> Result<(&[u8], KeyRow<'_>), Malformed> {
-    let (_, key, rest) = split_name(name).ok_or(Malformed)?;
+    let (_, key, rest) = split_name(name).ok_or_else(|| bad_name(name))?;
     match rest {
         [] => Ok((key, KeyRow::Head)),
         [0] => Ok((key, KeyRow::LongString)),
         [0, _, _, _, _, field @ ..] => Ok((key, KeyRow::Field(field))),
-        _ => Err(Malformed),
+        _ => Err(bad_name(name)),
     }
 }
 
@@ -208,7 +210,7 @@ pub fn expiry(at: UnixMillis, head: &[u8]) -> RowName {
 
 pub fn parse_expiry(name: &[u8]) -> Result<(UnixMillis, &[u8]), Malformed> {
     let rest = name.strip_prefix(EXPIRIES).and_then(|rest| rest.split_first_chunk());
-    let (at, head) = rest.ok_or(Malformed)?;
+    let (at, head) = rest.ok_or_else(|| bad_name(name))?;
     Ok((UnixMillis::from_be_bytes(*at), parse_head(head)?.1))
 }
 
@@ -230,6 +232,11 @@ fn join(parts: &[&[u8]]) -> RowName {
     let mut name = RowName::new();
     parts.iter().for_each(|part| name.extend_from_slice(part));
     name
+}
+
+#[cold]
+fn bad_name(name: &[u8]) -> Malformed {
+    Malformed::new("the row's name has no known form").in_row(name)
 }
 
 #[cfg(test)]

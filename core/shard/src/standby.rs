@@ -89,9 +89,10 @@ impl Standby {
     }
 
     fn put(&mut self, row: &[u8], value: Blob) -> Result<(), Malformed> {
+        let in_row = |error: Malformed| error.in_row(row);
         match RecordRow::parse(row)? {
-            RecordRow::Marks => self.txn_records.recover_marks(&value)?,
-            RecordRow::Restoration => self.restoration.recover(&value)?,
+            RecordRow::Marks => self.txn_records.recover_marks(&value).map_err(in_row)?,
+            RecordRow::Restoration => self.restoration.recover(&value).map_err(in_row)?,
             RecordRow::Page(number) => drop(self.unread.insert(number, value)),
             RecordRow::Retention | RecordRow::Intent(_) | RecordRow::Emptied(_) => {
                 self.rows.insert(row.into(), value);

@@ -83,7 +83,7 @@ pub fn live(
         let worker_config = worker_config(&shared, index, memory, files.is_separating());
         match Worker::new(worker_config, &recovered, shared.now()) {
             Ok(worker) => drivers.push(Driver::new(shared.clone(), index, worker, receiver)?),
-            Err(_) => return Ok(Some(Stop::Foreign("the node's record".into()))),
+            Err(error) => return Ok(Some(Stop::Foreign(format!("the node's record ({error})")))),
         }
     }
     tracing::info!(

@@ -187,7 +187,7 @@ fn read_identity(path: &Path) -> Result<Option<Identity>, OpenError> {
         let parts = verified(&bytes).and_then(|it| it.strip_prefix(MAGIC)?.split_first_chunk());
         let Some((format, body)) = parts else { continue };
         return match u32::from_le_bytes(*format) {
-            FORMAT => codec::decode(body).map(Some).map_err(|_| OpenError::Foreign),
+            FORMAT => codec::decode(body).map(Some).map_err(OpenError::Foreign),
             found => Err(OpenError::Format { found, supported: FORMAT }),
         };
     }

@@ -16,8 +16,10 @@ pub enum OpenError {
     #[error("the data is in format {found}, and this version reads only format {supported}")]
     Format { found: u32, supported: u32 },
     /// A record passed its checksum, so it is as it was written, but by a version unlike this one.
-    #[error("the data has records that this version cannot read; run the version that wrote them")]
-    Foreign,
+    #[error(
+        "the data has records that this version cannot read ({0}); run the version that wrote them"
+    )]
+    Foreign(Malformed),
     /// Something that was acknowledged may be gone. The log and the engine are as they were found.
     #[error("the data is damaged: {0}")]
     Damaged(String),
@@ -32,8 +34,8 @@ pub(crate) enum DiskError {
     /// Stored bytes fail their checksum, or are missing.
     #[error("{0}")]
     Damaged(String),
-    #[error("stored bytes do not decode")]
-    Undecodable,
+    #[error("stored bytes make no sense: {0}")]
+    Undecodable(Malformed),
     /// Any other error. It says nothing about what is stored.
     #[error("{0}")]
     Failed(String),
@@ -65,8 +67,8 @@ impl From<raft_engine::Error> for DiskError {
 }
 
 impl From<Malformed> for DiskError {
-    fn from(_: Malformed) -> DiskError {
-        DiskError::Undecodable
+    fn from(error: Malformed) -> DiskError {
+        DiskError::Undecodable(error)
     }
 }
 
@@ -74,7 +76,7 @@ impl From<DiskError> for OpenError {
     fn from(error: DiskError) -> OpenError {
         match error {
             DiskError::Damaged(detail) => OpenError::Damaged(detail),
-            DiskError::Undecodable => OpenError::Foreign,
+            DiskError::Undecodable(error) => OpenError::Foreign(error),
             DiskError::Failed(detail) => io::Error::other(detail).into(),
         }
     }

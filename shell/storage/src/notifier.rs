@@ -50,7 +50,7 @@ impl Notifier {
         let detail = error.to_string();
         let event = match error {
             DiskError::Damaged(_) => DiskEvent::Damaged { group: None, detail },
-            DiskError::Undecodable | DiskError::Failed(_) => DiskEvent::Failed { detail },
+            DiskError::Undecodable(_) | DiskError::Failed(_) => DiskEvent::Failed { detail },
         };
         if self.stopped.set(error).is_ok() {
             self.notify([event]);

@@ -265,7 +265,7 @@ impl Pairs {
 
 #[inline]
 fn take_pair<'a>(packed: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
-    Some((codec::take_bytes(packed).ok()?, codec::take_bytes(packed).ok()?))
+    Some((codec::take_bytes(packed)?, codec::take_bytes(packed)?))
 }
 
 impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Pairs {

@@ -87,7 +87,7 @@ impl MapStore {
             }
         }
         if !map.is_sound() {
-            return Err(Malformed);
+            return Err(Malformed::new("the replicated shard map is incomplete"));
         }
         history.sort_by_key(|delta| delta.version);
         map.version = history.last().map_or(cached.version, |delta| delta.version);

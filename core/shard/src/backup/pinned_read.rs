@@ -279,7 +279,9 @@ fn entry(row: &Row, rest: &mut impl Iterator<Item = Row>) -> Result<Option<Entry
     let (name, which) = row_keys::parse_row(&row.name)?;
     let content = match which {
         KeyRow::Field(field) => Content::Field { field: field.into(), value: row.value.clone() },
-        KeyRow::LongString => return Err(Malformed),
+        KeyRow::LongString => {
+            return Err(Malformed::new("a long string has no header").in_row(&row.name));
+        }
         KeyRow::Head => {
             let (_, value, meta) = header::decode(&row.value)?;
             let (is_set, expires) = (meta.is_set, meta.expires.map(Into::into));
@@ -295,7 +297,9 @@ fn entry(row: &Row, rest: &mut impl Iterator<Item = Row>) -> Result<Option<Entry
                 Value::Hash { fields, bytes } => {
                     Content::Collection { size: fields, is_set, expires, bytes }
                 }
-                Value::Missing => return Err(Malformed),
+                Value::Missing => {
+                    return Err(Malformed::new("a header has no value").in_row(&row.name));
+                }
             }
         }
     };

@@ -259,7 +259,10 @@ impl Cache {
                     coverage::reached("the log overtakes a standby's load");
                 }
                 Part::Head => {
-                    let head = rows.pop().map(|row| header::decode(&row.value)).transpose()?;
+                    let decode = |row: Row| {
+                        header::decode(&row.value).map_err(|error| error.in_row(&row.name))
+                    };
+                    let head = rows.pop().map(decode).transpose()?;
                     let (version, value, meta) =
                         head.unwrap_or((latest_deletion, Value::Missing, KeyMeta::default()));
                     if let (Space::Receipts, Some(receipt)) = (key.space, value.text()) {
@@ -269,7 +272,10 @@ impl Cache {
                 }
                 Part::Field(name) => key.load_field(name.clone(), rows.pop().map(|row| row.value)),
                 Part::LongString if key.has(&Part::LongString) => {}
-                Part::LongString => key.value = Value::String(rows.pop().ok_or(Malformed)?.value),
+                Part::LongString => {
+                    let missing = || Malformed::new("a long string's row is missing");
+                    key.value = Value::String(rows.pop().ok_or_else(missing)?.value);
+                }
                 Part::AllFields => {
                     load_fields(key, rows)?;
                     key.fields.mark_complete();

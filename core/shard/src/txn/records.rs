@@ -182,20 +182,21 @@ impl TxnRecords {
     ) -> Result<(), Malformed> {
         self.open_page = number;
         if self.pages.contains_key(&number) {
-            return Err(Malformed);
+            return Err(Malformed::new(format_args!("page {number} of the records is repeated")));
         }
         self.pages.insert(number, Page::default());
         while !row.is_empty() {
             let (attempt, record): (_, Option<Record>) = codec::take(&mut row)?;
             if record.is_some() && self.records.contains_key(&attempt) {
-                return Err(Malformed);
+                return Err(Malformed::new(format_args!("{attempt:?} has two records")));
             }
             self.insert(attempt, record, BatchId::NONE);
         }
         self.awaiting_gc.push_back((now, number));
         // The newest are the likeliest to be still blocking somebody.
         self.reminders.push_front((now, number));
-        self.open_page = number.checked_add(1).ok_or(Malformed)?;
+        self.open_page =
+            number.checked_add(1).ok_or_else(|| Malformed::new("a page's number is too high"))?;
         Ok(())
     }
 

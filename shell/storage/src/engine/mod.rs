@@ -136,7 +136,8 @@ impl Engine {
         cursor.seek([keys::APPLIED]);
         let mut flushed = BTreeMap::new();
         while let Some(key @ [keys::APPLIED, group @ ..]) = cursor.key() {
-            let group = GroupId(u16::from_be_bytes(group.try_into().map_err(|_| Malformed)?));
+            let bad_name = |_| Malformed::new("the row's name has no group").in_row(key);
+            let group = GroupId(u16::from_be_bytes(group.try_into().map_err(bad_name)?));
             if let Some(applied) = self.db.get_pinned_cf_opt(ledger, key, &persisted)? {
                 flushed.insert(group, codec::decode(&applied)?);
             }

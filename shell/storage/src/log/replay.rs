@@ -220,6 +220,6 @@ mod tests {
         batch.put(3, RECORD.into(), vec![0xff]).unwrap();
         disk.shared.log.store.write(&mut batch, true).unwrap();
         drop(disk);
-        assert!(matches!(Disk::open(&config, |_, _| {}), Err(OpenError::Foreign)));
+        assert!(matches!(Disk::open(&config, |_, _| {}), Err(OpenError::Foreign(_))));
     }
 }
