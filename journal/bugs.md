@@ -641,7 +641,7 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 
 - **Symptom.** A block with 33,000 keys, one of whose commands failed, kept its worker in one turn for ever. Sending it again to another node stopped the cluster. No log said why.
 - **Cause.** Such a failure is checked by a read of the keys that the block consulted. That read was large enough to need a permit, and was never told that it had been given one, so it asked again without end.
-- **Fix** (`12ef71a`, `1d25f6d`). The read is told, and a task that asks for a permit that it has fails an assertion. For the whole class, a [watchdog](../shell/server/src/crash.rs) ends a process whose worker has used 10 s of processor time in one turn, or has been blocked in one for 30 s.
+- **Fix** (`12ef71a`, `1d25f6d`). The read is told, and a task that asks for a permit that it has fails an assertion. For the whole class, a [watchdog](../shell/server/src/worker/watchdog.rs) ends a process whose worker has used 10 s of processor time in one turn, or has been blocked in one for 30 s.
   Its message, and that of any panic, names the shard, the log index and the request, also on a leader that inherited the request.
 - **Tests.** `a_failure_is_reported_even_if_the_read_that_checks_it_needs_room`, whose first version had too few keys and passed without the fix, and `a_turn_that_spins_or_is_blocked_is_stuck`. A simulated turn that never ends fails its seed.
 

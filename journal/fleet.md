@@ -151,7 +151,7 @@ A wrong turn: for a while it seemed that the collapse outlived the load. The tes
 
 A copy moves one chunk for each round trip, which on a quick network is no limit at all. A rate for each copy would not bound a node that returns with 48 replicas to refill,
 and a rate for each worker would leave a lone copy a fraction of the node's. So a node's workers share one budget each way, and delay requests and chunks to fit it
-([`copies.rs`](../shell/server/src/peers/copies.rs)). Neither alternative was built, and the default of 64 MiB a second is a guess.
+([`copy_throttle.rs`](../shell/server/src/peers/copy_throttle.rs)). Neither alternative was built, and the default of 64 MiB a second is a guess.
 
 ## The busiest idle node
 

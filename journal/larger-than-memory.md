@@ -33,7 +33,7 @@ with `--memory 1GiB`, left three nodes holding 1.7 GiB between them.
 
 That was still too much, and counting cannot find an allocator's half-empty pages. So twice a second a node
 reads its resident size, and shrinks its leaders' caches to stay under seven eighths of `--memory`
-([`memory.rs`](../shell/server/src/memory.rs)). Under `peak` it then held 409 to 454 MiB of 512.
+([`memory.rs`](../shell/server/src/resources/memory.rs)). Under `peak` it then held 409 to 454 MiB of 512.
 
 **That left bursts.** A bulk load (512 connections, 100 KB a transaction, 80 MB/s) took such nodes to 580 to 680 MiB, and once to 869.
 Limits on links' backlogs and on a second's history do not shrink with `--memory`, and are suspects. So is the second for which freed pages are kept:

@@ -28,7 +28,7 @@ Reads did not gain here: a majority hides one slow log, and two workers were nea
 
 ## The idle class, safely
 
-A thread in that class gets almost nothing on a busy machine, which [once stalled writes for 2 s](cpu-per-trade.md#tried-and-not-kept). So [a monitor](../shell/server/src/scheduling/mod.rs)
+A thread in that class gets almost nothing on a busy machine, which [once stalled writes for 2 s](cpu-per-trade.md#tried-and-not-kept). So [a monitor](../shell/server/src/resources/scheduling.rs)
 looks at the cores' idle time five times a second, and takes the threads out when less than a fifth of a core is left for them. Linux allows that only to root or with
 `RLIMIT_NICE`. Without the right they never enter, and the node says so: that is the middle row above. Keeping the threads on a quarter of the cores needs no right,
 and took slow writes from 7.0% of the time to 2.5%, but caps compaction and decides for the operator where things run.

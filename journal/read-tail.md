@@ -33,7 +33,7 @@ Pinning looked like the cure, and **on a quiet machine it was not:**
 
 There were two causes. On a machine that is busy elsewhere, the kernel seems to stop looking for an idle core. And on any machine the log's thread got behind compaction:
 its channel yields the core before it sleeps, and a nice thread's core does not count as idle. The storage now has queues that do not yield, and
-its background threads [stand aside](../shell/server/src/scheduling/mod.rs) while there is time to spare.
+its background threads [stand aside](../shell/server/src/resources/scheduling.rs) while there is time to spare.
 
 The server did not then pin its threads ([it now does](twice-the-trades.md), when it is safe). Nodes that share a machine, or containers with a quota, would all choose the same cores.
 `scripts/bench` does now give each node four cores, as separate machines would; `CROWD=1` shares them as before. After the other changes that mattered little:

@@ -3,6 +3,9 @@
 //! Workers see none of this, so a storm of connections or garbage on the peer port costs them
 //! nothing. Clients can never use up the file descriptors that the disk and the peers need.
 
+mod ports;
+pub mod tls_handshaker;
+
 use std::{
     collections::VecDeque,
     io::{ErrorKind, Write},
@@ -26,12 +29,11 @@ use crate::{
     config::{Config, Security},
     mail::{Arrival, Mail, Notice},
     mailbox::{Mailbox, MailboxReceiver},
-    monitor::{self, NodeHandle},
+    net::socket::Socket,
     peers::PendingPeer,
-    ports,
     shared::Shared,
-    socket::Socket,
     system,
+    web::{self, NodeHandle},
 };
 
 /// Tokens below these are strangers'.
@@ -81,9 +83,7 @@ impl Acceptor {
             client_port,
             takes_clients: false,
             peer_port,
-            window: http
-                .map(|listener| monitor::serve(listener, config.tls().cloned()))
-                .transpose()?,
+            window: http.map(|listener| web::serve(listener, config.tls().cloned())).transpose()?,
             receiver,
             notices: VecDeque::new(),
             strangers: Slab::new(),

@@ -12,41 +12,31 @@
 //! they have in common. Start with `driver.rs`, which is one turn of a worker from wake-up to sleep.
 
 mod acceptor;
-mod admin;
+mod auth;
 mod clients;
 mod config;
-mod console_requests;
-mod crash;
-mod driver;
-mod files;
+mod data_files;
 mod lifecycle;
 mod mail;
 mod mailbox;
-mod memory;
-mod metrics;
-mod monitor;
-mod pacing;
+mod net;
+mod observe;
 mod peers;
-mod ports;
-#[cfg(target_os = "linux")]
-mod scheduling;
+mod resources;
 mod shared;
-mod slowlog;
-mod socket;
 mod system;
-mod tls_handshaker;
-mod users;
 mod web;
+mod worker;
 
 use anyhow::{Result, ensure};
 use tallyport_redis::Hasher;
 
-use crate::{acceptor::Acceptor, files::DataFiles};
+use crate::{acceptor::Acceptor, data_files::DataFiles};
 pub use crate::{
+    auth::new_password,
     config::{Config, FIRST_ADMIN, Security},
-    files::salvage,
+    data_files::salvage,
     system::once_released,
-    users::new_password,
 };
 
 /// Runs a node until it is told to stop. If its files prove old or damaged, and the cluster can do
@@ -54,10 +44,10 @@ pub use crate::{
 /// its peers fill again.
 pub fn run(config: &Config) -> Result<()> {
     ensure!(
-        config.security.as_ref().is_none_or(|security| users::Argon.is_hash(&security.admin_hash)),
+        config.security.as_ref().is_none_or(|security| auth::Argon.is_hash(&security.admin_hash)),
         "admin.hash is damaged; copy it again from where `tallyport certs` made it"
     );
-    crash::log_panics();
+    worker::watchdog::log_panics();
     // Peers check no host, so a node that was moved with its old certificate looks well to them.
     if config.security.as_ref().is_some_and(|it| !it.tls.is_valid_for(&config.advertise)) {
         let host = tallyport_tls::host_of(&config.advertise);

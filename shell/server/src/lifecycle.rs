@@ -11,24 +11,20 @@ use tallyport_node::{self as node, Input, Stop, Worker};
 use tallyport_placement::Identity;
 
 use crate::{
-    acceptor::Acceptor,
-    clients::ClientLoad,
+    acceptor::{Acceptor, tls_handshaker},
+    auth::Authenticator,
+    clients::{ClientLoad, console_requests::ConsoleRequests},
     config::Config,
-    console_requests::ConsoleRequests,
-    crash::TurnWatchdog,
-    driver::Driver,
-    files::{self, DataFiles},
+    data_files::{self, DataFiles},
     mail::{Mail, Notice},
     mailbox::{Mailbox, MailboxReceiver},
-    memory::{self, MemoryMonitor, Shares},
-    monitor,
-    pacing::WorkerActivity,
+    observe::{events::EventLog, slowlog::SlowLog},
     peers::{AddressBook, CopyBudget},
+    resources::memory::{self, MemoryMonitor, Shares},
     shared::Shared,
-    slowlog::SlowLog,
     system::wall_time,
-    tls_handshaker,
-    users::Authenticator,
+    web,
+    worker::{driver::Driver, pacing::WorkerActivity, watchdog::TurnWatchdog},
 };
 
 /// How long a node that leads nothing stays, to point other nodes' coordinators at its successors.
@@ -71,7 +67,7 @@ pub fn live(
         activity: Arc::new(WorkerActivity::new(config.threads)),
         console_requests: ConsoleRequests::default(),
         slow_log: Arc::new(SlowLog::new(config.threads)),
-        events: monitor::EventLog::default(),
+        events: EventLog::default(),
         cache_allowance: shares.caches.into(),
         tallies: mailboxes.iter().map(|_| Mutex::default()).collect(),
         mailboxes,
@@ -128,7 +124,8 @@ pub fn live(
         #[cfg(target_os = "linux")]
         let _monitoring = {
             let ((monitoring, stop), workers) = (std::sync::mpsc::channel(), &shared.activity);
-            let monitor = move || crate::scheduling::monitor(workers, config.may_pin, &stop);
+            let monitor =
+                move || crate::resources::scheduling::monitor(workers, config.may_pin, &stop);
             let thread = std::thread::Builder::new().name("scheduling".into());
             thread.spawn_scoped(scope, monitor).map(|_| monitoring)
         };
@@ -146,7 +143,7 @@ pub fn live(
 /// Minds the acceptor until the node should stop, and lets it stop gracefully if it can.
 fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
     let (mut draining, mut next_console_metrics) =
-        (false, Instant::now() + monitor::CONSOLE_METRICS_INTERVAL);
+        (false, Instant::now() + web::CONSOLE_METRICS_INTERVAL);
     let (mut memory_monitor, mut next_look) =
         (MemoryMonitor::new(shared.config.memory), next_console_metrics);
     let mut disk_usage = None;
@@ -173,7 +170,7 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
                 return if draining && !is_fatal { None } else { Some(stop) };
             }
             Some(Notice::DeleteQuarantined(cluster)) => {
-                files::delete_quarantined(&shared.config.dir, cluster);
+                data_files::delete_quarantined(&shared.config.dir, cluster);
             }
             Some(Notice::Event(event)) => shared.events.record(event),
             Some(Notice::Dispose(garbage)) => drop(garbage),
@@ -182,10 +179,10 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
                 let (now, resident) = (Instant::now(), memory::resident().unwrap_or(0));
                 let wait = memory_monitor.look(resident, || shared.relieve_memory());
                 if now >= next_console_metrics {
-                    monitor::take_console_metrics(shared);
+                    web::take_console_metrics(shared);
                     shared.fit_caches();
                     shared.publish_disk_usage(&mut disk_usage);
-                    next_console_metrics = now + monitor::CONSOLE_METRICS_INTERVAL;
+                    next_console_metrics = now + web::CONSOLE_METRICS_INTERVAL;
                 }
                 next_look = next_console_metrics.min(now + wait);
             }

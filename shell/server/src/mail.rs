@@ -7,8 +7,8 @@ use tallyport_node::{Input, Stop};
 use tallyport_redis::Response;
 
 use crate::{
+    net::socket::Socket,
     peers::{AcceptedPeer, Lane, Resolved},
-    socket::Socket,
 };
 
 /// For a worker.

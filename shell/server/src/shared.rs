@@ -13,18 +13,15 @@ use tallyport_node::Input;
 use tallyport_storage::Disk;
 
 use crate::{
-    clients::ClientLoad,
+    auth::Authenticator,
+    clients::{ClientLoad, console_requests::ConsoleRequests},
     config::Config,
-    console_requests::ConsoleRequests,
     mail::{Arrival, Mail, Notice},
     mailbox::Mailbox,
-    memory::{self, Shares},
-    metrics::WorkerMetrics,
-    monitor::EventLog,
-    pacing::WorkerActivity,
+    observe::{events::EventLog, metrics::WorkerMetrics, slowlog::SlowLog},
     peers::{AddressBook, CopyBudget},
-    slowlog::SlowLog,
-    users::Authenticator,
+    resources::memory::{self, Shares},
+    worker::pacing::WorkerActivity,
 };
 
 pub struct Shared {

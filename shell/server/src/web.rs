@@ -1,127 +1,105 @@
-//! Just enough HTTP for a scraper and a browser: one `GET` a connection, over TLS if the node has it.
+//! What a node shows to those who watch it: probes, metrics and the console. Nothing here changes
+//! the cluster, and no worker ever waits for it.
 //!
-//! The port is open to strangers, so threads, bytes and time are all capped.
+//! | module | story |
+//! |---|---|
+//! | `node_handle` | how a page sees the node, and puts a question to it |
+//! | `node_metrics` | the node's numbers, for `INFO` and Prometheus |
+//! | `console_metrics` | what it tells the other nodes' consoles |
+//! | `console` | the cluster's overview, and the look-up of an ID |
 
-use std::{
-    io::{self, ErrorKind, Read, Write},
-    net::{TcpListener, TcpStream},
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
+mod console;
+mod console_metrics;
+mod node_handle;
+mod node_metrics;
+
+use std::{io, net::TcpListener, sync::Arc, time::Duration};
+
+use console::Overviews;
+pub use console_metrics::{CONSOLE_METRICS_INTERVAL, take_console_metrics};
+pub use node_handle::NodeHandle;
+pub use node_metrics::info_fields;
+use tallyport_tls::NodeTls;
+
+use crate::{
+    auth::Need,
+    net::http::{self, Reply, Request},
+    shared::Shared,
 };
 
-use tallyport_tls::{NodeTls, Tunnel};
+/// A worker publishes at least once a second, so one that has not for this long is stuck.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
 
-/// Further connections are closed unanswered.
-const MAX_CONNECTIONS: usize = 64;
-/// So is one whose request is longer, or slower.
-const MAX_REQUEST_BYTES: usize = 16 << 10;
-const MAX_HEADERS: usize = 64;
-const TIMEOUT: Duration = Duration::from_secs(5);
-/// How soon to accept again after running out of file descriptors.
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+const PROMETHEUS: &str = "text/plain; version=0.0.4; charset=utf-8";
+const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
+const INDEX: &str = include_str!("../console/index.html");
+const STYLE: &str = include_str!("../console/console.css");
+const SCRIPT: &str = include_str!("../console/console.js");
+const DRAWING: &str = include_str!("../console/draw.js");
 
-pub struct Request<'a> {
-    /// The path and the query.
-    pub url: &'a str,
-    pub authorization: Option<&'a str>,
+/// Serves the pages of whichever node is shown in the window that it returns.
+pub fn serve(listener: TcpListener, tls: Option<NodeTls>) -> io::Result<Arc<NodeHandle>> {
+    let (node_handle, overviews) = (Arc::<NodeHandle>::default(), Overviews::default());
+    let node = node_handle.clone();
+    http::serve(listener, tls, move |request| {
+        let page = admit(request, &node).and_then(|()| page(request.url, &node, &overviews));
+        page.unwrap_or_else(|refusal| refusal)
+    })?;
+    Ok(node_handle)
 }
 
-pub struct Reply {
-    pub status: u16,
-    pub content_type: &'static str,
-    pub body: String,
-}
-
-impl Reply {
-    pub fn found(content_type: &'static str, body: impl Into<String>) -> Reply {
-        Reply { status: 200, content_type, body: body.into() }
-    }
-
-    pub fn text(status: u16, body: impl Into<String>) -> Reply {
-        Reply { status, content_type: "text/plain; charset=utf-8", body: body.into() }
-    }
-
-    fn render(&self) -> String {
-        let Reply { status, content_type, body } = self;
-        let challenge = match status {
-            401 => "WWW-Authenticate: Basic realm=\"Tallyport\"\r\n",
-            _ => "",
-        };
-        format!(
-            "HTTP/1.1 {status} \r\n{challenge}Content-Type: {content_type}\r\nContent-Length: {}\r\n\
-             Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n{body}",
-            body.len()
-        )
-    }
-}
-
-/// Calls `respond` for each request, on a thread of its own, for as long as the process lives.
-pub fn serve(
-    listener: TcpListener,
-    tls: Option<NodeTls>,
-    respond: impl Fn(&Request) -> Reply + Send + Sync + 'static,
-) -> io::Result<()> {
-    let respond = Arc::new(respond);
-    let accept = move || {
-        for stream in listener.incoming() {
-            let tunnel = tls.as_ref().map(|tls| tls.accept_client(false)).transpose();
-            match (stream, tunnel) {
-                (Ok(stream), Ok(tunnel)) if Arc::strong_count(&respond) <= MAX_CONNECTIONS => {
-                    let respond = respond.clone();
-                    let thread = thread::Builder::new().name("http".into());
-                    _ = thread.spawn(move || exchange(stream, tunnel, &*respond));
-                }
-                (Ok(_), _) => {}
-                (Err(_), _) => thread::sleep(RETRY_AFTER),
-            }
-        }
+/// A page that is not named here is for admins.
+fn admit(request: &Request, node_handle: &NodeHandle) -> Result<(), Reply> {
+    let need = match request.url {
+        "/health" | "/ready" => return Ok(()),
+        "/metrics" => Need::User,
+        _ => Need::Admin,
     };
-    thread::Builder::new().name("http".into()).spawn(accept).map(drop)
+    node_handle.look(|node| node.authenticator.clone())?.authorize(request.authorization, need)
 }
 
-fn exchange(
-    mut stream: TcpStream,
-    mut tunnel: Option<Tunnel>,
-    respond: impl Fn(&Request) -> Reply,
-) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(TIMEOUT))?;
-    stream.set_write_timeout(Some(TIMEOUT))?;
-    let (began, mut received, mut buffer) = (Instant::now(), Vec::new(), [0; 4096]);
-    let reply = loop {
-        if received.len() > MAX_REQUEST_BYTES || began.elapsed() > TIMEOUT {
-            return Ok(());
+/// The pages under `/api` may take a few seconds.
+fn page(url: &str, node_handle: &NodeHandle, overviews: &Overviews) -> Result<Reply, Reply> {
+    let (path, query) = url.split_once('?').unwrap_or((url, ""));
+    match path {
+        "/" => Ok(Reply::found("text/html; charset=utf-8", INDEX)),
+        "/console.css" => Ok(Reply::found("text/css; charset=utf-8", STYLE)),
+        "/console.js" => Ok(Reply::found(JAVASCRIPT, SCRIPT)),
+        "/draw.js" => Ok(Reply::found(JAVASCRIPT, DRAWING)),
+        "/health" => Ok(verdict(node_handle.look(stuck).unwrap_or(None))),
+        "/ready" => node_handle.look(|node| verdict(stuck(node).or_else(|| unready(node)))),
+        "/metrics" => {
+            node_handle.look(|node| Reply::found(PROMETHEUS, node_metrics::prometheus(node)))
         }
-        received.extend_from_slice(match &mut tunnel {
-            Some(tunnel) => tunnel.read(&mut buffer, &mut stream)?,
-            None => match stream.read(&mut buffer)? {
-                0 => return Err(ErrorKind::UnexpectedEof.into()),
-                count => &buffer[..count],
-            },
-        });
-        if let Some(reply) = reply_to(&received, &respond) {
-            break reply.render();
-        }
-    };
-    match &mut tunnel {
-        Some(tunnel) => tunnel.write(reply.as_bytes(), &mut stream).map(drop),
-        None => stream.write_all(reply.as_bytes()),
+        "/api/overview" => console::overview(node_handle, overviews),
+        "/api/transaction" => console::transaction(node_handle, query),
+        _ => Err(Reply::text(404, "try /, /metrics, /health or /ready\n")),
     }
 }
 
-/// `None` while the request is incomplete.
-fn reply_to(received: &[u8], respond: impl Fn(&Request) -> Reply) -> Option<Reply> {
-    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
-    let mut request = httparse::Request::new(&mut headers);
-    match request.parse(received) {
-        Ok(status) if status.is_partial() => None,
-        Ok(_) if request.method == Some("GET") => {
-            let mut headers = request.headers.iter();
-            let header = headers.find(|header| header.name.eq_ignore_ascii_case("authorization"));
-            let authorization = header.and_then(|header| str::from_utf8(header.value).ok());
-            Some(respond(&Request { url: request.path?, authorization }))
-        }
-        _ => Some(Reply::text(400, "send a GET\n")),
+fn verdict(complaint: Option<&str>) -> Reply {
+    complaint.map_or_else(|| Reply::text(200, "ok\n"), |why| Reply::text(503, format!("{why}\n")))
+}
+
+/// Only what a restart might cure. A node that is recovering or cut off is healthy.
+fn stuck(node: &Shared) -> Option<&'static str> {
+    let (tallies, now) = (node.tallies(), node.now());
+    tallies.iter().any(|tally| now - tally.at >= STUCK_AFTER).then_some("a worker is stuck")
+}
+
+/// Why clients would do better to ask another node.
+fn unready(node: &Shared) -> Option<&'static str> {
+    let tallies = node.tallies();
+    let holds_replicas = tallies.iter().any(|tally| tally.replicas > 0);
+    if node.address_book.cluster().is_none() {
+        Some("not in a cluster yet")
+    } else if tallies.iter().any(|tally| tally.draining) {
+        Some("shutting down")
+    } else if tallies.iter().any(|tally| tally.slow) {
+        Some("much slower than its neighbours")
+    } else if holds_replicas && tallies.iter().all(|tally| tally.leaderless == tally.replicas) {
+        Some("in touch with no leader")
+    } else {
+        None
     }
 }

@@ -12,7 +12,7 @@ use tallyport_model::{
 };
 use tallyport_redis::{RequestSummary, Session, SlowRequest};
 
-use crate::{slowlog::SlowLog, system};
+use crate::{observe::slowlog::SlowLog, system};
 
 /// One worker's requests in flight. One whose client has gone is still logged, if it was slow.
 pub struct RequestTimes {

@@ -17,7 +17,7 @@ use super::{
     frame::{self, Frame, Inbound, Outbound},
     receive_budget::ReceiveBudget,
 };
-use crate::socket::Socket;
+use crate::net::socket::Socket;
 
 /// The largest first frame.
 const MAX_GREETING: usize = 1024;

@@ -7,7 +7,7 @@ use tallyport_model::NodeId;
 use tallyport_tls::NodeTls;
 
 use super::{AddressBook, Fault, Lane, PendingPeer, resolve};
-use crate::socket::Socket;
+use crate::net::socket::Socket;
 
 /// An address that swallows packets delays a node's start by this much.
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);

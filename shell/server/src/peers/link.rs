@@ -15,7 +15,7 @@ use super::{
     receive_budget::{Reassembly, Reservation},
     send_queue::SendQueue,
 };
-use crate::socket::Socket;
+use crate::net::socket::Socket;
 
 /// How long to wait for a message that would show the peer that we heard it.
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_millis(250);

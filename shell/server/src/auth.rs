@@ -24,7 +24,7 @@ use policy::PolicyStore;
 use tallyport_model::users::{DEFAULT_USER, Users};
 use tallyport_redis::{Password, Policy, Response, UserEdit, limits::MAX_CREDENTIAL_BYTES};
 
-use crate::{config::Config, mail::Mail, mailbox::Mailbox, system, web::Reply};
+use crate::{config::Config, mail::Mail, mailbox::Mailbox, net::http::Reply, system};
 
 /// Further logins, or edits, are answered `OVERLOADED`.
 const MAX_LOGINS_WAITING: usize = 4096;

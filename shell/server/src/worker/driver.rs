@@ -15,18 +15,15 @@ use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 use tallyport_redis::{Call, LoadShedder, Location, Moment, Response};
 
 use crate::{
-    admin,
-    clients::{self, Clients},
-    console_requests::Heard,
-    crash::TurnCounter,
+    auth,
+    clients::{self, Clients, console_requests::Heard},
     mail::{Mail, Notice},
     mailbox::{MAIL, MailboxReceiver},
-    metrics::Metrics,
-    monitor,
-    pacing::Pacer,
+    observe::metrics::Metrics,
     peers::{self, Copies, Lane, Peers, Target},
     shared::Shared,
-    system, users,
+    system, web,
+    worker::{admin_commands, pacing::Pacer, watchdog::TurnCounter},
 };
 
 /// The most that one read takes from a peer.
@@ -295,7 +292,7 @@ impl Driver {
                     given = true;
                     continue;
                 }
-                Call::Admin { verb, arguments } => match admin::parse(&verb, &arguments) {
+                Call::Admin { verb, arguments } => match admin_commands::parse(&verb, &arguments) {
                     Ok(request) => {
                         self.dispatcher.for_siblings[0]
                             .push(Mail::Input(Input::Admin(ticket, request)));
@@ -327,9 +324,7 @@ impl Driver {
                     Response::Moment(Moment { now, wall: system::wall_time(), serial: ticket.0 })
                 }
                 Call::SlowLog(call) => Response::SlowLog(self.dispatcher.node.slow_log.serve(call)),
-                Call::InfoFields => {
-                    Response::InfoFields(monitor::info_fields(&self.dispatcher.node))
-                }
+                Call::InfoFields => Response::InfoFields(web::info_fields(&self.dispatcher.node)),
             };
             self.clients.respond(ticket, response);
         }
@@ -360,7 +355,7 @@ impl Dispatcher {
                 clients.respond(ticket, Response::Location(location));
             }
             Effect::Admin(ticket, answer) => {
-                let response = Box::new(Response::Admin(Ok(admin::render(&answer))));
+                let response = Box::new(Response::Admin(Ok(admin_commands::render(&answer))));
                 self.hand_to(clients::worker_of(ticket), Mail::Response(ticket, response));
             }
             Effect::Send(envelope) => {
@@ -411,7 +406,7 @@ impl Dispatcher {
         }
     }
 
-    fn answer_later(&self, ticket: Ticket) -> users::Answer {
+    fn answer_later(&self, ticket: Ticket) -> auth::Answer {
         let mailbox = self.node.mailboxes[usize::from(self.index)].clone();
         Box::new(move |response| mailbox.dispatcher(Mail::Response(ticket, Box::new(response))))
     }

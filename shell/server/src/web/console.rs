@@ -17,8 +17,12 @@ use tallyport_model::{
 use tallyport_node::{Input, Latency};
 use tallyport_redis::limits::MAX_ID_BYTES;
 
-use super::{console_metrics::ConsoleMetrics, events::RecordedEvent, node_handle::NodeHandle};
-use crate::{console_requests::Heard, metrics::Rates, web::Reply};
+use super::{console_metrics::ConsoleMetrics, node_handle::NodeHandle};
+use crate::{
+    clients::console_requests::Heard,
+    net::http::Reply,
+    observe::{events::RecordedEvent, metrics::Rates},
+};
 
 const JSON: &str = "application/json";
 /// An overview is reused for this long, and for longer in a larger cluster, where it costs more.

@@ -4,7 +4,7 @@
 //! to. Each is read at most once and written at most once a turn. Delivery is best effort: while a
 //! peer is unreachable its envelopes are dropped, and the core sends again what still matters.
 
-mod copies;
+mod copy_throttle;
 mod frame;
 mod handshake;
 mod identify;
@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-pub use copies::{Copies, CopyBudget};
+pub use copy_throttle::{Copies, CopyBudget};
 pub use handshake::{AcceptedPeer, AddressBook, PendingPeer};
 pub use identify::node_at;
 pub use lanes::Lane;
@@ -32,7 +32,7 @@ use slab::Slab;
 use tallyport_model::{Envelope, HashMap, Instant, NodeId, health::PacketCount};
 use tallyport_tls::NodeTls;
 
-use crate::socket::Socket;
+use crate::net::socket::Socket;
 
 /// Links have the tokens from this one up, and clients have those below.
 pub const FIRST_TOKEN: usize = 1 << 30;

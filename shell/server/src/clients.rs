@@ -9,6 +9,7 @@
 //! A connection with many requests in flight is written only now and then, so that its replies share
 //! packets. How its commands are ordered, batched and timed is up to its [`Session`].
 
+pub mod console_requests;
 mod large_requests;
 mod timing;
 
@@ -33,7 +34,7 @@ use tallyport_redis::{Call, CallId, LoadShedder, Policy, Response, Session, limi
 
 use self::large_requests::{Arriving, LargeRequests};
 use self::timing::RequestTimes;
-use crate::{slowlog::SlowLog, socket::Socket};
+use crate::{net::socket::Socket, observe::slowlog::SlowLog};
 
 /// A connection goes to the back of the rotation after this many calls. While it has this many in
 /// flight, more replies will soon be ready, and are worth waiting for.

@@ -6,8 +6,11 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::codec;
 use tallyport_node::Input;
 
-use super::events::RecordedEvent;
-use crate::{mail::Mail, metrics::Rates, shared::Shared};
+use crate::{
+    mail::Mail,
+    observe::{events::RecordedEvent, metrics::Rates},
+    shared::Shared,
+};
 
 pub const CONSOLE_METRICS_INTERVAL: Duration = Duration::from_millis(500);
 

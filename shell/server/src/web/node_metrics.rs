@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tallyport_node::Latency;
 use tallyport_redis::InfoField;
 
-use crate::{memory, metrics::WorkerMetrics, shared::Shared};
+use crate::{observe::metrics::WorkerMetrics, resources::memory, shared::Shared};
 
 /// Every figure, under its heading in `INFO`. Names that begin with `total_` only rise.
 fn figures(node: &Shared, tallies: &[WorkerMetrics]) -> Vec<(&'static str, &'static str, u64)> {

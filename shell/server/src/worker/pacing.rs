@@ -4,7 +4,7 @@
 //! when inputs are frequent a worker pauses between turns, ignores them all, and then takes them
 //! together. When they are sparse a pause would gather nothing, and it makes none.
 //!
-//! A worker that is [pinned](crate::scheduling) to a core of its own waits by polling. Nobody then
+//! A worker that is [pinned](crate::resources::scheduling) to a core of its own waits by polling. Nobody then
 //! pays to wake it, and it starts at once. Any other worker sleeps.
 
 use std::{

@@ -3,7 +3,7 @@
 //! A request passes through several workers and two logs, so its latency is mostly the time that
 //! those threads wait for a core. A busy node that has its cores to itself therefore *pins* each
 //! worker to a core, and keeps the log's thread and the engine's threads on the remaining ones.
-//! Pinned workers [poll](crate::pacing) instead of sleeping. Both would harm a neighbour and waste a
+//! Pinned workers [poll](crate::worker::pacing) instead of sleeping. Both would harm a neighbour and waste a
 //! quota, so the monitor measures who is using the cores, and undoes them within a second.
 //!
 //! The engine's threads must also give way to the log's. Linux's *idle* class does that best, but a
@@ -24,7 +24,7 @@ use std::{
 use rustix::time::{ClockId, clock_gettime};
 
 use self::{cores::Cores, threads::Threads};
-use crate::pacing::WorkerActivity;
+use crate::worker::pacing::WorkerActivity;
 
 /// How often to look while the node is busy, which is about the longest that a thread can starve.
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);

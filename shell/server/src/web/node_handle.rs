@@ -8,7 +8,7 @@ use std::{
 use tallyport_model::request::Ticket;
 use tallyport_node::Input;
 
-use crate::{console_requests::Heard, mail::Mail, shared::Shared, web::Reply};
+use crate::{clients::console_requests::Heard, mail::Mail, net::http::Reply, shared::Shared};
 
 /// A little over the time within which every request is answered.
 const TIMEOUT: Duration = Duration::from_secs(4);

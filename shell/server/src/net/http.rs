@@ -1,0 +1,127 @@
+//! Just enough HTTP for a scraper and a browser: one `GET` a connection, over TLS if the node has it.
+//!
+//! The port is open to strangers, so threads, bytes and time are all capped.
+
+use std::{
+    io::{self, ErrorKind, Read, Write},
+    net::{TcpListener, TcpStream},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use tallyport_tls::{NodeTls, Tunnel};
+
+/// Further connections are closed unanswered.
+const MAX_CONNECTIONS: usize = 64;
+/// So is one whose request is longer, or slower.
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const MAX_HEADERS: usize = 64;
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// How soon to accept again after running out of file descriptors.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+pub struct Request<'a> {
+    /// The path and the query.
+    pub url: &'a str,
+    pub authorization: Option<&'a str>,
+}
+
+pub struct Reply {
+    pub status: u16,
+    pub content_type: &'static str,
+    pub body: String,
+}
+
+impl Reply {
+    pub fn found(content_type: &'static str, body: impl Into<String>) -> Reply {
+        Reply { status: 200, content_type, body: body.into() }
+    }
+
+    pub fn text(status: u16, body: impl Into<String>) -> Reply {
+        Reply { status, content_type: "text/plain; charset=utf-8", body: body.into() }
+    }
+
+    fn render(&self) -> String {
+        let Reply { status, content_type, body } = self;
+        let challenge = match status {
+            401 => "WWW-Authenticate: Basic realm=\"Tallyport\"\r\n",
+            _ => "",
+        };
+        format!(
+            "HTTP/1.1 {status} \r\n{challenge}Content-Type: {content_type}\r\nContent-Length: {}\r\n\
+             Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n{body}",
+            body.len()
+        )
+    }
+}
+
+/// Calls `respond` for each request, on a thread of its own, for as long as the process lives.
+pub fn serve(
+    listener: TcpListener,
+    tls: Option<NodeTls>,
+    respond: impl Fn(&Request) -> Reply + Send + Sync + 'static,
+) -> io::Result<()> {
+    let respond = Arc::new(respond);
+    let accept = move || {
+        for stream in listener.incoming() {
+            let tunnel = tls.as_ref().map(|tls| tls.accept_client(false)).transpose();
+            match (stream, tunnel) {
+                (Ok(stream), Ok(tunnel)) if Arc::strong_count(&respond) <= MAX_CONNECTIONS => {
+                    let respond = respond.clone();
+                    let thread = thread::Builder::new().name("http".into());
+                    _ = thread.spawn(move || exchange(stream, tunnel, &*respond));
+                }
+                (Ok(_), _) => {}
+                (Err(_), _) => thread::sleep(RETRY_AFTER),
+            }
+        }
+    };
+    thread::Builder::new().name("http".into()).spawn(accept).map(drop)
+}
+
+fn exchange(
+    mut stream: TcpStream,
+    mut tunnel: Option<Tunnel>,
+    respond: impl Fn(&Request) -> Reply,
+) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    stream.set_write_timeout(Some(TIMEOUT))?;
+    let (began, mut received, mut buffer) = (Instant::now(), Vec::new(), [0; 4096]);
+    let reply = loop {
+        if received.len() > MAX_REQUEST_BYTES || began.elapsed() > TIMEOUT {
+            return Ok(());
+        }
+        received.extend_from_slice(match &mut tunnel {
+            Some(tunnel) => tunnel.read(&mut buffer, &mut stream)?,
+            None => match stream.read(&mut buffer)? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                count => &buffer[..count],
+            },
+        });
+        if let Some(reply) = reply_to(&received, &respond) {
+            break reply.render();
+        }
+    };
+    match &mut tunnel {
+        Some(tunnel) => tunnel.write(reply.as_bytes(), &mut stream).map(drop),
+        None => stream.write_all(reply.as_bytes()),
+    }
+}
+
+/// `None` while the request is incomplete.
+fn reply_to(received: &[u8], respond: impl Fn(&Request) -> Reply) -> Option<Reply> {
+    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
+    let mut request = httparse::Request::new(&mut headers);
+    match request.parse(received) {
+        Ok(status) if status.is_partial() => None,
+        Ok(_) if request.method == Some("GET") => {
+            let mut headers = request.headers.iter();
+            let header = headers.find(|header| header.name.eq_ignore_ascii_case("authorization"));
+            let authorization = header.and_then(|header| str::from_utf8(header.value).ok());
+            Some(respond(&Request { url: request.path?, authorization }))
+        }
+        _ => Some(Reply::text(400, "send a GET\n")),
+    }
+}

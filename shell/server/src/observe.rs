@@ -1,0 +1,7 @@
+//! What a node records about itself: metrics, the event log and the slow log.
+//!
+//! Recording never makes a worker wait. [`crate::web`] shows what has been recorded.
+
+pub mod events;
+pub mod metrics;
+pub mod slowlog;

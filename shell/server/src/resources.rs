@@ -1,0 +1,5 @@
+//! How a node shares out the machine's memory and cores.
+
+pub mod memory;
+#[cfg(target_os = "linux")]
+pub mod scheduling;
